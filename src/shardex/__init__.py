@@ -1,0 +1,1 @@
+"""shardex: verified model shards and spot-checked inference among untrusted peers."""

@@ -1,0 +1,1 @@
+"""The ledger in the store: commit, settlement and queries."""

@@ -1,0 +1,1 @@
+"""Audit rules: rates, draws, scores and verdicts."""

@@ -1,0 +1,1 @@
+"""The protocol that runs a request through a chain of blocks."""

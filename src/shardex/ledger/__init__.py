@@ -1,0 +1,1 @@
+"""Receipts and double-entry credit rules."""

@@ -1,0 +1,47 @@
+"""Receipts: a member's signed commitment to the input and output of one job."""
+
+import msgspec
+from blake3 import blake3
+from msgspec import Struct
+
+from shardex.model.job import Sampling
+from shardex.trust.identity import Identity, verify_signature
+
+_SIGNATURE_DOMAIN = b"shardex receipt 1"
+_encoder = msgspec.msgpack.Encoder()
+
+
+class Receipt(Struct, frozen=True, array_like=True, gc=False):
+    ticket_id: bytes
+    manifest_id: str
+    block_index: int
+    member_id: str
+    token_count: int  # Positions computed.
+    prompt_token_count: int  # The last block samples from position `prompt_token_count - 1` onward.
+    sampling: Sampling
+    input_digest: bytes
+    output_digest: bytes
+
+
+class SignedReceipt(Struct, frozen=True, array_like=True, gc=False):
+    receipt: Receipt
+    signature: bytes  # Empty if nobody signed.
+    # The gateway that relayed both edges of the job and signed in place of the member.
+    witness_id: str | None = None
+
+
+def compute_digest(tensor_bytes: bytes) -> bytes:
+    """Return the digest of the concatenated inputs, or outputs, of a job."""
+    return blake3(tensor_bytes).digest()
+
+
+def sign_receipt(receipt: Receipt, identity: Identity) -> SignedReceipt:
+    """Sign as the job's member or, with any other identity, as its witness."""
+    signature = identity.sign(_SIGNATURE_DOMAIN, _encoder.encode(receipt))
+    return SignedReceipt(receipt, signature, None if identity.node_id == receipt.member_id else identity.node_id)
+
+
+def verify_receipt(signed: SignedReceipt) -> None:
+    """Raise VerificationError unless the signature is valid. The caller decides whether it trusts the witness."""
+    signer_id = signed.witness_id or signed.receipt.member_id
+    verify_signature(signer_id, _SIGNATURE_DOMAIN, _encoder.encode(signed.receipt), signed.signature)

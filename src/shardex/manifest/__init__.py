@@ -1,0 +1,1 @@
+"""Signed, content-addressed descriptions of models."""

@@ -1,0 +1,101 @@
+"""The fields of a manifest."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+MANIFEST_FORMAT_VERSION = 1
+CHUNK_SIZE_BYTES = 1 << 20
+MAX_SHARD_SIZE_BYTES = 1 << 30
+
+
+class Record(Struct, frozen=True, forbid_unknown_fields=True):
+    """An immutable part of a manifest."""
+
+
+class RopeScaling(Record):
+    kind: Literal["linear", "llama3", "yarn"]
+    factor: float
+    original_context_length: int = 0
+    low_frequency_factor: float = 1.0
+    high_frequency_factor: float = 4.0
+    beta_fast: float = 32.0
+    beta_slow: float = 1.0
+    attention_factor: float = 1.0
+
+
+class Architecture(Record):
+    hidden_size: int
+    intermediate_size: int
+    layer_count: int
+    head_count: int
+    kv_head_count: int
+    head_size: int
+    vocabulary_size: int
+    context_length: int
+    rms_norm_epsilon: float
+    rope_theta: float
+    rope_scaling: RopeScaling | None = None
+    has_tied_embeddings: bool = False
+
+
+class NumericContract(Record):
+    """The arithmetic that a member promises, and the inputs for which it promises it."""
+
+    compute_dtype: Literal["float32"] = "float32"
+    wire_dtype: Literal["float32"] = "float32"
+    drift_bound: float = 1e-6
+    tolerance_floor: float = 1e-4
+    min_input_rms: float = 1e-6
+    max_input_rms: float = 1e4
+
+
+class Shard(Record):
+    root: str  # Merkle root, in hexadecimal.
+    size_bytes: int
+
+
+class FileEntry(Record):
+    """A file, which is the concatenation of its shards."""
+
+    path: str
+    shards: tuple[Shard, ...]
+
+
+class BlockEntry(Record):
+    """Layers `start_layer` to `stop_layer`, exclusive, in one safetensors file.
+
+    The first block also holds the embedding; the last holds the final norm and the output head.
+    """
+
+    start_layer: int
+    stop_layer: int
+    file: FileEntry
+
+
+class Manifest(Record):
+    format_version: int
+    name: str
+    signer_id: str
+    architecture: Architecture
+    contract: NumericContract
+    blocks: tuple[BlockEntry, ...]
+    metadata_files: tuple[FileEntry, ...]  # config.json, the tokenizer and the chat template.
+    eos_token_ids: tuple[int, ...]
+    credit_per_token: int  # Paid to each block's member for each position that it computes.
+    chunk_size_bytes: int = CHUNK_SIZE_BYTES
+
+
+class SignedManifest(Record):
+    """A manifest as it is stored and sent; not yet verified."""
+
+    payload: bytes
+    signature: bytes
+
+
+class VerifiedManifest(Record):
+    """A manifest whose signature and limits have been checked."""
+
+    manifest_id: str  # BLAKE3 digest of the payload, in hexadecimal.
+    content: Manifest
+    signed: SignedManifest

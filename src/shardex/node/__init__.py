@@ -1,0 +1,1 @@
+"""The runtime that every role shares."""

@@ -1,0 +1,1 @@
+"""Verified shard transfer among peers."""

@@ -1,0 +1,38 @@
+"""Background tasks whose failures are logged."""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable, Coroutine
+from typing import Any, NoReturn, TypeVar
+
+from shardex.errors import UnavailableError
+
+logger = logging.getLogger(__name__)
+ResultT = TypeVar("ResultT")
+
+# The event loop holds only weak references to tasks.
+_running_tasks: set[asyncio.Task[Any]] = set()
+
+
+def start_task(coroutine: Coroutine[Any, Any, ResultT]) -> asyncio.Task[ResultT]:
+    """Run `coroutine` in the background and log its exception, if any."""
+    task = asyncio.create_task(coroutine)
+    _running_tasks.add(task)
+    task.add_done_callback(_finish_task)
+    return task
+
+
+def _finish_task(task: asyncio.Task[Any]) -> None:
+    _running_tasks.discard(task)
+    if not task.cancelled() and (error := task.exception()):
+        logger.error("background task failed: %r", task.get_coro(), exc_info=error)
+
+
+async def run_periodically(function: Callable[[], Awaitable[object]], interval_s: float) -> NoReturn:
+    """Call `function`, then sleep for `interval_s`, forever. An UnavailableError skips one call."""
+    while True:
+        try:
+            await function()
+        except UnavailableError as error:
+            logger.warning("%s failed: %s", getattr(function, "__qualname__", function), error)
+        await asyncio.sleep(interval_s)

@@ -1,0 +1,1 @@
+"""Behaviors, load generators, fault injection and history checkers."""

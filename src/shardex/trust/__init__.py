@@ -1,0 +1,1 @@
+"""Identities, certificates, revocations and trust leases."""
