@@ -1,0 +1,23 @@
+"""What the HTTP API asks of the engine."""
+
+from dataclasses import dataclass
+
+from shardex.manifest.schema import VerifiedManifest
+from shardex.model.job import Sampling
+
+# A fully verified request is computed twice, once on the scarce replicas.
+FULL_VERIFICATION_PRICE_FACTOR = 4
+MAX_FULLY_VERIFIED_TOKEN_COUNT = 2048
+
+
+@dataclass(frozen=True, slots=True)
+class GenerationRequest:
+    """A validated request: the token IDs are in the vocabulary, and the prompt and `max_tokens` fit the context."""
+
+    request_id: str
+    account_id: str
+    manifest: VerifiedManifest
+    prompt_token_ids: list[int]
+    max_tokens: int
+    sampling: Sampling
+    is_fully_verified: bool = False

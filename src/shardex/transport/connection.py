@@ -1,0 +1,219 @@
+"""Messages and remote calls on one connection.
+
+A frame is a 4-byte big-endian length and a MessagePack array of the messages sent in one event loop iteration.
+"""
+
+import asyncio
+import logging
+import ssl
+from collections.abc import Callable
+from typing import NamedTuple
+
+import msgspec
+from msgspec import Raw
+
+from shardex.errors import OverloadedError, ProtocolError, ShardexError, TooLargeError, UnavailableError
+from shardex.tasks import start_task
+from shardex.transport.dispatcher import Dispatcher
+from shardex.transport.messages import (
+    Call,
+    Failure,
+    Message,
+    Reply,
+    Request,
+    ResponseT,
+    create_failure,
+    get_response_decoder,
+)
+from shardex.transport.tls import TlsStream
+from shardex.trust.identity import Role
+
+logger = logging.getLogger(__name__)
+
+MAX_FRAME_SIZE_BYTES = 16 << 20
+MAX_ANONYMOUS_FRAME_SIZE_BYTES = 64 << 10
+MAX_TRUSTED_FRAME_SIZE_BYTES = 2 << 30
+MAX_UNSENT_SIZE_BYTES = 256 << 20
+MAX_CONCURRENT_CALL_COUNT = 1024
+_TRUSTED_ROLES = (Role.GATEWAY, Role.COORDINATOR, Role.REPLICA)
+_HEADER_SIZE_BYTES = 4
+# Messages share a frame only up to this size, so that sharing never pushes a frame over a limit.
+_MAX_SHARED_FRAME_SIZE_BYTES = 1 << 20
+_encoder = msgspec.msgpack.Encoder()
+
+
+class _PendingCall(NamedTuple):
+    reply: asyncio.Future[Reply | Failure | None]
+    max_response_size_bytes: int
+
+
+class Connection(TlsStream):
+    def __init__(self, context: ssl.SSLContext, dispatcher: Dispatcher) -> None:
+        super().__init__(context)
+        self._dispatcher = dispatcher
+        self._max_frame_size_bytes = MAX_ANONYMOUS_FRAME_SIZE_BYTES
+        self._received = bytearray()
+        self._outbox: list[Message] = []
+        self._pending_calls: dict[int, _PendingCall] = {}
+        self._last_call_id = 0
+        self._answering_count = 0
+        self._close_callbacks: list[Callable[[Connection], None]] = []
+        self._is_settled = asyncio.Event()  # The handshake has succeeded or failed.
+        self._is_writable = asyncio.Event()
+        self._is_writable.set()
+
+    def send(self, message: Message) -> None:
+        """Queue `message`. It is dropped if the connection is closed."""
+        if not self._outbox:
+            self._loop.call_soon(self.flush)
+        self._outbox.append(message)
+
+    def flush(self) -> None:
+        """Write the queued messages now instead of in the next event loop iteration."""
+        messages, self._outbox = self._outbox, []
+        if messages:
+            self._write_frames(messages)
+
+    async def call(self, request: Request[ResponseT], timeout_s: float, max_response_size_bytes: int = 0) -> ResponseT:
+        """Return the peer's response. `max_response_size_bytes` extends the frame limit for this call."""
+        if self.is_closed:
+            raise self.create_closed_error()
+        self._last_call_id = call_id = self._last_call_id + 1
+        self._pending_calls[call_id] = pending = _PendingCall(self._loop.create_future(), max_response_size_bytes)
+        timer = self._loop.call_later(timeout_s, self._complete_call, call_id, None)
+        try:
+            self.send(Call(call_id, Raw(_encoder.encode(request))))
+            reply = await pending.reply
+        finally:
+            timer.cancel()
+            del self._pending_calls[call_id]
+        name = type(request).__name__
+        if isinstance(reply, Failure):
+            raise reply.create_error()
+        if reply is None:
+            if self.is_closed:
+                raise self.create_closed_error()
+            raise UnavailableError(f"{name} to {self.peer_role} {self.peer_id[:12]} exceeded timeout_s={timeout_s:g}")
+        try:
+            response: ResponseT = get_response_decoder(type(request)).decode(reply.body)
+        except (msgspec.DecodeError, RecursionError, UnicodeDecodeError) as error:
+            raise ProtocolError(f"malformed response to {name}: {error}") from None
+        return response
+
+    async def drain(self) -> None:
+        """Wait until the socket accepts more data, or is closed."""
+        self.flush()
+        await self._is_writable.wait()
+
+    def on_close(self, callback: Callable[["Connection"], None]) -> None:
+        """Call `callback` when the connection closes; soon, if it is already closed."""
+        if self.is_closed:
+            self._loop.call_soon(callback, self)
+        else:
+            self._close_callbacks.append(callback)
+
+    async def wait_open(self) -> None:
+        await self._is_settled.wait()
+        if self.is_closed:
+            raise self.create_closed_error()
+
+    async def wait_closed(self) -> None:
+        is_closed = asyncio.Event()
+        self.on_close(lambda _: is_closed.set())
+        await is_closed.wait()
+
+    def pause_writing(self) -> None:
+        self._is_writable.clear()
+
+    def resume_writing(self) -> None:
+        self._is_writable.set()
+
+    def _write_frames(self, messages: list[Message]) -> None:
+        if self.is_closed or self._transport.is_closing():
+            return
+        if not self._is_writable.is_set() and self._transport.get_write_buffer_size() > MAX_UNSENT_SIZE_BYTES:
+            self.close(f"the peer has not read {MAX_UNSENT_SIZE_BYTES} bytes")
+            return
+        frame = bytearray()
+        _encoder.encode_into(messages, frame, _HEADER_SIZE_BYTES)
+        if len(frame) > _MAX_SHARED_FRAME_SIZE_BYTES and len(messages) > 1:
+            for message in messages:
+                self._write_frames([message])
+            return
+        frame[:_HEADER_SIZE_BYTES] = (len(frame) - _HEADER_SIZE_BYTES).to_bytes(_HEADER_SIZE_BYTES)
+        self._write(frame)
+
+    def _handle_open(self) -> None:
+        if self.peer_role in _TRUSTED_ROLES:
+            self._max_frame_size_bytes = MAX_TRUSTED_FRAME_SIZE_BYTES
+        elif self.peer_role != Role.ANONYMOUS:
+            self._max_frame_size_bytes = MAX_FRAME_SIZE_BYTES
+        self._is_settled.set()
+        self._dispatcher.announce_connection(self)
+
+    def _handle_plaintext(self, plaintext: bytes) -> None:
+        if not self._received and int.from_bytes(plaintext[:_HEADER_SIZE_BYTES]) == len(plaintext) - _HEADER_SIZE_BYTES:
+            self._handle_frame(memoryview(plaintext)[_HEADER_SIZE_BYTES:])
+            return
+        self._received += plaintext
+        while len(self._received) >= _HEADER_SIZE_BYTES and not self.is_closed:
+            size_bytes = int.from_bytes(self._received[:_HEADER_SIZE_BYTES])
+            if size_bytes > self._max_frame_size_bytes:
+                self._require_pending_allowance(size_bytes)
+            stop = _HEADER_SIZE_BYTES + size_bytes
+            if len(self._received) < stop:
+                return
+            # Decoded messages may refer to the frame's buffer, so the remainder moves to a new one.
+            frame, self._received = memoryview(self._received)[_HEADER_SIZE_BYTES:stop], self._received[stop:]
+            self._handle_frame(frame)
+
+    def _require_pending_allowance(self, size_bytes: int) -> None:
+        allowance = max((call.max_response_size_bytes for call in self._pending_calls.values()), default=0)
+        if size_bytes > self._max_frame_size_bytes + allowance:
+            raise TooLargeError(f"frame size_bytes={size_bytes} exceeds {self._max_frame_size_bytes + allowance}")
+
+    def _handle_frame(self, frame: memoryview) -> None:
+        for message in self._dispatcher.decode_frame(frame):
+            if self.is_closed:
+                return
+            if type(message) is Call:
+                self._accept_call(message)
+            elif type(message) is Reply or type(message) is Failure:
+                self._complete_call(message.call_id, message)
+            else:
+                self._dispatcher.dispatch_message(self, message)
+
+    def _complete_call(self, call_id: int, reply: Reply | Failure | None) -> None:
+        pending = self._pending_calls.get(call_id)
+        if pending and not pending.reply.done():
+            pending.reply.set_result(reply)
+
+    def _accept_call(self, call: Call) -> None:
+        if self._answering_count >= MAX_CONCURRENT_CALL_COUNT:
+            error = OverloadedError(f"more than {MAX_CONCURRENT_CALL_COUNT} concurrent calls")
+            self.send(create_failure(call.call_id, error))
+        else:
+            self._answering_count += 1
+            start_task(self._answer_call(call))
+
+    async def _answer_call(self, call: Call) -> None:
+        try:
+            response = await self._dispatcher.dispatch_request(self, call.body)
+            self.send(Reply(call.call_id, Raw(_encoder.encode(response))))
+        except ShardexError as error:
+            self.send(create_failure(call.call_id, error))
+        except Exception:
+            self.send(create_failure(call.call_id, UnavailableError("internal error; see the peer's log")))
+            raise
+        finally:
+            self._answering_count -= 1
+
+    def _handle_close(self) -> None:
+        logger.debug("%s", self.create_closed_error())
+        self._is_settled.set()
+        self._is_writable.set()
+        for call_id in self._pending_calls:
+            self._complete_call(call_id, None)
+        callbacks, self._close_callbacks = self._close_callbacks, []
+        for callback in callbacks:
+            self._loop.call_soon(callback, self)

@@ -1,0 +1,91 @@
+"""A node's listener and dialler."""
+
+import asyncio
+import collections
+import functools
+import ssl
+
+from shardex.errors import OverloadedError, UnavailableError
+from shardex.transport.connection import Connection
+from shardex.transport.dispatcher import Dispatcher
+from shardex.transport.tls import Credentials, create_context
+from shardex.trust.identity import Role
+
+__all__ = ["Credentials", "Endpoint"]
+
+CONNECT_TIMEOUT_S = 5.0
+MAX_CONNECTIONS_PER_MEMBER = 16
+_LISTEN_BACKLOG = 4096
+
+
+class Endpoint(Dispatcher):
+    def __init__(self, credentials: Credentials) -> None:
+        super().__init__()
+        self.connections: set[Connection] = set()
+        self._credentials = credentials
+        self._contexts: dict[tuple[bool, bool], ssl.SSLContext] = {}
+        self._servers: list[asyncio.Server] = []
+        self._connection_counts: collections.Counter[str] = collections.Counter()
+        self.on_connect(self._add_connection)
+
+    def set_credentials(self, credentials: Credentials) -> None:
+        """Use a renewed certificate for new connections."""
+        self._credentials = credentials
+        self._contexts.clear()
+
+    async def listen(self, host: str, port: int, allow_anonymous: bool = False) -> int:
+        """Accept connections, and return the port; `port` 0 selects a free one."""
+        factory = functools.partial(self._create_connection, True, allow_anonymous)
+        try:
+            server = await asyncio.get_running_loop().create_server(factory, host, port, backlog=_LISTEN_BACKLOG)
+        except OSError as error:
+            raise UnavailableError(f"cannot listen on {host}:{port}: {error}") from None
+        self._servers.append(server)
+        bound_port: int = server.sockets[0].getsockname()[1]
+        return bound_port
+
+    async def connect(self, host: str, port: int, role: Role | None = None, node_id: str | None = None) -> Connection:
+        """Dial a peer whose certificate must have `role` and `node_id`, where given."""
+        factory = functools.partial(self._create_connection, False, False)
+        try:
+            async with asyncio.timeout(CONNECT_TIMEOUT_S):
+                _, connection = await asyncio.get_running_loop().create_connection(factory, host, port)
+        except (OSError, ValueError, OverflowError) as error:
+            raise UnavailableError(f"cannot connect to {host}:{port}: {str(error) or 'timed out'}") from None
+        try:
+            await connection.wait_open()
+            if role not in (None, connection.peer_role) or node_id not in (None, connection.peer_id):
+                raise UnavailableError(
+                    f"{host}:{port} is {connection.peer_role} {connection.peer_id}, expected {role} {node_id or ''}"
+                )
+        except BaseException:
+            connection.close()
+            raise
+        return connection
+
+    def close(self) -> None:
+        for server in self._servers:
+            server.close()
+        for connection in list(self.connections):
+            connection.flush()
+            connection.close()
+
+    def _create_connection(self, is_server: bool, allow_anonymous: bool) -> Connection:
+        key = (is_server, allow_anonymous)
+        if key not in self._contexts:
+            self._contexts[key] = create_context(self._credentials, *key)
+        return Connection(self._contexts[key], self)
+
+    def _add_connection(self, connection: Connection) -> None:
+        self.connections.add(connection)
+        self._connection_counts[connection.peer_id] += 1
+        connection.on_close(self._remove_connection)
+        is_member = connection.peer_role == Role.MEMBER
+        if is_member and self._connection_counts[connection.peer_id] > MAX_CONNECTIONS_PER_MEMBER:
+            raise OverloadedError(f"member has more than {MAX_CONNECTIONS_PER_MEMBER} connections")
+
+    def _remove_connection(self, connection: Connection) -> None:
+        self.connections.discard(connection)
+        self._connection_counts[connection.peer_id] -= 1
+        if not self._connection_counts[connection.peer_id]:
+            del self._connection_counts[connection.peer_id]

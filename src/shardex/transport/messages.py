@@ -1,0 +1,66 @@
+"""Base classes of wire messages, and the envelope of a remote call."""
+
+import functools
+import types
+import typing
+from typing import Any, Generic, TypeVar
+
+import msgspec
+from msgspec import Raw, Struct
+
+from shardex import errors
+
+ResponseT = TypeVar("ResponseT")
+MAX_ERROR_LENGTH = 1000
+
+_ERROR_TYPES = {name: value for name, value in vars(errors).items() if isinstance(value, type)}
+
+
+class NodeAddress(Struct, frozen=True, array_like=True):
+    node_id: str
+    host: str
+    port: int
+
+
+class Message(Struct, array_like=True, tag=True):
+    """A one-way message. The class name is its tag on the wire."""
+
+
+class Request(Struct, Generic[ResponseT], array_like=True, tag=True):
+    """The body of a remote call that returns a `ResponseT`. The class name is its tag on the wire."""
+
+
+class Call(Message):
+    call_id: int
+    body: Raw
+
+
+class Reply(Message):
+    call_id: int
+    body: Raw
+
+
+class Failure(Message):
+    call_id: int
+    error_type: str
+    text: str
+
+    def create_error(self) -> errors.ShardexError:
+        error: errors.ShardexError = _ERROR_TYPES.get(self.error_type, errors.ShardexError)(
+            self.text[:MAX_ERROR_LENGTH]
+        )
+        return error
+
+
+def create_failure(call_id: int, error: errors.ShardexError) -> Failure:
+    """Describe `error` by its nearest base class that every node knows."""
+    error_type = next(base.__name__ for base in type(error).__mro__ if base.__name__ in _ERROR_TYPES)
+    return Failure(call_id, error_type, str(error)[:MAX_ERROR_LENGTH])
+
+
+@functools.cache
+def get_response_decoder(request_type: type) -> msgspec.msgpack.Decoder[Any]:
+    """Return the decoder of `T` for a direct subclass of `Request[T]`."""
+    (base,) = request_type.__orig_bases__  # type: ignore[attr-defined]
+    (response_type,) = typing.get_args(base)
+    return msgspec.msgpack.Decoder(None if response_type is types.NoneType else response_type)

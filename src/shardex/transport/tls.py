@@ -1,0 +1,145 @@
+"""A TLS 1.3 byte stream over a plain asyncio transport.
+
+Memory BIOs cost about a quarter of the CPU of uvloop's own TLS layer per small frame.
+"""
+
+import asyncio
+import socket
+import ssl
+from pathlib import Path
+from typing import NamedTuple, cast
+
+from shardex.errors import ShardexError, UnavailableError
+from shardex.trust.identity import Role
+
+HANDSHAKE_TIMEOUT_S = 20.0
+DEAD_PEER_TIMEOUT_S = 20
+APPLICATION_PROTOCOL = "shardex/1"
+_RECORD_SIZE_BYTES = 16384
+# A memory BIO never shrinks, so large writes and reads pass through it in slices.
+_SLICE_SIZE_BYTES = 4 * _RECORD_SIZE_BYTES
+
+
+class Credentials(NamedTuple):
+    authority_pem: str
+    certificate_path: Path | None  # The certificate and its private key; None for an anonymous client.
+
+
+def create_context(credentials: Credentials, is_server: bool, allow_anonymous: bool = False) -> ssl.SSLContext:
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER if is_server else ssl.PROTOCOL_TLS_CLIENT)
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    context.check_hostname = False  # A peer is identified by its node ID and role, not by its address.
+    context.verify_mode = ssl.CERT_OPTIONAL if allow_anonymous else ssl.CERT_REQUIRED
+    context.load_verify_locations(cadata=credentials.authority_pem)
+    context.set_alpn_protocols([APPLICATION_PROTOCOL])
+    if is_server:
+        context.num_tickets = 0
+    if credentials.certificate_path:
+        context.load_cert_chain(credentials.certificate_path)
+    return context
+
+
+def _configure_socket(peer_socket: socket.socket) -> None:
+    """Make the kernel close a connection whose peer has been unreachable for DEAD_PEER_TIMEOUT_S."""
+    peer_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    options = {"TCP_KEEPIDLE": 15, "TCP_KEEPINTVL": 3, "TCP_USER_TIMEOUT": DEAD_PEER_TIMEOUT_S * 1000}
+    for name, value in options.items():
+        if hasattr(socket, name):
+            peer_socket.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)
+
+
+class TlsStream(asyncio.Protocol):
+    """Subclasses implement `_handle_open`, `_handle_plaintext` and `_handle_close`."""
+
+    def __init__(self, context: ssl.SSLContext) -> None:
+        self.peer_id = ""
+        self.peer_role = Role.ANONYMOUS
+        self.peer_host = ""
+        self.is_closed = False
+        self.close_reason = "closed by the peer"
+        self._loop = asyncio.get_running_loop()
+        self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
+        self._tls = context.wrap_bio(
+            self._incoming, self._outgoing, server_side=context.protocol == ssl.PROTOCOL_TLS_SERVER
+        )
+        self._handshake_timer: asyncio.TimerHandle | None = None
+
+    def close(self, reason: str = "closed locally") -> None:
+        """Close the stream and discard unsent data."""
+        if not self.is_closed:
+            self.close_reason = reason
+            self._transport.abort()
+            self.connection_lost(None)
+
+    def create_closed_error(self) -> UnavailableError:
+        return UnavailableError(f"connection to {self.peer_role} {self.peer_id[:12]} lost: {self.close_reason}")
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        self._handshake_timer = self._loop.call_later(HANDSHAKE_TIMEOUT_S, self.close, "TLS handshake timed out")
+        self.peer_host = (transport.get_extra_info("peername") or [""])[0]
+        _configure_socket(transport.get_extra_info("socket"))
+        self.data_received(b"")
+
+    def connection_lost(self, error: Exception | None) -> None:
+        if not self.is_closed:
+            self.is_closed = True
+            if self._handshake_timer:
+                self._handshake_timer.cancel()
+            self._handle_close()
+
+    def data_received(self, data: bytes) -> None:
+        try:
+            if len(data) <= _SLICE_SIZE_BYTES:
+                self._decrypt(data)
+            else:
+                view = memoryview(data)
+                for offset in range(0, len(view), _SLICE_SIZE_BYTES):
+                    self._decrypt(view[offset : offset + _SLICE_SIZE_BYTES])
+        except (ssl.SSLError, ShardexError) as error:
+            if not self.is_closed and (alert := self._outgoing.read()):
+                self._transport.write(alert)
+            self.close(str(error))
+
+    def _decrypt(self, ciphertext: bytes | memoryview) -> None:
+        self._incoming.write(ciphertext)
+        try:
+            if self._handshake_timer:
+                self._continue_handshake(self._handshake_timer)
+            while self._incoming.pending and not self.is_closed:
+                plaintext = self._tls.read(_RECORD_SIZE_BYTES)
+                if not plaintext:
+                    raise self.create_closed_error()
+                self._handle_plaintext(plaintext)
+        except ssl.SSLWantReadError:
+            pass
+
+    def _continue_handshake(self, timer: asyncio.TimerHandle) -> None:
+        try:
+            self._tls.do_handshake()
+        finally:
+            if not self.is_closed:
+                self._transport.write(self._outgoing.read())
+        if self._tls.selected_alpn_protocol() != APPLICATION_PROTOCOL:
+            raise UnavailableError(f"the peer does not support protocol {APPLICATION_PROTOCOL}")
+        if certificate := self._tls.getpeercert():
+            subject = dict(cast(tuple[str, str], names[0]) for names in certificate["subject"])
+            self.peer_id, self.peer_role = subject["commonName"], Role(subject["organizationalUnitName"])
+        timer.cancel()
+        self._handshake_timer = None
+        self._handle_open()
+
+    def _write(self, plaintext: bytearray) -> None:
+        view = memoryview(plaintext)
+        for offset in range(0, len(view), _SLICE_SIZE_BYTES):
+            self._tls.write(view[offset : offset + _SLICE_SIZE_BYTES])  # type: ignore[arg-type]
+            self._transport.write(self._outgoing.read())
+
+    def _handle_open(self) -> None:
+        raise NotImplementedError
+
+    def _handle_plaintext(self, plaintext: bytes) -> None:
+        raise NotImplementedError
+
+    def _handle_close(self) -> None:
+        raise NotImplementedError
