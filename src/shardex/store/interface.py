@@ -3,8 +3,11 @@
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple, Protocol
 
+from shardex.errors import InvalidInputError, TooLargeError
+
 MAX_TRANSACTION_SIZE_BYTES = 8 << 20
-MAX_TRANSACTION_OPERATION_COUNT = 1024
+MAX_TRANSACTION_OPERATION_COUNT = 1024  # Puts plus deletes; conditions have the same limit.
+MAX_KEY_LENGTH = 1024
 
 
 class Entry(NamedTuple):
@@ -43,3 +46,26 @@ class Store(Protocol):
         """
 
     async def close(self) -> None: ...
+
+
+def validate_transaction(conditions: Mapping[str, int], puts: Mapping[str, bytes], deletes: Sequence[str]) -> None:
+    """Raise InvalidInputError for a transaction that some store would refuse."""
+    operation_count = max(len(conditions), len(puts) + len(deletes))
+    if operation_count > MAX_TRANSACTION_OPERATION_COUNT:
+        raise TooLargeError(f"transaction operation_count={operation_count} exceeds {MAX_TRANSACTION_OPERATION_COUNT}")
+    keys = [*conditions, *puts, *deletes]
+    for key in keys:
+        if not 0 < len(key) <= MAX_KEY_LENGTH or not key.isprintable():
+            raise InvalidInputError(f"key={key[:80]!r} must have 1 to {MAX_KEY_LENGTH} printable characters")
+    size_bytes = sum(map(len, keys)) + sum(map(len, puts.values()))
+    if size_bytes > MAX_TRANSACTION_SIZE_BYTES:
+        raise TooLargeError(f"transaction size_bytes={size_bytes} exceeds {MAX_TRANSACTION_SIZE_BYTES}")
+    if conflicting_keys := puts.keys() & deletes:
+        raise InvalidInputError(f"transaction both puts and deletes key={min(conflicting_keys)!r}")
+
+
+def get_key_range(selector: Selector) -> tuple[str, str]:
+    """Return the half-open range of keys that `selector` covers. Keys are printable, so they sort inside it."""
+    if selector.is_prefix:
+        return selector.key or " ", selector.key + "\U0010ffff"
+    return selector.key, selector.key + "\x01"

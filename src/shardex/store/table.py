@@ -1,0 +1,201 @@
+"""Typed rows on a store, with a local mirror."""
+
+import asyncio
+from collections.abc import Callable, Iterable, Mapping
+from typing import Generic, TypeVar
+
+import msgspec
+
+from shardex.errors import InvalidInputError, UnavailableError
+from shardex.store.interface import Selector, Snapshot, Store
+
+RowT = TypeVar("RowT")
+
+MAX_UPDATE_ATTEMPT_COUNT = 100
+BATCH_ROW_COUNT = 1000
+BATCH_SIZE_BYTES = 1 << 20
+
+
+class Transaction:
+    """Conditions and writes, on any tables or plain keys, that commit atomically."""
+
+    def __init__(self, store: Store) -> None:
+        self._store = store
+        self.conditions: dict[str, int] = {}
+        self.puts: dict[str, bytes] = {}
+        self.deletes: list[str] = []
+
+    async def commit(self) -> int | None:
+        """Return the new revision, or None if a condition failed. See Store.transact."""
+        return await self._store.transact(self.conditions, self.puts, self.deletes)
+
+
+class Table(Generic[RowT]):
+    """Rows of `row_type`, stored as a version byte and MessagePack under the key prefix `name/`.
+
+    `rows` and `revisions` mirror the table as of the store revision `revision`. Only `refresh` changes them;
+    the table's own writes do not. Callers must not modify a mirrored row.
+    """
+
+    def __init__(self, store: Store, name: str, row_type: type[RowT], version: int = 1) -> None:
+        self.store = store
+        self.name = name
+        self.rows: dict[str, RowT] = {}
+        self.revisions: dict[str, int] = {}
+        self.revision = 0
+        self._version_byte = bytes([version])
+        self._decoder = msgspec.msgpack.Decoder(row_type)
+        self._row_prefix = f"{name}/rows/"
+        self._write_marker_key = f"{name}/written"  # Rewritten by every write.
+        self._delete_marker_key = f"{name}/deleted"  # Rewritten by every deletion.
+        self._listeners: list[Callable[[str, RowT | None], None]] = []
+        self._refresh_lock = asyncio.Lock()
+        self._next_refresh: asyncio.Task[None] | None = None
+
+    async def get(self, key: str) -> RowT | None:
+        """Read one row from the store, not from the mirror."""
+        row, _ = await self.get_with_revision(key)
+        return row
+
+    async def get_with_revision(self, key: str) -> tuple[RowT | None, int]:
+        """Return the row and the revision that wrote it, or (None, 0)."""
+        snapshot = await self.store.read(Selector(self._row_prefix + key))
+        entry = snapshot.entries.get(self._row_prefix + key)
+        return (self._decode_row(key, entry.value), entry.revision) if entry else (None, 0)
+
+    async def put(self, key: str, row: RowT) -> None:
+        await self.write({key: row})
+
+    async def delete(self, key: str) -> None:
+        await self.write({}, [key])
+
+    async def insert(self, key: str, row: RowT) -> bool:
+        """Write `row` unless `key` exists. Return whether this call wrote it."""
+        return await self.compare_and_swap(key, 0, row) is not None
+
+    async def compare_and_swap(self, key: str, expected_revision: int, row: RowT) -> int | None:
+        """Write `row` if `key` has `expected_revision` (0: absent). Return the new revision, or None."""
+        transaction = Transaction(self.store)
+        self.add_condition(transaction, key, expected_revision)
+        self.add_put(transaction, key, row)
+        return await transaction.commit()
+
+    async def update(self, key: str, function: Callable[[RowT | None], RowT | None]) -> RowT | None:
+        """Atomically replace the row (None if absent) with `function(row)`, and return the row now stored.
+
+        If `function` returns None, nothing is written. It is called again after each conflict.
+        """
+        for _ in range(MAX_UPDATE_ATTEMPT_COUNT):
+            row, revision = await self.get_with_revision(key)
+            new_row = function(row)
+            if new_row is None:
+                return row
+            if await self.compare_and_swap(key, revision, new_row) is not None:
+                return new_row
+        raise UnavailableError(f"table={self.name} key={key}: {MAX_UPDATE_ATTEMPT_COUNT} conflicting updates")
+
+    async def write(
+        self, puts: Mapping[str, RowT], deletes: Iterable[str] = (), conditions: Mapping[str, int] | None = None
+    ) -> bool:
+        """Write any number of rows, in as many transactions as needed; the whole is not atomic.
+
+        Every transaction requires `conditions`, whose keys are store keys (see `get_store_key`). Return False at
+        the first that fails them.
+        """
+        changes = [(key, self._encode_row(row)) for key, row in puts.items()] + [(key, b"") for key in deletes]
+        while changes:
+            transaction = Transaction(self.store)
+            transaction.conditions.update(conditions or {})
+            row_count = size_bytes = 0
+            while changes and row_count < BATCH_ROW_COUNT and size_bytes < BATCH_SIZE_BYTES:
+                key, value = changes.pop()
+                self._add_change(transaction, key, value)
+                row_count += 1
+                size_bytes += len(value)
+            if await transaction.commit() is None:
+                return False
+        return True
+
+    def get_store_key(self, key: str) -> str:
+        return self._row_prefix + key
+
+    def add_condition(self, transaction: Transaction, key: str, expected_revision: int) -> None:
+        transaction.conditions[self._row_prefix + key] = expected_revision
+
+    def add_put(self, transaction: Transaction, key: str, row: RowT) -> None:
+        self._add_change(transaction, key, self._encode_row(row))
+
+    def add_delete(self, transaction: Transaction, key: str) -> None:
+        self._add_change(transaction, key, b"")
+
+    def add_listener(self, listener: Callable[[str, RowT | None], None]) -> None:
+        """Call `listener(key, row)` after a refresh, for each row that it changed; `row` is None if deleted."""
+        self._listeners.append(listener)
+
+    async def refresh(self) -> None:
+        """Bring the mirror up to date, by a linearizable read that begins after this call does.
+
+        Concurrent callers share one read. It reads one key if nothing changed, the changed rows after a write,
+        and all rows after a deletion.
+        """
+        if self._next_refresh is None:
+            self._next_refresh = asyncio.create_task(self._run_next_refresh())
+            # Marks the exception as retrieved, in case every caller was cancelled.
+            self._next_refresh.add_done_callback(lambda task: task.cancelled() or task.exception())
+        await asyncio.shield(self._next_refresh)
+
+    async def _run_next_refresh(self) -> None:
+        async with self._refresh_lock:
+            self._next_refresh = None  # Later callers cannot share a read that has begun.
+            start_revision = self.revision + 1
+            snapshot = await self.store.read(Selector(self._write_marker_key, min_revision=start_revision))
+            if not snapshot.entries:
+                self.revision = max(self.revision, snapshot.revision)
+                return
+            snapshot = await self.store.read(
+                Selector(self._delete_marker_key, min_revision=start_revision),
+                Selector(self._row_prefix, is_prefix=True, min_revision=start_revision),
+            )
+            has_deletions = snapshot.entries.pop(self._delete_marker_key, None) is not None and bool(self.rows)
+            if has_deletions:
+                snapshot = await self.store.read(Selector(self._row_prefix, is_prefix=True))
+            self._apply_snapshot(snapshot, is_complete=has_deletions)
+
+    def _apply_snapshot(self, snapshot: Snapshot, is_complete: bool) -> None:
+        entries = {key.removeprefix(self._row_prefix): entry for key, entry in snapshot.entries.items()}
+        changed_rows = {
+            key: self._decode_row(key, entry.value)
+            for key, entry in entries.items()
+            if entry.revision != self.revisions.get(key)
+        }
+        deleted_keys = self.rows.keys() - entries.keys() if is_complete else set()
+        for key in deleted_keys:
+            del self.rows[key], self.revisions[key]
+        self.rows.update(changed_rows)
+        self.revisions.update({key: entries[key].revision for key in changed_rows})
+        self.revision = snapshot.revision
+        for listener in self._listeners:
+            for key in (*deleted_keys, *changed_rows):
+                listener(key, changed_rows.get(key))
+
+    def _add_change(self, transaction: Transaction, key: str, value: bytes) -> None:
+        """Add a put of an encoded row, or a deletion if `value` is empty."""
+        transaction.puts[self._write_marker_key] = b""
+        if value:
+            transaction.puts[self._row_prefix + key] = value
+        else:
+            transaction.puts[self._delete_marker_key] = b""
+            transaction.deletes.append(self._row_prefix + key)
+
+    def _encode_row(self, row: RowT) -> bytes:
+        return self._version_byte + msgspec.msgpack.encode(row)
+
+    def _decode_row(self, key: str, value: bytes) -> RowT:
+        if value[:1] != self._version_byte:
+            raise InvalidInputError(
+                f"table={self.name} key={key} has version=0x{value[:1].hex()}; expected 0x{self._version_byte.hex()}"
+            )
+        try:
+            return self._decoder.decode(memoryview(value)[1:])
+        except msgspec.DecodeError as error:
+            raise InvalidInputError(f"table={self.name} key={key} is malformed: {error}") from None
