@@ -61,6 +61,10 @@ class FileEntry(Record):
     path: str
     shards: tuple[Shard, ...]
 
+    @property
+    def size_bytes(self) -> int:
+        return sum(shard.size_bytes for shard in self.shards)
+
 
 class BlockEntry(Record):
     """Layers `start_layer` to `stop_layer`, exclusive, in one safetensors file.
@@ -84,6 +88,11 @@ class Manifest(Record):
     eos_token_ids: tuple[int, ...]
     credit_per_token: int  # Paid to each block's member for each position that it computes.
     chunk_size_bytes: int = CHUNK_SIZE_BYTES
+
+    @property
+    def files(self) -> tuple[FileEntry, ...]:
+        """The block files, in order, then the metadata files."""
+        return (*(block.file for block in self.blocks), *self.metadata_files)
 
 
 class SignedManifest(Record):

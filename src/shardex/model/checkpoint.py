@@ -1,0 +1,94 @@
+"""A Hugging Face model directory, checked and described without reading its weights."""
+
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+
+from shardex.errors import InvalidInputError
+from shardex.model import safetensors_format
+from shardex.model.huggingface_config import ModelConfig, read_config, read_json
+from shardex.model.layout import EMBEDDING_NAME, OUTPUT_HEAD_NAME, get_tensor_shapes
+
+WEIGHTS_FILE_NAME = "model.safetensors"
+INDEX_FILE_NAME = "model.safetensors.index.json"
+# Old checkpoints store this buffer; transformers ignores it and derives it from config.json.
+_IGNORED_TENSOR_SUFFIX = ".rotary_emb.inv_freq"
+
+
+class StoredTensor(NamedTuple):
+    path: Path
+    offset: int
+    info: safetensors_format.TensorInfo
+
+
+class Checkpoint(NamedTuple):
+    config: ModelConfig
+    tensors: dict[str, StoredTensor]  # Exactly the tensors of the architecture.
+
+
+class _Index(msgspec.Struct):
+    weight_map: dict[str, str]
+
+
+def open_checkpoint(directory: Path) -> Checkpoint:
+    """Raise InvalidInputError, naming the file, setting or tensor, unless a block computes this model correctly."""
+    config = read_config(directory)
+    tensors: dict[str, StoredTensor] = {}
+    for file_name in _list_weight_files(directory):
+        for name, tensor in _locate_tensors(directory / file_name).items():
+            # `shardex fetch` exports a tied embedding twice.
+            if name in tensors and not (config.architecture.has_tied_embeddings and name == EMBEDDING_NAME):
+                raise InvalidInputError(f"{tensor.path}: tensor {name} is also in {tensors[name].path.name}")
+            tensors[name] = tensor
+    if OUTPUT_HEAD_NAME in tensors:
+        # Like transformers, prefer a stored output head to tie_word_embeddings.
+        architecture = msgspec.structs.replace(config.architecture, has_tied_embeddings=False)
+        config = msgspec.structs.replace(config, architecture=architecture)
+    _check_shapes(directory, config, tensors)
+    return Checkpoint(config, tensors)
+
+
+def _list_weight_files(directory: Path) -> list[str]:
+    if (directory / WEIGHTS_FILE_NAME).exists():
+        return [WEIGHTS_FILE_NAME]
+    index_path = directory / INDEX_FILE_NAME
+    if not index_path.exists():
+        raise InvalidInputError(
+            f"{directory} has neither {WEIGHTS_FILE_NAME} nor {INDEX_FILE_NAME}; only safetensors weights are supported"
+        )
+    file_names = sorted(set(read_json(index_path, _Index).weight_map.values()))
+    for file_name in file_names:
+        if "/" in file_name or "\0" in file_name:
+            raise InvalidInputError(f"{index_path}: {file_name!r} is not a file name in the model directory")
+    return file_names
+
+
+def _locate_tensors(path: Path) -> dict[str, StoredTensor]:
+    try:
+        with path.open("rb") as file:
+            data_offset = safetensors_format.get_data_offset(file.read(safetensors_format.LENGTH_SIZE_BYTES))
+            file.seek(0)
+            header = safetensors_format.parse_header(file.read(data_offset), path.stat().st_size)
+    except OSError as error:
+        raise InvalidInputError(f"{path}: {error.strerror}") from None
+    except InvalidInputError as error:
+        raise InvalidInputError(f"{path}: {error}") from None
+    return {
+        name: StoredTensor(path, data_offset + info.data_offsets[0], info)
+        for name, info in header.items()
+        if not name.endswith(_IGNORED_TENSOR_SUFFIX)
+    }
+
+
+def _check_shapes(directory: Path, config: ModelConfig, tensors: dict[str, StoredTensor]) -> None:
+    shapes = get_tensor_shapes(config.architecture, range(config.architecture.layer_count))
+    for name, tensor in tensors.items():
+        if name not in shapes:
+            raise InvalidInputError(f"{tensor.path}: tensor {name} is not part of the Llama model in config.json")
+        if tensor.info.shape != shapes[name]:
+            raise InvalidInputError(
+                f"{tensor.path}: tensor {name} has shape={tensor.info.shape}; config.json implies {shapes[name]}"
+            )
+    if missing_names := [name for name in shapes if name not in tensors]:
+        raise InvalidInputError(f"{directory}: tensor {missing_names[0]} is missing ({len(missing_names)} in total)")

@@ -1,0 +1,58 @@
+"""Which tensors each block holds, and how layers are divided among blocks."""
+
+import itertools
+import math
+
+from shardex.errors import InvalidInputError
+from shardex.manifest.schema import Architecture
+
+EMBEDDING_NAME = "model.embed_tokens.weight"
+OUTPUT_HEAD_NAME = "lm_head.weight"
+
+Shapes = dict[str, tuple[int, ...]]
+
+
+def get_tensor_shapes(architecture: Architecture, layers: range) -> Shapes:
+    """Return the Hugging Face name and the shape of each tensor of the block that holds `layers`."""
+    embedding_shape = (architecture.vocabulary_size, architecture.hidden_size)
+    shapes: Shapes = {EMBEDDING_NAME: embedding_shape} if layers.start == 0 else {}
+    for layer_index in layers:
+        for name, shape in _get_layer_shapes(architecture).items():
+            shapes[f"model.layers.{layer_index}.{name}.weight"] = shape
+    if layers.stop == architecture.layer_count:
+        shapes["model.norm.weight"] = (architecture.hidden_size,)
+        shapes[EMBEDDING_NAME if architecture.has_tied_embeddings else OUTPUT_HEAD_NAME] = embedding_shape
+    return shapes
+
+
+def _get_layer_shapes(architecture: Architecture) -> Shapes:
+    hidden_size, intermediate_size = architecture.hidden_size, architecture.intermediate_size
+    query_size = architecture.head_count * architecture.head_size
+    key_size = architecture.kv_head_count * architecture.head_size
+    return {
+        "input_layernorm": (hidden_size,),
+        "self_attn.q_proj": (query_size, hidden_size),
+        "self_attn.k_proj": (key_size, hidden_size),
+        "self_attn.v_proj": (key_size, hidden_size),
+        "self_attn.o_proj": (hidden_size, query_size),
+        "post_attention_layernorm": (hidden_size,),
+        "mlp.gate_proj": (intermediate_size, hidden_size),
+        "mlp.up_proj": (intermediate_size, hidden_size),
+        "mlp.down_proj": (hidden_size, intermediate_size),
+    }
+
+
+def partition_layers(architecture: Architecture, block_count: int) -> list[range]:
+    """Divide the layers into `block_count` non-empty blocks so that the largest cost is minimal.
+
+    A block's cost is its multiplications per generated token. The output head counts; the embedding is a lookup.
+    """
+    if block_count > architecture.layer_count:
+        raise InvalidInputError(f"block_count={block_count} exceeds layer_count={architecture.layer_count}")
+    layer_cost = sum(map(math.prod, _get_layer_shapes(architecture).values()))
+    head_costs = [0] * (block_count - 1) + [architecture.vocabulary_size * architecture.hidden_size]
+    layer_counts = [1] * block_count
+    for _ in range(architecture.layer_count - block_count):
+        index = min(range(block_count), key=lambda index: layer_counts[index] * layer_cost + head_costs[index])
+        layer_counts[index] += 1
+    return [range(*bounds) for bounds in itertools.pairwise(itertools.accumulate(layer_counts, initial=0))]
