@@ -13,7 +13,7 @@ class Record(Struct, frozen=True, forbid_unknown_fields=True):
     """An immutable part of a manifest."""
 
 
-class RopeScaling(Record):
+class RopeScaling(Record, frozen=True):
     kind: Literal["linear", "llama3", "yarn"]
     factor: float
     original_context_length: int = 0
@@ -24,7 +24,7 @@ class RopeScaling(Record):
     attention_factor: float = 1.0
 
 
-class Architecture(Record):
+class Architecture(Record, frozen=True):
     hidden_size: int
     intermediate_size: int
     layer_count: int
@@ -39,7 +39,7 @@ class Architecture(Record):
     has_tied_embeddings: bool = False
 
 
-class NumericContract(Record):
+class NumericContract(Record, frozen=True):
     """The arithmetic that a member promises, and the inputs for which it promises it."""
 
     compute_dtype: Literal["float32"] = "float32"
@@ -50,12 +50,12 @@ class NumericContract(Record):
     max_input_rms: float = 1e4
 
 
-class Shard(Record):
+class Shard(Record, frozen=True):
     root: str  # Merkle root, in hexadecimal.
     size_bytes: int
 
 
-class FileEntry(Record):
+class FileEntry(Record, frozen=True):
     """A file, which is the concatenation of its shards."""
 
     path: str
@@ -66,7 +66,7 @@ class FileEntry(Record):
         return sum(shard.size_bytes for shard in self.shards)
 
 
-class BlockEntry(Record):
+class BlockEntry(Record, frozen=True):
     """Layers `start_layer` to `stop_layer`, exclusive, in one safetensors file.
 
     The first block also holds the embedding; the last holds the final norm and the output head.
@@ -77,7 +77,7 @@ class BlockEntry(Record):
     file: FileEntry
 
 
-class Manifest(Record):
+class Manifest(Record, frozen=True):
     format_version: int
     name: str
     signer_id: str
@@ -95,14 +95,14 @@ class Manifest(Record):
         return (*(block.file for block in self.blocks), *self.metadata_files)
 
 
-class SignedManifest(Record):
+class SignedManifest(Record, frozen=True):
     """A manifest as it is stored and sent; not yet verified."""
 
     payload: bytes
     signature: bytes
 
 
-class VerifiedManifest(Record):
+class VerifiedManifest(Record, frozen=True):
     """A manifest whose signature and limits have been checked."""
 
     manifest_id: str  # BLAKE3 digest of the payload, in hexadecimal.

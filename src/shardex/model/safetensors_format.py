@@ -111,6 +111,7 @@ class _TensorMapping(Mapping[str, NDArray[np.float32]]):
     def __getitem__(self, name: str) -> NDArray[np.float32]:
         tensor = self._tensors[name]
         data = self._data[slice(*tensor.data_offsets)]
+        values: NDArray[np.float32]
         if tensor.dtype == "BF16":
             values = np.left_shift(np.frombuffer(data, "<u2"), 16, dtype=np.uint32).view(np.float32)
         else:

@@ -1,0 +1,174 @@
+"""Turning a Hugging Face model directory into a signed manifest, in one streaming pass."""
+
+import math
+import os
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+from typing import NamedTuple
+
+from shardex.errors import InvalidInputError
+from shardex.manifest import limits
+from shardex.manifest.merkle import compute_root, hash_leaf
+from shardex.manifest.schema import (
+    CHUNK_SIZE_BYTES,
+    MANIFEST_FORMAT_VERSION,
+    MAX_SHARD_SIZE_BYTES,
+    BlockEntry,
+    FileEntry,
+    Manifest,
+    NumericContract,
+    Shard,
+    VerifiedManifest,
+)
+from shardex.manifest.signing import sign_manifest
+from shardex.model.checkpoint import Checkpoint, open_checkpoint
+from shardex.model.layout import get_tensor_shapes, partition_layers
+from shardex.model.packed_file import Extent, PackedFile
+from shardex.model.safetensors_format import ITEM_SIZES_BYTES, encode_header
+from shardex.trust.identity import Identity
+
+METADATA_FILE_NAMES = (
+    "config.json",
+    "generation_config.json",
+    "tokenizer.json",
+    "tokenizer_config.json",
+    "special_tokens_map.json",
+    "chat_template.jinja",
+)
+MIN_BLOCK_COUNT = 4
+# Without an explicit block count, a model gets the fewest blocks whose mean size is at most this.
+TARGET_BLOCK_SIZE_BYTES = 4 << 30
+_MAX_THREAD_COUNT = 8
+_TASK_SIZE_BYTES = 32 * CHUNK_SIZE_BYTES
+
+
+class PackingOptions(NamedTuple):
+    block_count: int | None = None
+    credit_per_token: int = 1
+    shard_size_bytes: int = MAX_SHARD_SIZE_BYTES
+
+
+class PackedModel(NamedTuple):
+    manifest: VerifiedManifest
+    files: dict[str, PackedFile]  # By path.
+    leaves: dict[str, list[bytes]]  # By shard root.
+
+
+def pack_model(
+    directory: Path,
+    name: str,
+    identity: Identity,
+    options: PackingOptions = PackingOptions(),  # noqa: B008
+    on_progress: Callable[[int, int], None] | None = None,
+) -> PackedModel:
+    """Check and hash the model in `directory`. Blocks, and writes nothing.
+
+    `on_progress` receives the hashed and the total number of bytes; an exception from it stops the pass.
+    """
+    _check_options(name, options)
+    checkpoint = open_checkpoint(directory)
+    metadata_files = _open_metadata_files(directory)
+    layer_ranges = partition_layers(checkpoint.config.architecture, _select_block_count(checkpoint, options))
+    files = {
+        f"model-{index + 1:05}-of-{len(layer_ranges):05}.safetensors": _create_block_file(checkpoint, layers)
+        for index, layers in enumerate(layer_ranges)
+    } | metadata_files
+    leaves: dict[str, list[bytes]] = {}
+    entries = [
+        _create_entry(path, files[path].size_bytes, file_leaves, options.shard_size_bytes, leaves)
+        for path, file_leaves in _hash_files(files, on_progress).items()
+    ]
+    manifest = Manifest(
+        format_version=MANIFEST_FORMAT_VERSION,
+        name=name,
+        signer_id=identity.node_id,
+        architecture=checkpoint.config.architecture,
+        contract=NumericContract(),
+        blocks=tuple(BlockEntry(layers.start, layers.stop, entries[i]) for i, layers in enumerate(layer_ranges)),
+        metadata_files=tuple(entries[len(layer_ranges) :]),
+        eos_token_ids=checkpoint.config.eos_token_ids,
+        credit_per_token=options.credit_per_token,
+    )
+    return PackedModel(sign_manifest(manifest, identity), files, leaves)
+
+
+def _check_options(name: str, options: PackingOptions) -> None:
+    limits.check_listing(name, options.credit_per_token)
+    limits.check_range("shard_size_bytes", options.shard_size_bytes, CHUNK_SIZE_BYTES, MAX_SHARD_SIZE_BYTES)
+    if options.shard_size_bytes % CHUNK_SIZE_BYTES:
+        raise InvalidInputError(f"shard_size_bytes={options.shard_size_bytes} is not a multiple of {CHUNK_SIZE_BYTES}")
+
+
+def _select_block_count(checkpoint: Checkpoint, options: PackingOptions) -> int:
+    block_count = checkpoint.config.block_count if options.block_count is None else options.block_count
+    if block_count is None:
+        size_bytes = sum(tensor.info.size_bytes for tensor in checkpoint.tensors.values())
+        return min(max(math.ceil(size_bytes / TARGET_BLOCK_SIZE_BYTES), MIN_BLOCK_COUNT), limits.MAX_BLOCK_COUNT)
+    limits.check_range("block_count", block_count, MIN_BLOCK_COUNT, limits.MAX_BLOCK_COUNT)
+    return block_count
+
+
+def _open_metadata_files(directory: Path) -> dict[str, PackedFile]:
+    files = {}
+    for path in (directory / name for name in METADATA_FILE_NAMES):
+        if path.is_file():
+            size_bytes = path.stat().st_size
+            limits.check_range(f"{path}: size_bytes", size_bytes, 1, limits.MAX_METADATA_FILE_SIZE_BYTES)
+            files[path.name] = PackedFile(b"", [Extent(path, 0, size_bytes)])
+    return files
+
+
+def _create_block_file(checkpoint: Checkpoint, layers: range) -> PackedFile:
+    names = get_tensor_shapes(checkpoint.config.architecture, layers)
+    # Wider items come first, so that every tensor is aligned to its item size.
+    tensors = sorted(
+        ((name, checkpoint.tensors[name]) for name in names), key=lambda item: -ITEM_SIZES_BYTES[item[1].info.dtype]
+    )
+    return PackedFile(
+        encode_header({name: (tensor.info.dtype, tensor.info.shape) for name, tensor in tensors}),
+        [
+            Extent(tensor.path, tensor.offset, tensor.info.size_bytes, name, tensor.info.dtype)
+            for name, tensor in tensors
+        ],
+    )
+
+
+def _hash_files(files: dict[str, PackedFile], on_progress: Callable[[int, int], None] | None) -> dict[str, list[bytes]]:
+    """Return the leaves of each file, in the order of `files`."""
+    tasks = [(path, offset) for path, file in files.items() for offset in range(0, file.size_bytes, _TASK_SIZE_BYTES)]
+    leaves: dict[str, list[bytes]] = {path: [] for path in files}
+    hashed_bytes, total_bytes = 0, sum(file.size_bytes for file in files.values())
+    executor = ThreadPoolExecutor(min(os.cpu_count() or 1, _MAX_THREAD_COUNT))
+    try:
+        results = executor.map(lambda task: list(_hash_range(files[task[0]], task[1])), tasks)
+        for (path, offset), task_leaves in zip(tasks, results, strict=True):
+            leaves[path] += task_leaves
+            hashed_bytes += min(_TASK_SIZE_BYTES, files[path].size_bytes - offset)
+            if on_progress:
+                on_progress(hashed_bytes, total_bytes)
+    finally:
+        executor.shutdown(cancel_futures=True)
+    return leaves
+
+
+def _hash_range(file: PackedFile, start_offset: int) -> Iterator[bytes]:
+    buffer = memoryview(bytearray(CHUNK_SIZE_BYTES))
+    for offset in range(start_offset, min(start_offset + _TASK_SIZE_BYTES, file.size_bytes), CHUNK_SIZE_BYTES):
+        chunk = buffer[: file.size_bytes - offset]
+        file.read_into(chunk, offset)
+        file.check_values(chunk, offset)
+        yield hash_leaf(chunk)
+
+
+def _create_entry(
+    path: str, size_bytes: int, leaves: list[bytes], shard_size_bytes: int, leaves_by_root: dict[str, list[bytes]]
+) -> FileEntry:
+    """Cut a file into shards, and add each shard's leaves to `leaves_by_root`."""
+    shards = []
+    for offset in range(0, size_bytes, shard_size_bytes):
+        shard_leaves = leaves[offset // CHUNK_SIZE_BYTES : (offset + shard_size_bytes) // CHUNK_SIZE_BYTES]
+        root = compute_root(shard_leaves)
+        leaves_by_root[root] = shard_leaves
+        shards.append(Shard(root, min(shard_size_bytes, size_bytes - offset)))
+    return FileEntry(path, tuple(shards))
