@@ -36,3 +36,16 @@ async def run_periodically(function: Callable[[], Awaitable[object]], interval_s
         except UnavailableError as error:
             logger.warning("%s failed: %s", getattr(function, "__qualname__", function), error)
         await asyncio.sleep(interval_s)
+
+
+async def run_together(*coroutines: Coroutine[Any, Any, object]) -> None:
+    """Run `coroutines` until one returns or raises; then cancel the others and wait for them to end."""
+    tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
+    try:
+        finished_tasks, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+    finally:
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
+    for task in finished_tasks:
+        task.result()

@@ -1,0 +1,5 @@
+"""Runs `python -m shardex`."""
+
+from shardex.cli.main import main
+
+main()

@@ -1,0 +1,27 @@
+"""Options and helpers that several commands share."""
+
+from collections.abc import Coroutine
+from pathlib import Path
+from typing import Annotated, Any, TypeVar
+
+import msgspec
+import typer
+import uvloop
+
+ResultT = TypeVar("ResultT")
+
+ClusterOption = Annotated[
+    Path, typer.Option("--cluster", envvar="SHARDEX_CLUSTER", metavar="FILE", help="The co-op's cluster.json.")
+]
+DataDirectoryOption = Annotated[
+    Path, typer.Option("--data-dir", envvar="SHARDEX_DATA_DIR", metavar="DIR", help="The data directory.")
+]
+JsonOption = Annotated[bool, typer.Option("--json", help="Print JSON.")]
+
+
+def run_async(coroutine: Coroutine[Any, Any, ResultT]) -> ResultT:
+    return uvloop.run(coroutine)
+
+
+def print_json(value: object) -> None:
+    print(msgspec.json.format(msgspec.json.encode(value)).decode())

@@ -1,0 +1,53 @@
+"""cluster.json: how commands and tests reach a co-op."""
+
+from pathlib import Path
+
+import msgspec
+from msgspec import Struct
+
+from shardex.errors import InvalidInputError
+from shardex.files import write_atomically
+from shardex.trust.identity import Role
+
+CLUSTER_FILE_NAME = "cluster.json"
+
+
+class ModelDescription(Struct):
+    name: str
+    manifest_id: str
+    directory: str  # A Hugging Face model directory.
+
+
+class NodeDescription(Struct):
+    id: str
+    role: Role
+    pid: int
+    data_dir: str
+    command: list[str]  # Restarts the node.
+    behavior: str | None = None
+
+
+class ClusterDescription(Struct):
+    api_urls: list[str] = []
+    api_key: str = ""
+    admin_key: str = ""
+    models: list[ModelDescription] = []  # Local co-ops only.
+    nodes: list[NodeDescription] = []  # Local co-ops only.
+    operator_dir: str = ""  # The authority's keys, relative to the file. Administrative commands need it.
+
+
+def read_cluster_file(path: Path) -> ClusterDescription:
+    """Read `path`, or the cluster.json in it. The result's `operator_dir` is absolute or empty."""
+    if path.is_dir():
+        path /= CLUSTER_FILE_NAME
+    try:
+        description = msgspec.json.decode(path.read_bytes(), type=ClusterDescription)
+    except (OSError, msgspec.DecodeError) as error:
+        raise InvalidInputError(f"cannot read cluster file {path}: {error}") from None
+    if description.operator_dir:
+        description.operator_dir = str((path.parent / description.operator_dir).resolve())
+    return description
+
+
+def write_cluster_file(path: Path, description: ClusterDescription) -> None:
+    write_atomically(path, msgspec.json.format(msgspec.json.encode(description)) + b"\n")

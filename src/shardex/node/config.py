@@ -1,0 +1,149 @@
+"""A node's configuration. Flags override SHARDEX_NODE_* variables, which override config.toml."""
+
+import difflib
+import json
+import os
+import re
+import tomllib
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Annotated, Any, Literal
+
+import msgspec
+from msgspec import Meta, Struct
+
+from shardex.errors import InvalidInputError
+from shardex.files import write_atomically
+from shardex.transport.messages import NodeAddress
+from shardex.trust.identity import Role
+
+CONFIG_FILE_NAME = "config.toml"
+ENVIRONMENT_PREFIX = "SHARDEX_NODE_"
+_SIZE_PATTERN = re.compile(r"(\d+(?:\.\d+)?) ?(?:([KMGT])(i?))?B?")
+
+Port = Annotated[int, Meta(ge=0, le=65535)]
+PositiveInt = Annotated[int, Meta(gt=0)]
+
+
+class NodeConfig(Struct, frozen=True, kw_only=True, omit_defaults=True):
+    """See docs/configuration.md. A limit of None means no limit."""
+
+    role: Role
+    coordinators: tuple[str, ...] = ()  # HOST:PORT of the coordinators to contact first.
+    store_url: str = ""  # Trusted roles only.
+    listen_host: str = "127.0.0.1"
+    listen_port: Port = 0  # 0 selects a free port.
+    swarm_port: Port = 0  # Shard transfers use a second port.
+    advertised_host: str = ""  # The host that peers dial; defaults to `listen_host`.
+    outbound_only: bool = False
+    log_level: Literal["debug", "info", "warning", "error"] = "info"
+    metrics_host: str = "127.0.0.1"
+    metrics_port: Port | None = None
+
+    max_memory_bytes: PositiveInt | None = None
+    max_cores: Annotated[int, Meta(ge=1, le=1024)] = 1
+    max_disk_bytes: PositiveInt | None = None
+    max_upload_bytes_per_s: PositiveInt | None = None
+    max_download_bytes_per_s: PositiveInt | None = None
+
+    # Gateways only.
+    cell: Annotated[int, Meta(ge=0)] = 0
+    api_host: str = "127.0.0.1"
+    api_port: Port = 8400
+    api_certificate_file: str = ""  # A certificate chain and its private key in PEM; enables HTTPS.
+    api_url: str = ""  # The URL that clients and other gateways use; see `get_api_url`.
+
+    # Members only, for tests and demonstrations.
+    drift: Annotated[float, Meta(ge=0.0, lt=1.0)] = 0.0
+    behavior: str = ""
+
+    def __post_init__(self) -> None:
+        for coordinator in self.coordinators:
+            parse_address(coordinator)
+
+    def get_advertised_host(self) -> str:
+        host = self.advertised_host or self.listen_host
+        if host in ("0.0.0.0", "::"):
+            raise InvalidInputError(f"listen_host={host} requires advertised_host, the host that peers dial")
+        return host
+
+    def get_api_url(self) -> str:
+        scheme = "https" if self.api_certificate_file else "http"
+        host = self.get_advertised_host() if self.api_host in ("0.0.0.0", "::") else self.api_host
+        return self.api_url or f"{scheme}://{format_address(host, self.api_port)}"
+
+
+def parse_address(text: str) -> NodeAddress:
+    """Parse HOST:PORT into an address with an empty node ID."""
+    host, _, port = text.rpartition(":")
+    if not host or not port.isdecimal() or not 0 < int(port) <= 65535:
+        raise InvalidInputError(f"address={text!r} is not HOST:PORT")
+    return NodeAddress("", host.strip("[]"), int(port))
+
+
+def format_address(host: str, port: int) -> str:
+    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+
+
+def parse_size(text: str) -> int:
+    """Parse a byte count such as 1048576, 500MB or 1.5GiB."""
+    if not (match := _SIZE_PATTERN.fullmatch(text)):
+        raise InvalidInputError(f"size={text!r} is not a byte count such as 1048576, 500MB or 1.5GiB")
+    number, prefix, is_binary = match.groups()
+    multiplier: int = (1024 if is_binary else 1000) ** ("KMGT".index(prefix) + 1) if prefix else 1
+    return round(float(number) * multiplier)
+
+
+def create_config(values: Mapping[str, Any]) -> NodeConfig:
+    """Validate `values`, each of which may be given as text."""
+    parsed = {key: _parse_value(key, value) for key, value in values.items()}
+    try:
+        return msgspec.convert(parsed, NodeConfig, strict=False)
+    except msgspec.ValidationError as error:
+        raise InvalidInputError(f"invalid configuration: {error}") from None
+
+
+def load_config(data_directory: Path, overrides: Mapping[str, Any] | None = None) -> NodeConfig:
+    """Merge the node's config.toml, the environment and `overrides`."""
+    environment = {
+        name.removeprefix(ENVIRONMENT_PREFIX).lower(): value
+        for name, value in os.environ.items()
+        if name.startswith(ENVIRONMENT_PREFIX)
+    }
+    return create_config({**read_config_file(data_directory), **environment, **(overrides or {})})
+
+
+def read_config_file(data_directory: Path) -> dict[str, Any]:
+    path = data_directory / CONFIG_FILE_NAME
+    try:
+        return tomllib.loads(path.read_text())
+    except FileNotFoundError:
+        raise InvalidInputError(f"{path} does not exist; `shardex join` or `shardex provision` creates it") from None
+    except (tomllib.TOMLDecodeError, UnicodeDecodeError) as error:
+        raise InvalidInputError(f"{path} is not valid TOML: {error}") from None
+
+
+def save_config(data_directory: Path, config: NodeConfig) -> None:
+    # Every value is a string, number, boolean or array of strings, whose JSON form is also TOML.
+    lines = [f"{key} = {json.dumps(value, ensure_ascii=False)}\n" for key, value in msgspec.to_builtins(config).items()]
+    write_atomically(data_directory / CONFIG_FILE_NAME, "".join(lines).encode())
+
+
+def parse_assignments(assignments: list[str]) -> dict[str, str]:
+    """Parse the KEY=VALUE arguments of --set."""
+    for assignment in assignments:
+        if "=" not in assignment:
+            raise InvalidInputError(f"--set {assignment!r} is not KEY=VALUE")
+    return dict(assignment.split("=", 1) for assignment in assignments)
+
+
+def _parse_value(key: str, value: Any) -> Any:
+    if key not in NodeConfig.__struct_fields__:
+        suggestions = difflib.get_close_matches(key, NodeConfig.__struct_fields__, n=1)
+        hint = f"; did you mean {suggestions[0]!r}?" if suggestions else ""
+        raise InvalidInputError(f"unknown configuration key {key!r}{hint}")
+    if isinstance(value, str) and key == "coordinators":
+        return value.split(",")
+    if isinstance(value, str) and "_bytes" in key:
+        return parse_size(value)
+    return value

@@ -1,0 +1,122 @@
+"""The files in a node's data directory. Only their owner can read them."""
+
+import base64
+import contextlib
+import fcntl
+import os
+from collections.abc import Iterator
+from pathlib import Path
+
+import msgspec
+from msgspec import Struct
+
+from shardex.errors import InvalidInputError, UnavailableError
+from shardex.files import write_atomically
+from shardex.transport.endpoint import Credentials
+from shardex.transport.messages import NodeAddress
+from shardex.trust.identity import Identity
+from shardex.trust.revocation import SignedRevocation
+
+_TRUST_FORMAT_VERSION = 1
+_KEY_PREFIX = "shardex-ed25519-1:"
+_EXPIRY_PREFIX = "expires_at_s="
+# RFC 8410: the PKCS #8 encoding of an Ed25519 private key is this prefix followed by the seed.
+_PKCS8_PREFIX = bytes.fromhex("302e020100300506032b657004220420")
+
+
+class SavedTrust(Struct):
+    """What a node has learnt from coordinators. A lease is never saved."""
+
+    format_version: int = _TRUST_FORMAT_VERSION
+    revocations: list[SignedRevocation] = []
+    coordinators: list[NodeAddress] = []
+
+
+class NodeDirectory:
+    def __init__(self, path: Path) -> None:
+        self.path = path
+        self.identity_path = path / "identity.key"
+        self.certificate_path = path / "certificate.pem"
+        self.authority_path = path / "authority.pem"
+        self.authority_key_path = path / "authority.key"  # Coordinators and operators only.
+        self.store_authority_path = path / "store-authority.pem"  # Trusted roles on etcd only.
+        self.store_certificate_path = path / "store-certificate.pem"
+        self.invitation_path = path / "invitation.txt"  # Kept, to enrol again if the certificate expires.
+        self.trust_path = path / "trust.msgpack"
+        self.lock_path = path / "node.lock"  # Holds the process ID of the running node.
+
+    def create(self) -> None:
+        self.path.mkdir(mode=0o700, parents=True, exist_ok=True)
+
+    def load_or_create_identity(self) -> Identity:
+        if not self.identity_path.exists():
+            save_key(self.identity_path, Identity.generate())
+        return load_key(self.identity_path)
+
+    def save_certificate(self, identity: Identity, certificate_pem: str, expires_at_s: float) -> None:
+        """Write the certificate and its key. PEM parsers skip the first line, which members read in place of X.509."""
+        key_text = base64.b64encode(_PKCS8_PREFIX + identity.seed).decode()
+        key_pem = f"-----BEGIN PRIVATE KEY-----\n{key_text}\n-----END PRIVATE KEY-----\n"
+        content = f"{_EXPIRY_PREFIX}{expires_at_s:.0f}\n{certificate_pem}{key_pem}"
+        write_atomically(self.certificate_path, content.encode())
+
+    def read_certificate_expiry_s(self) -> float:
+        """Return the Unix time at which the certificate expires, or 0 if it is absent or damaged."""
+        try:
+            return float(self.certificate_path.read_text().partition("\n")[0].removeprefix(_EXPIRY_PREFIX))
+        except (FileNotFoundError, ValueError):
+            return 0.0
+
+    def save_invitation(self, invitation_text: str) -> None:
+        write_atomically(self.invitation_path, invitation_text.encode())
+
+    def load_credentials(self) -> Credentials:
+        return Credentials(self.authority_path.read_text(), self.certificate_path)
+
+    def load_trust(self) -> SavedTrust:
+        """Return an empty state if the file is absent or damaged: the first lease supplies all revocations."""
+        try:
+            saved = msgspec.msgpack.decode(self.trust_path.read_bytes(), type=SavedTrust)
+        except (FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError):
+            return SavedTrust()
+        if saved.format_version != _TRUST_FORMAT_VERSION:
+            raise InvalidInputError(f"{self.trust_path} has unsupported format_version={saved.format_version}")
+        return saved
+
+    def save_trust(self, saved: SavedTrust) -> None:
+        write_atomically(self.trust_path, msgspec.msgpack.encode(saved))
+
+
+def save_key(path: Path, identity: Identity) -> None:
+    write_atomically(path, f"{_KEY_PREFIX}{identity.seed.hex()}\n".encode())
+
+
+def load_key(path: Path) -> Identity:
+    try:
+        return Identity(bytes.fromhex(path.read_text().removeprefix(_KEY_PREFIX)))
+    except ValueError:
+        raise InvalidInputError(f"{path} is not a shardex key") from None
+
+
+@contextlib.contextmanager
+def hold_lock(path: Path) -> Iterator[None]:
+    """Hold the exclusive lock on `path`, which records this process's ID meanwhile."""
+    with path.open("a+") as file:
+        try:
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise UnavailableError(f"{path.parent} is in use by process {path.read_text()}") from None
+        file.truncate(0)
+        file.write(str(os.getpid()))
+        file.flush()
+        yield
+
+
+def get_lock_holder_pid(path: Path) -> int | None:
+    """Return the ID of the process that is in `hold_lock(path)`, if any."""
+    with contextlib.suppress(FileNotFoundError), path.open() as file:
+        try:
+            fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        except BlockingIOError:
+            return int(file.read() or 0) or None
+    return None

@@ -1,0 +1,189 @@
+"""A node's standing connections to coordinators, and the trust lease that it holds through them."""
+
+import asyncio
+import contextlib
+import logging
+import random
+
+from blake3 import blake3
+
+from shardex.clock import get_monotonic_s
+from shardex.errors import UnavailableError
+from shardex.node.directory import NodeDirectory, SavedTrust
+from shardex.node.messages import (
+    MAX_RESTORED_REVOCATION_COUNT,
+    LeaseGrant,
+    PushRevocations,
+    RenewLease,
+    RestoreRevocations,
+)
+from shardex.tasks import run_together
+from shardex.transport.connection import Connection
+from shardex.transport.endpoint import Endpoint
+from shardex.transport.messages import NodeAddress, Request, ResponseT
+from shardex.transport.pool import ConnectionPool
+from shardex.trust.identity import Role
+from shardex.trust.state import TrustState
+
+logger = logging.getLogger(__name__)
+
+# After a renewal at 4 s and one timeout of 5 s, 11 s of the lease remain for the other coordinator.
+RENEWAL_INTERVAL_S = 4.0
+CALL_TIMEOUT_S = 5.0
+RETRY_DELAY_S = 0.5
+MEMBER_CONNECTION_COUNT = 2
+
+
+class CoordinatorLink:
+    """Members and publishers keep two connections; trusted roles keep one to every coordinator."""
+
+    def __init__(
+        self, endpoint: Endpoint, trust: TrustState, directory: NodeDirectory, seeds: list[NodeAddress], node_id: str
+    ) -> None:
+        self.pool = ConnectionPool(endpoint, Role.COORDINATOR, self._handle_connect)
+        self.last_error = ""  # Why the last renewal failed; empty if it succeeded.
+        self._trust = trust
+        self._directory = directory
+        self._seeds = seeds
+        self._node_id = node_id
+        self._candidates: list[NodeAddress] = []
+        self._failed_at_s: dict[str, float] = {}
+        self._has_connected = asyncio.Event()
+        self._has_renewed = asyncio.Event()
+        self._is_trust_unsaved = asyncio.Event()
+        saved = directory.load_trust()
+        trust.add_revocations(saved.revocations)
+        self._coordinators = saved.coordinators
+        self._saved_state = (trust.set_digest, self._coordinators)
+        trust.add_listener(self._is_trust_unsaved.set)
+        endpoint.on_message(PushRevocations, self._handle_push, Role.COORDINATOR)
+
+    async def run(self, is_connected_to_all: bool) -> None:
+        try:
+            await run_together(self._keep_lease(is_connected_to_all), self._watch_lease(), self._keep_trust_saved())
+        finally:
+            self.pool.close()
+
+    async def wait_for_lease(self) -> None:
+        while not self._trust.has_lease:
+            self._has_renewed.clear()
+            await self._has_renewed.wait()
+
+    async def call(self, request: Request[ResponseT], timeout_s: float = CALL_TIMEOUT_S) -> ResponseT:
+        """Return the first answer to an idempotent request. Each coordinator is given `timeout_s`."""
+        _, response = await self._call_any(request, timeout_s)
+        return response
+
+    async def _call_any(self, request: Request[ResponseT], timeout_s: float) -> tuple[Connection, ResponseT]:
+        error = UnavailableError(f"no coordinator is reachable at {self._describe_candidates()}")
+        for connection in sorted(self.pool.connections.values(), key=self._get_preference):
+            try:
+                return connection, await connection.call(request, timeout_s)
+            except UnavailableError as call_error:
+                self._failed_at_s[connection.peer_id] = get_monotonic_s()
+                error = call_error
+        raise error
+
+    def _get_preference(self, connection: Connection) -> tuple[float, bytes]:
+        return self._failed_at_s.get(connection.peer_id, 0.0), self._compute_rank(connection.peer_id)
+
+    def _compute_rank(self, coordinator: str) -> bytes:
+        """Order coordinators differently on each node, which spreads the load."""
+        return blake3(f"{self._node_id}:{coordinator}".encode()).digest()
+
+    def _describe_candidates(self) -> str:
+        return ", ".join(f"{address.host}:{address.port}" for address in self._candidates)
+
+    def _handle_connect(self, connection: Connection) -> None:
+        self._has_connected.set()  # Renew now: pushes may have been missed.
+
+    def _handle_push(self, connection: Connection, push: PushRevocations) -> None:
+        self._trust.add_revocations(push.revocations)
+
+    async def _keep_lease(self, is_connected_to_all: bool) -> None:
+        selected_at_s = -RENEWAL_INTERVAL_S
+        while True:
+            if get_monotonic_s() - selected_at_s >= CALL_TIMEOUT_S or not self._candidates:
+                selected_at_s = get_monotonic_s()
+                self._select_coordinators(is_connected_to_all)
+            self._has_connected.clear()
+            is_renewed = await self._try_renewal()
+            with contextlib.suppress(TimeoutError):
+                delay_s = RENEWAL_INTERVAL_S if is_renewed else RETRY_DELAY_S
+                await asyncio.wait_for(self._has_connected.wait(), delay_s * random.uniform(0.8, 1.0))
+
+    def _select_coordinators(self, is_connected_to_all: bool) -> None:
+        """Dial the first candidates, after moving to the end those that were dialled and do not answer."""
+        node_ids = {NodeAddress("", known.host, known.port): known.node_id for known in self._coordinators}
+        addresses = {*self._seeds, *node_ids}
+        working_ids = {
+            node_id
+            for node_id in self.pool.connections
+            if get_monotonic_s() - self._failed_at_s.get(node_id, -CALL_TIMEOUT_S) >= CALL_TIMEOUT_S
+        }
+        failed = [
+            address
+            for address in self._candidates[:MEMBER_CONNECTION_COUNT]
+            if node_ids.get(address) not in working_ids
+        ]
+        added = sorted(addresses - set(self._candidates), key=lambda address: self._compute_rank(repr(address)))
+        ordered = [address for address in self._candidates if address not in failed] + added + failed
+        self._candidates = [address for address in ordered if address in addresses]
+        self.pool.set_addresses(self._candidates[: None if is_connected_to_all else MEMBER_CONNECTION_COUNT])
+
+    async def _try_renewal(self) -> bool:
+        had_lease = self._trust.has_lease
+        try:
+            await self._renew_lease()
+        except UnavailableError as error:
+            if had_lease and not self.last_error:
+                logger.warning("lease renewal failed: %s", error)
+            self.last_error = str(error)
+            return False
+        if not had_lease:
+            logger.info("trust lease acquired")
+        self.last_error = ""
+        return True
+
+    async def _renew_lease(self) -> None:
+        requested_at_s = get_monotonic_s()
+        connection, grant = await self._call_any(RenewLease(self._trust.set_digest), CALL_TIMEOUT_S)
+        self._trust.add_revocations(grant.revocations)
+        self._trust.extend_lease(requested_at_s)
+        self._has_renewed.set()
+        if grant.coordinators != self._coordinators:
+            self._coordinators = grant.coordinators
+            self._is_trust_unsaved.set()
+        if grant.is_complete:
+            await self._restore_revocations(connection, grant)
+
+    async def _restore_revocations(self, connection: Connection, grant: LeaseGrant) -> None:
+        """Return the revocations that only this node knows. A later renewal returns any beyond the limit."""
+        granted = {signed.revocation for signed in grant.revocations}
+        missing = [signed for revocation, signed in self._trust.revocations.items() if revocation not in granted]
+        if missing:
+            await connection.call(RestoreRevocations(missing[:MAX_RESTORED_REVOCATION_COUNT]), CALL_TIMEOUT_S)
+
+    async def _watch_lease(self) -> None:
+        while True:
+            await self.wait_for_lease()
+            while self._trust.has_lease:
+                await asyncio.sleep(self._trust.lease_remaining_s)
+            logger.warning("trust lease expired; refusing all work: %s", self.last_error)
+            self._trust.announce_lease_loss()
+
+    async def _keep_trust_saved(self) -> None:
+        while True:
+            await self._is_trust_unsaved.wait()
+            self._is_trust_unsaved.clear()
+            state = (self._trust.set_digest, self._coordinators)
+            if state == self._saved_state:
+                continue
+            saved = SavedTrust(revocations=list(self._trust.revocations.values()), coordinators=self._coordinators)
+            try:
+                await asyncio.to_thread(self._directory.save_trust, saved)
+                self._saved_state = state
+            except OSError as error:
+                logger.warning("cannot save %s: %s", self._directory.trust_path, error)
+                await asyncio.sleep(RENEWAL_INTERVAL_S)
+                self._is_trust_unsaved.set()

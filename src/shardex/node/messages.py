@@ -1,0 +1,94 @@
+"""Messages between a node and a coordinator."""
+
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+from shardex.manifest.schema import SignedManifest
+from shardex.registry.records import BlockId, Capacity
+from shardex.transport.messages import Message, NodeAddress, Request
+from shardex.trust.identity import NodeId
+from shardex.trust.revocation import SignedRevocation
+
+MAX_BLOCKS_PER_MEMBER = 64
+MAX_RESTORED_REVOCATION_COUNT = 1000
+ENROLMENT_DOMAIN = b"shardex enrolment 1"
+
+
+class IssuedCertificate(Struct, array_like=True):
+    certificate_pem: str
+    expires_at_s: float
+
+
+class Enrol(Request[IssuedCertificate]):
+    secret: Annotated[str, Meta(max_length=256)]
+    node_id: NodeId
+    signature: bytes  # Of `secret` in ENROLMENT_DOMAIN; proves possession of the key.
+
+
+class RenewCertificate(Request[IssuedCertificate]):
+    """Return a new certificate for the caller's own identity and role."""
+
+
+class IssueAuditCertificate(Request[IssuedCertificate]):
+    """Replica to coordinator: return an ordinary member certificate for a new identity."""
+
+    node_id: NodeId
+
+
+class LeaseGrant(Struct, array_like=True):
+    revocations: list[SignedRevocation]  # Those that the caller lacks, or all of them.
+    is_complete: bool  # The coordinator did not recognise the caller's set, so `revocations` is its whole set.
+    coordinators: list[NodeAddress]
+
+
+class RenewLease(Request[LeaseGrant]):
+    set_digest: bytes  # See TrustState.set_digest.
+
+
+class PushRevocations(Message):
+    revocations: list[SignedRevocation]
+
+
+class RestoreRevocations(Request[None]):
+    """Return revocations that the store lacks because it was restored from a backup."""
+
+    revocations: Annotated[list[SignedRevocation], Meta(max_length=MAX_RESTORED_REVOCATION_COUNT)]
+
+
+class GetManifest(Request[SignedManifest]):
+    """NotFoundError unless an enrolled publisher has published the manifest."""
+
+    manifest_id: NodeId
+
+
+class ResolveModel(Request[str]):
+    """Return the manifest ID that a model name refers to."""
+
+    name: Annotated[str, Meta(max_length=256)]
+
+
+class PublishManifest(Request[None]):
+    """Publisher to coordinator; see Registry.publish."""
+
+    signed: SignedManifest
+
+
+class Assignment(Struct, array_like=True, frozen=True):
+    revision: int  # Of the member's row. Coordinators' mirrors lag, so a member ignores a lower revision.
+    block: BlockId | None
+    screen_blocks: tuple[BlockId, ...]
+    admitted_blocks: tuple[BlockId, ...]
+    gateways: tuple[NodeAddress, ...]
+    notice: str  # Why the member is not assigned or not admitted; for the volunteer.
+
+
+class ReportMember(Request[Assignment]):
+    """Member to coordinator. The coordinator probes each loaded block that is not yet admitted."""
+
+    capacity: Capacity
+    loaded_blocks: Annotated[list[BlockId], Meta(max_length=MAX_BLOCKS_PER_MEMBER)]
+
+
+class AssignmentChanged(Message):
+    """Coordinator to member: send a ReportMember."""

@@ -1,0 +1,200 @@
+"""What every role has: an identity, an endpoint, a trust lease, a shard cache and the swarm."""
+
+import asyncio
+import contextlib
+import logging
+import time
+from collections.abc import AsyncIterator, Coroutine
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+from shardex.cache.shard_cache import ShardCache
+from shardex.errors import InvalidInputError, UnavailableError, VerificationError
+from shardex.manifest.schema import VerifiedManifest
+from shardex.manifest.signing import verify_manifest
+from shardex.node.config import NodeConfig, parse_address
+from shardex.node.directory import NodeDirectory, hold_lock
+from shardex.node.enrolment import ensure_certificate
+from shardex.node.link import CALL_TIMEOUT_S, RETRY_DELAY_S, CoordinatorLink
+from shardex.node.messages import GetManifest, IssueAuditCertificate, RenewCertificate, ResolveModel
+from shardex.node.metrics import NodeMetrics
+from shardex.registry.records import ServiceRecord
+from shardex.swarm.limits import TransferLimits
+from shardex.swarm.service import Swarm
+from shardex.tasks import run_periodically, run_together, start_task
+from shardex.transport.endpoint import Credentials, Endpoint
+from shardex.transport.messages import NodeAddress, Request, ResponseT
+from shardex.trust.identity import Identity, Role
+from shardex.trust.state import TrustState
+
+if TYPE_CHECKING:
+    from shardex.registry.registry import Registry
+    from shardex.store.interface import Store
+
+logger = logging.getLogger(__name__)
+
+SERVICE_ROLES = (Role.GATEWAY, Role.COORDINATOR, Role.REPLICA)
+CERTIFICATE_CHECK_INTERVAL_S = 3600.0
+RENEW_CERTIFICATE_BEFORE_S = 60 * 86400.0
+
+
+class Node:
+    """Created by `open_node`."""
+
+    # Only gateways, coordinators and replicas have these. The mirrors are loaded and kept fresh.
+    store: "Store"
+    registry: "Registry"
+
+    def __init__(self, config: NodeConfig, directory: NodeDirectory) -> None:
+        self.config = config
+        self.directory = directory
+        self.data_directory = directory.path
+        self.identity = directory.load_or_create_identity()
+        self.node_id = self.identity.node_id
+        self.address: NodeAddress | None = None  # None if the node is outbound-only.
+        self.endpoint = Endpoint(directory.load_credentials())
+        self.trust = TrustState()
+        self.cache = ShardCache(directory.path, config.max_disk_bytes)
+        limits = TransferLimits(config.max_upload_bytes_per_s, config.max_download_bytes_per_s)
+        is_origin = config.role in (Role.REPLICA, Role.PUBLISHER)
+        self.swarm = Swarm(self.node_id, self.endpoint, self.trust, self.cache, limits, is_origin)
+        seeds = [parse_address(coordinator) for coordinator in config.coordinators]
+        self.link = CoordinatorLink(self.endpoint, self.trust, directory, seeds, self.node_id)
+        self.metrics = NodeMetrics()
+        self._manifests: dict[str, VerifiedManifest] = {}
+        self._tasks: list[asyncio.Task[object]] = []
+        self._add_metrics()
+
+    async def call_coordinator(self, request: Request[ResponseT], timeout_s: float = CALL_TIMEOUT_S) -> ResponseT:
+        """Send an idempotent request to each connected coordinator in turn, until one answers."""
+        return await self.link.call(request, timeout_s)
+
+    async def get_manifest(self, manifest_id: str) -> VerifiedManifest:
+        """Return a manifest of an enrolled publisher. It may be revoked: call `trust.require` at each use."""
+        if manifest_id not in self._manifests:
+            manifest = verify_manifest(await self.call_coordinator(GetManifest(manifest_id)))
+            if manifest.manifest_id != manifest_id:
+                raise VerificationError(f"received manifest_id={manifest.manifest_id}, expected {manifest_id}")
+            self._manifests[manifest_id] = manifest
+        return self._manifests[manifest_id]
+
+    async def resolve_model(self, name: str) -> VerifiedManifest:
+        """Return the manifest of a model name or manifest ID."""
+        return await self.get_manifest(await self.call_coordinator(ResolveModel(name)))
+
+    async def create_audit_credentials(self) -> tuple[str, Credentials]:
+        """Return the ID and credentials of a new, ordinary member identity. Only replicas may call this."""
+        identity = Identity.generate()
+        issued = await self.call_coordinator(IssueAuditCertificate(identity.node_id))
+        directory = NodeDirectory(self.data_directory / "audit-identity")
+        directory.create()
+        directory.save_certificate(identity, issued.certificate_pem, issued.expires_at_s)
+        return identity.node_id, Credentials(self.directory.authority_path.read_text(), directory.certificate_path)
+
+    async def wait_for_failure(self) -> None:
+        """Raise the exception of the first background task that fails."""
+        finished_tasks, _ = await asyncio.wait(self._tasks, return_when=asyncio.FIRST_EXCEPTION)
+        for task in finished_tasks:
+            task.result()
+
+    def _add_metrics(self) -> None:
+        add = self.metrics.add
+        add("lease_remaining_seconds", "Time left on the trust lease.", lambda: self.trust.lease_remaining_s)
+        add("revocations", "Known revocations and convictions.", lambda: len(self.trust.revocations))
+        add("connections", "Open TLS connections.", lambda: len(self.endpoint.connections))
+        add("certificate_expiry_seconds", "Unix time of expiry.", self.directory.read_certificate_expiry_s)
+        add("uploaded_bytes_total", "Shard bytes sent.", lambda: self.swarm.counters.uploaded_bytes)
+        add("downloaded_bytes_total", "Shard bytes received.", lambda: self.swarm.counters.downloaded_bytes)
+
+    def _start_task(self, coroutine: Coroutine[Any, Any, object]) -> None:
+        self._tasks.append(start_task(coroutine))
+
+    async def _start(self, resources: contextlib.AsyncExitStack) -> None:
+        config = self.config
+        resources.callback(self.endpoint.close)
+        resources.callback(self.swarm.close)
+        if config.metrics_port is not None:
+            resources.callback(self.metrics.serve(config.metrics_host, config.metrics_port))
+        if config.role in SERVICE_ROLES:
+            await self._open_registry(resources)
+        resources.push_async_callback(self._cancel_tasks)
+        self._start_task(self.link.run(is_connected_to_all=config.role != Role.MEMBER))
+        self._start_task(self._keep_certificate_valid())
+        # A coordinator must answer before it can hold a lease, since it may be the only one.
+        if config.role != Role.COORDINATOR:
+            await run_together(self.link.wait_for_lease(), self.wait_for_failure())
+        if not config.outbound_only:
+            await self._listen()
+
+    async def _open_registry(self, resources: contextlib.AsyncExitStack) -> None:
+        from shardex.node.store_access import open_node_store  # Members never load a store client.
+        from shardex.registry.registry import Registry
+
+        if self.config.outbound_only:
+            raise InvalidInputError(f"role={self.config.role} cannot be outbound_only")
+        self.store = open_node_store(self.directory, self.config)
+        resources.push_async_callback(self.store.close)
+        self.registry = Registry(self.store)
+        while True:
+            try:
+                await self.registry.refresh()
+                break
+            except UnavailableError as error:
+                logger.warning("waiting for the store: %s", error)
+                await asyncio.sleep(RETRY_DELAY_S)
+        self._start_task(self.registry.run())
+
+    async def _listen(self) -> None:
+        config = self.config
+        is_coordinator = config.role == Role.COORDINATOR
+        host = config.get_advertised_host()
+        port = await self.endpoint.listen(config.listen_host, config.listen_port, allow_anonymous=is_coordinator)
+        self.address = NodeAddress(self.node_id, host, port)
+        if not is_coordinator:
+            await self.swarm.listen(config.listen_host, self.address, config.swarm_port)
+        if config.role in SERVICE_ROLES:
+            self._start_task(self._register_service(create_service_record(config, self.address)))
+
+    async def _register_service(self, service: ServiceRecord) -> None:
+        while self.registry.services.rows.get(self.node_id) != service:
+            try:
+                return await self.registry.services.put(self.node_id, service)
+            except UnavailableError as error:
+                logger.warning("cannot register the service: %s", error)
+                await asyncio.sleep(RETRY_DELAY_S)
+
+    async def _keep_certificate_valid(self) -> None:
+        await self.link.wait_for_lease()
+        await run_periodically(self._renew_certificate, CERTIFICATE_CHECK_INTERVAL_S)
+
+    async def _renew_certificate(self) -> None:
+        """Replace the certificate if it is due. Open connections are unaffected."""
+        if self.directory.read_certificate_expiry_s() - time.time() < RENEW_CERTIFICATE_BEFORE_S:
+            issued = await self.call_coordinator(RenewCertificate())
+            try:
+                self.directory.save_certificate(self.identity, issued.certificate_pem, issued.expires_at_s)
+            except OSError as error:
+                raise UnavailableError(f"cannot save {self.directory.certificate_path}: {error}") from None
+            self.endpoint.set_credentials(self.directory.load_credentials())
+            logger.info("certificate renewed")
+
+    async def _cancel_tasks(self) -> None:
+        for task in self._tasks:
+            task.cancel()
+        await asyncio.gather(*self._tasks, return_exceptions=True)
+
+
+def create_service_record(config: NodeConfig, address: NodeAddress) -> ServiceRecord:
+    return ServiceRecord(config.role, address, config.cell, config.get_api_url() if config.role == Role.GATEWAY else "")
+
+
+@contextlib.asynccontextmanager
+async def open_node(config: NodeConfig, data_directory: Path) -> AsyncIterator[Node]:
+    """Start a node, enrolling it if necessary. Unless it is a coordinator, wait for its first trust lease."""
+    directory = NodeDirectory(data_directory)
+    async with contextlib.AsyncExitStack() as resources:
+        resources.enter_context(hold_lock(directory.lock_path))
+        await ensure_certificate(directory, config)
+        node = Node(config, directory)
+        await node._start(resources)
+        yield node

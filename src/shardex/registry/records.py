@@ -1,0 +1,91 @@
+"""The rows of the registry. Times are Unix times."""
+
+from typing import Annotated
+
+from msgspec import Meta, Struct
+
+from shardex.transport.messages import NodeAddress
+from shardex.trust.identity import NodeId, Role
+from shardex.trust.revocation import Revocation
+
+
+class BlockId(Struct, frozen=True, array_like=True, order=True, gc=False):
+    manifest_id: NodeId
+    block_index: Annotated[int, Meta(ge=0)]
+
+
+class Capacity(Struct, frozen=True, gc=False):
+    """What a member offers. The member states it, so it affects placement and nothing else."""
+
+    memory_bytes: Annotated[int, Meta(ge=0)]
+    disk_bytes: Annotated[int, Meta(ge=0)]
+    core_count: Annotated[int, Meta(ge=1, le=1024)] = 1
+    is_outbound_only: bool = False
+
+
+class MemberRecord(Struct, frozen=True, gc=False):
+    capacity: Capacity
+    cell: int | None = None  # None until the first placement.
+    block: BlockId | None = None  # The block that the member runs in chains.
+    screen_blocks: tuple[BlockId, ...] = ()  # Blocks that it loads only to screen others' jobs.
+    admitted_blocks: tuple[BlockId, ...] = ()  # Those of `assigned_blocks` whose probe it has passed.
+    is_online: bool = True  # Connected to a coordinator; lags by several seconds.
+
+    @property
+    def assigned_blocks(self) -> tuple[BlockId, ...]:
+        return (self.block, *self.screen_blocks) if self.block else self.screen_blocks
+
+
+class ModelRecord(Struct, frozen=True):
+    """The manifest that a model name currently refers to; it may be revoked."""
+
+    manifest_id: str
+    signer_id: str
+    published_at_s: float
+
+
+class ServiceRecord(Struct, frozen=True):
+    """A gateway, replica or coordinator. The row stays while the service is down."""
+
+    role: Role
+    address: NodeAddress
+    cell: int = 0  # Gateways only.
+    api_url: str = ""  # Gateways only.
+
+
+class ApiKeyRecord(Struct, frozen=True):
+    account_id: str
+    is_admin: bool = False
+    created_at_s: float = 0.0
+
+
+class PublisherRecord(Struct, frozen=True):
+    enrolled_at_s: float
+
+
+class InvitationRecord(Struct, frozen=True):
+    role: Role
+    expires_at_s: float
+    node_id: str | None = None  # The identity that used the invitation.
+
+
+class RevocationRecord(Struct, frozen=True):
+    revocation: Revocation
+    revoked_at_s: float
+
+
+class ConvictionRecord(Struct, frozen=True):
+    reason: str
+    convicted_at_s: float
+    evidence_blob_id: str = ""  # Empty if there is no evidence; see Registry.read_evidence.
+
+
+class DemandRecord(Struct, frozen=True):
+    """One gateway's recent load, refused requests included."""
+
+    reported_at_s: float
+    tokens_per_s: dict[str, float]  # By manifest ID.
+
+
+class Settings(Struct, frozen=True):
+    replica_budget: float = 0.08  # The fraction of jobs that the replicas can check.

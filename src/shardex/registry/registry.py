@@ -1,0 +1,141 @@
+"""The co-op's shared state, except the ledger. Only trusted roles and operators open it."""
+
+import asyncio
+import time
+from typing import Any, NoReturn
+
+from shardex.errors import InvalidInputError, NotFoundError, RevokedError, UnauthorizedError
+from shardex.manifest.schema import SignedManifest, VerifiedManifest
+from shardex.manifest.signing import verify_manifest
+from shardex.registry.records import (
+    ApiKeyRecord,
+    ConvictionRecord,
+    DemandRecord,
+    InvitationRecord,
+    MemberRecord,
+    ModelRecord,
+    PublisherRecord,
+    RevocationRecord,
+    ServiceRecord,
+    Settings,
+)
+from shardex.store.blob import get_blob, put_blob
+from shardex.store.interface import Store
+from shardex.store.table import Table
+from shardex.tasks import run_periodically
+from shardex.trust.identity import Role
+from shardex.trust.revocation import Revocation, RevocationKind
+
+REFRESH_INTERVAL_S = 0.25
+MAX_REASON_LENGTH = 1000
+_SETTINGS_KEY = "current"
+
+
+class Registry:
+    """Methods named `get_*`, `list_*` and `is_*` read the mirrors, which `refresh` and `run` update."""
+
+    def __init__(self, store: Store) -> None:
+        self.store = store
+        self.models = Table(store, "models", ModelRecord)  # By name.
+        self.manifests = Table(store, "manifests", SignedManifest)  # By manifest ID; never deleted.
+        self.members = Table(store, "members", MemberRecord)  # By node ID.
+        self.services = Table(store, "services", ServiceRecord)  # By node ID.
+        self.api_keys = Table(store, "api_keys", ApiKeyRecord)  # By digest; see registry.access.
+        self.publishers = Table(store, "publishers", PublisherRecord)  # By signer ID.
+        self.revocations = Table(store, "revocations", RevocationRecord)  # By Revocation.key; without convictions.
+        self.convictions = Table(store, "convictions", ConvictionRecord)  # By member ID.
+        self.settings = Table(store, "settings", Settings)  # One row; see `get_settings`.
+        self.demand = Table(store, "demand", DemandRecord)  # By gateway ID. Only placement refreshes it.
+        self.invitations = Table(store, "invitations", InvitationRecord)  # By digest. Not mirrored.
+        self.mirrored_tables: list[Table[Any]] = [
+            self.models,
+            self.manifests,
+            self.members,
+            self.services,
+            self.api_keys,
+            self.publishers,
+            self.revocations,
+            self.convictions,
+            self.settings,
+        ]
+        self._verified_manifests: dict[str, VerifiedManifest] = {}
+
+    async def refresh(self) -> None:
+        await asyncio.gather(*(table.refresh() for table in self.mirrored_tables))
+
+    async def run(self) -> NoReturn:
+        await run_periodically(self.refresh, REFRESH_INTERVAL_S)
+
+    def get_settings(self) -> Settings:
+        return self.settings.rows.get(_SETTINGS_KEY) or Settings()
+
+    async def save_settings(self, settings: Settings) -> None:
+        await self.settings.put(_SETTINGS_KEY, settings)
+
+    def list_services(self, role: Role) -> list[ServiceRecord]:
+        """Return the registered services of `role`, running or not, in order of node ID."""
+        return [service for _, service in sorted(self.services.rows.items()) if service.role == role]
+
+    def get_manifest(self, manifest_id: str) -> VerifiedManifest | None:
+        """Return a published manifest, revoked or not."""
+        if manifest_id not in self._verified_manifests and (signed := self.manifests.rows.get(manifest_id)):
+            self._verified_manifests[manifest_id] = verify_manifest(signed)
+        return self._verified_manifests.get(manifest_id)
+
+    def get_model(self, name: str) -> VerifiedManifest | None:
+        """Return the manifest that `name` refers to, revoked or not."""
+        model = self.models.rows.get(name)
+        return self.get_manifest(model.manifest_id) if model else None
+
+    def list_current_manifests(self) -> list[VerifiedManifest]:
+        """Return the unrevoked manifests that a name refers to, oldest first."""
+        models = sorted(self.models.rows.values(), key=lambda model: (model.published_at_s, model.manifest_id))
+        manifests = (self.get_manifest(model.manifest_id) for model in models if not self.is_revoked(model))
+        return [manifest for manifest in manifests if manifest]
+
+    def is_revoked(self, model: ModelRecord) -> bool:
+        return (
+            Revocation(RevocationKind.MANIFEST, model.manifest_id).key in self.revocations.rows
+            or Revocation(RevocationKind.SIGNER, model.signer_id).key in self.revocations.rows
+        )
+
+    async def publish(self, manifest: VerifiedManifest) -> None:
+        """Store `manifest` and make its name refer to it. A name belongs to its signer until it is revoked."""
+        name = manifest.content.name
+        model = ModelRecord(manifest.manifest_id, manifest.content.signer_id, time.time())
+        await asyncio.gather(self.publishers.refresh(), self.revocations.refresh())
+        if model.signer_id not in self.publishers.rows:
+            raise UnauthorizedError(f"signer_id={model.signer_id} is not an enrolled publisher")
+        if self.is_revoked(model):
+            raise RevokedError(f"manifest_id={model.manifest_id} or signer_id={model.signer_id} is revoked")
+
+        def replace_model(current: ModelRecord | None) -> ModelRecord | None:
+            if current and current.signer_id != model.signer_id and not self.is_revoked(current):
+                raise UnauthorizedError(f"model name={name!r} belongs to signer_id={current.signer_id}")
+            return None if current and current.manifest_id == model.manifest_id else model
+
+        replace_model(await self.models.get(name))  # Refuses before the manifest is stored.
+        await self.manifests.insert(manifest.manifest_id, manifest.signed)
+        await self.models.update(name, replace_model)
+
+    async def revoke(self, revocation: Revocation) -> None:
+        """Revoke a manifest or signer permanently. Return once that is durable."""
+        if revocation.kind == RevocationKind.MEMBER:
+            raise InvalidInputError(f"kind={revocation.kind} is recorded by Registry.convict")
+        await self.revocations.insert(revocation.key, RevocationRecord(revocation, time.time()))
+
+    async def convict(self, member_id: str, reason: str, evidence: bytes) -> None:
+        """Convict a member permanently. Return once that is durable. Only its first conviction is kept."""
+        if await self.convictions.get(member_id) is None:
+            blob_id = await put_blob(self.store, evidence) if evidence else ""
+            await self.convictions.insert(member_id, ConvictionRecord(reason[:MAX_REASON_LENGTH], time.time(), blob_id))
+
+    async def read_evidence(self, member_id: str) -> bytes:
+        conviction = await self.convictions.get(member_id)
+        if conviction is None or not conviction.evidence_blob_id:
+            raise NotFoundError(f"member_id={member_id} has no conviction with evidence")
+        return await get_blob(self.store, conviction.evidence_blob_id)
+
+    async def report_demand(self, gateway_id: str, tokens_per_s: dict[str, float]) -> None:
+        """Record a gateway's recent demand by manifest ID. Gateways call this about every 5 s."""
+        await self.demand.put(gateway_id, DemandRecord(time.time(), tokens_per_s))
