@@ -1,0 +1,196 @@
+"""A node's shards under a disk quota. The methods block and are thread-safe."""
+
+import collections
+import contextlib
+import mmap
+import os
+import tempfile
+import threading
+from collections.abc import Iterable, Iterator, Sequence
+from pathlib import Path
+from typing import Self
+
+from shardex.cache.layout import CacheLayout, ShardKey, get_shard_keys, parse_file_name
+from shardex.cache.stored_shard import StoredShard, translate_disk_errors, write_fully
+from shardex.errors import InvalidInputError, OverloadedError, TooLargeError
+from shardex.files import sync_directory
+from shardex.manifest.merkle import compute_root, hash_leaf
+from shardex.manifest.schema import MAX_SHARD_SIZE_BYTES, FileEntry, Shard, VerifiedManifest
+
+_TEMPORARY_PREFIX = "unnamed-"
+
+
+class ShardCache:
+    """Evicts the least recently used unpinned shards to stay within `quota_bytes`.
+
+    A staged shard is charged its full size, so a download that starts can finish.
+    """
+
+    def __init__(self, data_directory: Path, quota_bytes: int | None = None) -> None:
+        self.layout = CacheLayout(data_directory)
+        self.used_bytes = 0
+        self._quota_bytes = quota_bytes
+        self._shards: dict[ShardKey, StoredShard] = {}  # Least recently used first.
+        self._pin_counts: collections.Counter[ShardKey] = collections.Counter()
+        self._lock = threading.Lock()
+        with translate_disk_errors(data_directory):
+            for directory in self.layout.directories:
+                directory.mkdir(parents=True, exist_ok=True)
+            sync_directory(data_directory)
+            self._scan_directories()
+
+    def pin_shards(self, keys: Sequence[ShardKey]) -> list[StoredShard]:
+        """Reserve space for `keys`, protect them from eviction and load their state."""
+        with self._lock:
+            self._pin_counts.update(keys)
+            try:
+                self._free_space(sum(key.disk_size_bytes for key in set(keys) - self._shards.keys()))
+            except BaseException:
+                self._pin_counts -= collections.Counter(keys)
+                raise
+            shards = [self._touch_shard(key) for key in keys]
+        try:
+            for shard in shards:
+                shard.load()
+        except BaseException:
+            self.unpin_shards(keys)
+            raise
+        return shards
+
+    def unpin_shards(self, keys: Sequence[ShardKey]) -> None:
+        with self._lock:
+            for key in keys:
+                self._touch_shard(key)
+                self._pin_counts[key] -= 1
+                if not self._pin_counts[key]:
+                    del self._pin_counts[key]
+
+    def delete_unpinned(self, keys: Iterable[ShardKey]) -> None:
+        with self._lock:
+            for key in keys:
+                if key in self._shards and key not in self._pin_counts:
+                    self._evict_shard(key)
+
+    def read_file(self, manifest: VerifiedManifest, file_entry: FileEntry) -> memoryview:
+        """Return the file in private, page-aligned memory, which is hashed after it is filled.
+
+        If a shard is missing or corrupt, evict it and raise VerificationError.
+        """
+        size_bytes = sum(shard.size_bytes for shard in file_entry.shards)
+        content = memoryview(mmap.mmap(-1, max(size_bytes, 1), flags=mmap.MAP_PRIVATE))[:size_bytes]
+        offset = 0
+        with self._pin_file(manifest, file_entry) as chunks:
+            for shard, chunk_index in chunks:
+                stop = offset + shard.key.get_chunk_size(chunk_index)
+                shard.read_chunk(chunk_index, content[offset:stop])
+                offset = stop
+        return content
+
+    def iterate_chunks(self, manifest: VerifiedManifest, file_entry: FileEntry) -> Iterator[bytes]:
+        """Yield the file's verified chunks in order. Fails as `read_file` does."""
+        buffer = memoryview(bytearray(manifest.content.chunk_size_bytes))
+        with self._pin_file(manifest, file_entry) as chunks:
+            for shard, chunk_index in chunks:
+                chunk = buffer[: shard.key.get_chunk_size(chunk_index)]
+                shard.read_chunk(chunk_index, chunk)
+                yield bytes(chunk)
+
+    def create_writer(self, chunk_size_bytes: int) -> "ShardWriter":
+        return ShardWriter(self, chunk_size_bytes)
+
+    @contextlib.contextmanager
+    def _pin_file(
+        self, manifest: VerifiedManifest, file_entry: FileEntry
+    ) -> Iterator[Iterator[tuple[StoredShard, int]]]:
+        keys = get_shard_keys(manifest, file_entry)
+        shards = self.pin_shards(keys)
+        try:
+            yield ((shard, index) for shard in shards for index in range(shard.key.chunk_count))
+        finally:
+            self.unpin_shards(keys)
+
+    def _scan_directories(self) -> None:
+        paths = [path for directory in self.layout.directories for path in directory.iterdir()]
+        for path in sorted(paths, key=os.path.getmtime):
+            if key := parse_file_name(path.name):
+                self._touch_shard(key)
+            elif path.name.startswith(_TEMPORARY_PREFIX):
+                path.unlink()
+
+    def _touch_shard(self, key: ShardKey) -> StoredShard:
+        if key not in self._shards:
+            self.used_bytes += key.disk_size_bytes
+        self._shards[key] = shard = self._shards.pop(key, None) or StoredShard(self.layout, key)
+        return shard
+
+    def _free_space(self, size_bytes: int) -> None:
+        if self._quota_bytes is None or self.used_bytes + size_bytes <= self._quota_bytes:
+            return
+        unpinned_keys = [key for key in self._shards if key not in self._pin_counts]
+        required_bytes = self.used_bytes + size_bytes - sum(key.disk_size_bytes for key in unpinned_keys)
+        if required_bytes > self._quota_bytes:
+            raise OverloadedError(f"the shards in use need {required_bytes} bytes, over quota_bytes={self._quota_bytes}")
+        for key in unpinned_keys:
+            if self.used_bytes + size_bytes > self._quota_bytes:
+                self._evict_shard(key)
+
+    def _evict_shard(self, key: ShardKey) -> None:
+        self._shards[key].delete()
+        del self._shards[key]
+        self.used_bytes -= key.disk_size_bytes
+
+
+class ShardWriter:
+    """Streams one new shard into a cache. Leaving the context without `commit` discards it."""
+
+    def __init__(self, cache: ShardCache, chunk_size_bytes: int) -> None:
+        self.size_bytes = 0
+        self._cache = cache
+        self._chunk_size_bytes = chunk_size_bytes
+        self._leaves: list[bytes] = []
+        self._partial_chunk = bytearray()
+        with translate_disk_errors(cache.layout.staging_directory):
+            self._descriptor, path = tempfile.mkstemp(dir=cache.layout.staging_directory, prefix=_TEMPORARY_PREFIX)
+        self._path = Path(path)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        os.close(self._descriptor)
+        self._path.unlink(missing_ok=True)
+
+    def write(self, content: bytes | bytearray | memoryview) -> None:
+        view = memoryview(content).cast("B")
+        if self.size_bytes + len(view) > MAX_SHARD_SIZE_BYTES:
+            raise TooLargeError(f"shard size_bytes={self.size_bytes + len(view)} exceeds {MAX_SHARD_SIZE_BYTES}")
+        while view:
+            part = view[: self._chunk_size_bytes - len(self._partial_chunk)]
+            view = view[len(part) :]
+            with translate_disk_errors(self._path):
+                write_fully(self._descriptor, part, self.size_bytes)
+            self.size_bytes += len(part)
+            if len(part) == self._chunk_size_bytes:
+                self._leaves.append(hash_leaf(part))
+                continue
+            self._partial_chunk += part
+            if len(self._partial_chunk) == self._chunk_size_bytes:
+                self._hash_partial_chunk()
+
+    def commit(self) -> Shard:
+        """Make the shard durable in the cache. The quota is charged now."""
+        if not self.size_bytes:
+            raise InvalidInputError("a shard cannot have size_bytes=0")
+        if self._partial_chunk:
+            self._hash_partial_chunk()
+        key = ShardKey(compute_root(self._leaves), self.size_bytes, self._chunk_size_bytes)
+        (shard,) = self._cache.pin_shards([key])
+        try:
+            shard.adopt(self._path, b"".join(self._leaves))
+        finally:
+            self._cache.unpin_shards([key])
+        return Shard(key.root, key.size_bytes)
+
+    def _hash_partial_chunk(self) -> None:
+        self._leaves.append(hash_leaf(memoryview(self._partial_chunk)))
+        self._partial_chunk = bytearray()

@@ -1,0 +1,231 @@
+"""One shard on disk. Every chunk is hashed before it is written and after it is read.
+
+The methods block and are thread-safe.
+"""
+
+import contextlib
+import errno
+import logging
+import os
+import threading
+from collections.abc import Iterator
+from pathlib import Path
+
+from shardex.cache.layout import LEAF_SIZE_BYTES, CacheLayout, ShardKey
+from shardex.errors import OverloadedError, UnavailableError, VerificationError
+from shardex.files import sync_directory
+from shardex.manifest.merkle import compute_root, hash_leaf
+
+logger = logging.getLogger(__name__)
+
+
+@contextlib.contextmanager
+def translate_disk_errors(path: Path) -> Iterator[None]:
+    try:
+        yield
+    except OSError as error:
+        error_type = OverloadedError if error.errno in (errno.ENOSPC, errno.EDQUOT) else UnavailableError
+        raise error_type(f"cannot access {path}: {error.strerror}") from error
+
+
+def write_fully(descriptor: int, content: bytes | memoryview, offset: int) -> None:
+    view = memoryview(content)
+    while view:
+        written_bytes = os.pwrite(descriptor, view, offset)
+        view, offset = view[written_bytes:], offset + written_bytes
+
+
+def do_leaves_match(key: ShardKey, leaves: bytes) -> bool:
+    """Return whether the concatenated `leaves` hash to the root of `key`."""
+    if len(leaves) != key.chunk_count * LEAF_SIZE_BYTES:
+        return False
+    offsets = range(0, len(leaves), LEAF_SIZE_BYTES)
+    return compute_root([leaves[offset : offset + LEAF_SIZE_BYTES] for offset in offsets]) == key.root
+
+
+def get_leaf(leaves: bytes, chunk_index: int) -> bytes:
+    return leaves[chunk_index * LEAF_SIZE_BYTES : (chunk_index + 1) * LEAF_SIZE_BYTES]
+
+
+def hash_file(path: Path, key: ShardKey) -> bytes:
+    """Return the concatenated leaves of the first `key.size_bytes` of `path`."""
+    with open(path, "rb") as file:
+        return b"".join(hash_leaf(file.read(key.get_chunk_size(index))) for index in range(key.chunk_count))
+
+
+class HashedChunk:
+    """Bytes from a peer and their leaf hash, which is computed here so that no caller can supply it."""
+
+    def __init__(self, content: bytes | memoryview) -> None:
+        self.content = content
+        self.leaf = hash_leaf(content)
+
+
+class StoredShard:
+    def __init__(self, layout: CacheLayout, key: ShardKey) -> None:
+        self.key = key
+        self.leaves = b""  # Empty until known; always verified against the root.
+        self.chunk_mask = 0  # Bit i is set if chunk i is on disk.
+        self.is_complete = False  # Durable in cache/.
+        self._layout = layout
+        self._is_loaded = False
+        self._lock = threading.Lock()
+
+    @property
+    def has_all_chunks(self) -> bool:
+        return self.chunk_mask.bit_count() == self.key.chunk_count
+
+    @property
+    def cache_path(self) -> Path:
+        return self._layout.cache_directory / self.key.file_name
+
+    @property
+    def _staging_path(self) -> Path:
+        return self._layout.staging_directory / self.key.file_name
+
+    @property
+    def _leaves_path(self) -> Path:
+        return self._layout.leaves_directory / self.key.file_name
+
+    def load(self) -> None:
+        """Recover the state from disk, once. Staged chunks count only if they hash correctly again."""
+        with self._lock, translate_disk_errors(self.cache_path):
+            if self._is_loaded:
+                return
+            with contextlib.suppress(FileNotFoundError):
+                if do_leaves_match(self.key, leaves := self._leaves_path.read_bytes()):
+                    self.leaves = leaves
+            if self.cache_path.exists():
+                self._load_complete()
+            elif self.leaves and self._staging_path.exists():
+                self._load_staged()
+            else:
+                self._delete_files()
+            self._is_loaded = True
+
+    def set_leaves(self, leaves: bytes) -> None:
+        """Store `leaves`, or raise VerificationError if they do not hash to the root."""
+        if leaves != self.leaves and not do_leaves_match(self.key, leaves):
+            raise VerificationError(f"the leaves do not hash to root={self.key.root}")
+        if not self.leaves:
+            with self._lock, translate_disk_errors(self._leaves_path):
+                self._save_leaves(leaves)
+
+    def write_chunk(self, chunk_index: int, chunk: HashedChunk) -> None:
+        """Stage `chunk`, or raise VerificationError if it does not match its leaf."""
+        with self._lock, translate_disk_errors(self._staging_path):
+            if not self.leaves:
+                raise UnavailableError(f"the leaves of root={self.key.root} are unknown")
+            if chunk.leaf != get_leaf(self.leaves, chunk_index):
+                raise VerificationError(f"chunk_index={chunk_index} of root={self.key.root} does not match its leaf")
+            if self.chunk_mask >> chunk_index & 1:
+                return
+            descriptor = self._open_staged()
+            try:
+                write_fully(descriptor, chunk.content, chunk_index * self.key.chunk_size_bytes)
+            finally:
+                os.close(descriptor)
+            self.chunk_mask |= 1 << chunk_index
+
+    def commit(self) -> None:
+        """Move the shard to cache/ durably, if all its chunks are staged."""
+        with self._lock, translate_disk_errors(self._staging_path):
+            if self.has_all_chunks and not self.is_complete:
+                self._move_to_cache(self._staging_path)
+
+    def adopt(self, path: Path, leaves: bytes) -> None:
+        """Move `path`, whose chunks hash to `leaves`, to cache/ durably."""
+        with self._lock, translate_disk_errors(path):
+            self._save_leaves(leaves)
+            self._move_to_cache(path)
+            self._staging_path.unlink(missing_ok=True)
+            self._is_loaded = True
+
+    def read_chunk(self, chunk_index: int, destination: memoryview) -> bytes:
+        """Fill `destination` with a verified chunk and return its leaf.
+
+        If the chunk is missing or corrupt, evict the shard and raise VerificationError.
+        """
+        # The lock is held during fsync, so the usual path avoids it.
+        if leaf := self._try_read_chunk(chunk_index, destination):
+            return leaf
+        with self._lock, translate_disk_errors(self.cache_path):
+            if leaf := self._try_read_chunk(chunk_index, destination):
+                return leaf
+            if self.chunk_mask >> chunk_index & 1:
+                logger.warning("evicting root=%s: chunk_index=%d is corrupt on disk", self.key.root, chunk_index)
+                self._delete_content()
+        raise VerificationError(f"chunk_index={chunk_index} of root={self.key.root} is missing or corrupt on disk")
+
+    def delete(self) -> None:
+        with self._lock, translate_disk_errors(self.cache_path):
+            self._delete_files()
+
+    def _try_read_chunk(self, chunk_index: int, destination: memoryview) -> bytes | None:
+        try:
+            descriptor = os.open(self.cache_path if self.is_complete else self._staging_path, os.O_RDONLY)
+            try:
+                size_bytes = os.preadv(descriptor, [destination], chunk_index * self.key.chunk_size_bytes)
+            finally:
+                os.close(descriptor)
+        except OSError as error:
+            if error.errno in (errno.ENOENT, errno.EIO):
+                return None
+            raise UnavailableError(f"cannot read {self.cache_path}: {error.strerror}") from error
+        leaf = hash_leaf(destination)
+        return leaf if size_bytes == len(destination) and leaf == get_leaf(self.leaves, chunk_index) else None
+
+    def _load_complete(self) -> None:
+        if not self.leaves and do_leaves_match(self.key, leaves := hash_file(self.cache_path, self.key)):
+            self._save_leaves(leaves)
+        if self.leaves and self.cache_path.stat().st_size == self.key.size_bytes:
+            # The previous process may have crashed between the rename and the directory's fsync.
+            sync_directory(self._layout.cache_directory)
+            self._mark_complete()
+        else:
+            logger.warning("evicting root=%s: it is corrupt on disk", self.key.root)
+            self._delete_content()
+
+    def _load_staged(self) -> None:
+        os.truncate(self._staging_path, self.key.size_bytes)
+        actual_leaves = hash_file(self._staging_path, self.key)
+        for index in range(self.key.chunk_count):
+            if get_leaf(actual_leaves, index) == get_leaf(self.leaves, index):
+                self.chunk_mask |= 1 << index
+
+    def _open_staged(self) -> int:
+        try:
+            return os.open(self._staging_path, os.O_WRONLY)
+        except FileNotFoundError:
+            self.chunk_mask = 0
+            return os.open(self._staging_path, os.O_WRONLY | os.O_CREAT, 0o600)
+
+    def _save_leaves(self, leaves: bytes) -> None:
+        # No fsync: `load` detects a torn file, and recomputes or refetches the leaves.
+        self._leaves_path.write_bytes(leaves)
+        self.leaves = leaves
+
+    def _move_to_cache(self, path: Path) -> None:
+        try:
+            with open(path, "rb") as file:
+                os.fsync(file.fileno())
+            os.replace(path, self.cache_path)
+            sync_directory(self._layout.cache_directory)
+        except OSError:
+            # After a failed fsync the kernel may have dropped the data, and a second fsync would report success.
+            self._delete_content()
+            raise
+        self._mark_complete()
+
+    def _mark_complete(self) -> None:
+        self.chunk_mask, self.is_complete = (1 << self.key.chunk_count) - 1, True
+
+    def _delete_content(self) -> None:
+        self.chunk_mask, self.is_complete = 0, False
+        self.cache_path.unlink(missing_ok=True)
+        self._staging_path.unlink(missing_ok=True)
+
+    def _delete_files(self) -> None:
+        self._delete_content()
+        self.leaves = b""
+        self._leaves_path.unlink(missing_ok=True)
