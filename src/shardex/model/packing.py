@@ -7,6 +7,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import NamedTuple
 
+import msgspec
+
 from shardex.errors import InvalidInputError
 from shardex.manifest import limits
 from shardex.manifest.merkle import compute_root, hash_leaf
@@ -23,19 +25,14 @@ from shardex.manifest.schema import (
 )
 from shardex.manifest.signing import sign_manifest
 from shardex.model.checkpoint import Checkpoint, open_checkpoint
+from shardex.model.huggingface_config import read_json
 from shardex.model.layout import get_tensor_shapes, partition_layers
 from shardex.model.packed_file import Extent, PackedFile
 from shardex.model.safetensors_format import ITEM_SIZES_BYTES, encode_header
+from shardex.model.tokenizer import TOKENIZER_FILE_PATHS, ModelTokenizer
 from shardex.trust.identity import Identity
 
-METADATA_FILE_NAMES = (
-    "config.json",
-    "generation_config.json",
-    "tokenizer.json",
-    "tokenizer_config.json",
-    "special_tokens_map.json",
-    "chat_template.jinja",
-)
+METADATA_FILE_NAMES = ("config.json", "generation_config.json", *TOKENIZER_FILE_PATHS)
 MIN_BLOCK_COUNT = 4
 # Without an explicit block count, a model gets the fewest blocks whose mean size is at most this.
 TARGET_BLOCK_SIZE_BYTES = 4 << 30
@@ -69,9 +66,10 @@ def pack_model(
     _check_options(name, options)
     checkpoint = open_checkpoint(directory)
     metadata_files = _open_metadata_files(directory)
+    _check_tokenizer(directory, metadata_files)
     layer_ranges = partition_layers(checkpoint.config.architecture, _select_block_count(checkpoint, options))
     files = {
-        f"model-{index + 1:05}-of-{len(layer_ranges):05}.safetensors": _create_block_file(checkpoint, layers)
+        f"model-{index + 1:05}-of-{len(layer_ranges):05}.safetensors": create_block_file(checkpoint, layers)
         for index, layers in enumerate(layer_ranges)
     } | metadata_files
     leaves: dict[str, list[bytes]] = {}
@@ -119,7 +117,17 @@ def _open_metadata_files(directory: Path) -> dict[str, PackedFile]:
     return files
 
 
-def _create_block_file(checkpoint: Checkpoint, layers: range) -> PackedFile:
+def _check_tokenizer(directory: Path, files: dict[str, PackedFile]) -> None:
+    for name in files:
+        if name.endswith(".json"):
+            read_json(directory / name, dict[str, msgspec.Raw])
+    try:
+        ModelTokenizer({path: file.read(0, file.size_bytes) for path, file in files.items()})
+    except InvalidInputError as error:
+        raise InvalidInputError(f"{directory}: {error}") from None
+
+
+def create_block_file(checkpoint: Checkpoint, layers: range) -> PackedFile:
     names = get_tensor_shapes(checkpoint.config.architecture, layers)
     # Wider items come first, so that every tensor is aligned to its item size.
     tensors = sorted(

@@ -1,0 +1,248 @@
+import json
+import tracemalloc
+
+import numpy as np
+import pytest
+import safetensors.numpy
+from msgspec.structs import replace
+
+from shardex.errors import InvalidInputError, NotFoundError
+from shardex.manifest.merkle import compute_root, hash_leaf
+from shardex.manifest.schema import CHUNK_SIZE_BYTES, Architecture, RopeScaling
+from shardex.model.hub import resolve_model_directory
+from shardex.model.huggingface_config import read_config
+from shardex.model.layout import get_tensor_shapes, partition_layers
+from shardex.model.packing import PackingOptions, pack_model
+from shardex.model.safetensors_format import encode_header, read_tensors
+from shardex.model.standin import write_standin
+from shardex.model.tokenizer import ModelTokenizer
+from shardex.trust.identity import Identity
+
+IDENTITY = Identity(bytes(32))
+NORM_NAME = "model.norm.weight"
+
+
+@pytest.fixture
+def directory(tmp_path):
+    write_standin(tmp_path, "tiny", 0)
+    return tmp_path
+
+
+def pack_directory(directory, **options):
+    return pack_model(directory, "model", IDENTITY, PackingOptions(**options))
+
+
+def update_config(directory, **changes):
+    path = directory / "config.json"
+    path.write_text(json.dumps(json.loads(path.read_text()) | changes))
+
+
+def load_weights(directory):
+    return safetensors.numpy.load((directory / "model.safetensors").read_bytes())
+
+
+def update_weights(directory, changes):
+    """Replace tensors; None deletes one."""
+    tensors = {name: tensor for name, tensor in (load_weights(directory) | changes).items() if tensor is not None}
+    safetensors.numpy.save_file(tensors, directory / "model.safetensors")
+
+
+def shard_weights(directory):
+    tensors = load_weights(directory)
+    weight_map = {name: f"model-{index % 3}.safetensors" for index, name in enumerate(tensors)}
+    for file_name in set(weight_map.values()):
+        part = {name: tensor for name, tensor in tensors.items() if weight_map[name] == file_name}
+        safetensors.numpy.save_file(part, directory / file_name)
+    (directory / "model.safetensors.index.json").write_text(json.dumps({"weight_map": weight_map}))
+    (directory / "model.safetensors").unlink()
+
+
+def read_block(packed, block_index):
+    file = packed.files[packed.manifest.content.blocks[block_index].file.path]
+    return read_tensors(file.read(0, file.size_bytes))
+
+
+@pytest.mark.parametrize(("kind", "layers_per_block"), [("tiny", 1), ("small", 2)])
+@pytest.mark.parametrize("index", range(6))
+def test_standin_has_the_documented_blocks(tmp_path, kind, layers_per_block, index):
+    write_standin(tmp_path, kind, index)
+    blocks = pack_directory(tmp_path).manifest.content.blocks
+    assert [block.stop_layer - block.start_layer for block in blocks] == [layers_per_block] * (4 + index % 5)
+
+
+def test_standins_are_reproducible_and_distinct(tmp_path):
+    blocks = []
+    for name, index in [("a", 0), ("b", 0), ("c", 5)]:
+        write_standin(tmp_path / name, "tiny", index)
+        blocks.append(set(pack_directory(tmp_path / name).manifest.content.blocks))
+    assert blocks[0] == blocks[1]
+    assert blocks[0].isdisjoint(blocks[2])
+
+
+def test_standin_tokenizer_covers_the_vocabulary_and_any_text(directory):
+    tokenizer = ModelTokenizer({path.name: path.read_bytes() for path in directory.glob("token*")})
+    assert tokenizer.decode_tokens(tokenizer.encode_text("Grüße, 世界 ban")) == "Grüße, 世界 ban"
+    assert all(tokenizer.decode_tokens([token_id]) for token_id in range(3, 1024))
+    assert read_config(directory).eos_token_ids[0] in tokenizer.encode_chat([{"role": "user", "content": "hi"}])
+
+
+def test_blocks_hold_every_tensor_once(directory):
+    update_weights(directory, {NORM_NAME: np.ones(128, np.float16)})
+    packed = pack_directory(directory)
+    expected = load_weights(directory)
+    for block_index in range(4):
+        for name, tensor in read_block(packed, block_index).items():
+            np.testing.assert_array_equal(tensor, expected.pop(name))
+    assert not expected
+
+
+def test_shard_roots_match_the_file_bytes(tmp_path):
+    write_standin(tmp_path, "small", 0)
+    packed = pack_directory(tmp_path, shard_size_bytes=3 * CHUNK_SIZE_BYTES)
+    assert len(packed.manifest.content.blocks[0].file.shards) == 3
+    for entry in packed.manifest.content.files:
+        content = packed.files[entry.path].read(0, packed.files[entry.path].size_bytes)
+        for shard in entry.shards:
+            data, content = content[: shard.size_bytes], content[shard.size_bytes :]
+            chunks = [data[offset : offset + CHUNK_SIZE_BYTES] for offset in range(0, len(data), CHUNK_SIZE_BYTES)]
+            assert compute_root([hash_leaf(chunk) for chunk in chunks]) == shard.root
+        assert not content
+
+
+def test_sharded_checkpoint_gives_the_same_manifest(directory):
+    expected = pack_directory(directory).manifest
+    shard_weights(directory)
+    assert pack_directory(directory).manifest == expected
+
+
+def test_tied_embedding_is_in_the_first_and_last_block(directory):
+    update_config(directory, tie_word_embeddings=True)
+    assert not pack_directory(directory).manifest.content.architecture.has_tied_embeddings
+    update_weights(directory, {"lm_head.weight": None, "model.layers.0.self_attn.rotary_emb.inv_freq": np.ones(2, "f")})
+    packed = pack_directory(directory)
+    assert packed.manifest.content.architecture.has_tied_embeddings
+    assert ["model.embed_tokens.weight" in read_block(packed, index) for index in range(4)] == [1, 0, 0, 1]
+
+
+def test_output_head_counts_toward_the_last_block():
+    smollm2 = Architecture(576, 1536, 30, 9, 3, 64, 49152, 8192, 1e-5, 1e5)
+    assert list(map(len, partition_layers(smollm2, 4))) == [10, 9, 9, 2]
+    assert list(map(len, partition_layers(replace(smollm2, vocabulary_size=1 << 20), 8))) == [5, 4, 4, 4, 4, 4, 4, 1]
+
+
+def test_memory_does_not_grow_with_the_model(directory):
+    update_config(directory, hidden_size=1024, intermediate_size=4096)
+    shapes = get_tensor_shapes(read_config(directory).architecture, range(4))
+    with (directory / "model.safetensors").open("wb") as file:
+        file.write(encode_header({name: ("F32", shape) for name, shape in shapes.items()}))
+        size_bytes = file.truncate(file.tell() + sum(4 * int(np.prod(shape)) for shape in shapes.values()))
+    tracemalloc.start()
+    try:
+        pack_directory(directory)
+        peak_bytes = tracemalloc.get_traced_memory()[1]
+    finally:
+        tracemalloc.stop()
+    assert peak_bytes < 16 << 20 < size_bytes / 16
+
+
+@pytest.mark.parametrize(
+    ("changes", "expected"),
+    [
+        ({"rope_scaling": {"type": "linear", "factor": 2}}, RopeScaling("linear", 2.0)),
+        ({"rope_parameters": {"rope_type": "default", "rope_theta": 1e4}}, None),
+        (
+            {"rope_scaling": {"rope_type": "llama3", "factor": 8, "original_max_position_embeddings": 64}},
+            RopeScaling("llama3", 8.0, 64),
+        ),
+        (
+            {"rope_parameters": {"rope_type": "yarn", "factor": 4, "attention_factor": 1.5, "truncate": True}},
+            RopeScaling("yarn", 4.0, 8192, attention_factor=1.5),
+        ),
+    ],
+)
+def test_rope_scaling_is_read_in_both_notations(directory, changes, expected):
+    update_config(directory, **changes)
+    assert read_config(directory).architecture.rope_scaling == expected
+
+
+def test_generation_config_overrides_the_eos_token(directory):
+    (directory / "generation_config.json").write_text('{"eos_token_id": [5, 6]}')
+    assert pack_directory(directory).manifest.content.eos_token_ids == (5, 6)
+
+
+@pytest.mark.parametrize(
+    ("changes", "message"),
+    [
+        ({"model_type": "gpt2"}, "model_type='gpt2'"),
+        ({"architectures": ["LlamaForSequenceClassification"]}, "LlamaForSequenceClassification"),
+        ({"hidden_act": "gelu"}, "hidden_act='gelu'"),
+        ({"attention_bias": True}, "attention_bias"),
+        ({"quantization_config": {"bits": 4}}, "quantization_config"),
+        ({"partial_rotary_factor": 0.5}, "partial_rotary_factor"),
+        ({"model_type": "mistral"}, "sliding_window=4096"),
+        ({"rope_scaling": {"type": "dynamic", "factor": 2}}, "rope_type='dynamic'"),
+        ({"rope_scaling": {"type": "yarn", "factor": 2, "mscale": 1}}, "mscale"),
+        ({"rope_scaling": {"type": "yarn", "factor": 2, "truncate": False}}, "truncate"),
+        ({"rope_scaling": {"type": "linear"}}, "factor"),
+        ({"hidden_size": "128"}, "hidden_size"),
+        ({"num_attention_heads": 0}, "head_count=0"),
+        ({"intermediate_size": 300}, "gate_proj.weight has shape"),
+        ({"num_hidden_layers": 5}, "model.layers.4.input_layernorm.weight is missing"),
+        ({"shardex_block_count": 5}, "block_count=5 exceeds layer_count=4"),
+        ({"shardex_block_count": 3}, "block_count=3"),
+    ],
+)
+def test_unsupported_setting_is_refused_by_name(directory, changes, message):
+    update_config(directory, **changes)
+    with pytest.raises(InvalidInputError, match=message):
+        pack_directory(directory)
+
+
+@pytest.mark.parametrize(
+    ("name", "tensor"),
+    [
+        ("model.layers.0.self_attn.q_proj.bias", np.ones(128, np.float32)),
+        (NORM_NAME, np.ones(128, np.int8)),
+        (NORM_NAME, np.full(128, np.nan, np.float32)),
+        (NORM_NAME, None),
+    ],
+)
+def test_unsupported_tensor_is_refused_by_name(directory, name, tensor):
+    update_weights(directory, {name: tensor})
+    with pytest.raises(InvalidInputError, match=name):
+        pack_directory(directory)
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+@pytest.mark.parametrize(
+    "name", ["config.json", "model-1.safetensors", "model.safetensors.index.json", "tokenizer.json"]
+)
+def test_damaged_file_is_refused_by_name(directory, name, is_deleted):
+    shard_weights(directory)
+    path = directory / name
+    path.write_bytes(path.read_bytes()[:-5])
+    if is_deleted:
+        path.unlink()
+    with pytest.raises(InvalidInputError, match=name):
+        pack_directory(directory)
+
+
+def test_path_traversal_in_the_index_is_refused(directory):
+    shard_weights(directory)
+    (directory / "model.safetensors.index.json").write_text('{"weight_map": {"x": "../model.safetensors"}}')
+    with pytest.raises(InvalidInputError, match="not a file name"):
+        pack_directory(directory)
+
+
+def test_source_truncated_after_hashing_is_reported(directory):
+    packed = pack_directory(directory)
+    (directory / "model.safetensors").write_bytes(b"")
+    with pytest.raises(InvalidInputError, match="truncated"):
+        read_block(packed, 0)
+
+
+def test_path_that_is_not_a_directory_is_named(directory):
+    assert resolve_model_directory(str(directory), is_offline=True) == directory
+    for path in (directory / "absent", directory / "config.json"):
+        with pytest.raises(NotFoundError, match=path.name):
+            resolve_model_directory(str(path), is_offline=True)
