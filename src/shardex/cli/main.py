@@ -9,7 +9,9 @@ from shardex.errors import ShardexError
 
 # Each command is a function or a typer.Typer group, named as MODULE:ATTRIBUTE within shardex.cli.
 # Only the module of the invoked command is imported, which keeps start-up short.
-COMMANDS: dict[str, str] = {}
+COMMANDS: dict[str, str] = {
+    "store": "store:app",
+}
 
 
 def create_app(command_names: list[str]) -> typer.Typer:

@@ -1,23 +1,26 @@
 """Opens a store by URL."""
 
 from pathlib import Path
-from typing import NamedTuple
 
 from shardex.errors import InvalidInputError
+from shardex.store.credentials import CREDENTIALS_FILE_NAME, StoreCredentials, load_store_credentials
 from shardex.store.interface import Store
 from shardex.store.sqlite import SqliteStore
 
+__all__ = ["StoreCredentials", "load_store_credentials", "open_store"]
 
-class StoreCredentials(NamedTuple):
-    """Mutual TLS to etcd. gRPC does not support Ed25519, so both certificates have P-256 keys."""
-
-    authority_pem: str  # The store's own authority: etcd admits every certificate that it signed.
-    certificate_pem: str  # The certificate and its private key.
+DEFAULT_TIMEOUT_S = 5.0
 
 
-def open_store(url: str, credentials: StoreCredentials | None = None) -> Store:
+def open_store(url: str, credentials: StoreCredentials | None = None, timeout_s: float = DEFAULT_TIMEOUT_S) -> Store:
     """Return the store at `sqlite:///PATH` or `etcd://HOST:PORT,HOST:PORT,...`. It connects on first use."""
     scheme, _, location = url.partition("://")
     if scheme == "sqlite" and location.startswith("/"):
-        return SqliteStore(Path("/" + location.lstrip("/")))
+        return SqliteStore(Path("/" + location.lstrip("/")), timeout_s)
+    if scheme == "etcd" and all(address.rpartition(":")[2].isdecimal() for address in location.split(",")):
+        if credentials is None:
+            raise InvalidInputError(f"store url={url} requires {CREDENTIALS_FILE_NAME} in the node's data directory")
+        from shardex.store.etcd import EtcdStore  # gRPC adds about 20 MiB to a process.
+
+        return EtcdStore(location.split(","), credentials, timeout_s)
     raise InvalidInputError(f"store url={url!r} must be sqlite:///PATH or etcd://HOST:PORT,HOST:PORT,...")

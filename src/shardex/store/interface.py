@@ -1,6 +1,6 @@
 """The contract that every store implements."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from typing import NamedTuple, Protocol
 
 from shardex.errors import InvalidInputError, TooLargeError
@@ -8,6 +8,8 @@ from shardex.errors import InvalidInputError, TooLargeError
 MAX_TRANSACTION_SIZE_BYTES = 8 << 20
 MAX_TRANSACTION_OPERATION_COUNT = 1024  # Puts plus deletes; conditions have the same limit.
 MAX_KEY_LENGTH = 1024
+BATCH_KEY_COUNT = 1000
+BATCH_SIZE_BYTES = 1 << 20
 
 
 class Entry(NamedTuple):
@@ -66,6 +68,22 @@ def validate_transaction(conditions: Mapping[str, int], puts: Mapping[str, bytes
 
 def get_key_range(selector: Selector) -> tuple[str, str]:
     """Return the half-open range of keys that `selector` covers. Keys are printable, so they sort inside it."""
+    if not selector.key.isprintable():
+        raise InvalidInputError(f"key={selector.key[:80]!r} has unprintable characters")
     if selector.is_prefix:
         return selector.key or " ", selector.key + "\U0010ffff"
     return selector.key, selector.key + "\x01"
+
+
+def split_into_batches(values: Mapping[str, bytes]) -> Iterator[dict[str, bytes]]:
+    """Yield parts of `values` that each fit a small transaction. A larger value is a part by itself."""
+    batch: dict[str, bytes] = {}
+    size_bytes = 0
+    for key, value in values.items():
+        if batch and (len(batch) == BATCH_KEY_COUNT or size_bytes + len(value) > BATCH_SIZE_BYTES):
+            yield batch
+            batch, size_bytes = {}, 0
+        batch[key] = value
+        size_bytes += len(value)
+    if batch:
+        yield batch

@@ -12,7 +12,6 @@ from shardex.errors import InvalidInputError, UnavailableError
 from shardex.store.interface import Entry, Selector, Snapshot, get_key_range, validate_transaction
 
 SCHEMA_VERSION = 1
-LOCK_TIMEOUT_S = 10.0
 ResultT = TypeVar("ResultT")
 
 _SCHEMA = f"""
@@ -29,8 +28,9 @@ COMMIT;
 class _Session:
     """One connection and the thread that uses it."""
 
-    def __init__(self, path: Path, begin_statement: str) -> None:
+    def __init__(self, path: Path, timeout_s: float, begin_statement: str) -> None:
         self._path = path
+        self._timeout_s = timeout_s
         self._begin_statement = begin_statement
         self._connection: sqlite3.Connection | None = None
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="sqlite")
@@ -48,7 +48,7 @@ class _Session:
 
     def _run_blocking(self, function: Callable[[sqlite3.Connection], ResultT]) -> ResultT:
         if self._connection is None:
-            self._connection = _connect(self._path)
+            self._connection = _connect(self._path, self._timeout_s)
         with self._connection as connection:
             connection.execute(self._begin_statement)
             return function(connection)
@@ -56,16 +56,20 @@ class _Session:
     async def close(self) -> None:
         if not self._is_closed:
             self._is_closed = True
-            await asyncio.wrap_future(self._executor.submit(lambda: self._connection and self._connection.close()))
+            await asyncio.wrap_future(self._executor.submit(self._close_blocking))
             self._executor.shutdown(wait=False)
+
+    def _close_blocking(self) -> None:
+        if self._connection:
+            self._connection.close()
 
 
 class SqliteStore:
     """Implements Store. Reads have their own connection, so they do not wait for a write's fsync."""
 
-    def __init__(self, path: Path) -> None:
-        self._reader = _Session(path, "BEGIN")
-        self._writer = _Session(path, "BEGIN IMMEDIATE")
+    def __init__(self, path: Path, timeout_s: float = 5.0) -> None:
+        self._reader = _Session(path, timeout_s, "BEGIN")
+        self._writer = _Session(path, timeout_s, "BEGIN IMMEDIATE")
 
     async def read(self, *selectors: Selector) -> Snapshot:
         return await self._reader.run_transaction(lambda connection: _read_snapshot(connection, selectors))
@@ -82,13 +86,13 @@ class SqliteStore:
         await self._writer.close()
 
 
-def _connect(path: Path) -> sqlite3.Connection:
+def _connect(path: Path, timeout_s: float) -> sqlite3.Connection:
     # SQLite ignores the lock timeout while it switches to WAL mode, so concurrent creators take turns.
     with open(f"{path}.lock", "w") as lock_file:
         fcntl.flock(lock_file, fcntl.LOCK_EX)
         if not path.exists():  # Closing a descriptor of an open database would drop this process's POSIX locks.
             path.touch(0o600)
-        connection = sqlite3.connect(path, timeout=LOCK_TIMEOUT_S, isolation_level=None)
+        connection = sqlite3.connect(path, timeout=timeout_s, isolation_level=None)
         try:
             _initialize_schema(connection, path)
         except BaseException:

@@ -7,13 +7,11 @@ from typing import Generic, TypeVar
 import msgspec
 
 from shardex.errors import InvalidInputError, UnavailableError
-from shardex.store.interface import Selector, Snapshot, Store
+from shardex.store.interface import Selector, Snapshot, Store, split_into_batches
 
 RowT = TypeVar("RowT")
 
 MAX_UPDATE_ATTEMPT_COUNT = 100
-BATCH_ROW_COUNT = 1000
-BATCH_SIZE_BYTES = 1 << 20
 
 
 class Transaction:
@@ -102,16 +100,12 @@ class Table(Generic[RowT]):
         Every transaction requires `conditions`, whose keys are store keys (see `get_store_key`). Return False at
         the first that fails them.
         """
-        changes = [(key, self._encode_row(row)) for key, row in puts.items()] + [(key, b"") for key in deletes]
-        while changes:
+        changes = {key: self._encode_row(row) for key, row in puts.items()} | dict.fromkeys(deletes, b"")
+        for batch in split_into_batches(changes):
             transaction = Transaction(self.store)
             transaction.conditions.update(conditions or {})
-            row_count = size_bytes = 0
-            while changes and row_count < BATCH_ROW_COUNT and size_bytes < BATCH_SIZE_BYTES:
-                key, value = changes.pop()
+            for key, value in batch.items():
                 self._add_change(transaction, key, value)
-                row_count += 1
-                size_bytes += len(value)
             if await transaction.commit() is None:
                 return False
         return True
@@ -149,8 +143,12 @@ class Table(Generic[RowT]):
             self._next_refresh = None  # Later callers cannot share a read that has begun.
             start_revision = self.revision + 1
             snapshot = await self.store.read(Selector(self._write_marker_key, min_revision=start_revision))
+            if snapshot.revision < self.revision:  # The store was replaced, so equal revisions prove nothing.
+                self.revisions = dict.fromkeys(self.revisions, 0)
+                self._apply_snapshot(await self._read_all_rows(), is_complete=True)
+                return
             if not snapshot.entries:
-                self.revision = max(self.revision, snapshot.revision)
+                self.revision = snapshot.revision
                 return
             snapshot = await self.store.read(
                 Selector(self._delete_marker_key, min_revision=start_revision),
@@ -158,8 +156,11 @@ class Table(Generic[RowT]):
             )
             has_deletions = snapshot.entries.pop(self._delete_marker_key, None) is not None and bool(self.rows)
             if has_deletions:
-                snapshot = await self.store.read(Selector(self._row_prefix, is_prefix=True))
+                snapshot = await self._read_all_rows()
             self._apply_snapshot(snapshot, is_complete=has_deletions)
+
+    async def _read_all_rows(self) -> Snapshot:
+        return await self.store.read(Selector(self._row_prefix, is_prefix=True))
 
     def _apply_snapshot(self, snapshot: Snapshot, is_complete: bool) -> None:
         entries = {key.removeprefix(self._row_prefix): entry for key, entry in snapshot.entries.items()}

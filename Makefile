@@ -1,0 +1,56 @@
+PYTHON ?= python3
+BIN := .venv/bin
+INSTALL := $(BIN)/python -m pip install --quiet --disable-pip-version-check --constraint constraints.txt
+# Extra pytest arguments, for example: make test PYTEST_ARGS="tests/store -k backup"
+PYTEST_ARGS ?=
+# Extra arguments of `shardex faults run`, for example: make soak SOAK_ARGS="--seed 7"
+SOAK_ARGS ?=
+
+.PHONY: demo test lint format soak etcd pin clean
+
+demo: .venv/runtime.stamp
+	$(BIN)/shardex demo
+
+# Without etcd, the tests that need it are skipped.
+test: .venv/dev.stamp
+	-tools/install-etcd
+	$(BIN)/pytest -ra --numprocesses 2 --dist loadfile $(PYTEST_ARGS)
+
+lint: .venv/dev.stamp
+	$(BIN)/ruff format --check .
+	$(BIN)/ruff check .
+	$(BIN)/mypy
+	$(BIN)/lint-imports
+
+format: .venv/dev.stamp
+	$(BIN)/ruff format .
+	$(BIN)/ruff check --fix .
+
+soak: .venv/runtime.stamp etcd
+	$(BIN)/shardex faults run --output-dir build/soak-$$(date +%Y%m%d-%H%M%S) --fault-count 200 $(SOAK_ARGS)
+
+etcd:
+	tools/install-etcd
+
+# Pins the newest versions that pyproject.toml allows.
+pin:
+	$(PYTHON) -m venv --clear build/pin
+	build/pin/bin/python -m pip install --quiet '.[dev]'
+	tools/print-constraints build/pin/bin/python > constraints.txt
+
+clean:
+	rm -rf .venv .tools build dist
+
+$(BIN)/python:
+	@$(PYTHON) -c 'import sys; sys.exit(sys.version_info < (3, 11) and "error: Python 3.11 or later is required")'
+	$(PYTHON) -m venv .venv
+
+.venv/runtime.stamp: pyproject.toml constraints.txt | $(BIN)/python
+	@echo "Installing shardex into .venv"
+	@$(INSTALL) --editable .
+	@touch $@
+
+.venv/dev.stamp: pyproject.toml constraints.txt | $(BIN)/python
+	@echo "Installing shardex and its development tools into .venv"
+	@$(INSTALL) --editable '.[dev]'
+	@touch $@ .venv/runtime.stamp

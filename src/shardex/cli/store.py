@@ -1,0 +1,117 @@
+"""`shardex store`: set up and run the replicated store; back up and restore any store."""
+
+import asyncio
+import contextlib
+import enum
+import logging
+import signal
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from shardex.cli.options import DataDirectoryOption, run_async
+from shardex.errors import InvalidInputError, NotFoundError
+from shardex.node.config import load_config, parse_address
+from shardex.store.backup import BackupSummary, create_backup, restore_backup
+from shardex.store.connect import load_store_credentials, open_store
+from shardex.store.credentials import CREDENTIALS_FILE_NAME
+from shardex.store.interface import Store
+from shardex.store.server.config import StoreNodeAddress
+from shardex.store.server.guard import Action
+from shardex.store.server.provisioning import create_store_cluster
+from shardex.store.server.service import StoreNode
+
+BACKUP_TIMEOUT_S = 120.0
+
+app = typer.Typer(no_args_is_help=True, help="Run, back up and restore the store.")
+
+TrustedDirectoryOption = Annotated[
+    Path, typer.Option("--data-dir", metavar="DIR", help="A coordinator's data directory, which names the store.")
+]
+
+
+class GuardOverride(enum.StrEnum):
+    RESUME = "resume"
+    RESET_MEMBERSHIP = "reset-membership"
+
+
+@app.command("init")
+def initialize_cluster(
+    nodes: Annotated[
+        list[str], typer.Option("--node", metavar="HOST:PORT", help="Give 3. Each uses PORT, PORT+1 and PORT+2.")
+    ],
+    output_directory: Annotated[Path, typer.Option("--output-dir", metavar="DIR")],
+) -> None:
+    """Create the certificates and configuration of 3 store nodes."""
+    cluster = create_store_cluster(output_directory, [_parse_node_address(node) for node in nodes])
+    for node, directory in zip(nodes, cluster.config_directories, strict=True):
+        print(f"Copy {directory} to {node} and run: shardex store run --config-dir {directory.name} --data-dir DIR")
+    print(f"Store URL: {cluster.url}")
+    print(f"Client credentials: {output_directory / CREDENTIALS_FILE_NAME}")
+
+
+@app.command("run")
+def run_store_node(
+    config_directory: Annotated[
+        Path, typer.Option("--config-dir", metavar="DIR", help="This node's directory from `shardex store init`.")
+    ],
+    data_directory: DataDirectoryOption,
+    listen_host: Annotated[str, typer.Option(help="The address to bind. Default: the node's host.")] = "",
+    override_guard: Annotated[
+        GuardOverride | None, typer.Option(help="Start from this disk without asking the peers. May lose writes.")
+    ] = None,
+) -> None:
+    """Run one store node: etcd with TLS, compaction and the start-up guard."""
+    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
+
+    async def run_until_signal() -> None:
+        node = StoreNode(config_directory.absolute(), data_directory.absolute(), listen_host)
+        task = asyncio.create_task(node.run(Action[override_guard.name] if override_guard else None))
+        for signal_number in (signal.SIGINT, signal.SIGTERM):
+            asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
+        with contextlib.suppress(asyncio.CancelledError):
+            await task
+
+    run_async(run_until_signal())
+
+
+@app.command("backup")
+def back_up_store(file: Path, data_directory: TrustedDirectoryOption) -> None:
+    """Write a consistent copy of the running store to FILE."""
+    url = _get_store_url(data_directory)
+    if url.startswith("sqlite://") and not Path(url.removeprefix("sqlite://")).exists():
+        raise NotFoundError(f"store url={url} does not exist")
+    summary = run_async(_transfer_backup(create_backup, url, data_directory, file))
+    print(f"Wrote {summary.key_count} keys ({summary.size_bytes} bytes) to {file}")
+
+
+@app.command("restore")
+def restore_store(file: Path, data_directory: TrustedDirectoryOption) -> None:
+    """Copy FILE into an empty store. Stop the coordinators, gateways and replicas first."""
+    summary = run_async(_transfer_backup(restore_backup, _get_store_url(data_directory), data_directory, file))
+    print(f"Restored {summary.key_count} keys from {file}")
+
+
+async def _transfer_backup(
+    function: Callable[[Store, Path], Awaitable[BackupSummary]], url: str, data_directory: Path, file: Path
+) -> BackupSummary:
+    store = open_store(url, load_store_credentials(data_directory), BACKUP_TIMEOUT_S)
+    try:
+        return await function(store, file)
+    finally:
+        await store.close()
+
+
+def _get_store_url(data_directory: Path) -> str:
+    if url := load_config(data_directory).store_url:
+        return url
+    raise InvalidInputError(f"--data-dir {data_directory} has no store_url; use a coordinator's data directory")
+
+
+def _parse_node_address(text: str) -> StoreNodeAddress:
+    address = parse_address(text)
+    if address.port + 2 > 65535:
+        raise InvalidInputError(f"--node {text} needs ports {address.port} to {address.port + 2}")
+    return StoreNodeAddress(address.host, address.port, address.port + 1, address.port + 2)

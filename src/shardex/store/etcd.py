@@ -1,0 +1,177 @@
+"""The replicated store: a client of an etcd cluster.
+
+A request that is not answered soon is also sent to the next node, and the first answer wins. A transaction may
+therefore reach etcd several times, late and in any order. To apply it at most once, each copy is conditional on the
+revision of a sequence key that only this client writes, and the copy that runs records its outcome in that key.
+"""
+
+import asyncio
+import os
+import random
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from typing import Any
+
+import grpc
+from aetcd import rpc
+
+from shardex.errors import UnavailableError
+from shardex.store.credentials import StoreCredentials
+from shardex.store.interface import Entry, Selector, Snapshot, get_key_range, validate_transaction
+
+MAX_CONCURRENT_TRANSACTION_COUNT = 16
+MAX_ATTEMPT_COUNT = 12
+# Sorts before every printable key, so no selector covers it.
+SEQUENCE_KEY_PREFIX = b"\x01sequence/"
+_APPLIED, _REFUSED = b"+", b"-"
+_ERROR_DELAY_S = 0.05
+# A node without a leader refuses such a request at once.
+REQUIRE_LEADER = (("hasleader", "true"),)
+
+
+def open_channel(address: str, credentials: StoreCredentials) -> Any:
+    certificate = credentials.certificate_pem.encode()
+    options = {
+        "grpc.enable_http_proxy": 0,
+        "grpc.max_receive_message_length": -1,
+        "grpc.initial_reconnect_backoff_ms": 100,
+        "grpc.max_reconnect_backoff_ms": 500,
+        "grpc.keepalive_time_ms": 10_000,
+        "grpc.keepalive_timeout_ms": 10_000,
+        "grpc.use_local_subchannel_pool": 1,
+    }
+    channel_credentials = grpc.ssl_channel_credentials(credentials.authority_pem.encode(), certificate, certificate)
+    return grpc.aio.secure_channel(address, channel_credentials, list(options.items()))
+
+
+@dataclass
+class _Sequence:
+    """Orders the transactions of one of a client's concurrent callers."""
+
+    key: bytes
+    revision: int = 0
+
+
+class EtcdStore:
+    """Implements Store."""
+
+    def __init__(self, addresses: Sequence[str], credentials: StoreCredentials, timeout_s: float) -> None:
+        self._addresses = addresses
+        self._timeout_s = timeout_s
+        self._channels = [open_channel(address, credentials) for address in addresses]
+        self._stubs = [rpc.KVStub(channel) for channel in self._channels]
+        self._preferred_index = random.randrange(len(addresses))
+        self._idle_sequences: asyncio.LifoQueue[_Sequence] = asyncio.LifoQueue()
+        for _ in range(MAX_CONCURRENT_TRANSACTION_COUNT):
+            self._idle_sequences.put_nowait(_Sequence(SEQUENCE_KEY_PREFIX + os.urandom(16)))
+
+    async def read(self, *selectors: Selector) -> Snapshot:
+        # etcd orders a transaction as a linearizable read only if it has a range.
+        operations = [_create_range_operation(selector) for selector in selectors or [Selector("")]]
+        response = await self._send(rpc.TxnRequest(success=operations), self._get_deadline_s())
+        entries = {
+            pair.key.decode(): Entry(pair.value, pair.mod_revision)
+            for result in response.responses
+            for pair in result.response_range.kvs
+        }
+        return Snapshot(response.header.revision, entries)
+
+    async def transact(
+        self, conditions: Mapping[str, int], puts: Mapping[str, bytes], deletes: Sequence[str] = ()
+    ) -> int | None:
+        validate_transaction(conditions, puts, deletes)
+        comparisons = [_create_comparison(key.encode(), revision) for key, revision in conditions.items()]
+        operations = [_create_put_operation(key.encode(), value) for key, value in puts.items()]
+        operations += [rpc.RequestOp(request_delete_range={"key": key.encode()}) for key in deletes]
+        deadline_s = self._get_deadline_s()
+        sequence = await self._idle_sequences.get()  # Each holder releases it by an earlier deadline.
+        try:
+            return await self._transact_once(sequence, comparisons, operations, deadline_s)
+        finally:
+            self._idle_sequences.put_nowait(sequence)
+
+    async def close(self) -> None:
+        for channel in self._channels:
+            await channel.close()
+
+    async def _transact_once(
+        self, sequence: _Sequence, comparisons: list[Any], operations: list[Any], deadline_s: float
+    ) -> int | None:
+        call_id = os.urandom(8)
+        transaction = rpc.TxnRequest(
+            compare=comparisons,
+            success=[*operations, _create_put_operation(sequence.key, call_id + _APPLIED)],
+            failure=[_create_put_operation(sequence.key, call_id + _REFUSED)],
+        )
+        while True:
+            request = rpc.TxnRequest(
+                compare=[_create_comparison(sequence.key, sequence.revision)],
+                success=[rpc.RequestOp(request_txn=transaction)],
+                failure=[rpc.RequestOp(request_range={"key": sequence.key})],
+            )
+            response = await self._send(request, deadline_s)
+            (result,) = response.responses
+            if response.succeeded:
+                sequence.revision = response.header.revision
+                return sequence.revision if result.response_txn.succeeded else None
+            # Another copy of this call ran first, or an abandoned call did. No key: the store was restored.
+            pair = next(iter(result.response_range.kvs), rpc.KeyValue())
+            sequence.revision = pair.mod_revision
+            if pair.value.startswith(call_id):
+                return sequence.revision if pair.value == call_id + _APPLIED else None
+
+    async def _send(self, request: Any, deadline_s: float) -> Any:
+        """Return the first response of any node."""
+        loop = asyncio.get_running_loop()
+        attempts: dict[asyncio.Task[Any], int] = {}
+        index, error_count, last_error = self._preferred_index, 0, "timed out"
+        try:
+            while (remaining_s := deadline_s - loop.time()) > 0:
+                attempts[asyncio.create_task(self._call_node(index, request, remaining_s))] = index
+                index = (index + 1) % len(self._stubs)
+                delay_s = min(remaining_s, self._timeout_s / MAX_ATTEMPT_COUNT)
+                finished, _ = await asyncio.wait(attempts, timeout=delay_s, return_when=asyncio.FIRST_COMPLETED)
+                for attempt in finished:
+                    attempt_index, result = attempts.pop(attempt), attempt.result()
+                    if not isinstance(result, str):
+                        self._preferred_index = attempt_index
+                        return result
+                    error_count, last_error = error_count + 1, result
+                if finished and error_count > 1:
+                    await asyncio.sleep(_ERROR_DELAY_S)
+        finally:
+            for attempt in attempts:
+                attempt.cancel()
+        raise UnavailableError(f"store {','.join(self._addresses)} failed for {self._timeout_s} s: {last_error}")
+
+    async def _call_node(self, index: int, request: Any, timeout_s: float) -> Any:
+        """Return the response, or the text of the error."""
+        try:
+            return await self._stubs[index].Txn(request, timeout=timeout_s, metadata=REQUIRE_LEADER)
+        except grpc.aio.AioRpcError as error:
+            return str(error.details())
+        except grpc.aio.UsageError:
+            return "the client is closed"
+
+    def _get_deadline_s(self) -> float:
+        return asyncio.get_running_loop().time() + self._timeout_s
+
+
+def _create_range_operation(selector: Selector) -> Any:
+    start_key, end_key = get_key_range(selector)
+    request = rpc.RangeRequest(
+        key=start_key.encode() or b"\0",
+        range_end=end_key.encode() if selector.is_prefix else b"",
+        min_mod_revision=selector.min_revision,
+        limit=selector.limit,
+        keys_only=selector.keys_only,
+    )
+    return rpc.RequestOp(request_range=request)
+
+
+def _create_put_operation(key: bytes, value: bytes) -> Any:
+    return rpc.RequestOp(request_put={"key": key, "value": value})
+
+
+def _create_comparison(key: bytes, revision: int) -> Any:
+    return rpc.Compare(key=key, target=rpc.Compare.MOD, result=rpc.Compare.EQUAL, mod_revision=revision)

@@ -1,0 +1,1 @@
+"""A store node: etcd behind a start-up guard."""

@@ -1,0 +1,72 @@
+"""Starts the etcd process."""
+
+import os
+import shutil
+import subprocess
+import sys
+from pathlib import Path
+
+from shardex.errors import NotFoundError
+from shardex.store.interface import MAX_TRANSACTION_OPERATION_COUNT, MAX_TRANSACTION_SIZE_BYTES
+from shardex.store.server import config
+from shardex.store.server.config import StoreNodeConfig, join_host_port
+
+# etcd must not outlive its guard. This program sets PR_SET_PDEATHSIG to SIGKILL, which persists across exec.
+_LAUNCHER = """
+import ctypes, os, sys
+if sys.platform == "linux":
+    ctypes.CDLL(None).prctl(1, 9)
+if os.getppid() == int(sys.argv[1]):
+    os.execv(sys.argv[2], sys.argv[2:])
+"""
+
+
+def find_etcd() -> str:
+    """Return the path of etcd, from PATH or from .tools/ in the working directory or the source checkout."""
+    directories = [*os.get_exec_path(), Path(".tools").absolute(), Path(__file__).parents[4] / ".tools"]
+    if path := shutil.which("etcd", path=os.pathsep.join(map(str, directories))):
+        return path
+    raise NotFoundError("etcd is not on PATH or in .tools/; install etcd 3.4 or later, or run `make etcd`")
+
+
+def get_member_name(index: int) -> str:
+    return f"store-{index}"
+
+
+def create_flags(node_config: StoreNodeConfig, config_directory: Path, listen_host: str) -> dict[str, object]:
+    """Return the flags that do not depend on how the node starts."""
+    address = node_config.address
+    flags: dict[str, object] = {
+        "name": get_member_name(node_config.index),
+        "listen-client-urls": f"https://{join_host_port(listen_host, address.client_port)}",
+        "listen-peer-urls": f"https://{join_host_port(listen_host, address.peer_port)}",
+        "advertise-client-urls": f"https://{address.client_address}",
+        "initial-advertise-peer-urls": address.peer_url,
+        "peer-cert-allowed-cn": config.NODE_COMMON_NAME,
+        "experimental-peer-skip-client-san-verification": "true",  # A peer's source address may not be its host.
+        "enable-grpc-gateway": "false",
+        "pre-vote": "true",
+        "strict-reconfig-check": "false",  # The guard's check is stricter, and does not wait 5 s.
+        "auto-compaction-mode": "periodic",
+        "auto-compaction-retention": "5s",
+        "snapshot-count": 5000,
+        "quota-backend-bytes": 8 << 30,
+        "max-txn-ops": 2 * MAX_TRANSACTION_OPERATION_COUNT,
+        "max-request-bytes": MAX_TRANSACTION_SIZE_BYTES + (1 << 20),
+        "logger": "zap",
+        "log-level": "error",
+    }
+    for prefix in ("", "peer-"):
+        flags[f"{prefix}cert-file"] = flags[f"{prefix}key-file"] = config_directory / config.CERTIFICATE_FILE_NAME
+        flags[f"{prefix}trusted-ca-file"] = config_directory / config.AUTHORITY_FILE_NAME
+        flags[f"{prefix}client-cert-auth"] = "true"
+    return flags
+
+
+def start_etcd(flags: dict[str, object]) -> subprocess.Popen[bytes]:
+    """Start etcd, which is killed when the calling thread ends."""
+    command = [find_etcd(), *(f"--{name}={value}" for name, value in flags.items())]
+    environment = {name: value for name, value in os.environ.items() if not name.startswith("ETCD_")}
+    if os.uname().machine == "aarch64":
+        environment["ETCD_UNSUPPORTED_ARCH"] = "arm64"  # Required by etcd 3.4.
+    return subprocess.Popen([sys.executable, "-IS", "-c", _LAUNCHER, str(os.getpid()), *command], env=environment)

@@ -1,0 +1,111 @@
+"""Creates the certificates and configuration of a store cluster."""
+
+import datetime
+import ipaddress
+import sys
+from collections.abc import Sequence
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.x509.oid import NameOID
+
+from shardex.errors import InvalidInputError
+from shardex.files import write_atomically
+from shardex.store.credentials import CREDENTIALS_FILE_NAME, StoreCredentials, load_store_credentials
+from shardex.store.server import config
+from shardex.store.server.config import NODE_COUNT, StoreNodeAddress, StoreNodeConfig
+from shardex.trust.identity import Role
+
+CERTIFICATE_LIFETIME = datetime.timedelta(days=3650)
+
+
+class StoreCluster(NamedTuple):
+    url: str
+    credentials: StoreCredentials
+    config_directories: list[Path]
+
+    def get_command(self, index: int, data_directory: Path) -> list[str]:
+        """Return the command that runs store node `index`."""
+        arguments = ["--config-dir", str(self.config_directories[index]), "--data-dir", str(data_directory)]
+        return [sys.executable, "-m", "shardex", "store", "run", *arguments]
+
+
+def create_store_cluster(directory: Path, addresses: Sequence[StoreNodeAddress]) -> StoreCluster:
+    """Write `directory`/store-N for each node, and the clients' credentials. The authority's key is discarded."""
+    if len(set(addresses)) != NODE_COUNT or len(addresses) != NODE_COUNT:
+        raise InvalidInputError(f"a store cluster has {NODE_COUNT} distinct nodes; got {len(set(addresses))}")
+    if (directory / CREDENTIALS_FILE_NAME).exists():
+        raise InvalidInputError(f"directory={directory} already holds a store cluster")
+    authority = _Authority()
+    for index, address in enumerate(addresses):
+        node_directory = _get_config_directory(directory, index)
+        node_directory.mkdir(0o700, parents=True, exist_ok=True)
+        node_config = msgspec.json.encode(StoreNodeConfig(1, index, list(addresses)))
+        certificate_pem = authority.issue_certificate(config.NODE_COMMON_NAME, Role.STORE, address.host)
+        write_atomically(node_directory / config.CONFIG_FILE_NAME, msgspec.json.format(node_config))
+        write_atomically(node_directory / config.AUTHORITY_FILE_NAME, authority.certificate_pem.encode())
+        write_atomically(node_directory / config.CERTIFICATE_FILE_NAME, certificate_pem.encode())
+    credentials = StoreCredentials(authority.certificate_pem, authority.issue_certificate("client", Role.OPERATOR))
+    write_atomically(directory / CREDENTIALS_FILE_NAME, msgspec.json.encode(credentials))
+    return _describe_cluster(directory, credentials)
+
+
+def load_store_cluster(directory: Path) -> StoreCluster | None:
+    """Return the cluster that `create_store_cluster` wrote to `directory`, or None."""
+    credentials = load_store_credentials(directory)
+    return _describe_cluster(directory, credentials) if credentials else None
+
+
+def _describe_cluster(directory: Path, credentials: StoreCredentials) -> StoreCluster:
+    config_directories = [_get_config_directory(directory, index) for index in range(NODE_COUNT)]
+    nodes = config.load_store_node_config(config_directories[0]).nodes
+    return StoreCluster("etcd://" + ",".join(node.client_address for node in nodes), credentials, config_directories)
+
+
+def _get_config_directory(directory: Path, index: int) -> Path:
+    return directory.absolute() / f"store-{index}"
+
+
+class _Authority:
+    def __init__(self) -> None:
+        self._key = ec.generate_private_key(ec.SECP256R1())
+        self._name = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, "shardex store authority")])
+        self.certificate_pem = self._sign(self._name, self._key, x509.BasicConstraints(ca=True, path_length=0))
+
+    def issue_certificate(self, common_name: str, role: Role, host: str = "localhost.invalid") -> str:
+        """Return a certificate followed by its private key."""
+        key = ec.generate_private_key(ec.SECP256R1())
+        subject = x509.Name(
+            [
+                x509.NameAttribute(NameOID.COMMON_NAME, common_name),
+                x509.NameAttribute(NameOID.ORGANIZATIONAL_UNIT_NAME, role),
+            ]
+        )
+        key_pem = key.private_bytes(
+            serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
+        )
+        return self._sign(subject, key, x509.SubjectAlternativeName([_parse_host(host)])) + key_pem.decode()
+
+    def _sign(self, subject: x509.Name, key: ec.EllipticCurvePrivateKey, extension: x509.ExtensionType) -> str:
+        now = datetime.datetime.now(datetime.UTC)
+        builder = x509.CertificateBuilder(
+            issuer_name=self._name,
+            subject_name=subject,
+            public_key=key.public_key(),
+            serial_number=x509.random_serial_number(),
+            not_valid_before=now - datetime.timedelta(days=1),
+            not_valid_after=now + CERTIFICATE_LIFETIME,
+        )
+        certificate = builder.add_extension(extension, critical=True).sign(self._key, hashes.SHA256())
+        return certificate.public_bytes(serialization.Encoding.PEM).decode()
+
+
+def _parse_host(host: str) -> x509.GeneralName:
+    try:
+        return x509.IPAddress(ipaddress.ip_address(host))
+    except ValueError:
+        return x509.DNSName(host)

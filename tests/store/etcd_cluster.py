@@ -1,0 +1,102 @@
+"""Three store nodes on loopback, each run by `shardex store run`."""
+
+import asyncio
+import contextlib
+import random
+import socket
+import subprocess
+from pathlib import Path
+
+import psutil
+import pytest
+from aetcd import rpc
+
+from shardex.errors import NotFoundError, UnavailableError
+from shardex.store.connect import open_store
+from shardex.store.etcd import open_channel
+from shardex.store.server.config import StoreNodeAddress
+from shardex.store.server.process import find_etcd
+from shardex.store.server.provisioning import create_store_cluster
+
+START_TIMEOUT_S = 90
+
+
+def find_free_ports(count):
+    """Return ports below the ephemeral range, which no outgoing connection can take during a restart."""
+    ports = set()
+    while len(ports) < count:
+        with socket.socket() as probe, contextlib.suppress(OSError):
+            probe.bind(("127.0.0.1", random.SystemRandom().randrange(10_000, 20_000)))
+            ports.add(probe.getsockname()[1])
+    return list(ports)
+
+
+def require_etcd():
+    """Skip the test on a machine without etcd. CI fails earlier, in `make etcd`."""
+    try:
+        find_etcd()
+    except NotFoundError as error:
+        pytest.skip(str(error))
+
+
+class EtcdCluster:
+    def __init__(self, directory: Path):
+        require_etcd()
+        ports = find_free_ports(9)
+        self.directory = directory
+        self.addresses = [StoreNodeAddress("127.0.0.1", *ports[offset : offset + 3]) for offset in (0, 3, 6)]
+        self.cluster = create_store_cluster(directory / "config", self.addresses)
+        self.processes = {}
+
+    def __enter__(self):
+        self.start_nodes(0, 1, 2)
+        return self
+
+    def __exit__(self, *_):
+        self.kill_nodes(*self.processes)
+
+    def get_data_directory(self, index):
+        return self.directory / f"data-{index}"
+
+    def read_log(self, index):
+        return (self.directory / f"node-{index}.log").read_text()
+
+    def start_nodes(self, *indexes, arguments=()):
+        for index in indexes:
+            command = [*self.cluster.get_command(index, self.get_data_directory(index)), *arguments]
+            with open(self.directory / f"node-{index}.log", "w") as log_file:
+                self.processes[index] = subprocess.Popen(command, stdout=log_file, stderr=log_file)
+
+    def get_etcd_processes(self, index):
+        return psutil.Process(self.processes[index].pid).children()
+
+    def kill_nodes(self, *indexes):
+        children = [child for index in indexes for child in self.get_etcd_processes(index)]
+        for process in [*(self.processes[index] for index in indexes), *children]:
+            with contextlib.suppress(psutil.NoSuchProcess):
+                process.kill()
+        for index in indexes:
+            self.processes.pop(index).wait()
+
+    def open_store(self, *indexes, timeout_s=5.0):
+        addresses = [self.addresses[index].client_address for index in indexes or range(3)]
+        return open_store("etcd://" + ",".join(addresses), self.cluster.credentials, timeout_s)
+
+    async def wait_until_serving(self, *indexes):
+        for index in indexes or range(3):
+            store = self.open_store(index, timeout_s=START_TIMEOUT_S)
+            try:
+                await store.read()
+            except UnavailableError as error:
+                raise AssertionError(f"node index={index} is not serving:\n{self.read_log(index)}") from error
+            finally:
+                await store.close()
+
+    async def find_leader(self):
+        async with asyncio.timeout(START_TIMEOUT_S):
+            while True:
+                for index in self.processes:
+                    async with open_channel(self.addresses[index].client_address, self.cluster.credentials) as channel:
+                        status = await rpc.MaintenanceStub(channel).Status(rpc.StatusRequest(), timeout=10)
+                    if status.leader == status.header.member_id:
+                        return index

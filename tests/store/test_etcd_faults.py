@@ -1,0 +1,194 @@
+"""Real store nodes under process and disk faults."""
+
+import asyncio
+import shutil
+import subprocess
+
+import grpc
+import pytest
+from aetcd import rpc
+
+from shardex.errors import UnavailableError
+from shardex.store.connect import open_store
+from shardex.store.credentials import StoreCredentials
+from shardex.store.etcd import EtcdStore
+from shardex.store.interface import Selector
+from shardex.store.server.provisioning import create_store_cluster
+from shardex.store.server.wal import read_log_position
+from tests.store.etcd_cluster import START_TIMEOUT_S, EtcdCluster
+
+
+@pytest.fixture
+async def cluster(tmp_path):
+    with EtcdCluster(tmp_path) as cluster:
+        await cluster.wait_until_serving()
+        yield cluster
+    shutil.rmtree(tmp_path)  # etcd preallocates 128 MB per node.
+
+
+async def write_key(cluster, key, *indexes):
+    store = cluster.open_store(*indexes, timeout_s=START_TIMEOUT_S)
+    await store.transact({}, {key: b""})
+    await store.close()
+
+
+async def read_keys(cluster, index, timeout_s=START_TIMEOUT_S):
+    store = cluster.open_store(index, timeout_s=timeout_s)
+    try:
+        return set((await store.read(Selector("", is_prefix=True))).entries)
+    finally:
+        await store.close()
+
+
+async def wait_for_log(cluster, index, text):
+    async with asyncio.timeout(START_TIMEOUT_S):
+        while text not in cluster.read_log(index):
+            await asyncio.sleep(0.1)
+
+
+def copy_disk(cluster, index):
+    subprocess.run(["cp", "-R", cluster.get_data_directory(index), cluster.directory / "old-disk"], check=True)
+
+
+def damage_disk(cluster, index, damage):
+    shutil.rmtree(cluster.get_data_directory(index))
+    if damage == "old":
+        (cluster.directory / "old-disk").rename(cluster.get_data_directory(index))
+
+
+async def leave_write_on_node_0_only(cluster, damage):
+    """Nodes 0 and 1 acknowledge a write that node 2 misses. Then all stop, and node 1's disk is damaged."""
+    await write_key(cluster, "initial")
+    await read_keys(cluster, 1), await read_keys(cluster, 2)
+    copy_disk(cluster, 1)
+    cluster.kill_nodes(2)
+    await write_key(cluster, "acknowledged", 0, 1)
+    cluster.kill_nodes(0, 1)
+    damage_disk(cluster, 1, damage)
+
+
+@pytest.mark.parametrize("damage", ["old", "empty"])
+async def test_write_survives_a_damaged_disk_while_its_other_holder_is_down(cluster, damage):
+    await leave_write_on_node_0_only(cluster, damage)
+    cluster.start_nodes(1, 2)
+    await wait_for_log(cluster, 1, "store-2=stopped")
+    await wait_for_log(cluster, 2, "store-1=stopped")
+    assert not cluster.get_etcd_processes(1) and not cluster.get_etcd_processes(2)
+    cluster.start_nodes(0)
+    for index in range(3):
+        assert await read_keys(cluster, index) == {"initial", "acknowledged"}
+
+
+async def test_same_write_is_lost_without_the_guard(cluster):
+    await leave_write_on_node_0_only(cluster, "old")
+    cluster.start_nodes(1, 2, arguments=["--override-guard", "resume"])
+    assert await read_keys(cluster, 1) == {"initial"}
+
+
+async def test_each_node_in_turn_is_replaced_from_its_peers(cluster):
+    copy_disk(cluster, 0)
+    for index, damage in enumerate(["old", "empty", "none"]):
+        await write_key(cluster, damage)
+        cluster.kill_nodes(index)
+        if damage != "none":
+            damage_disk(cluster, index, damage)
+        cluster.start_nodes(index)
+        await cluster.wait_until_serving(index)
+    cluster.kill_nodes(0)
+    assert await read_keys(cluster, 2) == {"old", "empty", "none"}
+
+
+async def test_operator_rebuilds_the_cluster_from_its_only_disk(cluster):
+    await write_key(cluster, "acknowledged", 0)
+    await write_key(cluster, "later", 0)
+    cluster.kill_nodes(0, 1, 2)
+    damage_disk(cluster, 1, "empty")
+    damage_disk(cluster, 2, "empty")
+    cluster.start_nodes(0, arguments=["--override-guard", "reset-membership"])
+    cluster.start_nodes(1, 2)
+    for index in range(3):
+        assert "acknowledged" in await read_keys(cluster, index)
+
+
+async def test_paused_leader_fails_and_repeats_no_transaction(cluster):
+    store = cluster.open_store(timeout_s=15)
+
+    async def increment_counter(key):
+        revision = 0
+        for _ in range(60):
+            revision = await store.transact({key: revision}, {key: b""})
+            assert revision is not None
+
+    (leader,) = cluster.get_etcd_processes(await cluster.find_leader())
+    asyncio.get_running_loop().call_later(0.05, leader.suspend)
+    await asyncio.gather(*(increment_counter(f"key-{index}") for index in range(8)))
+    await store.close()
+
+
+async def test_etcd_ends_with_its_guard_and_minority_serves_nothing(cluster):
+    for index in (0, 1):
+        cluster.processes[index].kill()
+        cluster.processes.pop(index).wait()
+    await asyncio.sleep(0.5)
+    with pytest.raises(UnavailableError):
+        await read_keys(cluster, 2, timeout_s=1)
+
+
+async def test_lost_responses_do_not_turn_success_into_none(etcd_store, monkeypatch):
+    call_node, responses = EtcdStore._call_node, []
+
+    async def lose_every_first_response(*arguments):
+        responses.append(await call_node(*arguments))
+        return "connection reset" if len(responses) % 2 else responses[-1]
+
+    monkeypatch.setattr(EtcdStore, "_call_node", lose_every_first_response)
+    revision = await etcd_store.transact({"key": 0}, {"key": b"first"})
+    assert await etcd_store.transact({"key": 0}, {"key": b"second"}) is None
+    assert (await etcd_store.read(Selector("key"))).entries == {"key": (b"first", revision)}
+
+
+async def test_late_copy_of_a_finished_transaction_has_no_effect(etcd_store, monkeypatch):
+    call_node, calls = EtcdStore._call_node, []
+
+    async def record_call(*arguments):
+        calls.append(arguments)
+        return await call_node(*arguments)
+
+    monkeypatch.setattr(EtcdStore, "_call_node", record_call)
+    await etcd_store.transact({}, {"key": b"applied"})
+    assert await etcd_store.transact({"key": 0}, {"key": b"refused"}) is None
+    await etcd_store.transact({}, {}, ["key"])
+    for arguments in calls[:-1]:
+        await call_node(*arguments)
+        assert not (await etcd_store.read(Selector("key"))).entries
+
+
+async def test_client_without_the_store_certificate_is_refused(shared_etcd_cluster, tmp_path):
+    cluster = shared_etcd_cluster.cluster
+    foreign_certificate = create_store_cluster(tmp_path, shared_etcd_cluster.addresses).credentials.certificate_pem
+    store = open_store(cluster.url, StoreCredentials(cluster.credentials.authority_pem, foreign_certificate), 1)
+    with pytest.raises(UnavailableError):
+        await store.read()
+    await store.close()
+    anonymous_credentials = grpc.ssl_channel_credentials(cluster.credentials.authority_pem.encode())
+    address, options = shared_etcd_cluster.addresses[0].client_address, [("grpc.enable_http_proxy", 0)]
+    async with grpc.aio.secure_channel(address, anonymous_credentials, options) as channel:
+        with pytest.raises(grpc.aio.AioRpcError):
+            await rpc.KVStub(channel).Range(rpc.RangeRequest(key=b"key"), timeout=1)
+
+
+async def test_log_position_follows_writes_and_ignores_a_torn_record(cluster):
+    store = cluster.open_store(0)
+    await store.transact({}, {"intact zeros": bytes(2000)})
+    await store.close()
+    await write_key(cluster, "x" * 1000, 0)
+    await write_key(cluster, "last", 0)
+    cluster.kill_nodes(0, 1, 2)
+    etcd_directory = cluster.get_data_directory(0) / "etcd"
+    position = read_log_position(etcd_directory)
+    (path,) = etcd_directory.glob("member/wal/*.wal")
+    with path.open("r+b") as file:
+        file.seek(file.read(1 << 20).index(b"x" * 1000))
+        file.write(bytes(1 << 20))
+    assert position.term >= 2
+    assert read_log_position(etcd_directory).entry_index <= position.entry_index - 2

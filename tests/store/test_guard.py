@@ -1,0 +1,54 @@
+import itertools
+
+import pytest
+
+from shardex.store.server.guard import Action, NodeReport, choose_action
+from shardex.store.server.wal import EMPTY_LOG, LogPosition
+
+OLD_LOG, NEW_LOG = LogPosition(2, 10), LogPosition(3, 9)
+SERVING = NodeReport(NEW_LOG, is_running=True, voter_indexes=frozenset({0, 1, 2}))
+
+
+def explore_running_sets(positions, running):
+    """Yield each set of running nodes that the guards can reach, in any order of decisions, before a quorum forms."""
+    yield running
+    reports = {index: NodeReport(position, index in running) for index, position in enumerate(positions)}
+    allowed = [index for index in reports.keys() - running if choose_action(index, reports) != Action.WAIT]
+    for count in range(1, len(allowed) + 1):
+        for started in itertools.combinations(allowed, count):
+            yield from explore_running_sets(positions, running | set(started))
+
+
+@pytest.mark.parametrize("running", [set(), {0}, {1}, {2}])
+def test_first_quorum_exists_and_needs_a_newest_log(running):
+    for positions in itertools.product([EMPTY_LOG, OLD_LOG, LogPosition(2, 11), NEW_LOG], repeat=3):
+        if positions.count(EMPTY_LOG) > 1:
+            continue
+        running_sets = [nodes for nodes in explore_running_sets(positions, running) if len(nodes) > 1]
+        assert running_sets, f"no quorum forms for positions={positions}"
+        for nodes in running_sets:
+            for quorum in itertools.combinations(nodes, 2):
+                assert max(positions[index] for index in quorum) == max(positions)
+
+
+@pytest.mark.parametrize("position", [EMPTY_LOG, OLD_LOG, NEW_LOG])
+def test_stopped_node_waits_while_a_peer_is_unreachable(position):
+    for peer_report in (SERVING, NodeReport(OLD_LOG), NodeReport(OLD_LOG, is_running=True), NodeReport(EMPTY_LOG)):
+        assert choose_action(0, {0: NodeReport(position), 1: peer_report}) == Action.WAIT
+
+
+@pytest.mark.parametrize("position", [EMPTY_LOG, OLD_LOG, NEW_LOG])
+def test_disk_is_discarded_only_when_both_peers_are_current(position):
+    assert choose_action(0, {0: NodeReport(position), 1: SERVING, 2: SERVING}) == Action.REJOIN
+    assert choose_action(0, {0: NodeReport(position), 1: SERVING, 2: NodeReport(OLD_LOG, True)}) == Action.WAIT
+
+
+def test_node_waits_for_an_isolated_leader_to_step_down():
+    leader = NodeReport(NEW_LOG, is_running=True, is_leader=True)
+    assert choose_action(0, {0: NodeReport(OLD_LOG), 1: leader, 2: NodeReport(EMPTY_LOG)}) == Action.WAIT
+
+
+def test_two_empty_disks_do_not_bootstrap_over_a_survivor():
+    reports = {0: NodeReport(EMPTY_LOG), 1: NodeReport(EMPTY_LOG), 2: NodeReport(OLD_LOG)}
+    assert [choose_action(index, reports) for index in (0, 1)] == [Action.WAIT] * 2
+    assert choose_action(0, reports | {2: NodeReport(LogPosition(1, 3), True)}) == Action.BOOTSTRAP

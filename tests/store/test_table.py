@@ -1,0 +1,112 @@
+import asyncio
+
+import pytest
+
+from shardex.errors import InvalidInputError, UnavailableError
+from shardex.store.connect import open_store
+from shardex.store.table import Table, Transaction
+
+
+class RecordingStore:
+    """Records the snapshots that it returns, and can withhold them."""
+
+    def __init__(self, store):
+        self.store = store
+        self.snapshots = []
+        self.has_read = asyncio.Event()
+        self.may_return = asyncio.Event()
+        self.may_return.set()
+
+    async def read(self, *selectors):
+        snapshot = await self.store.read(*selectors)
+        self.snapshots.append(snapshot)
+        self.has_read.set()
+        await self.may_return.wait()
+        return snapshot
+
+
+async def test_mirror_follows_another_writer(store):
+    writer, mirror = Table(store, "table", int), Table(store, "table", int)
+    changes = []
+    await writer.write({str(index): index for index in range(2500)})
+    await Table(store, "table2", int).put("other", 1)
+    await mirror.refresh()
+    assert len(mirror.rows) == 2500
+    mirror.add_listener(lambda key, row: changes.append((key, row)))
+    await writer.write({"0": -1}, ["1"])
+    await mirror.refresh()
+    assert changes == [("1", None), ("0", -1)]
+    assert mirror.rows == {"0": -1} | {str(index): index for index in range(2, 2500)}
+
+
+async def test_refresh_reads_only_what_changed(store):
+    recording_store = RecordingStore(store)
+    writer, mirror = Table(store, "table", int), Table(recording_store, "table", int)
+    await writer.write({str(index): index for index in range(100)})
+    await mirror.refresh()
+    recording_store.snapshots.clear()
+    await asyncio.gather(*(mirror.refresh() for _ in range(50)))
+    await writer.put("7", -7)
+    await mirror.refresh()
+    assert [len(snapshot.entries) for snapshot in recording_store.snapshots] == [0, 1, 1]
+    assert mirror.rows["7"] == -7
+
+
+async def test_refresh_does_not_share_a_read_that_began_before_it(store):
+    recording_store = RecordingStore(store)
+    mirror = Table(recording_store, "table", int)
+    recording_store.may_return.clear()
+    early_refresh = asyncio.create_task(mirror.refresh())
+    await recording_store.has_read.wait()
+    await Table(store, "table", int).put("revoked", 1)
+    asyncio.get_running_loop().call_soon(recording_store.may_return.set)
+    await mirror.refresh()
+    assert mirror.rows == {"revoked": 1}
+    await early_refresh
+
+
+async def test_mirror_reloads_from_a_replaced_store(sqlite_store, tmp_path):
+    mirror = Table(sqlite_store, "table", int)
+    await mirror.put("a", 1)
+    await mirror.put("b", 1)
+    await mirror.refresh()
+    mirror.store = open_store(f"sqlite://{tmp_path}/restored.db")
+    await mirror.put("a", 2)
+    await mirror.refresh()
+    await mirror.store.close()
+    assert mirror.rows == {"a": 2}
+
+
+async def test_insert_and_update(store):
+    table = Table(store, "table", int)
+    assert sorted(await asyncio.gather(table.insert("key", 0), table.insert("key", 0))) == [False, True]
+    await asyncio.gather(*(table.update("key", lambda row: row + 1) for _ in range(10)))
+    assert await table.update("key", lambda row: None) == await table.get("key") == 10
+
+
+async def test_fenced_writes_change_nothing(store):
+    leaders, rows = Table(store, "leaders", str), Table(store, "rows", int)
+    revision = await leaders.compare_and_swap("duty", 0, "first")
+    assert await rows.write({"a": 1}, conditions={leaders.get_store_key("duty"): revision})
+    await leaders.put("duty", "second")
+    assert not await rows.write({"a": 2}, conditions={leaders.get_store_key("duty"): revision})
+    transaction = Transaction(store)
+    leaders.add_condition(transaction, "duty", revision)
+    rows.add_delete(transaction, "a")
+    assert await transaction.commit() is None
+    assert await rows.get("a") == 1
+
+
+@pytest.mark.parametrize(("row_type", "version", "message"), [(int, 2, "version"), (str, 1, "malformed")])
+async def test_row_of_another_format_is_refused(sqlite_store, row_type, version, message):
+    await Table(sqlite_store, "table", int).put("key", 1)
+    with pytest.raises(InvalidInputError, match=message):
+        await Table(sqlite_store, "table", row_type, version).get("key")
+
+
+async def test_failed_refresh_raises_in_every_caller(tmp_path):
+    store = open_store(f"sqlite://{tmp_path}/absent/store.db")
+    table = Table(store, "table", int)
+    results = await asyncio.gather(table.refresh(), table.refresh(), return_exceptions=True)
+    assert [type(result) for result in results] == [UnavailableError] * 2
+    await store.close()
