@@ -1,6 +1,7 @@
 """Background tasks whose failures are logged."""
 
 import asyncio
+import contextlib
 import logging
 from collections.abc import Awaitable, Callable, Coroutine
 from typing import Any, NoReturn, TypeVar
@@ -49,3 +50,20 @@ async def run_together(*coroutines: Coroutine[Any, Any, object]) -> None:
         await asyncio.gather(*tasks, return_exceptions=True)
     for task in finished_tasks:
         task.result()
+
+
+async def wait_for_event(event: asyncio.Event, timeout_s: float) -> None:
+    """Return when `event` is set or `timeout_s` has passed."""
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(timeout_s):
+            await event.wait()
+
+
+async def retry_until_available(function: Callable[[], Awaitable[ResultT]], interval_s: float = 0.5) -> ResultT:
+    """Call `function` until it does not raise UnavailableError."""
+    while True:
+        try:
+            return await function()
+        except UnavailableError as error:
+            logger.warning("%s failed: %s", getattr(function, "__qualname__", function), error)
+        await asyncio.sleep(interval_s)

@@ -4,6 +4,8 @@ from msgspec import Struct
 
 from shardex.audit.evidence import Evidence
 from shardex.audit.verdict import Verdict
+from shardex.chain.layout import ChainLayout
+from shardex.ledger.receipt import Receipt, compute_digest
 from shardex.model.job import JobInput
 from shardex.transport.messages import Request
 
@@ -16,10 +18,10 @@ class JobTensors(Struct, array_like=True, gc=False):
 
 
 class FetchTensors(Request[JobTensors]):
-    """Gateway to member. NotFoundError if the member does not hold the job."""
+    """Gateway to member: the first `token_count` positions of a job. NotFoundError if it is not held."""
 
     ticket_id: bytes
-    block_index: int
+    token_count: int
 
 
 class ScreenResult(Struct, array_like=True, gc=False):
@@ -34,6 +36,19 @@ class RunScreen(Request[ScreenResult]):
     manifest_id: str
     block_index: int
     job: JobInput
+
+    def create_receipt(self, member_id: str, layout: ChainLayout, output: bytes) -> Receipt:
+        return Receipt(
+            self.ticket_id,
+            self.manifest_id,
+            self.block_index,
+            member_id,
+            len(self.job.payload) // layout.row_sizes_bytes[self.block_index],
+            self.job.prompt_token_count,
+            self.job.sampling,
+            compute_digest(self.job.payload),
+            compute_digest(output),
+        )
 
 
 class JudgeJobs(Request[list[Verdict]]):

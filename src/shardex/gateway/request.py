@@ -21,3 +21,8 @@ class GenerationRequest:
     max_tokens: int
     sampling: Sampling
     is_fully_verified: bool = False
+
+    @property
+    def max_position_count(self) -> int:
+        """The positions that each block computes at most. The last token is sampled, but never computed."""
+        return len(self.prompt_token_ids) + self.max_tokens - 1

@@ -41,6 +41,7 @@ class NodeConfig(Struct, frozen=True, kw_only=True, omit_defaults=True):
     metrics_port: Port | None = None
 
     max_memory_bytes: PositiveInt | None = None
+    max_job_memory_bytes: PositiveInt = 2 << 30  # KV caches and evidence.
     max_cores: Annotated[int, Meta(ge=1, le=1024)] = 1
     max_disk_bytes: PositiveInt | None = None
     max_upload_bytes_per_s: PositiveInt | None = None
@@ -52,6 +53,9 @@ class NodeConfig(Struct, frozen=True, kw_only=True, omit_defaults=True):
     api_port: Port = 8400
     api_certificate_file: str = ""  # A certificate chain and its private key in PEM; enables HTTPS.
     api_url: str = ""  # The URL that clients and other gateways use; see `get_api_url`.
+    # Relaying every edge hides members' addresses from one another, but costs the gateway every activation.
+    # Turn it on only where members cannot reach one another. See journal/direct-or-relayed.md.
+    relay_all_edges: bool = False
 
     # Members only, for tests and demonstrations.
     drift: Annotated[float, Meta(ge=0.0, lt=1.0)] = 0.0

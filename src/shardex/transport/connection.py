@@ -50,6 +50,7 @@ class _PendingCall(NamedTuple):
 class Connection(TlsStream):
     def __init__(self, context: ssl.SSLContext, dispatcher: Dispatcher) -> None:
         super().__init__(context)
+        self.frame_count = 0  # Sent and received.
         self._dispatcher = dispatcher
         self._max_frame_size_bytes = MAX_ANONYMOUS_FRAME_SIZE_BYTES
         self._received = bytearray()
@@ -134,6 +135,7 @@ class Connection(TlsStream):
         if not self._is_writable.is_set() and self._transport.get_write_buffer_size() > MAX_UNSENT_SIZE_BYTES:
             self.close(f"the peer has not read {MAX_UNSENT_SIZE_BYTES} bytes")
             return
+        self.frame_count += 1
         frame = bytearray()
         _encoder.encode_into(messages, frame, _HEADER_SIZE_BYTES)
         if len(frame) > _MAX_SHARED_FRAME_SIZE_BYTES and len(messages) > 1:
@@ -173,6 +175,7 @@ class Connection(TlsStream):
             raise TooLargeError(f"frame size_bytes={size_bytes} exceeds {self._max_frame_size_bytes + allowance}")
 
     def _handle_frame(self, frame: memoryview) -> None:
+        self.frame_count += 1
         for message in self._dispatcher.decode_frame(frame):
             if self.is_closed:
                 return

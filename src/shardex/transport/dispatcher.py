@@ -79,7 +79,7 @@ class Dispatcher:
             request_type, (handler, roles) = self._request_routes[name]
             if connection.peer_role not in roles:
                 raise UnauthorizedError(f"role={connection.peer_role} may not call {name}")
-            request = msgspec.msgpack.decode(body, type=request_type)
+            request: object = msgspec.msgpack.decode(body, type=request_type)
         except (msgspec.DecodeError, RecursionError, UnicodeDecodeError) as error:
             raise ProtocolError(f"malformed request: {error}") from None
         return await handler(connection, request)

@@ -59,9 +59,8 @@ class TlsStream(asyncio.Protocol):
         self.close_reason = "closed by the peer"
         self._loop = asyncio.get_running_loop()
         self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
-        self._tls = context.wrap_bio(
-            self._incoming, self._outgoing, server_side=context.protocol == ssl.PROTOCOL_TLS_SERVER
-        )
+        is_server = context.protocol == ssl.PROTOCOL_TLS_SERVER
+        self._tls = context.wrap_bio(self._incoming, self._outgoing, server_side=is_server)
         self._handshake_timer: asyncio.TimerHandle | None = None
 
     def close(self, reason: str = "closed locally") -> None:
@@ -132,7 +131,7 @@ class TlsStream(asyncio.Protocol):
     def _write(self, plaintext: bytearray) -> None:
         view = memoryview(plaintext)
         for offset in range(0, len(view), _SLICE_SIZE_BYTES):
-            self._tls.write(view[offset : offset + _SLICE_SIZE_BYTES])  # type: ignore[arg-type]
+            self._tls.write(view[offset : offset + _SLICE_SIZE_BYTES])
             self._transport.write(self._outgoing.read())
 
     def _handle_open(self) -> None:

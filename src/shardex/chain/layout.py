@@ -1,0 +1,39 @@
+"""Sizes and costs of the tensors on a chain's edges. Edge `i` is the input of block `i`."""
+
+from shardex.manifest.schema import Manifest
+from shardex.model.job import TOKEN_SIZE_BYTES, VALUE_SIZE_BYTES
+
+BlockKey = tuple[str, int]  # Manifest ID and block index.
+
+MAX_PREFILL_STEP_TOKEN_COUNT = 128
+_MAX_STEP_SIZE_BYTES = 4 << 20
+
+
+class ChainLayout:
+    def __init__(self, manifest: Manifest) -> None:
+        architecture = manifest.architecture
+        self.block_count = len(manifest.blocks)
+        hidden_size_bytes = architecture.hidden_size * VALUE_SIZE_BYTES
+        self.row_sizes_bytes = [
+            TOKEN_SIZE_BYTES,
+            *[hidden_size_bytes] * (self.block_count - 1),
+            hidden_size_bytes + TOKEN_SIZE_BYTES,
+        ]
+        self.prefill_step_token_count = max(
+            1, min(MAX_PREFILL_STEP_TOKEN_COUNT, _MAX_STEP_SIZE_BYTES // hidden_size_bytes)
+        )
+        layer_counts = [block.stop_layer - block.start_layer for block in manifest.blocks]
+        kv_size_bytes = 2 * architecture.kv_head_count * architecture.head_size * VALUE_SIZE_BYTES
+        # The memory that one position takes in each block's KV cache and as evidence.
+        self.position_sizes_bytes = [count * kv_size_bytes + 2 * hidden_size_bytes for count in layer_counts]
+        attention_size = 2 * architecture.head_size * (architecture.head_count + architecture.kv_head_count)
+        layer_parameter_count = architecture.hidden_size * (attention_size + 3 * architecture.intermediate_size)
+        # The weights that each block multiplies for one position.
+        self.parameter_counts = [layer_count * layer_parameter_count for layer_count in layer_counts]
+        self.parameter_counts[-1] += architecture.hidden_size * architecture.vocabulary_size
+
+    def get_edge_size_bytes(self, edge_index: int, token_count: int, prompt_token_count: int) -> int:
+        """Return the size of the first `token_count` positions on an edge. The last edge has sampled rows only."""
+        if edge_index == self.block_count:
+            token_count = max(0, token_count - prompt_token_count + 1)
+        return token_count * self.row_sizes_bytes[edge_index]

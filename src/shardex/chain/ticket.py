@@ -1,0 +1,95 @@
+"""Tickets: a gateway's order to run one request along one route.
+
+A ticket travels with the first step, so starting a job costs no message of its own. Each member authenticates
+it with the key that the gateway sent over their connection, which costs 1 µs where a signature costs 50.
+"""
+
+import hmac
+from collections.abc import Iterable
+from typing import Annotated
+
+import msgspec
+from blake3 import blake3
+from msgspec import Meta, Struct
+
+from shardex.errors import VerificationError
+from shardex.ledger.receipt import Receipt
+from shardex.model.job import Sampling
+
+SESSION_KEY_SIZE_BYTES = 32
+REPLAY_WINDOW_SIZE = 4096
+_TAG_SIZE_BYTES = 16
+_MAX_TICKET_SIZE_BYTES = 32768
+
+TicketId = Annotated[bytes, Meta(max_length=16)]
+
+
+class Ticket(Struct, frozen=True, array_like=True):
+    ticket_id: bytes
+    manifest_id: str
+    prompt_token_count: int
+    max_token_count: int  # The job ends by itself after this many positions.
+    sampling: Sampling
+    member_ids: list[str]  # By block index.
+    sequences: list[int]  # By block index; each counts the tickets of one session.
+    relayed_edges: list[bool]  # By edge index. The first and last edges end at the gateway, so they are True.
+
+    def create_receipt(self, block_index: int, token_count: int, input_digest: bytes, output_digest: bytes) -> Receipt:
+        return Receipt(
+            self.ticket_id,
+            self.manifest_id,
+            block_index,
+            self.member_ids[block_index],
+            token_count,
+            min(self.prompt_token_count, token_count),
+            self.sampling,
+            input_digest,
+            output_digest,
+        )
+
+
+class SealedTicket(Struct, frozen=True, array_like=True, gc=False):
+    """A ticket and one authentication tag per block; not yet verified."""
+
+    gateway_id: Annotated[str, Meta(max_length=64)]
+    payload: Annotated[bytes, Meta(max_length=_MAX_TICKET_SIZE_BYTES)]
+    tags: Annotated[bytes, Meta(max_length=_MAX_TICKET_SIZE_BYTES)]
+
+
+_encoder = msgspec.msgpack.Encoder()
+_decoder = msgspec.msgpack.Decoder(Ticket)
+
+
+def seal_ticket(ticket: Ticket, gateway_id: str, session_keys: Iterable[bytes]) -> SealedTicket:
+    payload = _encoder.encode(ticket)
+    tags = b"".join([blake3(payload, key=key).digest(_TAG_SIZE_BYTES) for key in session_keys])
+    return SealedTicket(gateway_id, payload, tags)
+
+
+class TicketVerifier:
+    """A member's side of one session with one gateway. It accepts each ticket once."""
+
+    def __init__(self, session_key: bytes) -> None:
+        self._session_key = session_key
+        self._highest_sequence = 0
+        self._seen_mask = 0  # Bit `i` is set if sequence `highest - i` was accepted.
+
+    def verify_ticket(self, sealed: SealedTicket, block_index: int) -> Ticket:
+        tag = sealed.tags[block_index * _TAG_SIZE_BYTES : (block_index + 1) * _TAG_SIZE_BYTES]
+        if not hmac.compare_digest(tag, blake3(sealed.payload, key=self._session_key).digest(_TAG_SIZE_BYTES)):
+            raise VerificationError(f"invalid ticket tag for block_index={block_index}")
+        return _decoder.decode(sealed.payload)
+
+    def consume_sequence(self, sequence: int) -> None:
+        """Raise VerificationError if `sequence` was consumed before, or is too old to tell."""
+        age = self._highest_sequence - sequence
+        if age < 0:
+            self._highest_sequence = sequence
+            self._seen_mask = (self._seen_mask << min(-age, REPLAY_WINDOW_SIZE) | 1) & _WINDOW_MASK
+        elif age >= REPLAY_WINDOW_SIZE or self._seen_mask >> age & 1:
+            raise VerificationError(f"replayed ticket with sequence={sequence}")
+        else:
+            self._seen_mask |= 1 << age
+
+
+_WINDOW_MASK = (1 << REPLAY_WINDOW_SIZE) - 1

@@ -1,0 +1,103 @@
+"""Starts attempts, delivers their members' messages to them, and ends those whose member or model is lost."""
+
+import asyncio
+from collections.abc import Callable, Sequence
+
+from shardex.chain.messages import JobFailed, Step
+from shardex.chain.ticket import Ticket
+from shardex.clock import get_monotonic_s
+from shardex.errors import OverloadedError, ShardexError, UnavailableError
+from shardex.gateway.attempt import Attempt, Model
+from shardex.gateway.directory import Directory, MemberState
+from shardex.gateway.epochs import Epochs
+from shardex.gateway.request import GenerationRequest
+from shardex.gateway.router import Route, Router
+from shardex.node.runtime import Node
+from shardex.transport.connection import Connection
+from shardex.trust.identity import Role
+
+NEW_REQUEST_ROUTE_TIMEOUT_S = 0.5
+FAILOVER_ROUTE_TIMEOUT_S = 10.0
+_ROUTE_RETRY_INTERVAL_S = 0.05
+
+
+class Chains:
+    def __init__(self, node: Node, directory: Directory, router: Router, epochs: Epochs) -> None:
+        self.attempts: dict[bytes, Attempt] = {}  # By ticket ID.
+        self._node = node
+        self._router = router
+        self._epochs = epochs
+        directory.handle_loss = self._fail_member_attempts
+        node.trust.add_listener(self._fail_untrusted_attempts)
+        node.endpoint.on_message(Step, self._handle_step, Role.MEMBER)
+        node.endpoint.on_message(JobFailed, self._handle_failure, Role.MEMBER)
+
+    async def run_attempt(
+        self,
+        model: Model,
+        request: GenerationRequest,
+        generated_ids: list[int],
+        previous_members: Sequence[MemberState],
+        handle_token: Callable[[Attempt, int], bool],
+    ) -> Attempt:
+        """Continue `request` after `generated_ids` until it ends or fails. Raise only if it cannot start."""
+        route = await self._wait_for_route(model, request, previous_members)
+        ticket_id, epoch = self._epochs.open_ticket()
+        for member in route.members:
+            member.start_job()
+        token_ids = request.prompt_token_ids + generated_ids
+        ticket = Ticket(
+            ticket_id,
+            model.manifest.manifest_id,
+            len(token_ids),
+            request.max_position_count,
+            request.sampling,
+            [member.member_id for member in route.members],
+            [member.last_sequence for member in route.members],
+            route.relayed_edges,
+        )
+        self.attempts[ticket_id] = attempt = Attempt(model, ticket, epoch, route, handle_token)
+        try:
+            attempt.start(self._node.node_id, token_ids)
+            await attempt.ended
+        finally:
+            del self.attempts[ticket_id]
+        return attempt
+
+    async def _wait_for_route(
+        self, model: Model, request: GenerationRequest, previous_members: Sequence[MemberState]
+    ) -> Route:
+        is_relayed = request.is_fully_verified or self._node.config.relay_all_edges
+        deadline_s = get_monotonic_s() + (FAILOVER_ROUTE_TIMEOUT_S if previous_members else NEW_REQUEST_ROUTE_TIMEOUT_S)
+        while True:
+            self._node.trust.require(model.manifest)
+            try:
+                return self._router.select_route(
+                    model.manifest.manifest_id, model.layout.block_count, previous_members, is_relayed
+                )
+            except UnavailableError as error:
+                can_wait = previous_members or isinstance(error, OverloadedError)
+                if not can_wait or get_monotonic_s() > deadline_s:
+                    raise
+            await asyncio.sleep(_ROUTE_RETRY_INTERVAL_S)
+
+    def _handle_step(self, connection: Connection, step: Step) -> None:
+        if attempt := self.attempts.get(step.ticket_id):
+            attempt.handle_step(connection.peer_id, step)
+
+    def _handle_failure(self, connection: Connection, failure: JobFailed) -> None:
+        if attempt := self.attempts.get(failure.ticket_id):
+            attempt.handle_failure(connection.peer_id, failure)
+
+    def _fail_member_attempts(self, member: MemberState) -> None:
+        if member.lag.running_count:
+            for attempt in self.attempts.values():
+                if member in attempt.members:
+                    attempt.end(UnavailableError(f"member_id={member.member_id} disconnected or was convicted"))
+
+    def _fail_untrusted_attempts(self) -> None:
+        for attempt in self.attempts.values():
+            try:
+                self._node.trust.require(attempt.model.manifest)
+            except ShardexError as error:
+                attempt.end(error)

@@ -1,0 +1,163 @@
+"""The members that are connected to this gateway, and the blocks that each may be given."""
+
+import collections
+import os
+from collections.abc import Callable
+
+from shardex.audit.lag import LagWindow
+from shardex.chain.layout import BlockKey
+from shardex.chain.messages import MemberStatus, OpenSession, ReleaseJobs, RequestSession
+from shardex.chain.ticket import SESSION_KEY_SIZE_BYTES
+from shardex.clock import get_monotonic_s
+from shardex.errors import ProtocolError, UnavailableError
+from shardex.registry.registry import Registry
+from shardex.transport.connection import Connection
+from shardex.transport.endpoint import Endpoint
+from shardex.transport.messages import Message, NodeAddress, Request, ResponseT
+from shardex.trust.identity import Role
+from shardex.trust.state import TrustState
+
+WATCH_JOB_COUNT = 100
+MAX_BACKOFF_S = 64.0
+
+
+class MemberState:
+    """What this gateway knows of one member. It outlives the member's connections."""
+
+    def __init__(self, member_id: str) -> None:
+        self.member_id = member_id
+        self.connection: Connection | None = None
+        self.session_key = b""
+        self.last_sequence = 0
+        self.address: NodeAddress | None = None
+        self.loaded_blocks: list[BlockKey] = []  # As the member reports them.
+        self.usable_blocks: set[BlockKey] = set()  # Loaded and admitted.
+        self.chain_block: BlockKey | None = None  # The usable block that placement gave it for chains.
+        self.linked_ids: frozenset[str] = frozenset()
+        self.link_requested_at_s = 0.0
+        self.lag = LagWindow()
+        self.is_convicted = False
+        self.is_unresponsive = False
+        self.backoff_until_s = 0.0
+        self.watch_job_count = 0  # The number of coming jobs whose edges are relayed.
+        self._backoff_s = 0.0
+
+    def send(self, message: Message) -> None:
+        if self.connection:
+            self.connection.send(message)
+
+    async def call(self, request: Request[ResponseT], timeout_s: float, max_response_size_bytes: int = 0) -> ResponseT:
+        if self.connection is None:
+            raise UnavailableError(f"member_id={self.member_id} is not connected")
+        return await self.connection.call(request, timeout_s, max_response_size_bytes)
+
+    def start_job(self) -> None:
+        self.last_sequence += 1
+        self.lag.start_job()
+        if self.watch_job_count:
+            self.watch_job_count -= 1
+
+    def back_off(self) -> None:
+        """Prefer other members for a time that doubles with each recent repetition."""
+        now_s = get_monotonic_s()
+        if now_s >= self.backoff_until_s:
+            is_repeated = now_s < self.backoff_until_s + MAX_BACKOFF_S / 4 + self._backoff_s
+            self._backoff_s = min(MAX_BACKOFF_S, max(1.0, 2 * self._backoff_s)) if is_repeated else 1.0
+            self.backoff_until_s = now_s + self._backoff_s
+
+    def watch(self, job_count: int = WATCH_JOB_COUNT) -> None:
+        """Relay the member's edges for `job_count` jobs, so that the gateway sees who causes the next anomaly."""
+        self.watch_job_count = max(self.watch_job_count, job_count)
+
+
+class Directory:
+    def __init__(self, endpoint: Endpoint, registry: Registry, trust: TrustState) -> None:
+        self.members: dict[str, MemberState] = {}
+        self.holders: dict[BlockKey, list[MemberState]] = collections.defaultdict(list)  # By `chain_block`.
+        self.loaders: dict[BlockKey, list[MemberState]] = collections.defaultdict(list)  # By `usable_blocks`.
+        self.handle_loss: Callable[[MemberState], None] = lambda _: None  # On disconnection and conviction.
+        self._registry = registry
+        self._trust = trust
+        self._releases: dict[MemberState, list[bytes]] = collections.defaultdict(list)
+        endpoint.on_message(MemberStatus, self._handle_status, Role.MEMBER)
+        endpoint.on_message(RequestSession, self._open_session, Role.MEMBER)
+        registry.members.add_listener(lambda member_id, _: self._index_member(self.get_member(member_id)))
+        registry.convictions.add_listener(lambda member_id, _: self.mark_convicted(member_id))
+        trust.add_listener(self._apply_convictions)
+
+    def get_member(self, member_id: str) -> MemberState:
+        if member_id not in self.members:
+            self.members[member_id] = member = MemberState(member_id)
+            member.is_convicted = self._trust.is_convicted(member_id) or member_id in self._registry.convictions.rows
+        return self.members[member_id]
+
+    def mark_convicted(self, member_id: str) -> None:
+        member = self.get_member(member_id)
+        member.is_convicted = True
+        self._index_member(member)
+        self.handle_loss(member)
+
+    def release_job(self, member: MemberState, ticket_id: bytes) -> None:
+        """Let `member` discard a job's tensors at the next `send_releases`."""
+        self._releases[member].append(ticket_id)
+
+    async def send_releases(self) -> None:
+        for member, ticket_ids in self._releases.items():
+            member.send(ReleaseJobs(ticket_ids))
+        self._releases.clear()
+
+    def _open_session(self, connection: Connection, _: RequestSession) -> None:
+        member = self.get_member(connection.peer_id)
+        if member.connection is connection:
+            raise ProtocolError("the connection already has a session")
+        if previous := member.connection:
+            previous.close("the member opened a new session")
+            self._close_session(previous)
+        member.connection = connection
+        member.session_key = os.urandom(SESSION_KEY_SIZE_BYTES)
+        member.is_unresponsive = False
+        connection.on_close(self._close_session)
+        connection.send(OpenSession(member.session_key))
+
+    def _close_session(self, connection: Connection) -> None:
+        member = self.members[connection.peer_id]
+        if member.connection is connection:
+            member.connection = None
+            self._apply_status(member, MemberStatus(None, [], []))
+            self.handle_loss(member)
+
+    def _handle_status(self, connection: Connection, status: MemberStatus) -> None:
+        member = self.get_member(connection.peer_id)
+        if member.connection is connection:
+            self._apply_status(member, status)
+
+    def _apply_status(self, member: MemberState, status: MemberStatus) -> None:
+        # The node ID is the certificate's, so a neighbour that dials this address accepts no other peer.
+        member.address = status.address and NodeAddress(member.member_id, status.address.host, status.address.port)
+        member.linked_ids = frozenset(status.linked_member_ids)
+        if member.loaded_blocks != status.loaded_blocks:
+            member.loaded_blocks = status.loaded_blocks
+            self._index_member(member)
+
+    def _apply_convictions(self) -> None:
+        for member_id, member in self.members.items():
+            if not member.is_convicted and self._trust.is_convicted(member_id):
+                self.mark_convicted(member_id)
+
+    def _index_member(self, member: MemberState) -> None:
+        for key in member.usable_blocks:
+            self.loaders[key].remove(member)
+        if member.chain_block:
+            self.holders[member.chain_block].remove(member)
+        member.usable_blocks, member.chain_block = set(), None
+        record = self._registry.members.rows.get(member.member_id)
+        if record is None or member.is_convicted:
+            return
+        for block in record.admitted_blocks:
+            key = (block.manifest_id, block.block_index)
+            if key in member.loaded_blocks and key not in member.usable_blocks:
+                member.usable_blocks.add(key)
+                self.loaders[key].append(member)
+                if block == record.block:
+                    member.chain_block = key
+                    self.holders[key].append(member)

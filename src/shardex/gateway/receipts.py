@@ -1,0 +1,126 @@
+"""Collects the receipts of an attempt that has ended, and only then draws its checks."""
+
+import asyncio
+from collections.abc import Container
+
+from shardex.audit.draw import compute_draw, select_check
+from shardex.chain.messages import Commitment, EndJob
+from shardex.errors import ShardexError, UnavailableError, VerificationError
+from shardex.gateway.attempt import Attempt
+from shardex.ledger.receipt import SignedReceipt, compute_digest, sign_receipt, verify_receipt
+from shardex.ledger.records import Disposition, JobRecord
+from shardex.trust.identity import Identity
+
+RECEIPT_TIMEOUT_S = 0.5
+RECEIPT_CALL_COUNT = 4  # The timeout doubles with each call.
+_NO_DIGEST = b""
+
+
+async def collect_receipts(attempt: Attempt) -> list[SignedReceipt | None]:
+    """Return each member's verified receipt for the positions that passed through the whole chain."""
+    block_count = len(attempt.members)
+    receipts: list[SignedReceipt | None] = [None] * block_count
+    if attempt.completed_count == 0:
+        return receipts
+    for block_index, commitment in enumerate(attempt.commitments[:block_count]):
+        receipts[block_index] = commitment and _verify_commitment(attempt, block_index, commitment)
+    # A commitment that arrived with the last step passed through other members, so its absence blames nobody.
+    missing_indices = [index for index, receipt in enumerate(receipts) if receipt is None]
+    if missing_indices:
+        requested = await asyncio.gather(*[_request_receipt(attempt, index) for index in missing_indices])
+        for block_index, receipt in zip(missing_indices, requested, strict=True):
+            receipts[block_index] = receipt
+    return receipts
+
+
+async def _request_receipt(attempt: Attempt, block_index: int) -> SignedReceipt | None:
+    member = attempt.members[block_index]
+    for call_index in range(RECEIPT_CALL_COUNT):
+        try:
+            request = EndJob(attempt.ticket.ticket_id, attempt.completed_count)
+            commitment = await member.call(request, RECEIPT_TIMEOUT_S * 2**call_index)
+        except UnavailableError:
+            if member.is_unresponsive:
+                break
+        except ShardexError:
+            break
+        else:
+            return _verify_commitment(attempt, block_index, commitment)
+    return None
+
+
+def _verify_commitment(attempt: Attempt, block_index: int, commitment: Commitment) -> SignedReceipt | None:
+    receipt = attempt.ticket.create_receipt(
+        block_index, attempt.completed_count, commitment.input_digest, commitment.output_digest
+    )
+    signed = SignedReceipt(receipt, commitment.signature)
+    try:
+        verify_receipt(signed)
+    except VerificationError:
+        return None
+    return signed
+
+
+class ReceiptReview:
+    """Compares an attempt's receipts with one another and with the gateway's own observations."""
+
+    def __init__(self, attempt: Attempt, receipts: list[SignedReceipt | None], witness: Identity) -> None:
+        self._attempt = attempt
+        self._receipts = receipts
+        self._witness = witness
+        self._disputed_indices: set[int] = set()
+        for edge_index in range(len(receipts) + 1):
+            self._compare_edge(edge_index)
+
+    @property
+    def is_disputed(self) -> bool:
+        return bool(self._disputed_indices)
+
+    def create_records(self, supervised_ids: Container[str], can_blame: bool, checks_all: bool) -> list[JobRecord]:
+        """Return the attempt's jobs with their draws. Credit is 1 for a job that earns it, and otherwise 0."""
+        attempt, ticket = self._attempt, self._attempt.ticket
+        records = []
+        for index, member_id in enumerate(ticket.member_ids):
+            if attempt.completed_count or index == attempt.hostile_block_index:
+                draw = compute_draw(attempt.epoch.seed, ticket.ticket_id, index, member_id)
+                rates = attempt.epoch.get_rates(ticket.manifest_id, index)
+                check = Disposition.ESCALATION if checks_all else select_check(draw, rates, member_id in supervised_ids)
+                records.append(self._create_record(index, check, can_blame))
+        return records
+
+    def _compare_edge(self, edge_index: int) -> None:
+        digests = {}
+        if edge_index > 0 and (sender := self._receipts[edge_index - 1]):
+            digests[edge_index - 1] = sender.receipt.output_digest
+        if edge_index < len(self._receipts) and (receiver := self._receipts[edge_index]):
+            digests[edge_index] = receiver.receipt.input_digest
+        if observed_digest := self._compute_observed_digest(edge_index, self._attempt.completed_count):
+            self._disputed_indices.update(index for index, digest in digests.items() if digest != observed_digest)
+        elif len(set(digests.values())) > 1:
+            self._disputed_indices.update(digests)
+
+    def _compute_observed_digest(self, edge_index: int, token_count: int) -> bytes:
+        tensor = self._attempt.get_observed_tensor(edge_index, token_count)
+        return _NO_DIGEST if tensor is None else compute_digest(tensor)
+
+    def _create_record(self, block_index: int, check: Disposition, can_blame: bool) -> JobRecord:
+        attempt, ticket = self._attempt, self._attempt.ticket
+        signed = self._receipts[block_index]
+        is_hostile = block_index == attempt.hostile_block_index
+        is_disputed = block_index in self._disputed_indices
+        if signed and not is_hostile and not is_disputed:
+            return JobRecord(signed, 1, check)
+        attempt.members[block_index].watch()
+        token_count = attempt.get_observed_count(block_index + 1) if is_hostile else attempt.completed_count
+        digests = [self._compute_observed_digest(edge, token_count) for edge in (block_index, block_index + 1)]
+        receipt = ticket.create_receipt(block_index, token_count, *digests)
+        if all(digests):
+            # The gateway saw both edges, so the job can be checked without its member.
+            if is_hostile or is_disputed:
+                check = Disposition.ESCALATION
+            return JobRecord(
+                sign_receipt(receipt, self._witness), 0, check if check.opens_check else Disposition.UNVERIFIABLE
+            )
+        is_faulted = is_disputed or (check.opens_check and can_blame)
+        disposition = Disposition.FAULTED if is_faulted else Disposition.UNVERIFIABLE
+        return JobRecord(signed or SignedReceipt(receipt, b""), 0, disposition)

@@ -1,0 +1,69 @@
+"""Has another member recompute a drawn job."""
+
+import random
+from collections.abc import Container
+from typing import NamedTuple
+
+from shardex.audit.draw import compute_draw
+from shardex.audit.evidence import Evidence
+from shardex.audit.rates import MIN_SCREENER_COUNT
+from shardex.chain.checks import RunScreen
+from shardex.errors import OverloadedError, ProtocolError, ShardexError
+from shardex.gateway.attempt import Model
+from shardex.gateway.directory import Directory, MemberState
+from shardex.gateway.epochs import Epochs
+from shardex.gateway.watchdog import MIN_BYTES_PER_S, MIN_MULTIPLICATIONS_PER_S
+from shardex.ledger.receipt import Receipt, SignedReceipt, verify_receipt
+from shardex.model.job import JobInput
+
+MIN_SCREEN_TIMEOUT_S = 1.5
+MAX_SCREENER_ATTEMPT_COUNT = 4
+_random = random.SystemRandom()
+
+
+class Screen(NamedTuple):
+    evidence: Evidence  # The screener's own signed job.
+    is_drawn: bool  # A replica checks the screen itself.
+
+
+async def run_screen(
+    directory: Directory, epochs: Epochs, model: Model, receipt: Receipt, job: JobInput, route_ids: Container[str]
+) -> Screen | None:
+    """Return the result of a screener chosen uniformly, or None if the block lacks screeners that answer.
+
+    Members of the job's route are excluded, because one of them holds the output and could copy it.
+    """
+    loaders = directory.loaders[receipt.manifest_id, receipt.block_index]
+    screeners = [member for member in loaders if member.member_id != receipt.member_id]
+    if len(screeners) < MIN_SCREENER_COUNT:
+        return None
+    screeners = [member for member in screeners if member.member_id not in route_ids and not member.is_unresponsive]
+    for _ in range(min(len(screeners), MAX_SCREENER_ATTEMPT_COUNT)):
+        screener = screeners.pop(_random.randrange(len(screeners)))
+        ticket_id, epoch = epochs.open_ticket()
+        try:
+            request = RunScreen(ticket_id, receipt.manifest_id, receipt.block_index, job)
+            evidence = await _call_screener(screener, model, request, receipt)
+        except OverloadedError:
+            continue
+        except ShardexError:
+            screener.back_off()
+            continue
+        finally:
+            epochs.close_ticket(epoch)
+        draw = compute_draw(epoch.seed, ticket_id, receipt.block_index, screener.member_id)
+        return Screen(evidence, draw < epoch.screen_mode_rates.replica_rate)
+    return None
+
+
+async def _call_screener(screener: MemberState, model: Model, request: RunScreen, receipt: Receipt) -> Evidence:
+    layout, index = model.layout, receipt.block_index
+    size_bytes = layout.get_edge_size_bytes(index + 1, receipt.token_count, receipt.prompt_token_count)
+    compute_s = receipt.token_count * layout.parameter_counts[index] / MIN_MULTIPLICATIONS_PER_S
+    transfer_s = (len(request.job.payload) + size_bytes) / MIN_BYTES_PER_S
+    result = await screener.call(request, MIN_SCREEN_TIMEOUT_S + compute_s + transfer_s, size_bytes)
+    if len(result.output) != size_bytes:
+        raise ProtocolError(f"the screen has {len(result.output)} bytes; expected {size_bytes}")
+    signed = SignedReceipt(request.create_receipt(screener.member_id, layout, result.output), result.signature)
+    verify_receipt(signed)
+    return Evidence(signed, request.job.payload, result.output)

@@ -1,0 +1,51 @@
+"""The gateway process."""
+
+import asyncio
+import contextlib
+import functools
+
+from shardex.accounting.service import create_reader
+from shardex.gateway.api.server import run_api
+from shardex.gateway.engine import Engine
+from shardex.ledger.records import Outcome
+from shardex.node.runtime import Node
+from shardex.tasks import retry_until_available, run_together, start_task
+
+DRAIN_TIMEOUT_S = 5.0
+_DRAIN_POLL_INTERVAL_S = 0.05
+
+
+async def run_gateway(node: Node) -> None:
+    """Serve until cancelled, then finish the running requests and open checks for up to DRAIN_TIMEOUT_S."""
+    engine = Engine(node)
+    _add_metrics(node, engine)
+    await retry_until_available(engine.epochs.start)
+    await retry_until_available(engine.writer.start)
+    running = start_task(engine.run())
+    try:
+        reader = create_reader(node.store, node.registry, node.endpoint)
+        await run_together(run_api(node, engine, reader), _wait_for_task(running))
+    finally:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(DRAIN_TIMEOUT_S):
+                while engine.admission.running_count or engine.auditor.open_checks:
+                    await asyncio.sleep(_DRAIN_POLL_INTERVAL_S)
+                await engine.directory.send_releases()
+                await engine.writer.close()
+        running.cancel()
+        engine.judges.close()
+
+
+async def _wait_for_task(task: asyncio.Task[None]) -> None:
+    await asyncio.shield(task)
+
+
+def _add_metrics(node: Node, engine: Engine) -> None:
+    add = node.metrics.add
+    add("running_requests", "Requests between admission and commit.", lambda: engine.admission.running_count)
+    add("concurrency_limit", "Running requests beyond which new ones are refused.", lambda: engine.admission.limit)
+    add("failovers_total", "Attempts that failed and were rerouted.", lambda: engine.failover_count)
+    add("open_checks", "Unresolved checks of this gateway.", lambda: len(engine.auditor.open_checks))
+    for outcome in Outcome:
+        get_count = functools.partial(engine.auditor.outcome_counts.__getitem__, outcome)
+        add(f"checks_{outcome.name.lower()}_total", f"Checks that ended as {outcome.name.lower()}.", get_count)

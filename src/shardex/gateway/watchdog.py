@@ -1,0 +1,128 @@
+"""Finds the member that stalls an attempt. A timeout reroutes the request; it never convicts."""
+
+import asyncio
+from collections.abc import Collection
+from typing import NoReturn
+
+from shardex.chain.messages import Ping, QueryProgress
+from shardex.clock import get_monotonic_s
+from shardex.errors import ShardexError, UnavailableError
+from shardex.gateway.attempt import Attempt
+from shardex.gateway.directory import Directory, MemberState
+from shardex.gateway.router import Router
+from shardex.tasks import start_task
+
+SWEEP_INTERVAL_S = 0.05
+PING_AFTER_S = 0.15  # A route is pinged once a step has taken this long.
+MIN_PING_TIMEOUT_S = 0.25
+DISCONNECT_AFTER_S = 30.0
+MIN_STEP_TIMEOUT_S = 2.0
+# The slowest member and link for which a step's timeout allows.
+MIN_MULTIPLICATIONS_PER_S = 5e8
+MIN_BYTES_PER_S = 1e6
+_CENSUS_INTERVAL_S = 5.0
+_PROGRESS_TIMEOUT_S = 1.0
+
+
+class Watchdog:
+    def __init__(self, directory: Directory, router: Router, attempts: Collection[Attempt]) -> None:
+        self._directory = directory
+        self._router = router
+        self._attempts = attempts
+        self._ping_deadlines_s: dict[MemberState, float] = {}
+        self._answered_at_s: dict[MemberState, float] = {}
+        self._mean_round_trip_s = 0.0
+        self._census_at_s = 0.0
+        self._resumed_at_s = 0.0
+        self._diagnosed_attempts: set[Attempt] = set()
+
+    async def run(self) -> NoReturn:
+        while True:
+            started_at_s = get_monotonic_s()
+            await asyncio.sleep(SWEEP_INTERVAL_S)
+            now_s = get_monotonic_s()
+            if now_s - started_at_s > MIN_PING_TIMEOUT_S:
+                # This process was paused, so a missing answer says nothing about a member.
+                self._resumed_at_s = now_s
+            elif now_s - self._resumed_at_s > MIN_PING_TIMEOUT_S:
+                self._expire_pings(now_s)
+                for attempt in self._attempts:
+                    self._inspect_attempt(attempt, now_s)
+
+    def _inspect_attempt(self, attempt: Attempt, now_s: float) -> None:
+        waited_s = now_s - max(attempt.issued_at_s, self._resumed_at_s)
+        if waited_s < PING_AFTER_S or attempt.ended.done():
+            return
+        for block_index, member in enumerate(attempt.members):
+            key = (attempt.ticket.manifest_id, block_index)
+            if member.is_unresponsive and self._router.has_alternative(key, attempt.members):
+                attempt.end(UnavailableError(f"member_id={member.member_id} does not answer"))
+                return
+            self._ping_member(member, now_s)
+        is_overdue = waited_s > MIN_STEP_TIMEOUT_S and waited_s > _compute_step_timeout_s(attempt)
+        if is_overdue and attempt not in self._diagnosed_attempts:
+            self._diagnosed_attempts.add(attempt)
+            start_task(self._diagnose_attempt(attempt))
+
+    def _ping_member(self, member: MemberState, now_s: float) -> None:
+        is_due = now_s - self._answered_at_s.get(member, 0.0) > PING_AFTER_S + 4 * self._mean_round_trip_s
+        if is_due and member.connection and member not in self._ping_deadlines_s:
+            self._ping_deadlines_s[member] = now_s + MIN_PING_TIMEOUT_S + 4 * self._mean_round_trip_s
+            start_task(self._await_ping(member, now_s))
+
+    async def _await_ping(self, member: MemberState, sent_at_s: float) -> None:
+        connection = member.connection
+        try:
+            await member.call(Ping(), DISCONNECT_AFTER_S)
+        except ShardexError as error:
+            if connection:
+                connection.close(str(error))
+        else:
+            self._answered_at_s[member] = now_s = get_monotonic_s()
+            round_trip_s = min(now_s, self._ping_deadlines_s[member]) - sent_at_s
+            self._mean_round_trip_s += 0.02 * (min(round_trip_s, 1.0) - self._mean_round_trip_s)
+            member.is_unresponsive = False
+        finally:
+            del self._ping_deadlines_s[member]
+
+    def _expire_pings(self, now_s: float) -> None:
+        expired = [
+            m for m, deadline_s in self._ping_deadlines_s.items() if now_s > deadline_s and not m.is_unresponsive
+        ]
+        for member in expired:
+            member.is_unresponsive = True
+        if len(expired) > 1 and now_s > self._census_at_s + _CENSUS_INTERVAL_S:
+            # Members often fail together. Finding them all now spares a request one timeout per failed member.
+            self._census_at_s = now_s
+            for member in self._directory.members.values():
+                self._ping_member(member, now_s)
+
+    async def _diagnose_attempt(self, attempt: Attempt) -> None:
+        """Blame the first member that does not claim to have computed the overdue step."""
+        issued_count = attempt.issued_count
+        request = QueryProgress(attempt.ticket.ticket_id)
+        calls = [member.call(request, _PROGRESS_TIMEOUT_S) for member in attempt.members]
+        counts = await asyncio.gather(*calls, return_exceptions=True)
+        self._diagnosed_attempts.remove(attempt)
+        if attempt.issued_count != issued_count or attempt.ended.done():
+            return
+        for block_index, count in enumerate(counts):
+            size_bytes = attempt.model.layout.get_edge_size_bytes(
+                block_index + 1, issued_count, attempt.ticket.prompt_token_count
+            )
+            observed = attempt.observed_edges[block_index + 1]
+            if count != issued_count if observed is None else len(observed) < size_bytes:
+                attempt.blame_block(block_index, f"the step at position={issued_count - 1} timed out")
+                return
+
+
+def _compute_step_timeout_s(attempt: Attempt) -> float:
+    """Scale the timeout with the step's computation and transfers, and with the jobs that share its members."""
+    layout = attempt.model.layout
+    token_count = attempt.issued_count - attempt.completed_count
+    context_factor = 1 + attempt.issued_count / (6 * attempt.model.manifest.content.architecture.hidden_size)
+    compute_s = context_factor * sum(layout.parameter_counts) / MIN_MULTIPLICATIONS_PER_S
+    transfer_s = sum(layout.row_sizes_bytes) / MIN_BYTES_PER_S
+    other_job_count = max(member.lag.running_count for member in attempt.members) - 1
+    shared_token_count = other_job_count * layout.prefill_step_token_count / 8
+    return MIN_STEP_TIMEOUT_S + (token_count + shared_token_count) * compute_s + token_count * transfer_s

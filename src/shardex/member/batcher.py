@@ -1,0 +1,72 @@
+"""Continuous batching: the steps that are waiting for one block run in one pass over its weights."""
+
+import asyncio
+from collections.abc import Callable
+
+from shardex.member.job import Job
+from shardex.model.block import BlockStep
+from shardex.tasks import start_task
+
+MAX_BATCH_TOKEN_COUNT = 256
+# A larger computation runs in a thread, so that leases and pings are answered meanwhile.
+MAX_INLINE_MULTIPLICATION_COUNT = 200_000_000
+
+
+class Batcher:
+    def __init__(self, handle_outputs: Callable[[list[Job], list[bytes]], None]) -> None:
+        self._handle_outputs = handle_outputs
+        self._waiting_jobs: dict[Job, None] = {}  # An ordered set.
+        self._is_scheduled = False
+        self._loop = asyncio.get_running_loop()
+
+    def add_job(self, job: Job) -> None:
+        """Run the job's pending steps, after the other steps that arrive in this event loop iteration."""
+        self._waiting_jobs[job] = None
+        if not self._is_scheduled:
+            self._is_scheduled = True
+            self._loop.call_soon(self._run_batch)
+
+    def _run_batch(self) -> None:
+        jobs, steps, token_count = self._take_batch()
+        if not jobs:
+            self._is_scheduled = False
+            return
+        _, block_index, _, layout = jobs[0].loaded
+        if token_count * layout.parameter_counts[block_index] > MAX_INLINE_MULTIPLICATION_COUNT:
+            start_task(self._run_in_thread(jobs, steps))
+            return
+        try:
+            self._handle_outputs(jobs, jobs[0].block.run_steps(steps))
+        finally:
+            self._finish_batch(jobs)
+
+    async def _run_in_thread(self, jobs: list[Job], steps: list[BlockStep]) -> None:
+        try:
+            self._handle_outputs(jobs, await asyncio.to_thread(jobs[0].block.run_steps, steps))
+        finally:
+            self._finish_batch(jobs)
+
+    def _take_batch(self) -> tuple[list[Job], list[BlockStep], int]:
+        """Take one step from each job of the oldest job's block. A decode step never waits for a prefill."""
+        jobs: list[Job] = []
+        steps: list[BlockStep] = []
+        batch_token_count = 0
+        for job in list(self._waiting_jobs):
+            if job.cache is not None and job.pending_steps:
+                token_count = job.pending_steps[0].token_count
+                is_full = token_count > 1 and batch_token_count + token_count > MAX_BATCH_TOKEN_COUNT
+                if jobs and (is_full or job.block is not jobs[0].block):
+                    continue
+                jobs.append(job)
+                steps.append(job.create_block_step(job.cache))
+                batch_token_count += token_count
+            del self._waiting_jobs[job]
+        return jobs, steps, batch_token_count
+
+    def _finish_batch(self, jobs: list[Job]) -> None:
+        for job in jobs:
+            if job.pending_steps:
+                self._waiting_jobs[job] = None
+        self._is_scheduled = bool(self._waiting_jobs)
+        if self._is_scheduled:
+            self._loop.call_soon(self._run_batch)

@@ -1,0 +1,56 @@
+"""The points at which a test can make a member misbehave."""
+
+from pathlib import Path
+
+from shardex.chain.checks import JobTensors, RunScreen
+from shardex.chain.messages import Commitment
+from shardex.member.job import Job, LoadedBlock
+from shardex.model.block import Block
+from shardex.node.runtime import Node
+
+
+class Behavior:
+    """An honest member. A subclass overrides any of the hooks. Admission probes bypass them all.
+
+    A hook that returns None withholds the value.
+    """
+
+    def __init__(self, argument: str = "", data_directory: Path = Path()) -> None:
+        """`argument` is the text after `=` in the behavior's specification."""
+        self.argument = argument
+        self.data_directory = data_directory
+
+    def attach(self, node: Node) -> None:
+        """Receive the member's runtime, before any other hook."""
+
+    def start_job(self, job: Job) -> Block:
+        """Return the block that computes `job`."""
+        return job.block
+
+    def alter_output(self, job: Job, step_input: bytes, step_output: bytes) -> bytes | None:
+        """Return the output of the step at position `job.computed_count`, to record and to send."""
+        return step_output
+
+    def alter_signed_tensors(self, job: Job, tensors: JobTensors) -> JobTensors | None:
+        """Return the tensors whose digests the receipt holds."""
+        return tensors
+
+    def alter_commitment(self, job: Job, commitment: Commitment) -> Commitment:
+        """Return the digests and signature that the gateway receives."""
+        return commitment
+
+    def alter_evidence(self, job: Job, tensors: JobTensors) -> JobTensors | None:
+        """Return the tensors that a check receives."""
+        return tensors
+
+    def alter_refusal(self, job: Job, reason: str | None) -> str | None:
+        """Return the reason to refuse the latest step, or None to accept it."""
+        return reason
+
+    def alter_screen(self, loaded: LoadedBlock, request: RunScreen, output: bytes) -> bytes | None:
+        """Return the output of a screen, to sign and to send."""
+        return output
+
+    def alter_chunk(self, chunk: bytes) -> bytes:
+        """Return the chunk that a peer receives."""
+        return chunk

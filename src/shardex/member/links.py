@@ -1,0 +1,79 @@
+"""A member's connections to its chain neighbours."""
+
+import logging
+from collections.abc import Callable
+
+from shardex.chain.messages import MAX_LINK_COUNT, AcceptLink, OpenLink
+from shardex.errors import OverloadedError, ShardexError
+from shardex.tasks import start_task
+from shardex.transport.connection import Connection
+from shardex.transport.endpoint import Endpoint
+from shardex.transport.messages import NodeAddress
+from shardex.trust.identity import Role
+
+logger = logging.getLogger(__name__)
+
+_ACCEPT_TIMEOUT_S = 5.0
+
+
+class Links:
+    """A gateway asks for a link and relays the edge until both ends report it, so no step waits for a handshake."""
+
+    def __init__(self, endpoint: Endpoint, node_id: str, handle_change: Callable[[], None]) -> None:
+        self.connections: dict[str, Connection] = {}
+        self._endpoint = endpoint
+        self._node_id = node_id
+        self._handle_change = handle_change
+        self._dialling_ids: set[str] = set()
+        self._frame_counts: dict[Connection, int] = {}
+        endpoint.on_message(OpenLink, self._handle_open_link, Role.GATEWAY)
+        endpoint.on_request(AcceptLink, self._accept_link, Role.MEMBER)
+
+    def close_unused(self, used: set[Connection]) -> None:
+        """Close the links that are not in `used` and have carried no message since the previous call."""
+        for connection in self.connections.values():
+            if connection not in used and self._frame_counts.get(connection) == connection.frame_count:
+                connection.close("the link is unused")
+        self._frame_counts = {connection: connection.frame_count for connection in self.connections.values()}
+
+    def _handle_open_link(self, _: Connection, message: OpenLink) -> None:
+        member_id = message.address.node_id
+        is_known = member_id in self.connections or member_id in self._dialling_ids
+        if not is_known and len(self.connections) + len(self._dialling_ids) < MAX_LINK_COUNT:
+            self._dialling_ids.add(member_id)
+            start_task(self._dial(message.address))
+
+    async def _dial(self, address: NodeAddress) -> None:
+        connection = None
+        try:
+            connection = await self._endpoint.connect(address.host, address.port, Role.MEMBER, address.node_id)
+            await connection.call(AcceptLink(), _ACCEPT_TIMEOUT_S)
+            self._add_link(connection)
+        except ShardexError as error:
+            logger.debug("no link to member_id=%s: %s", address.node_id, error)
+            if connection:
+                connection.close()
+        finally:
+            self._dialling_ids.remove(address.node_id)
+
+    async def _accept_link(self, connection: Connection, _: AcceptLink) -> None:
+        if connection.peer_id in self._dialling_ids and self._node_id < connection.peer_id:
+            raise OverloadedError("both ends are dialling; the connection from the lower member ID is kept")
+        self._add_link(connection)
+
+    def _add_link(self, connection: Connection) -> None:
+        previous = self.connections.get(connection.peer_id)
+        if previous is connection:
+            return
+        if previous:
+            previous.close("the link was replaced")
+        elif len(self.connections) >= MAX_LINK_COUNT:
+            raise OverloadedError(f"the member has {MAX_LINK_COUNT} links")
+        self.connections[connection.peer_id] = connection
+        connection.on_close(self._remove_link)
+        self._handle_change()
+
+    def _remove_link(self, connection: Connection) -> None:
+        if self.connections.get(connection.peer_id) is connection:
+            del self.connections[connection.peer_id]
+        self._handle_change()

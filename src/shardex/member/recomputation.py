@@ -1,0 +1,64 @@
+"""Whole jobs that a member computes from a given input: screens and probes."""
+
+import asyncio
+
+from shardex.audit.probe import create_probe_input
+from shardex.chain.checks import RunProbe, RunScreen, ScreenResult
+from shardex.chain.layout import BlockKey
+from shardex.errors import NotFoundError, OverloadedError, UnavailableError
+from shardex.ledger.receipt import sign_receipt
+from shardex.member.batcher import MAX_INLINE_MULTIPLICATION_COUNT
+from shardex.member.behavior import Behavior
+from shardex.member.job import LoadedBlock
+from shardex.model.job import JobInput
+from shardex.node.runtime import Node
+from shardex.transport.connection import Connection
+from shardex.trust.identity import Role
+
+MAX_QUEUED_REPLAY_COUNT = 4
+
+
+class Recomputer:
+    def __init__(self, node: Node, behavior: Behavior, blocks: dict[BlockKey, LoadedBlock]) -> None:
+        self._node = node
+        self._behavior = behavior
+        self._blocks = blocks
+        self._thread_lock = asyncio.Lock()
+        self._queued_count = 0
+        node.endpoint.on_request(RunScreen, self._run_screen, Role.GATEWAY)
+        node.endpoint.on_request(RunProbe, self._run_probe, Role.COORDINATOR)
+
+    async def _run_screen(self, _: Connection, request: RunScreen) -> ScreenResult:
+        loaded = self._get_block(request.manifest_id, request.block_index)
+        output = self._behavior.alter_screen(loaded, request, await self._replay_job(loaded, request.job))
+        if output is None:
+            raise UnavailableError("the screen was withheld")
+        receipt = request.create_receipt(self._node.identity.node_id, loaded.layout, output)
+        return ScreenResult(output, sign_receipt(receipt, self._node.identity).signature)
+
+    async def _run_probe(self, _: Connection, request: RunProbe) -> bytes:
+        loaded = self._get_block(request.manifest_id, request.block_index)
+        job = create_probe_input(loaded.manifest.content, loaded.block_index, request.seed)
+        return await self._replay_job(loaded, job)
+
+    def _get_block(self, manifest_id: str, block_index: int) -> LoadedBlock:
+        loaded = self._blocks.get((manifest_id, block_index))
+        if loaded is None:
+            raise NotFoundError(f"block_index={block_index} of manifest_id={manifest_id} is not loaded")
+        self._node.trust.require(loaded.manifest)
+        return loaded
+
+    async def _replay_job(self, loaded: LoadedBlock, job: JobInput) -> bytes:
+        manifest, block_index, block, layout = loaded
+        token_count = len(job.payload) // layout.row_sizes_bytes[block_index]
+        if token_count * layout.parameter_counts[block_index] <= MAX_INLINE_MULTIPLICATION_COUNT:
+            return block.replay([job])[0]
+        if self._queued_count >= MAX_QUEUED_REPLAY_COUNT:
+            raise OverloadedError(f"{MAX_QUEUED_REPLAY_COUNT} long screens are queued")
+        self._queued_count += 1
+        try:
+            async with self._thread_lock:
+                self._node.trust.require(manifest)
+                return (await asyncio.to_thread(block.replay, [job]))[0]
+        finally:
+            self._queued_count -= 1

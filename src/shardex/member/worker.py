@@ -1,0 +1,104 @@
+"""The part of a member that gateways see: its sessions, its loaded blocks and its jobs."""
+
+import asyncio
+from collections.abc import Iterable
+from typing import NoReturn
+
+from shardex.chain.layout import BlockKey, ChainLayout
+from shardex.chain.messages import MemberStatus, OpenSession, Ping, RequestSession
+from shardex.chain.ticket import TicketVerifier
+from shardex.manifest.schema import VerifiedManifest
+from shardex.member.behavior import Behavior
+from shardex.member.job import LoadedBlock
+from shardex.member.links import Links
+from shardex.member.recomputation import Recomputer
+from shardex.member.runner import GatewaySession, JobRunner
+from shardex.model.block import Block
+from shardex.node.runtime import Node
+from shardex.transport.connection import Connection
+from shardex.transport.messages import NodeAddress
+from shardex.transport.pool import ConnectionPool
+from shardex.trust.identity import Role
+
+_CLEANUP_INTERVAL_S = 120.0
+_DRAIN_POLL_INTERVAL_S = 0.25
+
+
+class Worker:
+    def __init__(self, node: Node, behavior: Behavior) -> None:
+        self._node = node
+        self._blocks: dict[BlockKey, LoadedBlock] = {}
+        self._sessions: dict[str, GatewaySession] = {}
+        self._is_draining = False
+        self._gateways = ConnectionPool(node.endpoint, Role.GATEWAY, lambda gateway: gateway.send(RequestSession()))
+        self._links = Links(node.endpoint, node.identity.node_id, self._handle_connection_change)
+        self._runner = JobRunner(node, behavior, self._blocks, self._sessions, self._links)
+        Recomputer(node, behavior, self._blocks)
+        behavior.attach(node)
+        node.endpoint.on_message(OpenSession, self._open_session, Role.GATEWAY)
+        node.endpoint.on_request(Ping, self._answer_ping, Role.GATEWAY)
+
+    @property
+    def job_count(self) -> int:
+        """The number of jobs that this process has started."""
+        return self._runner.job_count
+
+    def set_block(self, manifest: VerifiedManifest, block_index: int, block: Block) -> None:
+        """Offer a loaded block. The registry decides whether gateways use it for chains or for screens."""
+        loaded = LoadedBlock(manifest, block_index, block, ChainLayout(manifest.content))
+        self._blocks[manifest.manifest_id, block_index] = loaded
+        self._send_status()
+
+    def remove_block(self, manifest_id: str, block_index: int) -> None:
+        """Take no new job for a block. Its running jobs finish."""
+        self._blocks.pop((manifest_id, block_index), None)
+        self._send_status()
+
+    def set_gateways(self, addresses: Iterable[NodeAddress]) -> None:
+        self._gateways.set_addresses(addresses)
+
+    async def drain(self) -> None:
+        """Ask for no more jobs, and wait until the connected gateways have released every job."""
+        self._is_draining = True
+        self._send_status()
+        while self._sessions:
+            await asyncio.sleep(_DRAIN_POLL_INTERVAL_S)  # Jobs that were already routed may still arrive.
+            if all(job.gateway.is_closed for job in self._runner.jobs.values()):
+                return
+
+    async def run(self) -> NoReturn:
+        try:
+            while True:
+                await asyncio.sleep(_CLEANUP_INTERVAL_S)
+                self._runner.discard_abandoned_jobs()
+                jobs = self._runner.jobs.values()
+                self._links.close_unused({edge for job in jobs for edge in (job.source, job.destination)})
+        finally:
+            self._gateways.close()
+
+    def _open_session(self, connection: Connection, message: OpenSession) -> None:
+        self._sessions[connection.peer_id] = GatewaySession(connection, TicketVerifier(message.session_key))
+        connection.on_close(self._close_session)
+        connection.send(self._create_status())
+
+    def _close_session(self, connection: Connection) -> None:
+        session = self._sessions.get(connection.peer_id)
+        if session and session.connection is connection:
+            del self._sessions[connection.peer_id]
+        self._runner.fail_broken_jobs()
+
+    def _handle_connection_change(self) -> None:
+        self._send_status()  # First, so that the gateway does not retry a failed job over the same link.
+        self._runner.fail_broken_jobs()
+
+    def _create_status(self) -> MemberStatus:
+        loaded_blocks = [] if self._is_draining else list(self._blocks)
+        return MemberStatus(self._node.address, loaded_blocks, list(self._links.connections))
+
+    def _send_status(self) -> None:
+        status = self._create_status()
+        for session in self._sessions.values():
+            session.connection.send(status)
+
+    async def _answer_ping(self, _: Connection, __: Ping) -> None:
+        return None
