@@ -1,0 +1,61 @@
+"""Evidence: a signed receipt with the tensors that it commits to. Anyone with the block can judge it."""
+
+import msgspec
+from msgspec import Struct
+
+from shardex.errors import InvalidInputError, VerificationError
+from shardex.ledger.receipt import SignedReceipt, compute_digest, verify_receipt
+from shardex.manifest.schema import SignedManifest
+from shardex.model.job import JobInput
+
+EVIDENCE_FORMAT_VERSION = 1
+
+
+class Evidence(Struct, frozen=True, array_like=True, gc=False):
+    """Not yet verified; see `verify_evidence`."""
+
+    signed_receipt: SignedReceipt
+    input: bytes
+    output: bytes
+
+    def create_job_input(self) -> JobInput:
+        receipt = self.signed_receipt.receipt
+        return JobInput(self.input, receipt.prompt_token_count, receipt.sampling)
+
+
+class _FileHeader(Struct):
+    format_version: int
+
+
+class EvidenceFile(_FileHeader, forbid_unknown_fields=True):
+    """The stored form of a conviction's evidence: one MessagePack map."""
+
+    signed_manifest: SignedManifest
+    evidence: Evidence
+
+
+def verify_evidence(evidence: Evidence) -> None:
+    """Raise VerificationError unless the receipt's signature is valid and its digests are those of the tensors."""
+    verify_receipt(evidence.signed_receipt)
+    receipt = evidence.signed_receipt.receipt
+    if compute_digest(evidence.input) != receipt.input_digest:
+        raise VerificationError(f"the input does not match input_digest={receipt.input_digest[:32].hex()}")
+    if compute_digest(evidence.output) != receipt.output_digest:
+        raise VerificationError(f"the output does not match output_digest={receipt.output_digest[:32].hex()}")
+
+
+def encode_evidence_file(signed_manifest: SignedManifest, evidence: Evidence) -> bytes:
+    return msgspec.msgpack.encode(EvidenceFile(EVIDENCE_FORMAT_VERSION, signed_manifest, evidence))
+
+
+def decode_evidence_file(content: bytes) -> EvidenceFile:
+    """Parse an evidence file. The caller verifies its manifest and its evidence."""
+    try:
+        format_version = msgspec.msgpack.decode(content, type=_FileHeader).format_version
+        if format_version != EVIDENCE_FORMAT_VERSION:
+            raise InvalidInputError(
+                f"the evidence file has format_version={format_version}; expected {EVIDENCE_FORMAT_VERSION}"
+            )
+        return msgspec.msgpack.decode(content, type=EvidenceFile)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise InvalidInputError(f"malformed evidence file: {error}") from None

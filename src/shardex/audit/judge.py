@@ -1,0 +1,108 @@
+"""The adaptive judge: the only code that can find a job's output wrong.
+
+A crafted input can make honest rounding error arbitrarily large, so a score above the floor is compared with
+the scores of honest runs on the same input. docs/tolerance.md gives the argument. The noise of those runs is
+seeded by the input, so the same evidence always gets the same verdict.
+"""
+
+import math
+from collections.abc import Sequence
+
+import numpy as np
+from blake3 import blake3
+from msgspec.structs import replace
+
+from shardex.audit.score import compute_token_scores
+from shardex.audit.verdict import Verdict
+from shardex.model.admissibility import is_job_admissible
+from shardex.model.arrays import REFERENCE_DTYPE, Array
+from shardex.model.block import Block
+from shardex.model.drift import Drift, NoisyMatmul
+from shardex.model.job import JobInput
+
+TOLERANCE_FACTOR = 8
+MAX_TOLERANCE = 0.1  # Above this, a token's tolerance could admit skipped work.
+NOISE_SIGNS = (0, 1, -1) + (0,) * 29  # One noisy run each; 0 is an independent sign per element.
+
+
+def judge_jobs(block: Block, claims: Sequence[tuple[JobInput, bytes]]) -> list[Verdict]:
+    """Return one verdict per (job, claimed output). Both may be arbitrary; `block` must have no injected drift."""
+    if block.drift:
+        raise ValueError(f"the judge needs a block with drift=0, not drift={block.drift}")
+    verdicts = [_check_form(block, job, output) for job, output in claims]
+    replays = iter(
+        block.compute_states([job for (job, _), verdict in zip(claims, verdicts, strict=True) if not verdict])
+    )
+    return [
+        verdict or _judge_job(block, job, output, next(replays))
+        for (job, output), verdict in zip(claims, verdicts, strict=True)
+    ]
+
+
+def _check_form(block: Block, job: JobInput, output: bytes) -> Verdict | None:
+    if not is_job_admissible(block.manifest, block.block_index, job):
+        return Verdict(False, True, 0.0, "the input is inadmissible")
+    if not block.layout.has_output_size(job, output):
+        expected_size_bytes = block.layout.count_output_rows(job) * block.layout.output_row_size_bytes
+        return Verdict(True, False, math.inf, f"the output has {len(output)} bytes; expected {expected_size_bytes}")
+    return None
+
+
+def _judge_job(block: Block, job: JobInput, output: bytes, replayed: Array) -> Verdict:
+    claimed = block.layout.view_output_states(output)
+    inputs = block.embed_input(job.payload)[block.layout.get_first_output_position(job) :]
+    scores = compute_token_scores(claimed, replayed, inputs)
+    max_score = float(scores.max(initial=0))
+    if max_score <= block.manifest.contract.tolerance_floor:
+        verdict = Verdict(False, False, max_score, "")
+    else:
+        # One token convicts, and it depends only on earlier positions, so a short prefix is tried first.
+        prefix_length = int(np.argmax(scores >= min(max_score, MAX_TOLERANCE))) + 1
+        verdict = _judge_adaptively(block, job, claimed[:prefix_length], inputs[:prefix_length])
+        if not verdict.is_mismatch and prefix_length < len(claimed):
+            verdict = _judge_adaptively(block, job, claimed, inputs)
+    return verdict if verdict.is_mismatch else _check_tokens(block, job, output) or verdict
+
+
+def _judge_adaptively(block: Block, job: JobInput, claimed: Array, inputs: Array) -> Verdict:
+    """Judge the first `len(claimed)` output rows against a float64 reference and noisy float32 runs."""
+    contract = block.manifest.contract
+    first_position = block.layout.get_first_output_position(job)
+    payload = job.payload[: (first_position + len(claimed)) * block.layout.input_row_size_bytes]
+    jobs = [replace(job, payload=payload)]
+    (reference,) = block.compute_states(jobs, REFERENCE_DTYPE)
+    scores = compute_token_scores(claimed, reference, inputs)
+    tolerances = np.full(len(scores), contract.tolerance_floor)
+    is_outside = scores > tolerances
+    drift = Drift(contract.drift_bound, blake3(payload).digest())
+    for sign in NOISE_SIGNS:
+        if not is_outside.any():
+            break  # Tolerances only grow, so further runs cannot convict.
+        (noisy,) = block.compute_states(jobs, matmul=NoisyMatmul(drift, sign))
+        tolerances = np.maximum(tolerances, TOLERANCE_FACTOR * compute_token_scores(noisy, reference, inputs))
+        is_outside = (scores > tolerances) & ((tolerances <= MAX_TOLERANCE) | np.isinf(scores))
+    max_score = float(scores.max())
+    if is_outside.any():
+        row = int(is_outside.argmax())
+        reason = f"position {first_position + row} has score={scores[row]:.3g}, above tolerance={tolerances[row]:.3g}"
+        return Verdict(True, False, max_score, reason)
+    is_unverified = (tolerances > MAX_TOLERANCE) & (scores > contract.tolerance_floor)
+    if is_unverified.any():
+        row = int(is_unverified.argmax())
+        reason = f"position {first_position + row} is ill-conditioned: tolerance={tolerances[row]:.3g}"
+        return Verdict(False, True, max_score, reason)
+    return Verdict(False, False, max_score, "")
+
+
+def _check_tokens(block: Block, job: JobInput, output: bytes) -> Verdict | None:
+    """Return a mismatch if a token does not follow from the state that the member committed to beside it."""
+    if not block.layout.is_last:
+        return None
+    head = block.get_head()
+    token_ids = block.layout.view_output_tokens(output)[:, 0].tolist()
+    margin = head.compute_logit_margin(block.manifest.contract.drift_bound)
+    row = head.find_implausible_token(job, block.layout.view_output_states(output), token_ids, margin)
+    if row is None:
+        return None
+    reason = f"token_id={token_ids[row]} does not follow from the state at position {job.prompt_token_count - 1 + row}"
+    return Verdict(True, False, math.inf, reason)

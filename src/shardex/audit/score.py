@@ -1,0 +1,58 @@
+"""The distance between two outputs of a job. docs/tolerance.md explains the metric."""
+
+import numpy as np
+
+from shardex.manifest.schema import Manifest
+from shardex.model.admissibility import is_job_admissible
+from shardex.model.arrays import FLOAT32_ROUNDOFF, Array
+from shardex.model.job import JobInput
+from shardex.model.job_layout import BlockLayout
+
+# Rounding the residual stream costs this share of its magnitude, however small the block's update is.
+_ROUNDING_ALLOWANCE = 8 * FLOAT32_ROUNDOFF
+_MIN_SCALE = 1e-30
+
+
+@np.errstate(all="ignore")
+def compute_token_scores(claimed: Array, reference: Array, inputs: Array) -> Array:
+    """Return, per row, the RMS error of `claimed` relative to the update `reference - inputs`.
+
+    Each channel has its own scale, so that one massive channel cannot hide the others. A row with a
+    non-finite value scores infinity.
+    """
+    channel_count = reference.shape[1]
+    allowance = np.maximum(np.abs(inputs), np.abs(reference))
+    allowance *= _ROUNDING_ALLOWANCE
+    excess = np.abs(claimed - reference)
+    excess -= allowance
+    np.maximum(excess, 0, out=excess)
+    scale = np.abs(reference - inputs)
+    scale += np.sort(scale)[:, channel_count // 2, None] + _MIN_SCALE
+    excess /= scale
+    scores: Array = np.fmin(np.sqrt(np.vecdot(excess, excess) / channel_count), np.inf)
+    return scores
+
+
+def do_outputs_agree(manifest: Manifest, block_index: int, job: JobInput, output: bytes, screen_output: bytes) -> bool:
+    """Return whether two untrusted outputs are well-formed, within the tolerance floor, and have equal tokens.
+
+    This needs no weights. False convicts nobody: it sends both outputs to the judge.
+    """
+    layout = BlockLayout(manifest, block_index)
+    if not (
+        is_job_admissible(manifest, block_index, job)
+        and layout.has_output_size(job, output)
+        and layout.has_output_size(job, screen_output)
+    ):
+        return False
+    if layout.is_last and not np.array_equal(
+        layout.view_output_tokens(output), layout.view_output_tokens(screen_output)
+    ):
+        return False
+    reference = layout.view_output_states(screen_output)
+    if layout.is_first:
+        inputs = np.zeros_like(reference)
+    else:
+        inputs = layout.view_input(job.payload)[layout.get_first_output_position(job) :]
+    scores = compute_token_scores(layout.view_output_states(output), reference, inputs)
+    return bool(scores.max(initial=0) <= manifest.contract.tolerance_floor)

@@ -1,0 +1,41 @@
+"""The keys and values of one sequence in one block."""
+
+import numpy as np
+
+from shardex.manifest.schema import Architecture
+from shardex.model.arrays import Array, FloatDtype
+
+_MIN_ALLOCATED_LENGTH = 64
+
+
+class KvCache:
+    """Storage for up to `capacity` positions. It is allocated on demand; `size_bytes` is its size when full."""
+
+    __slots__ = ("_entries", "_kv_head_count", "capacity", "size_bytes", "token_count")
+
+    def __init__(self, architecture: Architecture, layer_count: int, capacity: int, dtype: FloatDtype) -> None:
+        self._kv_head_count = architecture.kv_head_count
+        shape = (layer_count, 2 * self._kv_head_count, min(capacity, _MIN_ALLOCATED_LENGTH), architecture.head_size)
+        self._entries: Array = np.empty(shape, dtype)
+        self.capacity = capacity
+        self.size_bytes = layer_count * 2 * self._kv_head_count * capacity * architecture.head_size * dtype.itemsize
+        self.token_count = 0  # The block advances this after all its layers have run.
+
+    def extend_layer(self, layer_index: int, entries: Array) -> tuple[Array, Array]:
+        """Store `entries`, of shape (key heads then value heads, position, channel), after `token_count`.
+
+        Return all the keys and all the values, each of shape (KV head, 1, position, channel).
+        """
+        stop_position = self.token_count + entries.shape[1]
+        if stop_position > self._entries.shape[2]:
+            self._reallocate(min(2 * stop_position, self.capacity))
+        self._entries[layer_index, :, self.token_count : stop_position] = entries
+        return (
+            self._entries[layer_index, : self._kv_head_count, None, :stop_position],
+            self._entries[layer_index, self._kv_head_count :, None, :stop_position],
+        )
+
+    def _reallocate(self, length: int) -> None:
+        previous = self._entries
+        self._entries = np.empty((*previous.shape[:2], length, previous.shape[3]), previous.dtype)
+        self._entries[:, :, : self.token_count] = previous[:, :, : self.token_count]

@@ -1,0 +1,67 @@
+"""Rotary position embeddings, as one complex factor per position and frequency."""
+
+import functools
+import math
+
+import numpy as np
+
+from shardex.manifest.schema import Architecture, RopeScaling
+from shardex.model.arrays import Array, FloatDtype
+
+_MIN_TABLE_LENGTH = 256
+
+
+def compute_frequencies(architecture: Architecture) -> Array:
+    """Return the `head_size / 2` angular frequencies, in radians per position."""
+    frequencies: Array = architecture.rope_theta ** (-np.arange(0, architecture.head_size, 2) / architecture.head_size)
+    scaling = architecture.rope_scaling
+    if scaling is None:
+        return frequencies
+    if scaling.kind == "llama3":
+        unscaled_weights = _compute_llama3_weights(frequencies, scaling)
+    elif scaling.kind == "yarn":
+        unscaled_weights = _compute_yarn_weights(architecture, scaling)
+    else:
+        unscaled_weights = np.zeros_like(frequencies)
+    scaled: Array = frequencies * (unscaled_weights + (1 - unscaled_weights) / scaling.factor)
+    return scaled
+
+
+def _compute_llama3_weights(frequencies: Array, scaling: RopeScaling) -> Array:
+    turn_counts = frequencies * scaling.original_context_length / (2 * math.pi)
+    weights: Array = np.interp(turn_counts, [scaling.low_frequency_factor, scaling.high_frequency_factor], [0, 1])
+    return weights
+
+
+def _compute_yarn_weights(architecture: Architecture, scaling: RopeScaling) -> Array:
+    def find_index(turn_count: float) -> float:
+        wavelength = scaling.original_context_length / (2 * math.pi * turn_count)
+        return architecture.head_size * math.log(wavelength) / (2 * math.log(architecture.rope_theta))
+
+    low_index = max(math.floor(find_index(scaling.beta_fast)), 0)
+    high_index = min(math.ceil(find_index(scaling.beta_slow)), architecture.head_size - 1)
+    ramp = (np.arange(architecture.head_size // 2) - low_index) / (high_index - low_index or 0.001)
+    weights: Array = 1 - np.clip(ramp, 0, 1)
+    return weights
+
+
+class RotationTable:
+    """Rotations by position. It grows on demand, because a whole context can take tens of MiB."""
+
+    def __init__(self, architecture: Architecture, dtype: FloatDtype) -> None:
+        self._frequencies = compute_frequencies(architecture)
+        self._amplitude = architecture.rope_scaling.attention_factor if architecture.rope_scaling else 1.0
+        self._rotations: Array = np.empty(0, np.result_type(dtype, np.complex64))
+
+    def get_rotations(self, start_position: int, stop_position: int) -> Array:
+        """Return an array of shape (position, 1, frequency)."""
+        rotations = self._rotations
+        if stop_position > len(rotations):
+            # Angles are float64: in float32 their error grows with the position and differs among machines.
+            positions = np.arange(max(_MIN_TABLE_LENGTH, 1 << (stop_position - 1).bit_length()))
+            angles = positions[:, None, None] * self._frequencies
+            rotations = self._rotations = (self._amplitude * np.exp(1j * angles)).astype(rotations.dtype)
+        return rotations[start_position:stop_position]
+
+
+get_rotation_table = functools.lru_cache(maxsize=64)(RotationTable)
