@@ -68,7 +68,7 @@ class Block:
         segments = [self._create_segment(step) for step in steps]
         if not segments:
             return []
-        states = self._run_layers(self.embed_input(b"".join([step.payload for step in steps])), segments, np.matmul)
+        states = self.run_layers(self.embed_input(b"".join([step.payload for step in steps])), segments, np.matmul)
         if self._head is not None:
             samples = [(step.sampling, step.cache.token_count - 1) for step in steps if step.sampling is not None]
             rows = iter(self._head.sample_rows(states, samples))
@@ -96,7 +96,7 @@ class Block:
         """Return the states of each job's output rows, computed in `dtype` and with `matmul` for every product."""
         parts: list[list[Array]] = [[] for _ in jobs]
         for job_indices, payloads, segments in self._plan_passes(jobs, dtype):
-            states = self._run_layers(self.embed_input(b"".join(payloads)).astype(dtype, copy=False), segments, matmul)
+            states = self.run_layers(self.embed_input(b"".join(payloads)).astype(dtype, copy=False), segments, matmul)
             for job_index, part in zip(job_indices, _split_rows(states, segments), strict=True):
                 parts[job_index].append(part)
         return [np.concatenate(job_parts) for job_parts in parts]
@@ -146,7 +146,8 @@ class Block:
         if segments:
             yield job_indices, payloads, segments
 
-    def _run_layers(self, states: Array, segments: Sequence[Segment], matmul: Matmul) -> Array:
+    def run_layers(self, states: Array, segments: Sequence[Segment], matmul: Matmul) -> Array:
+        """Extend the caches of `segments` by `states`, and return the states of their output rows."""
         table = self._rotation_tables[states.dtype]
         parts = [table.get_rotations(cache.token_count, cache.token_count + count) for cache, count, _ in segments]
         rotations = parts[0] if len(parts) == 1 else np.concatenate(parts)

@@ -1,0 +1,56 @@
+"""Evidence binds tensors to a signer, and survives storage."""
+
+import contextlib
+
+import msgspec
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+from msgspec.structs import replace
+
+from shardex.audit.evidence import Evidence, decode_evidence_file, encode_evidence_file, verify_evidence
+from shardex.errors import InvalidInputError, VerificationError
+from shardex.ledger.receipt import Receipt, compute_digest, sign_receipt
+from shardex.manifest.schema import SignedManifest
+from shardex.model.job import JobInput, Sampling
+from shardex.trust.identity import Identity
+
+MEMBER = Identity(bytes(32))
+RECEIPT = Receipt(
+    b"ticket", "a" * 64, 0, MEMBER.node_id, 1, 1, Sampling(), compute_digest(b"in"), compute_digest(b"out")
+)
+EVIDENCE = Evidence(sign_receipt(RECEIPT, MEMBER), b"in", b"out")
+CONTENT = encode_evidence_file(SignedManifest(b"payload", b"signature"), EVIDENCE)
+
+
+def test_stored_evidence_verifies():
+    evidence = decode_evidence_file(CONTENT).evidence
+    verify_evidence(evidence)
+    assert evidence.create_job_input() == JobInput(b"in", 1, Sampling())
+
+
+@pytest.mark.parametrize("field", ["input", "output"])
+def test_framing_by_substituted_tensor(field):
+    with pytest.raises(VerificationError, match=f"{field}_digest"):
+        verify_evidence(replace(EVIDENCE, **{field: b"other"}))
+
+
+@pytest.mark.parametrize("change", [{"sampling": Sampling(1.0)}, {"prompt_token_count": 2}, {"block_index": 1}])
+def test_framing_by_altered_receipt(change):
+    signed = replace(EVIDENCE.signed_receipt, receipt=replace(RECEIPT, **change))
+    with pytest.raises(VerificationError, match="signature"):
+        verify_evidence(replace(EVIDENCE, signed_receipt=signed))
+
+
+def test_unknown_format_version_is_named():
+    with pytest.raises(InvalidInputError, match="format_version=2"):
+        decode_evidence_file(msgspec.msgpack.encode({"format_version": 2, "future_field": 1}))
+
+
+@settings(derandomize=True, max_examples=500)
+@given(st.integers(0, len(CONTENT) - 1), st.binary(max_size=3))
+def test_damaged_file_never_verifies_as_other_evidence(offset, replacement):
+    with contextlib.suppress(InvalidInputError, VerificationError):
+        evidence = decode_evidence_file(CONTENT[:offset] + replacement + CONTENT[offset + 1 :]).evidence
+        verify_evidence(evidence)
+        assert evidence == EVIDENCE

@@ -1,0 +1,186 @@
+"""The judge and the screen comparison: one test per cheat, and per attempt to frame an honest member."""
+
+import math
+
+import numpy as np
+import pytest
+from blake3 import blake3
+from msgspec.structs import replace
+
+from benchmarks.tolerance.cheats import CHEATS
+from benchmarks.tolerance.inputs import search_zero_update
+from shardex.audit.judge import judge_jobs
+from shardex.audit.probe import create_probe_input
+from shardex.audit.score import do_outputs_agree
+from shardex.model.admissibility import is_job_admissible
+from shardex.model.block import Block
+from shardex.model.job import JobInput, Sampling
+from shardex.model.reference import open_model
+from shardex.model.standin import write_standin
+
+FIRST, MIDDLE, LAST = 0, 1, 3
+for_each_block = pytest.mark.parametrize("block_index", [FIRST, MIDDLE, LAST])
+
+
+@pytest.fixture(scope="module")
+def model(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("standin")
+    write_standin(directory, "tiny", 0)
+    return open_model(directory, 4)
+
+
+class Case:
+    """A job, a drifting member's output for it, and a judge."""
+
+    def __init__(self, model, block_index, job=None):
+        self.manifest, self.tensors = model
+        self.block = Block(self.manifest, block_index, self.tensors)
+        self.job = job or create_probe_input(self.manifest, block_index, seed=1)
+        (self.output,) = Block(self.manifest, block_index, self.tensors, drift=1e-6).replay([self.job])
+
+    def judge(self, output):
+        return judge_jobs(self.block, [(self.job, output)])[0]
+
+    def is_passed_by_screen(self, output):
+        (screen_output,) = self.block.replay([self.job])
+        return do_outputs_agree(self.manifest, self.block.block_index, self.job, output, screen_output)
+
+    def alter_state(self, index, function):
+        output = bytearray(self.output)
+        states = self.block.layout.view_output_states(output)
+        states[index] = function(states[index])
+        return bytes(output)
+
+    def assert_detected(self, output):
+        assert self.judge(output).is_mismatch
+        assert not self.is_passed_by_screen(output)
+
+
+@for_each_block
+def test_drifting_member_passes(model, block_index):
+    case = Case(model, block_index)
+    verdict = case.judge(case.output)
+    assert (verdict.is_mismatch, verdict.has_unverified_token, verdict.reason) == (False, False, "")
+    assert 0 < verdict.score < 1e-5
+    assert case.is_passed_by_screen(case.output)
+
+
+@for_each_block
+@pytest.mark.parametrize("name", CHEATS)
+def test_altered_weights(model, block_index, name):
+    case = Case(model, block_index)
+    tensors = CHEATS[name](case.tensors, case.manifest.blocks[block_index].start_layer)
+    case.assert_detected(Block(case.manifest, block_index, tensors).replay([case.job])[0])
+
+
+@for_each_block
+@pytest.mark.parametrize("row", [0, 4, -1])
+def test_small_error_in_one_token(model, block_index, row):
+    case = Case(model, block_index)
+    case.assert_detected(case.alter_state(row, lambda state: state * 1.001))
+
+
+@for_each_block
+@pytest.mark.parametrize("value", [np.nan, np.inf, -np.inf, 3e38])
+def test_non_finite_or_huge_value(model, block_index, value):
+    case = Case(model, block_index)
+    case.assert_detected(case.alter_state((2, 5), lambda _: value))
+
+
+@for_each_block
+def test_output_of_the_wrong_length(model, block_index):
+    case = Case(model, block_index)
+    row_size = case.block.layout.output_row_size_bytes
+    for output in (b"", case.output[:-1], case.output[:-row_size], case.output + case.output[-row_size:]):
+        case.assert_detected(output)
+
+
+@pytest.mark.parametrize("offset", [1, 1024, 2**31])
+def test_wrong_token_from_a_right_state(model, offset):
+    case = Case(model, LAST)
+    output = bytearray(case.output)
+    case.block.layout.view_output_tokens(output)[-1] += offset
+    case.assert_detected(bytes(output))
+    assert "token_id" in case.judge(bytes(output)).reason
+
+
+def test_screener_that_vouches_with_the_same_non_finite_output(model):
+    case = Case(model, MIDDLE)
+    output = case.alter_state(0, lambda _: np.inf)
+    assert not do_outputs_agree(case.manifest, MIDDLE, case.job, output, output)
+
+
+def test_batch_keeps_the_order_and_is_deterministic(model):
+    case = Case(model, MIDDLE)
+    wrong = case.alter_state(3, np.negative)
+    inadmissible = replace(case.job, payload=b"")
+    claims = [(case.job, b""), (case.job, case.output), (inadmissible, wrong), (case.job, wrong)]
+    verdicts = judge_jobs(case.block, claims)
+    assert [verdict.is_mismatch for verdict in verdicts] == [True, False, False, True]
+    assert verdicts[3] == case.judge(wrong)
+    assert verdicts[3].reason.startswith("position 3 ")
+
+
+def test_job_aborted_before_its_first_token_passes(model):
+    case = Case(model, LAST, replace(create_probe_input(model[0], LAST, 1), prompt_token_count=100))
+    assert not case.judge(b"").is_mismatch
+    assert case.is_passed_by_screen(b"")
+
+
+@pytest.mark.parametrize("value", [0, 1e-42, 1e9, np.nan])
+def test_framing_by_inadmissible_input(model, value):
+    case = Case(model, MIDDLE, JobInput(np.full((2, 128), value, np.float32).tobytes(), 2, Sampling()))
+    verdict = case.judge(b"any output")
+    assert (verdict.is_mismatch, verdict.has_unverified_token) == (False, True)
+
+
+@pytest.fixture(scope="module")
+def zero_update_case(model):
+    """The second position's update is almost 0, and natural positions follow it."""
+    generator = np.random.default_rng(0)
+    rows = generator.standard_normal((6, 128), np.float32)
+    rows[:2] = search_zero_update(Block(model[0], MIDDLE, model[1]), rows[:2])
+    return Case(model, MIDDLE, JobInput(rows.tobytes(), 6, Sampling()))
+
+
+def test_framing_by_zero_update_input(zero_update_case):
+    verdict = zero_update_case.judge(zero_update_case.output)
+    assert verdict.score > 0.1  # No fixed threshold could pass this and detect skipped work.
+    assert (verdict.is_mismatch, verdict.has_unverified_token) == (False, True)
+
+
+def test_cheat_behind_an_ill_conditioned_token(zero_update_case):
+    verdict = zero_update_case.judge(zero_update_case.alter_state(5, lambda state: state * 1.01))
+    assert verdict.is_mismatch
+    assert verdict.reason.startswith("position 5 ")
+
+
+def test_non_finite_value_in_an_ill_conditioned_token(zero_update_case):
+    verdict = zero_update_case.judge(zero_update_case.alter_state(1, lambda _: np.nan))
+    assert (verdict.is_mismatch, verdict.score) == (True, math.inf)
+
+
+def test_weights_that_overflow_do_not_convict(model):
+    manifest, tensors = model
+    name = "model.layers.1.mlp.down_proj.weight"
+    with np.errstate(over="ignore"):
+        case = Case((manifest, {**tensors, name: np.sign(tensors[name]) * np.float32(3e38)}), MIDDLE)
+    assert not np.isfinite(case.block.layout.view_output_states(case.output)).all()
+    verdict = case.judge(case.output)
+    assert (verdict.is_mismatch, verdict.has_unverified_token) == (False, True)
+
+
+def test_judge_refuses_a_drifting_block(model):
+    with pytest.raises(ValueError, match="drift=1e-06"):
+        judge_jobs(Block(model[0], MIDDLE, model[1], drift=1e-6), [])
+
+
+@for_each_block
+def test_probes_are_admissible_and_depend_on_the_seed(model, block_index):
+    jobs = [create_probe_input(model[0], block_index, seed) for seed in (0, 1, -1, 2**64)]
+    assert all(is_job_admissible(model[0], block_index, job) for job in jobs)
+    assert len({job.payload for job in jobs}) == 4
+
+
+def test_probe_bytes_are_part_of_the_protocol(model):
+    assert blake3(create_probe_input(model[0], MIDDLE, 0).payload).hexdigest(8) == "9159132dade78269"

@@ -1,0 +1,67 @@
+"""The distribution of sampled tokens, and the margins of the token check."""
+
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from shardex.model.job import Sampling
+from shardex.model.sampling import is_token_plausible, sample_token
+
+PROBABILITIES = np.array([0.05, 0.4, 0.15, 0.3, 0.1])
+LOGITS = np.log(PROBABILITIES).astype(np.float32)
+
+
+@pytest.mark.parametrize(
+    ("temperature", "top_p", "weights"),
+    [
+        (1.0, 1.0, PROBABILITIES),
+        (0.5, 1.0, PROBABILITIES**2),
+        (1.0, 0.8, PROBABILITIES * [0, 1, 1, 1, 0]),
+        (0.5, 0.8, PROBABILITIES**2 * [0, 1, 0, 1, 0]),
+        (1.0, 1e-9, [0, 1, 0, 0, 0]),
+        (5e-324, 0.5, [0, 1, 0, 0, 0]),
+        (0.0, 1.0, [0, 1, 0, 0, 0]),
+    ],
+)
+def test_distribution(temperature, top_p, weights):
+    draws = [sample_token(LOGITS, Sampling(temperature, top_p, seed), at) for seed in range(80) for at in range(80)]
+    frequencies = np.bincount(draws, minlength=5) / len(draws)
+    np.testing.assert_allclose(frequencies, weights / np.sum(weights), atol=0.02)
+    np.testing.assert_array_equal(frequencies == 0, np.equal(weights, 0))
+
+
+def test_tokens_of_a_seed_are_part_of_the_protocol():
+    logits = np.zeros(1000, np.float32)
+    assert [sample_token(logits, Sampling(1.0, 1.0, 2**64 - 1), position) for position in range(4)] == [
+        816,
+        787,
+        165,
+        82,
+    ]
+
+
+@settings(derandomize=True, max_examples=1500, deadline=None)
+@given(
+    levels=st.lists(st.tuples(st.sampled_from([0, 1, 2, 3, 500, 1000]), st.floats(-1, 1)), min_size=2, max_size=8),
+    temperature=st.sampled_from([0, 1e-9, 1e-4, 1e-2, 1, 100]),
+    top_p=st.sampled_from([1e-9, 0.25, 1 / 3, 0.5, 0.75, 1 - 1e-12, 1]),
+    seed=st.integers(0, 1000),
+)
+def test_token_from_logits_within_the_margin_is_plausible(levels, temperature, top_p, seed):
+    """The logits are tied or nearly tied, and top_p falls on the boundaries of the nucleus."""
+    margin = 1e-3
+    logits, errors = np.array(levels).T * margin
+    sampling = Sampling(temperature, top_p, seed)
+    assert is_token_plausible(sample_token(logits + 0.999 * errors, sampling, 0), logits, sampling, 0, margin)
+
+
+@pytest.mark.parametrize("sampling", [Sampling(), Sampling(1.0, 1.0, 1), Sampling(0.7, 0.6, 2), Sampling(2.0, 0.95, 3)])
+def test_other_tokens_are_plausible_only_at_rare_ties(sampling):
+    logits = np.random.default_rng(0).standard_normal((100, 40), np.float32)
+    plausible_count = sum(
+        is_token_plausible(token_id, row, sampling, position, 1e-4)
+        for position, row in enumerate(logits)
+        for token_id in range(-1, 41)
+    )
+    assert 100 <= plausible_count <= 101
