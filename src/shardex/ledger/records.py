@@ -23,6 +23,10 @@ class Disposition(enum.IntEnum):
     def opens_check(self) -> bool:
         return Disposition.REPLICA <= self <= Disposition.ESCALATION
 
+    @property
+    def is_paid(self) -> bool:
+        return self <= Disposition.ESCALATION
+
 
 class Outcome(enum.IntEnum):
     """How a check ended."""
@@ -48,6 +52,12 @@ class RequestRecord(Struct, array_like=True):
     jobs: list[JobRecord]
     is_screen: bool = False
     is_disputed: bool = False  # Adjacent digests disagreed, so the output is tainted.
+    fee: int = 0  # Paid by the requester to the treasury.
+    # Set by the writer: the treasury pays for this many final jobs, which the account's allowance did not cover.
+    subsidized_job_count: int = 0
+
+    def get_payer_id(self, job_index: int) -> str:
+        return self.account_id if job_index < len(self.jobs) - self.subsidized_job_count else TREASURY_ACCOUNT_ID
 
 
 class Resolution(Struct, frozen=True, array_like=True, gc=False):

@@ -1,0 +1,222 @@
+"""A gateway's allowances: credit withdrawn from accounts in advance, so that admission needs no I/O."""
+
+import asyncio
+import collections
+import itertools
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from shardex.accounting import layout
+from shardex.accounting.appender import Update
+from shardex.clock import get_monotonic_s
+from shardex.errors import FencedError, InsufficientCreditError, InvalidInputError, OverloadedError, UnavailableError
+from shardex.ledger.accounts import Account, Funding
+from shardex.ledger.records import TREASURY_ACCOUNT_ID, RequestRecord
+from shardex.store.interface import Selector, Store
+
+# A withdrawal adds the cost of this many requests, but at most this share of what the account has left.
+PREFETCH_REQUEST_COUNT = 4096
+PREFETCH_DIVISOR = 64
+IDLE_TIMEOUT_S = 2.0  # An allowance that is unused for this long returns to its account.
+WITHDRAWAL_RETRY_DELAY_S = 0.2
+RESERVATION_TIMEOUT_S = 8.0  # Long enough for another gateway's allowance to return, or for it to be fenced.
+MAX_WAITER_COUNT = 4096  # Per account.
+MAX_WITHDRAWAL_COUNT = 200  # Per batch.
+
+
+@dataclass(slots=True, eq=False)
+class Reservation:
+    """Credit set aside for one request."""
+
+    account_id: str
+    credit: int
+
+
+class _Waiter(NamedTuple):
+    reservation: Reservation
+    future: asyncio.Future[None]
+
+
+@dataclass(slots=True)
+class _Allowance:
+    free_credit: int = 0
+    reserved_credit: int = 0
+    refill_threshold: int = 0
+    request_credit: int = 0  # The size of the latest reservation.
+    used_at_s: float = 0.0
+    next_withdrawal_at_s: float = 0.0
+    waiters: collections.deque[_Waiter] = field(default_factory=collections.deque)
+
+
+class Allowances:
+    """The allowances of one incarnation of a writer. `on_demand` is called when a withdrawal is needed."""
+
+    def __init__(self, store: Store, on_demand: Callable[[], None]) -> None:
+        self.reservations: set[Reservation] = set()
+        self._store = store
+        self._on_demand = on_demand
+        self._allowances: dict[str, _Allowance] = collections.defaultdict(_Allowance)
+        self._low_account_ids: dict[str, None] = {}  # An ordered set.
+
+    @property
+    def has_waiters(self) -> bool:
+        return any(self._allowances[account_id].waiters for account_id in self._list_due_account_ids())
+
+    @property
+    def needs_withdrawal(self) -> bool:
+        return bool(self._low_account_ids)
+
+    async def reserve(self, account_id: str, credit: int) -> Reservation:
+        if credit < 0:
+            raise InvalidInputError(f"credit={credit} is negative")
+        reservation = Reservation(account_id, 0 if account_id == TREASURY_ACCOUNT_ID else credit)
+        allowance = self._allowances[account_id]
+        allowance.request_credit, allowance.used_at_s = credit, get_monotonic_s()
+        if reservation.credit > allowance.free_credit:
+            await self._wait_for_withdrawal(allowance, reservation)
+        else:
+            self._open_reservation(allowance, reservation)
+            if allowance.free_credit < allowance.refill_threshold:
+                self._low_account_ids[account_id] = None
+        return reservation
+
+    def release(self, reservation: Reservation) -> None:
+        if reservation in self.reservations:
+            self.reservations.remove(reservation)
+            allowance = self._allowances[reservation.account_id]
+            allowance.reserved_credit -= reservation.credit
+            allowance.free_credit += reservation.credit
+
+    def charge_request(self, request: RequestRecord) -> None:
+        """Deduct the cost of `request`, and record in it what the allowance does not cover."""
+        if request.account_id == TREASURY_ACCOUNT_ID:
+            return
+        allowance = self._allowances[request.account_id]
+        for job_index, job in enumerate(request.jobs):
+            if job.disposition.is_paid:
+                if job.credit > allowance.free_credit:
+                    request.subsidized_job_count = len(request.jobs) - job_index
+                    break
+                allowance.free_credit -= job.credit
+        request.fee = min(request.fee, allowance.free_credit)
+        allowance.free_credit -= request.fee
+
+    def take_idle_credit(self) -> dict[str, int]:
+        """Give up the unreserved credit of idle accounts, and return it by account."""
+        returns = {}
+        idle_since_s = get_monotonic_s() - IDLE_TIMEOUT_S
+        for account_id, allowance in list(self._allowances.items()):
+            if allowance.used_at_s <= idle_since_s and not allowance.waiters:
+                if allowance.free_credit:
+                    returns[account_id] = allowance.free_credit
+                allowance.free_credit = allowance.refill_threshold = 0
+                self._low_account_ids.pop(account_id, None)
+                if not allowance.reserved_credit:
+                    del self._allowances[account_id]
+        return returns
+
+    async def plan_withdrawals(self) -> tuple[dict[str, int], dict[str, Update]]:
+        """Return the credit to withdraw by account, and the updates of the funding keys that withdraw it."""
+        account_ids = self._list_due_account_ids()
+        if not account_ids:
+            return {}, {}
+        keys = {layout.FUNDING_PREFIX + account_id for account_id in account_ids}
+        keys |= {layout.get_partition_key(layout.ACCOUNTS_PREFIX, account_id) for account_id in account_ids}
+        # Only a reservation that precedes the read may be refused by it: a grant may be more recent.
+        earlier_waiters = {account_id: list(self._allowances[account_id].waiters) for account_id in account_ids}
+        snapshot = await self._store.read(*map(Selector, keys))
+        partitions = layout.decode_entries(snapshot, layout.ACCOUNTS_PREFIX, dict[str, Account])
+        accounts = {account_id: account for each in partitions.values() for account_id, account in each.items()}
+        withdrawals, updates = {}, {}
+        for account_id in account_ids:
+            key = layout.FUNDING_PREFIX + account_id
+            account, funding = accounts.get(account_id, Account()), layout.decode_entry(snapshot, key, Funding)
+            self._refuse_waiters(account_id, earlier_waiters[account_id], account.compute_balance(funding))
+            if credit := self._size_withdrawal(account_id, account.compute_withdrawable_credit(funding)):
+                withdrawals[account_id] = credit
+                new_funding = Funding(funding.granted_credit, funding.withdrawn_credit + credit)
+                updates[key] = Update(layout.get_revision(snapshot, key), new_funding)
+        return withdrawals, updates
+
+    def add_withdrawals(self, withdrawals: dict[str, int]) -> None:
+        """Add durable withdrawals, and admit the requests that waited for them."""
+        for account_id, credit in withdrawals.items():
+            allowance = self._allowances[account_id]
+            allowance.free_credit += credit
+            self._admit_waiters(account_id)
+            allowance.refill_threshold = allowance.free_credit // 2
+
+    def fail_waiters(self, error: FencedError) -> None:
+        for allowance in self._allowances.values():
+            for waiter in allowance.waiters:
+                if not waiter.future.done():
+                    waiter.future.set_exception(error)
+
+    def _open_reservation(self, allowance: _Allowance, reservation: Reservation) -> None:
+        allowance.free_credit -= reservation.credit
+        allowance.reserved_credit += reservation.credit
+        self.reservations.add(reservation)
+
+    async def _wait_for_withdrawal(self, allowance: _Allowance, reservation: Reservation) -> None:
+        if len(allowance.waiters) >= MAX_WAITER_COUNT:
+            raise OverloadedError(f"account_id={reservation.account_id} has {MAX_WAITER_COUNT} waiting requests")
+        waiter = _Waiter(reservation, asyncio.get_running_loop().create_future())
+        allowance.waiters.append(waiter)
+        self._low_account_ids[reservation.account_id] = None
+        self._on_demand()
+        try:
+            await asyncio.wait_for(waiter.future, RESERVATION_TIMEOUT_S)
+        except (TimeoutError, asyncio.CancelledError) as error:
+            self.release(reservation)  # It may have been admitted in the same iteration of the event loop.
+            if isinstance(error, asyncio.CancelledError):
+                raise
+            raise UnavailableError(
+                f"credit={reservation.credit} of account_id={reservation.account_id} could not be reserved within "
+                f"{RESERVATION_TIMEOUT_S} s: other requests hold it, or the store is unavailable"
+            ) from None
+
+    def _list_due_account_ids(self) -> list[str]:
+        now_s = get_monotonic_s()
+        due_ids = (each for each in self._low_account_ids if self._allowances[each].next_withdrawal_at_s <= now_s)
+        return list(itertools.islice(due_ids, MAX_WITHDRAWAL_COUNT))
+
+    def _refuse_waiters(self, account_id: str, waiters: list[_Waiter], balance: int) -> None:
+        """Refuse the waiters that the account could not pay even if every other allowance returned."""
+        unreserved_credit = balance - self._allowances[account_id].reserved_credit
+        for reservation, future in waiters:
+            if reservation.credit > unreserved_credit and not future.done():
+                message = f"account_id={account_id} has {max(unreserved_credit, 0)} unreserved credit"
+                future.set_exception(InsufficientCreditError(f"{message}; the request needs {reservation.credit}"))
+
+    def _size_withdrawal(self, account_id: str, withdrawable_credit: int) -> int:
+        allowance = self._allowances[account_id]
+        self._admit_waiters(account_id)
+        needed_credit = 0
+        for waiter in allowance.waiters:
+            # Taking less than a whole request would let two gateways each hold half of the last one.
+            if needed_credit + waiter.reservation.credit <= allowance.free_credit + withdrawable_credit:
+                needed_credit += waiter.reservation.credit
+        credit = max(needed_credit - allowance.free_credit, 0)
+        prefetch_credit = (withdrawable_credit - credit) // PREFETCH_DIVISOR
+        if prefetch_credit >= allowance.request_credit and allowance.free_credit <= allowance.refill_threshold:
+            credit += min(prefetch_credit, PREFETCH_REQUEST_COUNT * allowance.request_credit)
+        if not credit:
+            allowance.refill_threshold = 0
+            if allowance.waiters:
+                allowance.next_withdrawal_at_s = get_monotonic_s() + WITHDRAWAL_RETRY_DELAY_S
+        return credit
+
+    def _admit_waiters(self, account_id: str) -> None:
+        allowance = self._allowances[account_id]
+        for _ in range(len(allowance.waiters)):
+            waiter = allowance.waiters.popleft()
+            if waiter.future.done():
+                continue
+            if waiter.reservation.credit <= allowance.free_credit:
+                self._open_reservation(allowance, waiter.reservation)
+                waiter.future.set_result(None)
+            else:
+                allowance.waiters.append(waiter)
+        if not allowance.waiters:
+            self._low_account_ids.pop(account_id, None)

@@ -1,0 +1,105 @@
+"""Fenced, exactly-once appends to one gateway's log."""
+
+import asyncio
+import logging
+import os
+from collections.abc import Mapping
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from shardex.accounting import layout
+from shardex.accounting.log import replay_open_checks
+from shardex.errors import FencedError, UnavailableError
+from shardex.ledger.batch import Batch, OpenChecks, get_check_id
+from shardex.ledger.encoding import decode_value, encode_value
+from shardex.store.interface import Entry, Selector, Store
+
+logger = logging.getLogger(__name__)
+
+RETRY_DELAY_S = 0.1
+EMPTY_BATCH = Batch()
+
+
+class Update(NamedTuple):
+    """A compare-and-swap of a key that others also write."""
+
+    expected_revision: int
+    value: object
+
+
+class LogAppender:
+    """One incarnation of a writer. The caller makes one append at a time."""
+
+    def __init__(self, store: Store, writer_id: str, cell: int | str) -> None:
+        self.head = layout.Head(cell)
+        self.head_revision = 0
+        self.open_checks = OpenChecks()
+        self._store = store
+        self._writer_id = writer_id
+        self._head_key = layout.HEAD_PREFIX + writer_id
+
+    async def claim_log(self) -> None:
+        """Fence the previous incarnation, return its allowances and take over its open checks."""
+        snapshot = await self._store.read(Selector(self._head_key))
+        entry = snapshot.entries.get(self._head_key)
+        head = decode_value(entry.value, layout.Head) if entry else self.head
+        self.open_checks = await replay_open_checks(self._store, self._writer_id, head)
+        self.head = replace(head, cell=self.head.cell, incarnation_id=os.urandom(16), write_count=0)
+        self.head_revision = entry.revision if entry else 0
+        await self.append_batch(Batch(closed_writer_id=self._writer_id), {})
+
+    async def append_batch(self, batch: Batch, updates: Mapping[str, Update], is_last: bool = False) -> bool:
+        """Write `batch` and `updates` atomically; an empty batch is only a heartbeat.
+
+        Return False, with nothing written, if an update conflicts. Raise FencedError if the head was rewritten.
+        """
+        is_empty = batch == EMPTY_BATCH
+        sequence = self.head.sequence + (not is_empty)
+        replay_sequence, oldest_check_opened_at_s = self.open_checks.summarize_after(batch, sequence)
+        head = replace(
+            self.head,
+            write_count=self.head.write_count + 1,
+            sequence=sequence,
+            replay_sequence=replay_sequence,
+            oldest_check_opened_at_s=oldest_check_opened_at_s,
+            is_active=not is_last,
+        )
+        conditions = {key: update.expected_revision for key, update in updates.items()}
+        conditions[self._head_key] = self.head_revision
+        puts = {key: encode_value(update.value) for key, update in updates.items()}
+        puts[self._head_key] = encode_value(head)
+        if not is_empty:
+            puts[layout.get_batch_key(self._writer_id, sequence)] = encode_value(batch)
+        for closed in batch.closed_checks:
+            if closed.is_refunded:
+                puts[layout.get_unverifiable_key(get_check_id(closed.resolution))] = encode_value(None)
+        revision = await self._transact_once(conditions, puts, head)
+        if revision is None:
+            return False
+        self.head, self.head_revision = head, revision
+        self.open_checks.apply_batch(batch, sequence, revision)
+        return True
+
+    async def _transact_once(self, conditions: dict[str, int], puts: dict[str, bytes], head: layout.Head) -> int | None:
+        """Repeat the identical transaction until its outcome is known.
+
+        A revision never recurs, so once the conditions have failed, no delayed attempt can be applied.
+        """
+        while True:
+            try:
+                if revision := await self._store.transact(conditions, puts):
+                    return revision
+                snapshot = await self._store.read(Selector(self._head_key))
+            except UnavailableError as error:
+                logger.warning("ledger append of sequence=%d will be retried: %s", head.sequence, error)
+                await asyncio.sleep(RETRY_DELAY_S)
+            else:
+                return self._interpret_conflict(snapshot.entries.get(self._head_key), head)
+
+    def _interpret_conflict(self, entry: Entry | None, head: layout.Head) -> int | None:
+        if entry is not None and entry.revision == self.head_revision:
+            return None
+        if entry is not None and decode_value(entry.value, layout.Head) == head:
+            return entry.revision  # An attempt that timed out was applied.
+        raise FencedError(f"ledger writer_id={self._writer_id} was fenced at sequence={head.sequence}")

@@ -1,0 +1,112 @@
+"""The segment files of one trusted node, and the calls that reach them."""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+from shardex.errors import NotFoundError, UnavailableError, VerificationError
+from shardex.files import sync_directory, write_atomically
+from shardex.ledger.segment import LoggedRequest, RequestQuery, SegmentName, search_segment, verify_segment
+from shardex.transport.connection import Connection
+from shardex.transport.endpoint import Endpoint
+from shardex.transport.messages import Request
+from shardex.trust.identity import Role
+
+logger = logging.getLogger(__name__)
+
+
+class WriteSegment(Request[None]):
+    """Replies once the segment is durable."""
+
+    name: SegmentName
+    content: bytes
+
+
+class ReadSegment(Request[bytes]):
+    name: SegmentName
+
+
+class SearchSegment(Request[list[LoggedRequest]]):
+    name: SegmentName
+    query: RequestQuery
+
+
+class FindMissingSegments(Request[list[str]]):
+    names: list[SegmentName]
+    verified_name: SegmentName | None = None  # Hash this one in full first.
+
+
+class DeleteSegments(Request[None]):
+    """Delete every segment that ends before `revision`, including those that no catalog entry names."""
+
+    revision: int
+
+
+class ArchiveHost:
+    """Its methods block. A corrupt file is deleted when it is found, and the archiver then restores it."""
+
+    def __init__(self, data_directory: Path) -> None:
+        self._directory = data_directory / "archive"
+
+    def register_handlers(self, endpoint: Endpoint) -> None:
+        endpoint.on_request(SearchSegment, self._handle_call, Role.COORDINATOR, Role.GATEWAY)
+        for request_type in (WriteSegment, ReadSegment, FindMissingSegments, DeleteSegments):
+            endpoint.on_request(request_type, self._handle_call, Role.COORDINATOR)
+
+    async def execute_request(self, request: Request[Any]) -> Any:
+        try:
+            return await asyncio.to_thread(self._dispatch_request, request)
+        except OSError as error:
+            raise UnavailableError(f"archive directory={self._directory}: {error}") from None
+
+    async def _handle_call(self, _: Connection, request: Request[Any]) -> Any:
+        return await self.execute_request(request)
+
+    def _dispatch_request(self, request: Request[Any]) -> object:
+        match request:
+            case WriteSegment():
+                self._write_segment(request.name, request.content)
+            case ReadSegment():
+                return self._read_segment(request.name)
+            case SearchSegment():
+                with self._evict_if_corrupt(request.name) as path, path.open("rb") as file:
+                    return search_segment(request.name, file, request.query)
+            case FindMissingSegments():
+                if request.verified_name is not None:
+                    with contextlib.suppress(NotFoundError):
+                        self._read_segment(request.verified_name)
+                return [name for name in request.names if not (self._directory / name).exists()]
+            case DeleteSegments():
+                for path in self._directory.glob("*"):
+                    # A temporary file left by a crash has the segment's name after a dot.
+                    if path.name.removeprefix(".") < f"{request.revision:020}":
+                        path.unlink(missing_ok=True)
+        return None
+
+    def _write_segment(self, name: str, content: bytes) -> None:
+        verify_segment(name, content)
+        if not self._directory.exists():
+            self._directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+            sync_directory(self._directory.parent)
+        write_atomically(self._directory / name, content)
+
+    def _read_segment(self, name: str) -> bytes:
+        with self._evict_if_corrupt(name) as path:
+            content = path.read_bytes()
+            verify_segment(name, content)
+            return content
+
+    @contextlib.contextmanager
+    def _evict_if_corrupt(self, name: str) -> Iterator[Path]:
+        path = self._directory / name
+        try:
+            yield path
+        except FileNotFoundError:
+            raise NotFoundError(f"segment={name} is not on this node") from None
+        except VerificationError as error:
+            logger.error("deleting a corrupt segment: %s", error)
+            path.unlink(missing_ok=True)
+            raise NotFoundError(f"segment={name} was corrupt on this node") from None

@@ -1,0 +1,177 @@
+"""Moves settled batches from the store into segments, keeps two copies of each, and expires them."""
+
+import asyncio
+import contextlib
+import logging
+import random
+import time
+from collections.abc import Collection
+
+from msgspec.structs import replace
+
+from shardex.accounting import layout
+from shardex.accounting.archive_client import ArchiveClient
+from shardex.accounting.archive_host import DeleteSegments, FindMissingSegments, ReadSegment, WriteSegment
+from shardex.accounting.history import read_page
+from shardex.accounting.log import HEADS_SELECTOR, decode_heads, iterate_logs
+from shardex.clock import get_monotonic_s
+from shardex.errors import UnavailableError
+from shardex.ledger.batch import StoredBatch
+from shardex.ledger.encoding import encode_value
+from shardex.ledger.segment import build_segment, merge_spans
+from shardex.store.interface import Selector, Store
+
+logger = logging.getLogger(__name__)
+
+COPY_COUNT = 2
+DEFAULT_RETENTION_S = 7 * 24 * 3600.0
+# A segment is sealed when it reaches any of these.
+SEGMENT_SIZE_BYTES = 8 << 20
+SEGMENT_BATCH_COUNT = 1000
+SEGMENT_INTERVAL_S = 10.0
+PAGE_SEGMENT_COUNT = 256
+PAGE_DURATION_S = 3600.0
+HOST_REPLACEMENT_TIMEOUT_S = 600.0  # A reboot should not trigger a copy of everything that the host holds.
+MAX_DELETE_COUNT = 1000
+
+
+class Archiver:
+    """Every change to the catalog is conditional on a revision, so two archivers only waste work."""
+
+    def __init__(self, store: Store, archive: ArchiveClient, retention_s: float = DEFAULT_RETENTION_S) -> None:
+        self._store = store
+        self._archive = archive
+        self._retention_s = retention_s
+        self._sealed_at_s = get_monotonic_s()
+
+    async def seal_segment(self, is_forced: bool = False) -> bool:
+        """Archive the oldest batches if a segment is due, and return whether one was."""
+        snapshot = await self._store.read(HEADS_SELECTOR, Selector(layout.SUMMARY_KEY), Selector(layout.ARCHIVE_KEY))
+        state = layout.decode_entry(snapshot, layout.ARCHIVE_KEY, layout.ArchiveState)
+        applied_sequences = layout.decode_entry(snapshot, layout.SUMMARY_KEY, layout.Summary).sequences
+        heads = decode_heads(snapshot)
+        batch_count = sum(applied_sequences.values()) - sum(state.sequences.values())
+        is_overdue = is_forced or get_monotonic_s() >= self._sealed_at_s + SEGMENT_INTERVAL_S
+        if not is_overdue and batch_count < SEGMENT_BATCH_COUNT:
+            return False
+        batches: list[StoredBatch] = []
+        size_bytes = 0
+        async for stored in iterate_logs(self._store, state.sequences, applied_sequences):
+            if stored.sequence >= heads[stored.writer_id].replay_sequence:
+                break  # An adopter may need this batch.
+            batches.append(stored)
+            size_bytes += len(stored.encoded)
+            if size_bytes >= SEGMENT_SIZE_BYTES or len(batches) == SEGMENT_BATCH_COUNT:
+                break
+        self._sealed_at_s = get_monotonic_s()
+        if not batches:
+            return False
+        name, span, content = await asyncio.to_thread(build_segment, batches)
+        segment = layout.Segment(name, span, await self._write_copies(name, content, ()))
+        if len(segment.holder_ids) < COPY_COUNT:
+            raise UnavailableError(f"{batch_count} batches stay in the store: fewer than {COPY_COUNT} archive hosts")
+        return await self._commit_segment(segment, batches, state, layout.get_revision(snapshot, layout.ARCHIVE_KEY))
+
+    async def repair_segments(self) -> None:
+        """Restore the missing copies. Each call also hashes one segment per page and host, to find corruption."""
+        snapshot = await self._store.read(Selector(layout.ARCHIVE_KEY))
+        unreachable_ids: set[str] = set()
+        for page in layout.decode_entry(snapshot, layout.ARCHIVE_KEY, layout.ArchiveState).pages:
+            segments = await read_page(self._store, page)
+            missing_copies = await self._find_missing_copies(segments, unreachable_ids)
+            for segment in segments:
+                holder_ids = [each for each in segment.holder_ids if (segment.name, each) not in missing_copies]
+                if len(holder_ids) < COPY_COUNT:
+                    await self._repair_segment(page, segment, holder_ids)
+
+    async def expire_segments(self) -> None:
+        """Delete the catalog pages whose newest segment is older than the retention time, then their data."""
+        snapshot = await self._store.read(Selector(layout.ARCHIVE_KEY))
+        state = layout.decode_entry(snapshot, layout.ARCHIVE_KEY, layout.ArchiveState)
+        keys: list[str] = []
+        while state.pages and state.pages[0].updated_at_s + self._retention_s <= time.time():
+            page = state.pages.pop(0)
+            state.expired_revision = page.span.last_revision
+            keys.append(layout.get_page_key(page))
+            if len(keys) == MAX_DELETE_COUNT:
+                break
+        conditions = {layout.ARCHIVE_KEY: layout.get_revision(snapshot, layout.ARCHIVE_KEY)}
+        if not keys or not await self._store.transact(conditions, {layout.ARCHIVE_KEY: encode_value(state)}, keys):
+            return
+        for host_id in self._archive.list_host_ids():
+            with contextlib.suppress(UnavailableError):  # The next expiry covers the same files.
+                await self._archive.call_host(host_id, DeleteSegments(state.expired_revision + 1))
+        markers = await self._store.read(Selector(layout.UNVERIFIABLE_PREFIX, is_prefix=True, keys_only=True))
+        keys = [key for key, entry in markers.entries.items() if entry.revision <= state.expired_revision]
+        for start in range(0, len(keys), MAX_DELETE_COUNT):
+            await self._store.transact({}, {}, keys[start : start + MAX_DELETE_COUNT])
+
+    async def _write_copies(self, name: str, content: bytes, holder_ids: Collection[str]) -> tuple[str, ...]:
+        """Write to random hosts until there are COPY_COUNT holders or no more hosts, and return all holders."""
+        holders = list(holder_ids)
+        candidate_ids = [host_id for host_id in self._archive.list_host_ids() if host_id not in holders]
+        random.shuffle(candidate_ids)
+        for host_id in self._archive.sort_host_ids(candidate_ids):
+            if len(holders) == COPY_COUNT:
+                break
+            try:
+                await self._archive.call_host(host_id, WriteSegment(name, content))
+                holders.append(host_id)
+            except UnavailableError as error:
+                logger.warning("node_id=%s did not store segment=%s: %s", host_id, name, error)
+        return tuple(holders)
+
+    async def _commit_segment(
+        self, segment: layout.Segment, batches: list[StoredBatch], state: layout.ArchiveState, state_revision: int
+    ) -> bool:
+        """Add `segment` to the catalog and delete its batches, in one transaction."""
+        now_s = time.time()
+        page, segments = layout.CatalogPage(segment.span, now_s, now_s), [segment]
+        if state.pages and now_s < state.pages[-1].created_at_s + PAGE_DURATION_S:
+            last_segments = await read_page(self._store, state.pages[-1])
+            if len(last_segments) < PAGE_SEGMENT_COUNT:
+                last_page = state.pages.pop()
+                page = replace(last_page, span=merge_spans([last_page.span, segment.span]), updated_at_s=now_s)
+                segments = [*last_segments, segment]
+        state.pages.append(page)
+        state.sequences.update((stored.writer_id, stored.sequence) for stored in batches)
+        puts = {layout.ARCHIVE_KEY: encode_value(state), layout.get_page_key(page): encode_value(segments)}
+        deletes = [layout.get_batch_key(stored.writer_id, stored.sequence) for stored in batches]
+        return await self._store.transact({layout.ARCHIVE_KEY: state_revision}, puts, deletes) is not None
+
+    async def _find_missing_copies(
+        self, segments: list[layout.Segment], unreachable_ids: set[str]
+    ) -> set[tuple[str, str]]:
+        """Return the (segment name, host ID) pairs that are lost. Add the hosts that fail to `unreachable_ids`."""
+        missing_copies: set[tuple[str, str]] = set()
+        for host_id in {host_id for segment in segments for host_id in segment.holder_ids}:
+            names = [segment.name for segment in segments if host_id in segment.holder_ids]
+            if host_id not in unreachable_ids:
+                try:
+                    names = await self._archive.call_host(host_id, FindMissingSegments(names, random.choice(names)))
+                except UnavailableError:
+                    unreachable_ids.add(host_id)
+            if host_id not in unreachable_ids or self._archive.get_outage_s(host_id) >= HOST_REPLACEMENT_TIMEOUT_S:
+                missing_copies.update((name, host_id) for name in names)
+        return missing_copies
+
+    async def _repair_segment(self, page: layout.CatalogPage, segment: layout.Segment, holder_ids: list[str]) -> None:
+        try:
+            content = await self._archive.call_any_host(holder_ids or segment.holder_ids, ReadSegment(segment.name))
+        except UnavailableError as error:
+            logger.error("segment=%s cannot be repaired: %s", segment.name, error)
+            return
+        new_holder_ids = await self._write_copies(segment.name, content, holder_ids)
+        if len(new_holder_ids) < COPY_COUNT or set(new_holder_ids) == set(segment.holder_ids):
+            return
+        # Rewriting the archive key makes a concurrent append to this page fail instead of undoing the repair.
+        key = layout.get_page_key(page)
+        while key in (snapshot := await self._store.read(Selector(layout.ARCHIVE_KEY), Selector(key))).entries:
+            segments = [
+                replace(each, holder_ids=new_holder_ids) if each.name == segment.name else each
+                for each in layout.decode_entry(snapshot, key, list[layout.Segment])
+            ]
+            state_value, state_revision = snapshot.entries[layout.ARCHIVE_KEY]
+            puts = {layout.ARCHIVE_KEY: state_value, key: encode_value(segments)}
+            if await self._store.transact({layout.ARCHIVE_KEY: state_revision}, puts):
+                return

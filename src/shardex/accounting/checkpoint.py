@@ -1,0 +1,44 @@
+"""The books in the store: a summary, and partitions of accounts and members."""
+
+import collections
+
+from shardex.accounting import layout
+from shardex.ledger.accounts import Account, Member
+from shardex.ledger.books import Books
+from shardex.ledger.encoding import encode_value
+from shardex.store.interface import Selector, Snapshot
+
+CHECKPOINT_SELECTORS = (
+    Selector(layout.SUMMARY_KEY),
+    Selector(layout.ACCOUNTS_PREFIX, is_prefix=True),
+    Selector(layout.MEMBERS_PREFIX, is_prefix=True),
+)
+
+
+def decode_books(snapshot: Snapshot) -> Books:
+    """Return the books, restricted to the partitions in `snapshot`."""
+    books = Books()
+    summary = layout.decode_entry(snapshot, layout.SUMMARY_KEY, layout.Summary)
+    books.revision, books.sequences, books.check_counts = summary.revision, summary.sequences, summary.check_counts
+    for accounts in layout.decode_entries(snapshot, layout.ACCOUNTS_PREFIX, dict[str, Account]).values():
+        books.accounts.update(accounts)
+    for members in layout.decode_entries(snapshot, layout.MEMBERS_PREFIX, dict[str, Member]).values():
+        books.members.update(members)
+    return books
+
+
+def encode_books(books: Books, settler_id: str, conviction_count: int) -> dict[str, bytes]:
+    partitions: dict[str, dict[str, object]] = collections.defaultdict(dict)
+    for prefix, rows in ((layout.ACCOUNTS_PREFIX, books.accounts), (layout.MEMBERS_PREFIX, books.members)):
+        for row_id, row in rows.items():
+            partitions[layout.get_partition_key(prefix, row_id)][row_id] = row
+    summary = layout.Summary(
+        settler_id,
+        books.revision,
+        books.sequences,
+        books.check_counts,
+        [member_id for member_id, member in books.members.items() if member.is_supervised],
+        conviction_count,
+        any(member.unrefunded_credit for member in books.members.values()),
+    )
+    return {key: encode_value(value) for key, value in (*partitions.items(), (layout.SUMMARY_KEY, summary))}

@@ -1,0 +1,101 @@
+"""Searching the committed requests, which are in the gateways' logs or in the archive."""
+
+import collections
+from collections.abc import AsyncIterator
+from typing import NamedTuple
+
+from shardex.accounting import layout
+from shardex.accounting.archive_client import ArchiveClient
+from shardex.accounting.archive_host import SearchSegment
+from shardex.accounting.log import HEADS_SELECTOR, get_last_sequences, iterate_log, iterate_logs, retry_on_truncation
+from shardex.errors import NotFoundError, UnavailableError
+from shardex.ledger.batch import get_job_check_id
+from shardex.ledger.request_id import ParsedRequestId, parse_request_id
+from shardex.ledger.segment import LoggedRequest, RequestQuery, select_requests
+from shardex.store.interface import Selector, Store
+
+
+class VoidedRange(NamedTuple):
+    """The revisions of the jobs that were pending when a member was convicted."""
+
+    member_id: str
+    first_revision: int
+    last_revision: int
+
+
+async def read_page(store: Store, page: layout.CatalogPage) -> list[layout.Segment]:
+    key = layout.get_page_key(page)
+    return layout.decode_entry(await store.read(Selector(key)), key, list[layout.Segment])
+
+
+class History:
+    def __init__(self, store: Store, archive: ArchiveClient) -> None:
+        self._store = store
+        self._archive = archive
+
+    async def find_request(self, request_id: str) -> LoggedRequest:
+        parsed = parse_request_id(request_id)
+        return await retry_on_truncation(lambda: self._find_request(parsed))
+
+    async def iterate_requests(self, query: RequestQuery) -> AsyncIterator[LoggedRequest]:
+        """Yield the retained requests that match a query by member, newest first."""
+        state, requests = await retry_on_truncation(lambda: self._search_logs(query))
+        for request in reversed(requests):
+            yield request
+        async for request in self._iterate_archive(state, query):
+            yield request
+
+    async def compute_refunds(self, voided: VoidedRange) -> dict[str, int]:
+        """Return what each account paid for the voided jobs, except those already refunded as unverifiable."""
+        selector = Selector(f"{layout.UNVERIFIABLE_PREFIX}{voided.member_id}/", is_prefix=True)
+        markers = (await self._store.read(selector)).entries
+        refunded_keys = {key for key, entry in markers.items() if entry.revision <= voided.last_revision}
+        refunds: dict[str, int] = collections.defaultdict(int)
+        query = RequestQuery("", voided.member_id, voided.first_revision, voided.last_revision)
+        async for request in self.iterate_requests(query):
+            for job_index, job in enumerate(request.record.jobs):
+                is_voided = job.signed_receipt.receipt.member_id == voided.member_id and job.disposition.is_paid
+                if is_voided and layout.get_unverifiable_key(get_job_check_id(job)) not in refunded_keys:
+                    refunds[request.record.get_payer_id(job_index)] += job.credit
+        return refunds
+
+    async def _find_request(self, request_id: ParsedRequestId) -> LoggedRequest:
+        writer_id, query = request_id.writer_id, RequestQuery(request_id.text)
+        snapshot = await self._store.read(Selector(layout.HEAD_PREFIX + writer_id), Selector(layout.ARCHIVE_KEY))
+        state = layout.decode_entry(snapshot, layout.ARCHIVE_KEY, layout.ArchiveState)
+        archived_sequence = state.sequences.get(writer_id, 0)
+        error: Exception = NotFoundError(f"request_id={request_id.text} is unknown, still running or expired")
+        if request_id.sequence < archived_sequence:
+            try:
+                async for request in self._iterate_archive(state, query):
+                    return request
+            except UnavailableError as archive_error:
+                error = archive_error
+        last_sequence = get_last_sequences(snapshot).get(writer_id, 0)
+        async for stored in iterate_log(
+            self._store, writer_id, max(request_id.sequence, archived_sequence), last_sequence
+        ):
+            for request in select_requests(stored, query):
+                return request
+        raise error
+
+    async def _search_logs(self, query: RequestQuery) -> tuple[layout.ArchiveState, list[LoggedRequest]]:
+        snapshot = await self._store.read(HEADS_SELECTOR, Selector(layout.ARCHIVE_KEY))
+        state = layout.decode_entry(snapshot, layout.ARCHIVE_KEY, layout.ArchiveState)
+        requests = []
+        async for stored in iterate_logs(self._store, state.sequences, get_last_sequences(snapshot)):
+            if stored.revision > query.last_revision:
+                break
+            requests += select_requests(stored, query)
+        return state, requests
+
+    async def _iterate_archive(self, state: layout.ArchiveState, query: RequestQuery) -> AsyncIterator[LoggedRequest]:
+        for page in reversed(state.pages):
+            if not query.overlaps_span(page.span):
+                continue
+            for segment in reversed(await read_page(self._store, page)):
+                # A segment that was added after `state` was read holds batches that the caller reads from the logs.
+                if segment.span.last_revision <= page.span.last_revision and query.overlaps_span(segment.span):
+                    requests = await self._archive.call_any_host(segment.holder_ids, SearchSegment(segment.name, query))
+                    for request in reversed(requests):
+                        yield request

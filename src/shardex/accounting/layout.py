@@ -1,0 +1,110 @@
+"""The ledger's keys in the store, and the values that are not defined in `shardex.ledger`."""
+
+import zlib
+from typing import TypeVar
+
+from msgspec import Struct, field
+
+from shardex.ledger.batch import CheckCounts, CheckId
+from shardex.ledger.encoding import decode_value
+from shardex.ledger.segment import Span
+from shardex.store.interface import Snapshot
+
+ValueT = TypeVar("ValueT")
+
+HEAD_PREFIX = "ledger/head/"  # + writer ID: Head. Never deleted, so a sequence is never reused.
+BATCH_PREFIX = "ledger/batch/"  # + writer ID and sequence: Batch, until it is archived.
+FUNDING_PREFIX = "ledger/funding/"  # + account ID: Funding.
+GRANT_PREFIX = "ledger/grant/"  # + grant ID: Grant.
+LIFT_PREFIX = "ledger/lift/"  # + member ID: an operator's order to lift supervision, until it is applied.
+UNVERIFIABLE_PREFIX = "ledger/unverifiable/"  # + member, ticket and block: a check that ended with a refund.
+SUMMARY_KEY = "ledger/summary"
+ACCOUNTS_PREFIX = "ledger/accounts/"  # + partition: Account by ID.
+MEMBERS_PREFIX = "ledger/members/"  # + partition: Member by ID.
+ARCHIVE_KEY = "ledger/archive"
+CATALOG_PREFIX = "ledger/catalog/"  # + the page's first revision: a list of Segment.
+
+PARTITION_COUNT = 64
+
+
+class Head(Struct, frozen=True, array_like=True):
+    """The end of a gateway's log. Every append requires this key's revision, so rewriting it fences the writer."""
+
+    cell: int | str
+    incarnation_id: bytes = b""
+    write_count: int = 0  # Makes each written head unique, so a writer can tell whether a timed-out write was applied.
+    sequence: int = 0
+    replay_sequence: int = 1  # Replaying the log from this batch yields all open checks.
+    oldest_check_opened_at_s: float | None = None
+    is_active: bool = False
+
+
+class Grant(Struct, frozen=True, array_like=True):
+    account_id: str
+    credit: int
+
+
+class Summary(Struct, array_like=True):
+    """The root of the checkpoint. Every checkpoint requires this key's revision, which fences a stale settler."""
+
+    settler_id: str = ""
+    revision: int = 0
+    sequences: dict[str, int] = {}
+    check_counts: CheckCounts = field(default_factory=CheckCounts)
+    supervised_member_ids: list[str] = []
+    conviction_count: int = 0  # The registry's convictions that are applied.
+    has_unrefunded_credit: bool = False
+
+
+class Segment(Struct, frozen=True, array_like=True):
+    name: str
+    span: Span
+    holder_ids: tuple[str, ...]
+
+
+class CatalogPage(Struct, frozen=True, array_like=True):
+    span: Span
+    created_at_s: float
+    updated_at_s: float
+
+
+class ArchiveState(Struct, array_like=True):
+    sequences: dict[str, int] = {}  # The last batch archived from each writer.
+    pages: list[CatalogPage] = []  # Oldest first.
+    expired_revision: int = 0  # History up to this revision is deleted.
+
+
+def get_batch_key(writer_id: str, sequence: int) -> str:
+    return f"{BATCH_PREFIX}{writer_id}/{sequence:012}"
+
+
+def get_partition_key(prefix: str, account_id: str) -> str:
+    return f"{prefix}{zlib.crc32(account_id.encode()) % PARTITION_COUNT}"
+
+
+def get_unverifiable_key(check_id: CheckId) -> str:
+    ticket_id, block_index, member_id = check_id
+    return f"{UNVERIFIABLE_PREFIX}{member_id}/{ticket_id.hex()}/{block_index}"
+
+
+def get_page_key(page: CatalogPage) -> str:
+    return f"{CATALOG_PREFIX}{page.span.first_revision:020}"
+
+
+def get_revision(snapshot: Snapshot, key: str) -> int:
+    """Return the revision that wrote `key`, or 0 if it is absent."""
+    return entry.revision if (entry := snapshot.entries.get(key)) else 0
+
+
+def decode_entry(snapshot: Snapshot, key: str, value_type: type[ValueT]) -> ValueT:
+    """Return the value of `key`, or `value_type()` if it is absent."""
+    return decode_value(entry.value, value_type) if (entry := snapshot.entries.get(key)) else value_type()
+
+
+def decode_entries(snapshot: Snapshot, prefix: str, value_type: type[ValueT]) -> dict[str, ValueT]:
+    """Return the values under `prefix`, by the rest of their keys."""
+    return {
+        key.removeprefix(prefix): decode_value(entry.value, value_type)
+        for key, entry in snapshot.entries.items()
+        if key.startswith(prefix)
+    }

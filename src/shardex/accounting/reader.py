@@ -1,0 +1,177 @@
+"""Ledger queries. Each sees every commit and conviction that was acknowledged before it began."""
+
+import asyncio
+import time
+from typing import Any, NamedTuple
+
+from shardex.accounting import layout
+from shardex.accounting.checkpoint import CHECKPOINT_SELECTORS, decode_books
+from shardex.accounting.history import History
+from shardex.accounting.log import HEADS_SELECTOR, decode_heads, get_last_sequences, iterate_logs, retry_on_truncation
+from shardex.clock import get_monotonic_s
+from shardex.errors import InvalidInputError, UnavailableError
+from shardex.ledger import views
+from shardex.ledger.accounts import Account, Funding, Member, compute_treasury_funding
+from shardex.ledger.batch import get_job_check_id
+from shardex.ledger.books import Books
+from shardex.ledger.conservation import check_conservation
+from shardex.ledger.records import TREASURY_ACCOUNT_ID, JobRecord
+from shardex.ledger.segment import RequestQuery
+from shardex.store.interface import Selector, Store
+from shardex.store.table import Table
+
+MAX_UNSETTLED_BATCH_COUNT = 20_000
+MAX_TAINTED_REQUEST_COUNT = 100_000
+IDLE_TIME_RATIO = 3.0  # Loading the books takes at most a quarter of the process's time.
+BATCHES_PER_YIELD = 16
+
+
+class _LedgerState(NamedTuple):
+    books: Books
+    fundings: dict[str, Funding]
+    oldest_check_opened_at_s: float | None
+    revision: int
+    load_index: int
+
+
+class LedgerReader:
+    def __init__(self, store: Store, convictions: Table[Any], history: History) -> None:
+        self._store = store
+        self._convictions = convictions
+        self._history = history
+        self._load_lock = asyncio.Lock()
+        self._load_count = 0
+        self._next_load_at_s = 0.0
+        self._state: _LedgerState | None = None
+
+    async def get_request(self, request_id: str) -> views.RequestView:
+        """Raise NotFoundError if the request has not ended, or has expired."""
+        logged = await self._history.find_request(request_id)
+        record = logged.record
+        await self._convictions.refresh()
+        member_ids = {job.signed_receipt.receipt.member_id for job in record.jobs}
+        convicted_ids = member_ids & self._convictions.rows.keys()
+        keys = {layout.get_partition_key(layout.MEMBERS_PREFIX, member_id) for member_id in member_ids}
+        keys |= {layout.get_unverifiable_key(get_job_check_id(job)) for job in record.jobs if job.disposition}
+        snapshot = await self._store.read(Selector(layout.SUMMARY_KEY), *map(Selector, keys))
+        members = decode_books(snapshot).members
+        convicted_ids |= {member_id for member_id in member_ids if members[member_id].voided_revision is not None}
+
+        def create_job_view(job: JobRecord) -> views.JobView:
+            receipt = job.signed_receipt.receipt
+            if not job.disposition.is_paid or layout.get_unverifiable_key(get_job_check_id(job)) in snapshot.entries:
+                state = views.JobState.UNVERIFIABLE
+            elif logged.revision <= members[receipt.member_id].settled_revision:
+                state = views.JobState.SETTLED
+            else:
+                state = views.JobState.VOIDED if receipt.member_id in convicted_ids else views.JobState.PENDING
+            credit = job.credit if job.disposition.is_paid else 0
+            return views.JobView(receipt.member_id, receipt.block_index, credit, state)
+
+        jobs = [create_job_view(job) for job in record.jobs]
+        return views.RequestView(record.request_id, record.account_id, jobs, record.is_disputed or bool(convicted_ids))
+
+    async def list_tainted_requests(self, member_id: str, limit: int = 1000) -> list[views.TaintedRequest]:
+        """Return the latest retained requests that `member_id` served, newest first; none unless it is convicted."""
+        if not 1 <= limit <= MAX_TAINTED_REQUEST_COUNT:
+            raise InvalidInputError(f"limit={limit} is outside [1, {MAX_TAINTED_REQUEST_COUNT}]")
+        await self._convictions.refresh()
+        requests: list[views.TaintedRequest] = []
+        if member_id in self._convictions.rows:
+            async for logged in self._history.iterate_requests(RequestQuery(member_id=member_id)):
+                record = logged.record
+                if not record.is_screen:
+                    requests.append(views.TaintedRequest(record.request_id, record.account_id, record.ended_at_s))
+                if len(requests) == limit:
+                    break
+        return requests
+
+    async def list_members(self) -> dict[str, views.MemberView]:
+        """Return the members that have a job or a conviction, by ID."""
+        books = (await self._get_state()).books
+        return {
+            member_id: views.MemberView(
+                member.job_count,
+                member.pending_credit,
+                books.accounts[member_id].settled_credit if member_id in books.accounts else 0,
+                member.voided_credit,
+                member.is_supervised,
+                member.is_supervision_permanent,
+            )
+            for member_id, member in books.members.items()
+        }
+
+    async def get_audit_totals(self) -> views.AuditView:
+        state = await self._get_state()
+        counts, opened_at_s = state.books.check_counts, state.oldest_check_opened_at_s
+        return views.AuditView(
+            sum(member.job_count for member in state.books.members.values()),
+            counts.replica_check_count,
+            counts.escalation_count,
+            counts.screen_count,
+            0.0 if opened_at_s is None else max(time.time() - opened_at_s, 0.0),
+        )
+
+    async def get_balance(self, account_id: str) -> views.BalanceView:
+        return _create_balance_view(await self._get_state(), account_id)
+
+    async def list_balances(self) -> list[views.BalanceView]:
+        state = await self._get_state()
+        account_ids = {TREASURY_ACCOUNT_ID, *state.fundings, *state.books.accounts, *state.books.members}
+        return [_create_balance_view(state, account_id) for account_id in sorted(account_ids)]
+
+    async def check_conservation(self) -> views.ConservationReport:
+        """Check one snapshot of the ledger, which need not be idle."""
+        state = await self._get_state()
+        return check_conservation(state.books, state.fundings, state.revision)
+
+    async def _get_state(self) -> _LedgerState:
+        """Return a state whose load began after this call. Concurrent callers share it, and must not change it."""
+        earlier_load_count = self._load_count
+        async with self._load_lock:
+            if self._state is None or self._state.load_index <= earlier_load_count:
+                await asyncio.sleep(self._next_load_at_s - get_monotonic_s())
+                self._load_count += 1
+                self._state = await retry_on_truncation(self._load_state)
+            return self._state
+
+    async def _load_state(self) -> _LedgerState:
+        """Load the checkpoint, and apply the batches that the settler has not reached."""
+        await self._convictions.refresh()
+        convicted_ids = list(self._convictions.rows)
+        fundings_selector = Selector(layout.FUNDING_PREFIX, is_prefix=True)
+        snapshot = await self._store.read(HEADS_SELECTOR, fundings_selector, *CHECKPOINT_SELECTORS)
+        started_at_s = time.thread_time()
+        books, last_sequences = decode_books(snapshot), get_last_sequences(snapshot)
+        fundings = layout.decode_entries(snapshot, layout.FUNDING_PREFIX, Funding)
+        busy_s = time.thread_time() - started_at_s
+        batch_count = sum(last_sequences.values()) - sum(books.sequences.values())
+        if batch_count > MAX_UNSETTLED_BATCH_COUNT:
+            raise UnavailableError(f"settlement is {batch_count} batches behind; is a coordinator running?")
+        async for stored in iterate_logs(self._store, dict(books.sequences), last_sequences):
+            started_at_s = time.thread_time()
+            books.apply_batch(stored.decode_batch(), stored.writer_id, stored.sequence, stored.revision)
+            busy_s += time.thread_time() - started_at_s
+            if stored.sequence % BATCHES_PER_YIELD == 0:
+                await asyncio.sleep(0)
+        books.convict_members(convicted_ids)
+        self._next_load_at_s = get_monotonic_s() + IDLE_TIME_RATIO * busy_s
+        times_s = [head.oldest_check_opened_at_s for head in decode_heads(snapshot).values()]
+        oldest_at_s = min((time_s for time_s in times_s if time_s is not None), default=None)
+        return _LedgerState(books, fundings, oldest_at_s, snapshot.revision, self._load_count)
+
+
+def _create_balance_view(state: _LedgerState, account_id: str) -> views.BalanceView:
+    account = state.books.accounts.get(account_id, Account())
+    funding = state.fundings.get(account_id, Funding())
+    if account_id == TREASURY_ACCOUNT_ID:
+        funding = compute_treasury_funding(state.fundings.values())
+    return views.BalanceView(
+        account_id,
+        account.compute_balance(funding),
+        state.books.members.get(account_id, Member()).pending_credit,
+        funding.granted_credit,
+        account.settled_credit,
+        account.spent_credit,
+        account.refunded_credit,
+    )

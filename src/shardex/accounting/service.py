@@ -1,0 +1,72 @@
+"""The ledger's parts as each role runs them."""
+
+import asyncio
+from collections.abc import Mapping
+from pathlib import Path
+
+from shardex.accounting.archive_client import ArchiveClient
+from shardex.accounting.archive_host import ArchiveHost
+from shardex.accounting.archiver import DEFAULT_RETENTION_S, Archiver
+from shardex.accounting.history import History
+from shardex.accounting.reader import LedgerReader
+from shardex.accounting.settler import Settler
+from shardex.registry.registry import Registry
+from shardex.store.interface import Store
+from shardex.tasks import run_periodically
+from shardex.transport.endpoint import Endpoint
+from shardex.transport.messages import NodeAddress
+from shardex.trust.identity import Role
+
+SETTLEMENT_INTERVAL_S = 0.4
+ARCHIVE_INTERVAL_S = 1.0
+MAINTENANCE_INTERVAL_S = 15.0
+
+
+def serve_archive(endpoint: Endpoint, data_directory: Path) -> ArchiveHost:
+    """Hold archive segments on this node. Every replica calls this; `run_settlement` does for a coordinator."""
+    host = ArchiveHost(data_directory)
+    host.register_handlers(endpoint)
+    return host
+
+
+def create_reader(store: Store, registry: Registry, endpoint: Endpoint) -> LedgerReader:
+    return LedgerReader(store, registry.convictions, History(store, _create_archive_client(registry, endpoint, {})))
+
+
+async def run_settlement(
+    store: Store,
+    registry: Registry,
+    endpoint: Endpoint,
+    node_id: str,
+    data_directory: Path,
+    retention_s: float = DEFAULT_RETENTION_S,
+) -> None:
+    """Settle and archive whenever this coordinator is the leader, and hold archive segments, until cancelled."""
+    archive = _create_archive_client(registry, endpoint, {node_id: serve_archive(endpoint, data_directory)})
+    settler = Settler(store, registry.convictions, History(store, archive), node_id)
+    archiver = Archiver(store, archive, retention_s)
+
+    async def seal_segments() -> None:
+        while settler.is_leader and await archiver.seal_segment():
+            pass
+
+    async def maintain_archive() -> None:
+        if settler.is_leader:
+            await archiver.expire_segments()
+            await archiver.repair_segments()
+
+    async with asyncio.TaskGroup() as tasks:
+        tasks.create_task(run_periodically(settler.run_round, SETTLEMENT_INTERVAL_S))
+        tasks.create_task(run_periodically(settler.compute_refunds, SETTLEMENT_INTERVAL_S))
+        tasks.create_task(run_periodically(seal_segments, ARCHIVE_INTERVAL_S))
+        tasks.create_task(run_periodically(maintain_archive, MAINTENANCE_INTERVAL_S))
+
+
+def _create_archive_client(
+    registry: Registry, endpoint: Endpoint, local_hosts: Mapping[str, ArchiveHost]
+) -> ArchiveClient:
+    def get_addresses() -> dict[str, NodeAddress]:
+        services = registry.services.rows
+        return {node_id: service.address for node_id, service in services.items() if service.role != Role.GATEWAY}
+
+    return ArchiveClient(endpoint, get_addresses, local_hosts)

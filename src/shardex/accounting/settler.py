@@ -1,0 +1,130 @@
+"""Settlement: applies the gateways' logs to the books, and checkpoints the result."""
+
+import logging
+import time
+from typing import Any
+
+from shardex.accounting import layout
+from shardex.accounting.checkpoint import CHECKPOINT_SELECTORS, decode_books, encode_books
+from shardex.accounting.history import History, VoidedRange
+from shardex.accounting.log import HEADS_SELECTOR, get_last_sequences, iterate_logs
+from shardex.clock import get_monotonic_s
+from shardex.errors import UnavailableError
+from shardex.ledger.books import Books
+from shardex.store.interface import Selector, Snapshot, Store
+from shardex.store.table import Table, Transaction
+
+logger = logging.getLogger(__name__)
+
+TAKEOVER_TIMEOUT_S = 3.0
+IDLE_CHECKPOINT_INTERVAL_S = 60.0  # Credit also settles by age.
+MAX_ROUND_SIZE_BYTES = 32 << 20
+MAX_LIFT_COUNT = 500  # Per round.
+
+
+class Settler:
+    """Every coordinator runs one; the one that wrote the last checkpoint is the leader.
+
+    Leadership only avoids duplicate work. Safety comes from the condition on the summary's revision.
+    """
+
+    def __init__(self, store: Store, convictions: Table[Any], history: History, settler_id: str) -> None:
+        self.is_leader = False
+        self._store = store
+        self._convictions = convictions
+        self._history = history
+        self._settler_id = settler_id
+        self._books: Books | None = None  # Equal to the checkpoint at `_summary_revision`.
+        self._stored_values: dict[str, bytes] = {}
+        self._summary_revision = -1
+        self._summary_changed_at_s = self._idle_at_s = 0.0
+        self._voided_ranges: list[VoidedRange] = []
+        self._refunds: dict[str, dict[str, int]] = {}  # By member ID, then account ID.
+
+    async def run_round(self) -> None:
+        """Apply the new batches, convictions, refunds and operator orders, if this settler leads or should."""
+        lifts = Selector(layout.LIFT_PREFIX, is_prefix=True, limit=MAX_LIFT_COUNT)
+        snapshot = await self._store.read(HEADS_SELECTOR, Selector(layout.SUMMARY_KEY), lifts)
+        await self._convictions.refresh()
+        if not self._is_round_due(snapshot):
+            return
+        # A round that fails leaves the books ahead of the checkpoint, so the next one loads them again.
+        books, self._books = self._books or await self._load_books(), None
+        size_bytes = 0
+        async for stored in iterate_logs(self._store, books.sequences, get_last_sequences(snapshot)):
+            books.apply_batch(stored.decode_batch(), stored.writer_id, stored.sequence, stored.revision)
+            size_bytes += len(stored.encoded)
+            if size_bytes >= MAX_ROUND_SIZE_BYTES:
+                break
+        transaction = Transaction(self._store)
+        if size_bytes < MAX_ROUND_SIZE_BYTES:  # A lift must follow the faults that preceded it.
+            self._apply_lifts(books, snapshot, transaction)
+        await self._convictions.refresh()
+        books.convict_members(self._convictions.rows)
+        for member_id, refunds in self._refunds.items():
+            books.refund_voided_credit(member_id, refunds)
+        books.settle_members(time.time())
+        await self._write_checkpoint(books, transaction)
+
+    async def compute_refunds(self) -> None:
+        """Find who paid for the voided jobs of convicted members; the next round refunds them."""
+        for voided in self._voided_ranges if self.is_leader else ():
+            if voided.member_id not in self._refunds:
+                try:
+                    refunds = await self._history.compute_refunds(voided)
+                except UnavailableError as error:
+                    logger.warning("the refunds for member_id=%s are delayed: %s", voided.member_id, error)
+                else:
+                    self._refunds[voided.member_id] = refunds
+
+    def _is_round_due(self, snapshot: Snapshot) -> bool:
+        now_s = get_monotonic_s()
+        summary = layout.decode_entry(snapshot, layout.SUMMARY_KEY, layout.Summary)
+        summary_revision = layout.get_revision(snapshot, layout.SUMMARY_KEY)
+        if summary_revision != self._summary_revision:
+            self._books, self._summary_revision, self._summary_changed_at_s = None, summary_revision, now_s
+        self.is_leader = summary.settler_id in (self._settler_id, "")
+        has_work = (
+            get_last_sequences(snapshot) != summary.sequences
+            or len(self._convictions.rows) != summary.conviction_count
+            or summary.has_unrefunded_credit
+            or any(key.startswith(layout.LIFT_PREFIX) for key in snapshot.entries)
+            or now_s >= self._summary_changed_at_s + IDLE_CHECKPOINT_INTERVAL_S
+        )
+        if not has_work:
+            self._idle_at_s = now_s
+            return False
+        return self.is_leader or now_s >= max(self._idle_at_s, self._summary_changed_at_s) + TAKEOVER_TIMEOUT_S
+
+    async def _load_books(self) -> Books:
+        snapshot = await self._store.read(*CHECKPOINT_SELECTORS)
+        if layout.get_revision(snapshot, layout.SUMMARY_KEY) != self._summary_revision:
+            raise UnavailableError(f"another settler wrote a checkpoint after revision={self._summary_revision}")
+        self._stored_values = {key: entry.value for key, entry in snapshot.entries.items()}
+        return decode_books(snapshot)
+
+    def _apply_lifts(self, books: Books, snapshot: Snapshot, transaction: Transaction) -> None:
+        for key, entry in snapshot.entries.items():
+            if key.startswith(layout.LIFT_PREFIX):
+                if member := books.members.get(key.removeprefix(layout.LIFT_PREFIX)):
+                    member.lift_supervision()
+                transaction.conditions[key] = entry.revision
+                transaction.deletes.append(key)
+
+    async def _write_checkpoint(self, books: Books, transaction: Transaction) -> None:
+        values = encode_books(books, self._settler_id, len(self._convictions.rows))
+        transaction.conditions[layout.SUMMARY_KEY] = self._summary_revision
+        transaction.puts = {key: value for key, value in values.items() if value != self._stored_values.get(key)}
+        transaction.puts[layout.SUMMARY_KEY] = values[layout.SUMMARY_KEY]
+        revision = await transaction.commit()
+        if revision is None:
+            return
+        self.is_leader = True
+        self._books, self._stored_values = books, values
+        self._summary_revision, self._summary_changed_at_s = revision, get_monotonic_s()
+        self._voided_ranges = [
+            VoidedRange(member_id, member.settled_revision + 1, member.voided_revision)
+            for member_id, member in books.members.items()
+            if member.unrefunded_credit and member.voided_revision is not None
+        ]
+        self._refunds = {key: value for key, value in self._refunds.items() if books.members[key].unrefunded_credit}

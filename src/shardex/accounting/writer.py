@@ -1,0 +1,291 @@
+"""A gateway's interface to the ledger: reservations, group commit, heartbeats and adoption."""
+
+import asyncio
+import collections
+import contextlib
+import itertools
+import logging
+import time
+from collections.abc import Callable
+from typing import NamedTuple
+
+from blake3 import blake3
+
+from shardex.accounting import layout
+from shardex.accounting.adoption import HEARTBEAT_INTERVAL_S, FailureDetector, Suspect, adopt_writer
+from shardex.accounting.allowances import Allowances, Reservation
+from shardex.accounting.appender import RETRY_DELAY_S, LogAppender
+from shardex.accounting.log import HEADS_SELECTOR
+from shardex.clock import get_monotonic_s
+from shardex.errors import FencedError, InvalidInputError, OverloadedError, TooLargeError, UnavailableError
+from shardex.ledger.batch import Batch, CheckCounts, CheckId, ClosedCheck, OpenCheck, get_check_id
+from shardex.ledger.records import Disposition, JobRecord, RequestRecord, Resolution
+from shardex.ledger.request_id import create_request_id, parse_request_id
+from shardex.store.interface import Selector, Store
+from shardex.tasks import run_periodically
+
+__all__ = ["LedgerWriter", "Reservation"]
+
+logger = logging.getLogger(__name__)
+
+GROUP_COMMIT_INTERVAL_S = 0.05  # A commit costs etcd milliseconds of CPU, whatever its size.
+BACKGROUND_COMMIT_INTERVAL_S = 0.2  # For resolutions and counters, which nobody waits for.
+POLL_INTERVAL_S = 0.5
+CLOSE_TIMEOUT_S = 3.0
+# The archiver keeps every batch from an open check onward, so an older check is written again.
+CARRY_SEQUENCE_COUNT = 100
+MAX_CARRIED_CHECK_COUNT = 2000  # Per batch, as are the next two.
+MAX_BATCH_JOB_COUNT = 4000
+MAX_RESOLUTION_COUNT = 700
+MAX_QUEUED_REQUEST_COUNT = 20_000
+
+
+class _QueuedRequest(NamedTuple):
+    record: RequestRecord
+    future: asyncio.Future[None]
+
+
+class LedgerWriter:
+    """Appends one gateway's records to its log.
+
+    `on_adopted` receives the jobs whose open checks this writer now owns. `on_fenced` means that it no longer
+    owns any; the writer then continues as a new incarnation.
+    """
+
+    def __init__(
+        self,
+        store: Store,
+        gateway_id: str,
+        cell: int | str,
+        on_adopted: Callable[[list[JobRecord]], None],
+        on_fenced: Callable[[], None],
+    ) -> None:
+        self.writer_id = blake3(gateway_id.encode()).hexdigest(8)
+        self.supervised_member_ids: set[str] = set()
+        self._store = store
+        self._on_adopted = on_adopted
+        self._on_fenced = on_fenced
+        self._appender = LogAppender(store, self.writer_id, cell)
+        self._append_lock = asyncio.Lock()
+        self._detector = FailureDetector(self.writer_id, cell)
+        self._suspects: list[Suspect] = []
+        self._wakeup = asyncio.Event()
+        self._allowances = Allowances(store, self._wakeup.set)
+        self._queue: collections.deque[_QueuedRequest] = collections.deque()
+        self._resolutions: dict[CheckId, Resolution] = {}
+        self._check_counts = CheckCounts()
+        self._fault_sequences: dict[str, int] = {}  # By member ID: own batches with a fault, until settled.
+        self._committed_at_s = self._returned_at_s = 0.0
+        self._is_closed = False
+
+    async def start(self) -> None:
+        """Take over this gateway's log, waiting for the store if necessary."""
+        while True:
+            try:
+                await self._appender.claim_log()
+                break
+            except UnavailableError as error:
+                logger.warning("claiming the log of writer_id=%s will be retried: %s", self.writer_id, error)
+                await asyncio.sleep(RETRY_DELAY_S)
+        self._record_commit()
+        self._report_adopted([check for _, check in self._appender.open_checks.entries.values()])
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(run_periodically(self._poll_store, POLL_INTERVAL_S))
+            tasks.create_task(run_periodically(self._commit_when_due, 0))
+
+    async def close(self) -> None:
+        """Commit what is queued, return the allowances, and offer the open checks for adoption.
+
+        If that fails, another gateway does the last two after the adoption timeout.
+        """
+        self._is_closed = True
+        try:
+            async with asyncio.timeout(CLOSE_TIMEOUT_S), self._append_lock:
+                while self._queue or self._resolutions or self._check_counts != CheckCounts():
+                    await self._commit_batch()
+                await self._appender.append_batch(Batch(closed_writer_id=self.writer_id), {}, is_last=True)
+        except (TimeoutError, UnavailableError) as error:
+            logger.warning("the log of writer_id=%s was not closed: %r", self.writer_id, error)
+        self._discard_state(FencedError(f"ledger writer_id={self.writer_id} is closed"))
+
+    def create_request_id(self) -> str:
+        return create_request_id(self.writer_id, self._appender.head.sequence, time.time())
+
+    async def reserve(self, account_id: str, credit: int) -> Reservation:
+        """Set `credit` aside for one request, until `commit` or `release`. Raise InsufficientCreditError."""
+        self._require_open()
+        if len(self._queue) >= MAX_QUEUED_REQUEST_COUNT:
+            raise OverloadedError(f"{MAX_QUEUED_REQUEST_COUNT} requests are waiting for the ledger store")
+        return await self._allowances.reserve(account_id, credit)
+
+    def release(self, reservation: Reservation) -> None:
+        """Free `reservation`, unless it was already committed or released."""
+        self._allowances.release(reservation)
+        if self._queue and not self._allowances.reservations:
+            self._wakeup.set()
+
+    async def commit(self, record: RequestRecord, reservation: Reservation | None) -> None:
+        """Charge for `record`, and return once it is durable. Cancelling the call does not withdraw the record.
+
+        After a FencedError, the record is in the ledger at most once.
+        """
+        self._require_open()
+        self._validate_record(record)
+        if reservation is not None:
+            if reservation not in self._allowances.reservations:
+                raise FencedError(f"the reservation of request_id={record.request_id} is no longer valid")
+            self._allowances.release(reservation)
+        self._allowances.charge_request(record)
+        if not self._queue or not self._allowances.reservations:
+            self._wakeup.set()
+        future = asyncio.get_running_loop().create_future()
+        self._queue.append(_QueuedRequest(record, future))
+        await future
+
+    def resolve(self, resolution: Resolution) -> None:
+        """End an open check, in a later batch. Any other check, and a second resolution, are ignored."""
+        check_id = get_check_id(resolution)
+        if check_id in self._appender.open_checks.entries:
+            self._resolutions.setdefault(check_id, resolution)
+
+    def count_checks(self, replica_check_count: int = 0, escalation_count: int = 0, screen_count: int = 0) -> None:
+        self._check_counts.add_counts(CheckCounts(replica_check_count, escalation_count, screen_count))
+
+    def _require_open(self) -> None:
+        if self._is_closed:
+            raise FencedError(f"ledger writer_id={self.writer_id} is closed")
+
+    def _validate_record(self, record: RequestRecord) -> None:
+        if parse_request_id(record.request_id).writer_id != self.writer_id:
+            raise InvalidInputError(f"request_id={record.request_id} was not issued by writer_id={self.writer_id}")
+        if len(record.jobs) > MAX_BATCH_JOB_COUNT:
+            raise TooLargeError(f"request has {len(record.jobs)} jobs; the limit is {MAX_BATCH_JOB_COUNT}")
+        if record.fee < 0 or any(job.credit < 0 for job in record.jobs):
+            raise InvalidInputError(f"request_id={record.request_id} has a negative fee or credit")
+
+    def _compute_commit_delay_s(self) -> float:
+        # Waiting helps only if a running request could join the batch.
+        if (self._queue and not self._allowances.reservations) or self._allowances.has_waiters:
+            return 0.0
+        if self._queue or len(self._resolutions) >= MAX_RESOLUTION_COUNT:
+            interval_s = GROUP_COMMIT_INTERVAL_S
+        elif self._resolutions or self._allowances.needs_withdrawal or self._check_counts != CheckCounts():
+            interval_s = BACKGROUND_COMMIT_INTERVAL_S
+        else:
+            interval_s = HEARTBEAT_INTERVAL_S
+        return self._committed_at_s + interval_s - get_monotonic_s()
+
+    async def _commit_when_due(self) -> None:
+        while self._is_closed or (not self._suspects and self._compute_commit_delay_s() > 0):
+            self._wakeup.clear()
+            delay_s = HEARTBEAT_INTERVAL_S if self._is_closed else self._compute_commit_delay_s()
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(min(max(delay_s, 0.001), BACKGROUND_COMMIT_INTERVAL_S)):
+                    await self._wakeup.wait()
+        async with self._append_lock:
+            try:
+                await self._commit_batch()
+                await self._adopt_suspects()
+            except FencedError as error:
+                await self._restart_after_fence(error)
+
+    async def _commit_batch(self) -> None:
+        try:
+            withdrawals, updates = await self._allowances.plan_withdrawals()
+        except UnavailableError as error:
+            logger.warning("reading the accounts failed: %s", error)
+            withdrawals, updates = {}, {}
+        batch = self._build_batch()
+        batch.withdrawals = withdrawals
+        try:
+            while not await self._appender.append_batch(batch, updates):
+                batch.withdrawals, updates = {}, {}  # Another gateway withdrew first; the next batch tries again.
+        except asyncio.CancelledError:
+            self._is_closed = True  # The outcome is unknown, so this incarnation must not write again.
+            self._discard_state(FencedError(f"ledger writer_id={self.writer_id} was cancelled during a commit"))
+            raise
+        self._record_commit()
+        self._allowances.add_withdrawals(batch.withdrawals)
+        self._record_faults(batch)
+        for closed in batch.closed_checks:
+            del self._resolutions[get_check_id(closed.resolution)]
+        for _ in batch.requests:
+            if not (future := self._queue.popleft().future).done():
+                future.set_result(None)
+
+    def _build_batch(self) -> Batch:
+        batch = Batch(check_counts=self._check_counts)
+        self._check_counts = CheckCounts()
+        job_count = 0
+        for record, _ in self._queue:
+            job_count += len(record.jobs) or 1
+            if job_count > MAX_BATCH_JOB_COUNT:
+                break
+            batch.requests.append(record)
+        entries = self._appender.open_checks.entries
+        for check_id, resolution in itertools.islice(self._resolutions.items(), MAX_RESOLUTION_COUNT):
+            _, check = entries[check_id]
+            batch.closed_checks.append(ClosedCheck(resolution, check.payer_id, check.job.credit, check.job_revision))
+        for check_id, (sequence, check) in itertools.islice(entries.items(), MAX_CARRIED_CHECK_COUNT):
+            if sequence + CARRY_SEQUENCE_COUNT > self._appender.head.sequence:
+                break
+            if check_id not in self._resolutions:
+                batch.carried_checks.append(check)
+        if get_monotonic_s() >= self._returned_at_s + POLL_INTERVAL_S:
+            self._returned_at_s = get_monotonic_s()
+            batch.returns = self._allowances.take_idle_credit()
+        return batch
+
+    def _record_commit(self) -> None:
+        self._committed_at_s = get_monotonic_s()
+        self._detector.record_own_write(self._committed_at_s)
+
+    def _record_faults(self, batch: Batch) -> None:
+        """Supervise the members that `batch` faults at once, without waiting for the settler."""
+        jobs = (job for request in batch.requests for job in request.jobs)
+        member_ids = [job.signed_receipt.receipt.member_id for job in jobs if job.disposition is Disposition.FAULTED]
+        member_ids += [closed.resolution.member_id for closed in batch.closed_checks if closed.is_refunded]
+        self._fault_sequences.update(dict.fromkeys(member_ids, self._appender.head.sequence))
+        self.supervised_member_ids.update(member_ids)
+
+    async def _poll_store(self) -> None:
+        snapshot = await self._store.read(HEADS_SELECTOR, Selector(layout.SUMMARY_KEY))
+        summary = layout.decode_entry(snapshot, layout.SUMMARY_KEY, layout.Summary)
+        applied_sequence = summary.sequences.get(self.writer_id, 0)
+        self._fault_sequences = {
+            member_id: sequence for member_id, sequence in self._fault_sequences.items() if sequence > applied_sequence
+        }
+        self.supervised_member_ids.clear()
+        self.supervised_member_ids.update(summary.supervised_member_ids, self._fault_sequences)
+        self._suspects = self._detector.find_suspects(snapshot, get_monotonic_s())
+        if self._suspects:
+            self._wakeup.set()
+
+    async def _adopt_suspects(self) -> None:
+        suspects, self._suspects = self._suspects, []
+        for suspect in suspects:
+            checks = await adopt_writer(self._store, self._appender, suspect)
+            logger.info("adopted %d open checks of writer_id=%s", len(checks), suspect.writer_id)
+            self._report_adopted(checks)
+
+    def _report_adopted(self, checks: list[OpenCheck]) -> None:
+        if checks:
+            self._on_adopted([check.job for check in checks])
+
+    async def _restart_after_fence(self, error: FencedError) -> None:
+        logger.warning("%s", error)
+        self._discard_state(error)
+        self._on_fenced()
+        if not self._is_closed:
+            await self.start()
+
+    def _discard_state(self, error: FencedError) -> None:
+        self._allowances.fail_waiters(error)
+        self._allowances = Allowances(self._store, self._wakeup.set)
+        self._appender.open_checks.entries.clear()
+        self._resolutions.clear()
+        while self._queue:
+            if not (future := self._queue.popleft().future).done():
+                future.set_exception(error)

@@ -1,0 +1,134 @@
+"""The state of one account and of one member. Credit fields are cumulative unless stated otherwise."""
+
+import bisect
+from collections.abc import Iterable
+from operator import attrgetter
+
+from msgspec import Struct
+
+SETTLEMENT_JOB_COUNT = 2000
+SETTLEMENT_AGE_S = 24 * 3600
+SUPERVISION_JOB_COUNT = 2000
+PERMANENT_SUPERVISION_COUNT = 3
+TRANCHE_DURATION_S = 3600
+
+
+class Funding(Struct, frozen=True, array_like=True, gc=False):
+    """The part of an account that operators and gateways change by compare-and-swap."""
+
+    granted_credit: int = 0
+    withdrawn_credit: int = 0
+
+
+class Account(Struct, array_like=True):
+    """The part of an account that only settlement changes."""
+
+    settled_credit: int = 0  # For the treasury: fees.
+    refunded_credit: int = 0
+    spent_credit: int = 0
+    returned_credit: int = 0
+    allowances: dict[str, int] = {}  # The current allowance of each writer.
+
+    def compute_balance(self, funding: Funding) -> int:
+        return funding.granted_credit + self.settled_credit + self.refunded_credit - self.spent_credit
+
+    def compute_withdrawable_credit(self, funding: Funding) -> int:
+        """Return the credit that is in no allowance. Every term from `self` only grows, so stale is safe."""
+        deposited_credit = self.settled_credit + self.refunded_credit + self.returned_credit
+        return funding.granted_credit + deposited_credit - funding.withdrawn_credit
+
+    def add_allowance(self, writer_id: str, credit: int) -> None:
+        if allowance := self.allowances.pop(writer_id, 0) + credit:
+            self.allowances[writer_id] = allowance
+
+
+class Tranche(Struct, array_like=True, gc=False):
+    """Consecutive paid jobs of a member, which settle together."""
+
+    last_revision: int
+    last_ended_at_s: int
+    job_count: int = 0
+    credit: int = 0
+    open_check_count: int = 0
+
+
+class Member(Struct, array_like=True):
+    job_count: int = 0  # Screens excluded.
+    tranches: list[Tranche] = []  # The pending credit, oldest first.
+    settled_revision: int = 0  # The jobs committed at or before this revision are settled.
+    voided_revision: int | None = None  # The revision at which the conviction was applied.
+    voided_credit: int = 0
+    unrefunded_credit: int = 0  # Voided credit that has not reached its requesters yet.
+    supervised_job_count: int = 0  # The paid jobs that remain until supervision ends.
+    supervision_count: int = 0
+
+    @property
+    def pending_credit(self) -> int:
+        return sum(tranche.credit for tranche in self.tranches)
+
+    @property
+    def is_supervision_permanent(self) -> bool:
+        return self.voided_revision is None and self.supervision_count >= PERMANENT_SUPERVISION_COUNT
+
+    @property
+    def is_supervised(self) -> bool:
+        return self.is_supervision_permanent or (self.voided_revision is None and self.supervised_job_count > 0)
+
+    def start_supervision(self) -> None:
+        # One crash makes several jobs unverifiable, so a fault during supervision only prolongs it.
+        self.supervision_count += not self.is_supervised
+        self.supervised_job_count = SUPERVISION_JOB_COUNT
+
+    def lift_supervision(self) -> None:
+        self.supervision_count = self.supervised_job_count = 0
+
+    def get_open_tranche(self, revision: int, ended_at_s: int, max_job_count: int) -> Tranche:
+        """Return the tranche for a new job. A revision never spans two, so it identifies a job's tranche."""
+        if self.tranches:
+            tranche = self.tranches[-1]
+            is_same_period = ended_at_s // TRANCHE_DURATION_S <= tranche.last_ended_at_s // TRANCHE_DURATION_S
+            if (tranche.job_count < max_job_count and is_same_period) or tranche.last_revision == revision:
+                tranche.last_revision = revision
+                tranche.last_ended_at_s = max(tranche.last_ended_at_s, ended_at_s)
+                return tranche
+        self.tranches.append(Tranche(revision, ended_at_s))
+        return self.tranches[-1]
+
+    def find_tranche(self, revision: int) -> Tranche:
+        return self.tranches[bisect.bisect_left(self.tranches, revision, key=attrgetter("last_revision"))]
+
+    def settle_tranches(self, now_s: float) -> int:
+        """Remove the tranches that can settle, and return their credit."""
+        mature_count = self._count_mature_tranches(now_s)
+        if not mature_count:
+            return 0
+        mature = self.tranches[:mature_count]
+        credit = sum(tranche.credit for tranche in mature)
+        if self.is_supervised:
+            # Merging bounds the size of a permanently supervised member's state.
+            mature[-1].credit = credit
+            del self.tranches[: mature_count - 1]
+            return 0
+        self.settled_revision = mature[-1].last_revision
+        del self.tranches[:mature_count]
+        return credit
+
+    def _count_mature_tranches(self, now_s: float) -> int:
+        later_job_count = 0  # Jobs after the current tranche and before the first open check.
+        has_open_check = False
+        for tranche in self.tranches:
+            if tranche.open_check_count:
+                has_open_check = True
+                break
+            later_job_count += tranche.job_count
+        for index, tranche in enumerate(self.tranches):
+            later_job_count -= tranche.job_count
+            is_old = not has_open_check and now_s >= tranche.last_ended_at_s + SETTLEMENT_AGE_S
+            if later_job_count < SETTLEMENT_JOB_COUNT and not is_old:
+                return index
+        return len(self.tranches)
+
+
+def compute_treasury_funding(fundings: Iterable[Funding]) -> Funding:
+    """The treasury is the other side of every grant."""
+    return Funding(-sum(funding.granted_credit for funding in fundings))

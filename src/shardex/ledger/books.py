@@ -1,0 +1,113 @@
+"""The double-entry rules, without I/O. Every method moves credit between accounts and creates none."""
+
+import collections
+import math
+from collections.abc import Iterable, Mapping
+
+from shardex.ledger.accounts import Account, Member
+from shardex.ledger.batch import Batch, CheckCounts, ClosedCheck
+from shardex.ledger.records import TREASURY_ACCOUNT_ID, Disposition, Outcome, RequestRecord
+
+# A job settles up to two tranches late. Tranches grow with the member count, which bounds the checkpoint's size.
+MIN_TRANCHE_JOB_COUNT = 10
+MAX_TRANCHE_JOB_COUNT = 250
+MEMBERS_PER_TRANCHE_JOB = 24
+
+
+class Books:
+    """The result of applying all batches up to `revision`."""
+
+    def __init__(self) -> None:
+        self.revision = 0
+        self.sequences: dict[str, int] = {}  # The last batch applied from each writer.
+        self.check_counts = CheckCounts()
+        self.accounts: dict[str, Account] = collections.defaultdict(Account)
+        self.members: dict[str, Member] = collections.defaultdict(Member)
+
+    def apply_batch(self, batch: Batch, writer_id: str, sequence: int, revision: int) -> None:
+        """Apply a batch. The caller applies each batch once, in the order of `revision`."""
+        self.revision = revision
+        self.sequences[writer_id] = sequence
+        if batch.closed_writer_id is not None:
+            for account in self.accounts.values():
+                account.returned_credit += account.allowances.pop(batch.closed_writer_id, 0)
+        for account_id, credit in batch.withdrawals.items():
+            self.accounts[account_id].add_allowance(writer_id, credit)
+        tranche_job_count = len(self.members) // MEMBERS_PER_TRANCHE_JOB
+        tranche_job_count = min(max(tranche_job_count, MIN_TRANCHE_JOB_COUNT), MAX_TRANCHE_JOB_COUNT)
+        for request in batch.requests:
+            self._apply_request(request, writer_id, tranche_job_count)
+        for account_id, credit in batch.returns.items():
+            self.accounts[account_id].add_allowance(writer_id, -credit)
+            self.accounts[account_id].returned_credit += credit
+        for closed in batch.closed_checks:
+            self._close_check(closed)
+        resolutions = (closed.resolution for closed in batch.closed_checks)
+        self.convict_members(each.member_id for each in resolutions if each.outcome is Outcome.CONVICTED)
+        self.check_counts.add_counts(batch.check_counts)
+
+    def convict_members(self, member_ids: Iterable[str]) -> None:
+        """Void all pending credit of each member. `refund_voided_credit` passes it on to the requesters."""
+        for member_id in member_ids:
+            member = self.members[member_id]
+            if member.voided_revision is None:
+                member.voided_revision = self.revision
+                member.voided_credit = member.unrefunded_credit = member.pending_credit
+                member.tranches = []
+
+    def refund_voided_credit(self, member_id: str, refunds: Mapping[str, int]) -> None:
+        """Pay `refunds`, by account, once. The treasury receives the credit of jobs whose history has expired."""
+        member = self.members[member_id]
+        if member.unrefunded_credit:
+            for account_id, credit in refunds.items():
+                self.accounts[account_id].refunded_credit += credit
+            self.accounts[TREASURY_ACCOUNT_ID].refunded_credit += member.unrefunded_credit - sum(refunds.values())
+            member.unrefunded_credit = 0
+
+    def settle_members(self, now_s: float) -> None:
+        for member_id, member in self.members.items():
+            if credit := member.settle_tranches(now_s):
+                self.accounts[member_id].settled_credit += credit
+
+    def _apply_request(self, request: RequestRecord, writer_id: str, tranche_job_count: int) -> None:
+        counted_job_count = int(not request.is_screen)
+        ended_at_s = math.ceil(request.ended_at_s)
+        requester = self.accounts[request.account_id]
+        previously_spent_credit = requester.spent_credit
+        for job_index, job in enumerate(request.jobs):
+            member = self.members[job.signed_receipt.receipt.member_id]
+            member.job_count += counted_job_count
+            disposition = job.disposition
+            if disposition and not disposition.is_paid:
+                if disposition is Disposition.FAULTED:
+                    member.start_supervision()
+                continue
+            payer = self.accounts[request.get_payer_id(job_index)] if request.subsidized_job_count else requester
+            payer.spent_credit += job.credit
+            if member.voided_revision is not None:
+                member.voided_credit += job.credit
+                payer.refunded_credit += job.credit
+                continue
+            tranche = member.get_open_tranche(self.revision, ended_at_s, tranche_job_count)
+            tranche.job_count += counted_job_count
+            tranche.credit += job.credit
+            if disposition:
+                tranche.open_check_count += 1
+            if member.supervised_job_count:
+                member.supervised_job_count -= counted_job_count
+        if request.fee:
+            requester.spent_credit += request.fee
+            self.accounts[TREASURY_ACCOUNT_ID].settled_credit += request.fee
+        if request.account_id != TREASURY_ACCOUNT_ID:
+            requester.add_allowance(writer_id, previously_spent_credit - requester.spent_credit)
+
+    def _close_check(self, closed: ClosedCheck) -> None:
+        member = self.members[closed.resolution.member_id]
+        if member.voided_revision is not None:
+            return
+        tranche = member.find_tranche(closed.job_revision)
+        tranche.open_check_count -= 1
+        if closed.is_refunded:
+            tranche.credit -= closed.credit
+            self.accounts[closed.payer_id].refunded_credit += closed.credit
+            member.start_supervision()

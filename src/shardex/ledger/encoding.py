@@ -1,0 +1,34 @@
+"""The encoding of every stored ledger value: a version byte, then MessagePack."""
+
+import functools
+from typing import Any, TypeVar
+
+import msgspec
+
+from shardex.errors import VerificationError
+
+ValueT = TypeVar("ValueT")
+
+FORMAT_VERSION = b"\x01"
+_encoder = msgspec.msgpack.Encoder()
+
+
+def encode_value(value: object) -> bytes:
+    return FORMAT_VERSION + _encoder.encode(value)
+
+
+def decode_value(encoded: bytes, value_type: type[ValueT]) -> ValueT:
+    if encoded[:1] != FORMAT_VERSION:
+        raise VerificationError(
+            f"ledger value has format version=0x{encoded[:1].hex()}; expected 0x{FORMAT_VERSION.hex()}"
+        )
+    try:
+        value: ValueT = _get_decoder(value_type).decode(memoryview(encoded)[1:])  # type: ignore[arg-type]
+    except msgspec.DecodeError as error:
+        raise VerificationError(f"ledger value is not a valid {value_type.__name__}: {error}") from None
+    return value
+
+
+@functools.cache
+def _get_decoder(value_type: type) -> msgspec.msgpack.Decoder[Any]:
+    return msgspec.msgpack.Decoder(value_type)
