@@ -4,10 +4,10 @@ import re
 from pathlib import Path
 from typing import NamedTuple
 
+from shardex.manifest.merkle import DIGEST_SIZE_BYTES
 from shardex.manifest.schema import MAX_SHARD_SIZE_BYTES, FileEntry, VerifiedManifest
 
 CACHE_FORMAT_VERSION = 1
-LEAF_SIZE_BYTES = 32
 _NAME_PATTERN = re.compile(rf"([0-9a-f]{{64}})\.([1-9][0-9]*)\.([1-9][0-9]*)\.v{CACHE_FORMAT_VERSION}")
 
 
@@ -28,7 +28,7 @@ class ShardKey(NamedTuple):
 
     @property
     def disk_size_bytes(self) -> int:
-        return self.size_bytes + self.chunk_count * LEAF_SIZE_BYTES
+        return self.size_bytes + self.chunk_count * DIGEST_SIZE_BYTES
 
     def get_chunk_size(self, chunk_index: int) -> int:
         return min(self.chunk_size_bytes, self.size_bytes - chunk_index * self.chunk_size_bytes)

@@ -129,7 +129,9 @@ class ShardCache:
         unpinned_keys = [key for key in self._shards if key not in self._pin_counts]
         required_bytes = self.used_bytes + size_bytes - sum(key.disk_size_bytes for key in unpinned_keys)
         if required_bytes > self._quota_bytes:
-            raise OverloadedError(f"the shards in use need {required_bytes} bytes, over quota_bytes={self._quota_bytes}")
+            raise OverloadedError(
+                f"the shards in use need {required_bytes} bytes, over quota_bytes={self._quota_bytes}"
+            )
         for key in unpinned_keys:
             if self.used_bytes + size_bytes > self._quota_bytes:
                 self._evict_shard(key)

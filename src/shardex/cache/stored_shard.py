@@ -11,10 +11,10 @@ import threading
 from collections.abc import Iterator
 from pathlib import Path
 
-from shardex.cache.layout import LEAF_SIZE_BYTES, CacheLayout, ShardKey
+from shardex.cache.layout import CacheLayout, ShardKey
 from shardex.errors import OverloadedError, UnavailableError, VerificationError
 from shardex.files import sync_directory
-from shardex.manifest.merkle import compute_root, hash_leaf
+from shardex.manifest.merkle import DIGEST_SIZE_BYTES, compute_root, hash_leaf
 
 logger = logging.getLogger(__name__)
 
@@ -37,14 +37,19 @@ def write_fully(descriptor: int, content: bytes | memoryview, offset: int) -> No
 
 def do_leaves_match(key: ShardKey, leaves: bytes) -> bool:
     """Return whether the concatenated `leaves` hash to the root of `key`."""
-    if len(leaves) != key.chunk_count * LEAF_SIZE_BYTES:
+    if len(leaves) != key.chunk_count * DIGEST_SIZE_BYTES:
         return False
-    offsets = range(0, len(leaves), LEAF_SIZE_BYTES)
-    return compute_root([leaves[offset : offset + LEAF_SIZE_BYTES] for offset in offsets]) == key.root
+    offsets = range(0, len(leaves), DIGEST_SIZE_BYTES)
+    return compute_root([leaves[offset : offset + DIGEST_SIZE_BYTES] for offset in offsets]) == key.root
+
+
+def verify_leaves(key: ShardKey, leaves: bytes) -> None:
+    if not do_leaves_match(key, leaves):
+        raise VerificationError(f"the leaves do not hash to root={key.root}")
 
 
 def get_leaf(leaves: bytes, chunk_index: int) -> bytes:
-    return leaves[chunk_index * LEAF_SIZE_BYTES : (chunk_index + 1) * LEAF_SIZE_BYTES]
+    return leaves[chunk_index * DIGEST_SIZE_BYTES : (chunk_index + 1) * DIGEST_SIZE_BYTES]
 
 
 def hash_file(path: Path, key: ShardKey) -> bytes:
@@ -61,6 +66,12 @@ class HashedChunk:
         self.leaf = hash_leaf(content)
 
 
+def verify_chunk(key: ShardKey, leaves: bytes, chunk_index: int, chunk: HashedChunk) -> None:
+    """Raise VerificationError unless `chunk` belongs at `chunk_index`, according to the verified `leaves`."""
+    if chunk.leaf != get_leaf(leaves, chunk_index) or len(chunk.content) != key.get_chunk_size(chunk_index):
+        raise VerificationError(f"chunk_index={chunk_index} of root={key.root} does not match its leaf")
+
+
 class StoredShard:
     def __init__(self, layout: CacheLayout, key: ShardKey) -> None:
         self.key = key
@@ -74,6 +85,12 @@ class StoredShard:
     @property
     def has_all_chunks(self) -> bool:
         return self.chunk_mask.bit_count() == self.key.chunk_count
+
+    @property
+    def verified_bytes(self) -> int:
+        chunk_mask, key = self.chunk_mask, self.key
+        padding_bytes = key.chunk_count * key.chunk_size_bytes - key.size_bytes
+        return chunk_mask.bit_count() * key.chunk_size_bytes - (chunk_mask >> (key.chunk_count - 1)) * padding_bytes
 
     @property
     def cache_path(self) -> Path:
@@ -105,19 +122,15 @@ class StoredShard:
 
     def set_leaves(self, leaves: bytes) -> None:
         """Store `leaves`, or raise VerificationError if they do not hash to the root."""
-        if leaves != self.leaves and not do_leaves_match(self.key, leaves):
-            raise VerificationError(f"the leaves do not hash to root={self.key.root}")
-        if not self.leaves:
-            with self._lock, translate_disk_errors(self._leaves_path):
+        verify_leaves(self.key, leaves)
+        with self._lock, translate_disk_errors(self._leaves_path):
+            if not self.leaves:
                 self._save_leaves(leaves)
 
     def write_chunk(self, chunk_index: int, chunk: HashedChunk) -> None:
-        """Stage `chunk`, or raise VerificationError if it does not match its leaf."""
+        """Stage `chunk`, or raise VerificationError if it does not match its leaf. Call `set_leaves` first."""
         with self._lock, translate_disk_errors(self._staging_path):
-            if not self.leaves:
-                raise UnavailableError(f"the leaves of root={self.key.root} are unknown")
-            if chunk.leaf != get_leaf(self.leaves, chunk_index):
-                raise VerificationError(f"chunk_index={chunk_index} of root={self.key.root} does not match its leaf")
+            verify_chunk(self.key, self.leaves, chunk_index, chunk)
             if self.chunk_mask >> chunk_index & 1:
                 return
             descriptor = self._open_staged()

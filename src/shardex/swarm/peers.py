@@ -1,0 +1,183 @@
+"""Which peers a node is linked to: searching, dialling, accepting and banning."""
+
+import asyncio
+import collections
+import itertools
+import logging
+import random
+from collections.abc import Callable, Mapping
+
+from shardex.clock import get_monotonic_s
+from shardex.errors import NotFoundError, OverloadedError, ShardexError, UnauthorizedError
+from shardex.swarm.connector import Connector
+from shardex.swarm.messages import MAX_EXCLUDED_COUNT, Bitmap, FileId, FindPeers, IntroducePeer
+from shardex.swarm.scheduler import STARVATION_TIMEOUT_S
+from shardex.swarm.stream import BufferPool, FrameStream
+from shardex.swarm.tracker_client import TrackerClient
+from shardex.swarm.transfer import Link, Transfer
+from shardex.tasks import start_task
+from shardex.transport.connection import Connection
+from shardex.transport.endpoint import Endpoint
+from shardex.transport.messages import NodeAddress
+from shardex.trust.identity import Role
+from shardex.trust.state import TrustState
+
+logger = logging.getLogger(__name__)
+
+TARGET_LINK_COUNT = 8  # Per file.
+DOWNLOAD_LINK_COUNT = 24  # Divided among the files being downloaded; each gets at least one.
+MAX_MEMBER_LINK_COUNT = 32  # Beyond this, a node refuses inbound links and introductions.
+MAX_ORIGIN_LINK_COUNT = 128
+DIALS_PER_SEARCH = 4
+MIN_SEARCH_INTERVAL_S = 0.05
+MAX_SEARCH_INTERVAL_S = 4.0
+REPLACEMENT_IDLE_TIME_S = 5.0
+SUSPENSION_DURATION_S = 60.0
+
+
+class PeerManager:
+    """Calls `on_link` with each new link, and with the peer's bitmap if the peer dialled."""
+
+    def __init__(
+        self,
+        node_id: str,
+        endpoint: Endpoint,
+        trust: TrustState,
+        buffers: BufferPool,
+        transfers: Mapping[FileId, Transfer],
+        is_origin: bool,
+        on_link: Callable[[Link, Bitmap | None], None],
+    ) -> None:
+        self.connector = Connector(node_id, endpoint, buffers, self._accept_stream)
+        self.tracker = TrackerClient(endpoint)
+        self.links: set[Link] = set()
+        self.banned_ids: set[str] = set()
+        self._trust = trust
+        self._transfers = transfers
+        self._max_link_count = MAX_ORIGIN_LINK_COUNT if is_origin else MAX_MEMBER_LINK_COUNT
+        self._on_link = on_link
+        self._suspended_until_s: dict[str, float] = {}
+        self._dialled_ids: collections.defaultdict[Transfer, set[str]] = collections.defaultdict(set)
+        self._search_count = 0
+        endpoint.on_message(IntroducePeer, self._handle_introduction, Role.COORDINATOR)
+
+    def ban_peer(self, peer_id: str) -> None:
+        """Refuse `peer_id` until this process ends."""
+        self.banned_ids.add(peer_id)
+        self.close_refused_links()
+
+    def suspend_peer(self, peer_id: str) -> None:
+        """Prefer other peers for a while. The fault may be the path's, so inbound links are still accepted."""
+        self._suspended_until_s[peer_id] = get_monotonic_s() + SUSPENSION_DURATION_S
+
+    def close_refused_links(self) -> None:
+        for link in [link for link in self.links if self._is_refused(link.peer_id)]:
+            link.stream.close("the peer is banned or convicted")
+
+    async def search_peers(self, transfer: Transfer) -> None:
+        """Keep `transfer` linked to enough sources, until cancelled."""
+        self._search_count += 1
+        interval_s = MIN_SEARCH_INTERVAL_S
+        try:
+            for attempt_index in itertools.count():
+                if not transfer.is_complete and not transfer.disk_error:
+                    await self._add_sources(transfer, is_first_attempt=not attempt_index)
+                await asyncio.sleep(interval_s * random.uniform(0.5, 1.0))
+                interval_s = min(2 * interval_s, MAX_SEARCH_INTERVAL_S if transfer.links else STARVATION_TIMEOUT_S)
+        finally:
+            self._search_count -= 1
+
+    async def _add_sources(self, transfer: Transfer, is_first_attempt: bool) -> None:
+        link_count = len(transfer.links) + len(self._dialled_ids.get(transfer, ()))
+        is_starved = get_monotonic_s() - transfer.received_at_s > STARVATION_TIMEOUT_S
+        needs_origin = is_starved or not (link_count or is_first_attempt)
+        target_count = min(TARGET_LINK_COUNT, transfer.chunk_map.chunk_count)
+        target_count = max(1, min(target_count, DOWNLOAD_LINK_COUNT // self._search_count))
+        peer_count = min(DIALS_PER_SEARCH, target_count - link_count)
+        if peer_count <= 0 and is_starved and (link_count < target_count + 2 or self._close_idlest_link(transfer)):
+            peer_count = 1
+        if peer_count <= 0:
+            return
+        try:
+            self._trust.require(transfer.manifest)
+            request = FindPeers(transfer.file_id, peer_count, self._get_excluded_ids(transfer), needs_origin)
+            peers = await self.tracker.find_peers(request)
+        except ShardexError as error:
+            logger.debug("cannot find peers for path=%s: %s", transfer.file_id.path, error)
+            return
+        if not (link_count or peers.addresses or peers.introduction_count):
+            self._suspended_until_s.clear()  # A suspended source is better than none.
+        for address in peers.addresses:
+            self._start_dial(transfer, address)
+
+    def _close_idlest_link(self, transfer: Transfer) -> bool:
+        link = min(transfer.links, key=lambda link: link.active_at_s, default=None)
+        if not link or link.accepted_at_s or get_monotonic_s() - link.active_at_s < REPLACEMENT_IDLE_TIME_S:
+            return False
+        link.stream.close("replaced by another peer")
+        return True
+
+    def _get_excluded_ids(self, transfer: Transfer) -> frozenset[str]:
+        now_s = get_monotonic_s()
+        self._suspended_until_s = {key: until_s for key, until_s in self._suspended_until_s.items() if until_s > now_s}
+        linked_ids = (link.peer_id for link in transfer.links)
+        ids = itertools.chain(linked_ids, self._dialled_ids.get(transfer, ()), self.banned_ids, self._suspended_until_s)
+        return frozenset(itertools.islice(ids, MAX_EXCLUDED_COUNT))
+
+    def _is_refused(self, peer_id: str) -> bool:
+        return peer_id in self.banned_ids or self._trust.is_convicted(peer_id)
+
+    def _is_full(self) -> bool:
+        return len(self.links) + sum(map(len, self._dialled_ids.values())) >= self._max_link_count
+
+    def _handle_introduction(self, _: Connection, message: IntroducePeer) -> None:
+        if (transfer := self._transfers.get(message.file_id)) and not self._is_full():
+            self._start_dial(transfer, message.address)
+
+    def _start_dial(self, transfer: Transfer, address: NodeAddress) -> None:
+        is_linked = any(link.peer_id == address.node_id for link in transfer.links)
+        if not is_linked and address.node_id not in self._dialled_ids.get(transfer, ()):
+            self._dialled_ids[transfer].add(address.node_id)
+            start_task(self._dial_peer(transfer, address))
+
+    async def _dial_peer(self, transfer: Transfer, address: NodeAddress) -> None:
+        try:
+            stream = await self.connector.dial(address)
+        except ShardexError as error:
+            logger.debug("%s", error)
+            self.suspend_peer(address.node_id)
+            return
+        finally:
+            self._dialled_ids[transfer].remove(address.node_id)
+            if not self._dialled_ids[transfer]:
+                del self._dialled_ids[transfer]
+        try:
+            self._add_link(Link(stream, transfer, is_inbound=False), None)
+        except ShardexError as error:
+            stream.close(error)
+
+    def _accept_stream(self, stream: FrameStream, bitmap: Bitmap) -> None:
+        if not (transfer := self._transfers.get(bitmap.file_id)):
+            raise NotFoundError(f"path={bitmap.file_id.path} is not served")
+        for link in [link for link in transfer.links if link.is_inbound and link.peer_id == stream.peer_id]:
+            link.stream.close("the peer has opened a new link")
+        if self._is_full():
+            raise OverloadedError(f"this node has {self._max_link_count} links")
+        self._add_link(Link(stream, transfer, is_inbound=True), bitmap)
+
+    def _add_link(self, link: Link, bitmap: Bitmap | None) -> None:
+        self._trust.require(link.transfer.manifest)
+        if self._is_refused(link.peer_id):
+            raise UnauthorizedError(f"peer_id={link.peer_id} is banned or convicted")
+        if link.transfer.is_closed or link.transfer.disk_error or link.stream.is_closed:
+            raise NotFoundError(f"path={link.transfer.file_id.path} is not served")
+        self.links.add(link)
+        link.transfer.links.append(link)
+        self._on_link(link, bitmap)
+
+    def remove_link(self, link: Link) -> None:
+        self.links.remove(link)
+        link.transfer.links.remove(link)
+        if not link.has_bitmap:
+            # The peer refused the link: it is full, or it has restarted and no longer accepts the ticket.
+            self.connector.discard_ticket(link.peer_id)

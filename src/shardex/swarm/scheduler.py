@@ -1,0 +1,46 @@
+"""Decides which chunk to offer to which peer. This module performs no I/O.
+
+The uploader chooses, at the moment that it has bandwidth, so no choice grows stale in a queue.
+"""
+
+import functools
+import itertools
+import operator
+import random
+
+from shardex.swarm.bitmaps import iterate_indices, select_rarest
+from shardex.swarm.messages import MAX_CANDIDATE_COUNT
+from shardex.swarm.transfer import Link, Transfer
+
+STARVATION_TIMEOUT_S = 1.0
+
+
+def select_offer(
+    transfer: Transfer, ready_links: list[Link], is_origin: bool, now_s: float
+) -> tuple[Link, tuple[int, ...]] | None:
+    """Return one of `ready_links` and the candidates to offer it: first the chunk that the fewest peers have."""
+    peer_masks = [link.peer_mask | link.offered_mask for link in transfer.links if not link.is_peer_complete]
+    offerable_masks = {link: transfer.held_mask & ~(link.peer_mask | link.offered_mask) for link in ready_links}
+    if is_origin and transfer.is_complete:
+        transfer.seen_mask = functools.reduce(operator.or_, peer_masks, transfer.seen_mask)
+        _withhold_seen_chunks(offerable_masks, transfer.seen_mask, now_s)
+    if not (union_mask := functools.reduce(operator.or_, offerable_masks.values(), 0)):
+        return None
+    rarest_mask = select_rarest(union_mask, peer_masks)
+    chunk_index = next(iterate_indices(rarest_mask, transfer.start_index))
+    link = random.choice([link for link, mask in offerable_masks.items() if mask >> chunk_index & 1])
+    candidates = itertools.chain(
+        iterate_indices(offerable_masks[link] & rarest_mask, chunk_index),
+        iterate_indices(offerable_masks[link] & ~rarest_mask, chunk_index),
+    )
+    return link, tuple(itertools.islice(candidates, MAX_CANDIDATE_COUNT))
+
+
+def _withhold_seen_chunks(offerable_masks: dict[Link, int], seen_mask: int, now_s: float) -> None:
+    """Leave chunks that are already in the swarm to the members, except for peers that no member supplies."""
+    has_unseen_chunks = any(mask & ~seen_mask for mask in offerable_masks.values())
+    for link in offerable_masks:
+        if not has_unseen_chunks and now_s - link.supplied_at_s > STARVATION_TIMEOUT_S:
+            link.is_starved = True
+        if not link.is_starved:
+            offerable_masks[link] &= ~seen_mask

@@ -1,0 +1,201 @@
+"""Tells downloaders who holds a file, and passes tampering reports to a replica.
+
+All state is in memory and tied to connections. A request costs a constant time, whatever the size of the swarm.
+"""
+
+import asyncio
+import dataclasses
+import logging
+import random
+
+from shardex.errors import InvalidInputError, NotFoundError, OverloadedError, ShardexError
+from shardex.swarm.connector import ENROLLED_ROLES
+from shardex.swarm.limits import RateLimiter
+from shardex.swarm.messages import (
+    AnnounceFile,
+    AuditSource,
+    FileId,
+    FindPeers,
+    IntroducePeer,
+    PeerList,
+    ReportTampering,
+    RequestIntroduction,
+    WithdrawFile,
+)
+from shardex.tasks import start_task
+from shardex.transport.connection import Connection
+from shardex.transport.endpoint import Endpoint
+from shardex.transport.messages import NodeAddress
+from shardex.trust.identity import Role
+from shardex.trust.state import TrustState
+
+logger = logging.getLogger(__name__)
+
+MAX_FILES_PER_MEMBER = 1024
+MAX_HOST_LENGTH = 255
+MEMBER_SEARCHES_PER_S = 20
+REPORTS_PER_S = 0.2
+ORIGIN_REFERRALS_PER_S = 4
+MAX_CONCURRENT_AUDIT_COUNT = 16
+AUDIT_TIMEOUT_S = 120.0
+_SAMPLE_COUNT = 32
+_ORIGIN_ROLES = (Role.REPLICA, Role.PUBLISHER)
+
+
+@dataclasses.dataclass(eq=False, slots=True)
+class _Holder:
+    connection: Connection
+    address: NodeAddress | None = None
+    is_complete: bool = False
+    list_index: int = 0
+
+
+class _Client:
+    def __init__(self, role: Role) -> None:
+        self.holders: dict[FileId, _Holder] = {}
+        self.search_limiter = RateLimiter(MEMBER_SEARCHES_PER_S if role == Role.MEMBER else None, burst_duration_s=10)
+        self.report_limiter = RateLimiter(REPORTS_PER_S, burst_duration_s=40)
+
+
+class _HolderList:
+    """Supports insertion, removal and sampling in constant time."""
+
+    def __init__(self) -> None:
+        self.holders: list[_Holder] = []
+
+    def add(self, holder: _Holder) -> None:
+        holder.list_index = len(self.holders)
+        self.holders.append(holder)
+
+    def remove(self, holder: _Holder) -> None:
+        last = self.holders.pop()
+        if last is not holder:
+            self.holders[holder.list_index], last.list_index = last, holder.list_index
+
+    def sample(self) -> list[_Holder]:
+        return random.sample(self.holders, min(_SAMPLE_COUNT, len(self.holders)))
+
+
+class _FileHolders:
+    def __init__(self) -> None:
+        self.members = _HolderList()
+        self.origins = _HolderList()
+        self.origin_limiter = RateLimiter(ORIGIN_REFERRALS_PER_S, burst_duration_s=2)
+
+    def get_list(self, connection: Connection) -> _HolderList:
+        return self.origins if connection.peer_role in _ORIGIN_ROLES else self.members
+
+
+class Tracker:
+    def __init__(self, endpoint: Endpoint, trust: TrustState) -> None:
+        self._trust = trust
+        self._files: dict[FileId, _FileHolders] = {}
+        self._clients: dict[Connection, _Client] = {}
+        self._member_clients: dict[str, _Client] = {}  # The latest connection of each member.
+        self._replica_connections: list[Connection] = []
+        self._audited_ids: set[str] = set()
+        self._audit_slots = asyncio.Semaphore(MAX_CONCURRENT_AUDIT_COUNT)
+        endpoint.on_connect(self._add_connection)
+        endpoint.on_message(AnnounceFile, self._handle_announcement, *ENROLLED_ROLES)
+        endpoint.on_message(WithdrawFile, self._handle_withdrawal, *ENROLLED_ROLES)
+        endpoint.on_message(ReportTampering, self._handle_report, *ENROLLED_ROLES)
+        endpoint.on_message(RequestIntroduction, self._handle_introduction_request, Role.REPLICA)
+        endpoint.on_request(FindPeers, self._find_peers, *ENROLLED_ROLES)
+
+    def _add_connection(self, connection: Connection) -> None:
+        self._clients[connection] = _Client(connection.peer_role)
+        if connection.peer_role == Role.REPLICA:
+            self._replica_connections.append(connection)
+        connection.on_close(self._remove_connection)
+
+    def _remove_connection(self, connection: Connection) -> None:
+        client = self._clients.pop(connection)
+        for file_id, holder in client.holders.items():
+            self._remove_holder(file_id, holder)
+        if self._member_clients.get(connection.peer_id) is client:
+            del self._member_clients[connection.peer_id]
+        if connection.peer_role == Role.REPLICA:
+            self._replica_connections.remove(connection)
+
+    def _handle_announcement(self, connection: Connection, message: AnnounceFile) -> None:
+        address, client = message.address, self._clients[connection]
+        if address and (address.node_id != connection.peer_id or len(address.host) > MAX_HOST_LENGTH):
+            raise InvalidInputError(f"the announced address is not a valid address of node_id={connection.peer_id}")
+        if message.file_id not in client.holders:
+            if connection.peer_role == Role.MEMBER:
+                if len(client.holders) >= MAX_FILES_PER_MEMBER:
+                    raise OverloadedError(f"a member may announce at most {MAX_FILES_PER_MEMBER} files")
+                self._member_clients[connection.peer_id] = client
+            client.holders[message.file_id] = holder = _Holder(connection)
+            self._files.setdefault(message.file_id, _FileHolders()).get_list(connection).add(holder)
+        holder = client.holders[message.file_id]
+        holder.address, holder.is_complete = address, message.is_complete
+
+    def _handle_withdrawal(self, connection: Connection, message: WithdrawFile) -> None:
+        if holder := self._clients[connection].holders.pop(message.file_id, None):
+            self._remove_holder(message.file_id, holder)
+
+    def _remove_holder(self, file_id: FileId, holder: _Holder) -> None:
+        file = self._files[file_id]
+        file.get_list(holder.connection).remove(holder)
+        if not file.members.holders and not file.origins.holders:
+            del self._files[file_id]
+
+    async def _find_peers(self, connection: Connection, request: FindPeers) -> PeerList:
+        client = self._clients.get(connection)
+        if not client or not (caller := client.holders.get(request.file_id)):
+            raise NotFoundError(f"path={request.file_id.path} was not announced on this connection")
+        if client.search_limiter.get_delay_s():
+            raise OverloadedError(f"more than {MEMBER_SEARCHES_PER_S} peer searches per second")
+        client.search_limiter.charge(1)
+        holders = self._select_holders(caller, request)
+        for holder in holders:
+            if caller.address and not holder.address:
+                holder.connection.send(IntroducePeer(request.file_id, caller.address))
+        addresses = [holder.address for holder in holders if holder.address]
+        return PeerList(addresses, len(holders) - len(addresses))
+
+    def _select_holders(self, caller: _Holder, request: FindPeers) -> list[_Holder]:
+        """Select members uniformly, which makes the swarm an expander graph, and an origin as a last resort."""
+
+        def is_usable(holder: _Holder) -> bool:
+            node_id = holder.connection.peer_id
+            is_excluded = node_id == caller.connection.peer_id or node_id in request.excluded_ids
+            return bool(holder.address or caller.address) and not is_excluded and not self._trust.is_convicted(node_id)
+
+        file = self._files[request.file_id]
+        members = list(filter(is_usable, file.members.sample()))[: request.peer_count]
+        is_origin_useful = request.needs_origin or not any(holder.is_complete for holder in members)
+        if not is_origin_useful or file.origin_limiter.get_delay_s():
+            return members
+        origins = sorted(filter(is_usable, file.origins.sample()), key=lambda holder: not holder.is_complete)[:1]
+        file.origin_limiter.charge(len(origins))
+        return origins + members
+
+    def _get_member_holder(self, member_id: str, file_id: FileId) -> _Holder | None:
+        client = self._member_clients.get(member_id)
+        return client.holders.get(file_id) if client else None
+
+    def _handle_report(self, connection: Connection, report: ReportTampering) -> None:
+        limiter = self._clients[connection].report_limiter
+        source = self._get_member_holder(report.source_id, report.file_id)
+        is_redundant = report.source_id in self._audited_ids or self._trust.is_convicted(report.source_id)
+        if source and not is_redundant and not limiter.get_delay_s():
+            limiter.charge(1)
+            self._audited_ids.add(report.source_id)
+            start_task(self._request_audit(AuditSource(report, source.address)))
+
+    async def _request_audit(self, request: AuditSource) -> None:
+        try:
+            async with self._audit_slots:
+                for connection in random.sample(self._replica_connections, len(self._replica_connections)):
+                    try:
+                        return await connection.call(request, AUDIT_TIMEOUT_S)
+                    except ShardexError as error:
+                        logger.warning("cannot audit source_id=%s: %s", request.report.source_id, error)
+        finally:
+            self._audited_ids.remove(request.report.source_id)
+
+    def _handle_introduction_request(self, _: Connection, request: RequestIntroduction) -> None:
+        if source := self._get_member_holder(request.source_id, request.file_id):
+            source.connection.send(IntroducePeer(request.file_id, request.address))
