@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 import msgspec
 
-from shardex.errors import InvalidInputError
+from shardex.errors import InvalidInputError, VerificationError
 from shardex.manifest import limits
 from shardex.manifest.merkle import compute_root, hash_leaf
 from shardex.manifest.schema import (
@@ -69,7 +69,7 @@ def pack_model(
     _check_tokenizer(directory, metadata_files)
     layer_ranges = partition_layers(checkpoint.config.architecture, _select_block_count(checkpoint, options))
     files = {
-        f"model-{index + 1:05}-of-{len(layer_ranges):05}.safetensors": create_block_file(checkpoint, layers)
+        f"model-{index + 1:05}-of-{len(layer_ranges):05}.safetensors": _create_block_file(checkpoint, layers)
         for index, layers in enumerate(layer_ranges)
     } | metadata_files
     leaves: dict[str, list[bytes]] = {}
@@ -89,6 +89,29 @@ def pack_model(
         credit_per_token=options.credit_per_token,
     )
     return PackedModel(sign_manifest(manifest, identity), files, leaves)
+
+
+def read_block_file(directory: Path, manifest: Manifest, block_index: int) -> memoryview:
+    """Rebuild a block's file from a model directory. Raise VerificationError unless `manifest` lists those bytes."""
+    block = manifest.blocks[block_index]
+    checkpoint = open_checkpoint(directory)
+    error = VerificationError(f"{directory} does not hold the weights of block_index={block_index} of the manifest")
+    if checkpoint.config.architecture != manifest.architecture:
+        raise error
+    file = _create_block_file(checkpoint, range(block.start_layer, block.stop_layer))
+    if file.size_bytes != block.file.size_bytes:
+        raise error
+    content = remainder = memoryview(bytearray(file.size_bytes))
+    file.read_into(content, 0)
+    for shard in block.file.shards:
+        data, remainder = remainder[: shard.size_bytes], remainder[shard.size_bytes :]
+        offsets = range(0, len(data), manifest.chunk_size_bytes)
+        if (
+            compute_root([hash_leaf(data[start : start + manifest.chunk_size_bytes]) for start in offsets])
+            != shard.root
+        ):
+            raise error
+    return content
 
 
 def _check_options(name: str, options: PackingOptions) -> None:
@@ -127,7 +150,7 @@ def _check_tokenizer(directory: Path, files: dict[str, PackedFile]) -> None:
         raise InvalidInputError(f"{directory}: {error}") from None
 
 
-def create_block_file(checkpoint: Checkpoint, layers: range) -> PackedFile:
+def _create_block_file(checkpoint: Checkpoint, layers: range) -> PackedFile:
     names = get_tensor_shapes(checkpoint.config.architecture, layers)
     # Wider items come first, so that every tensor is aligned to its item size.
     tensors = sorted(

@@ -3,6 +3,7 @@
 import itertools
 import json
 import math
+import re
 from pathlib import Path
 
 import numpy as np
@@ -10,6 +11,7 @@ from numpy.typing import NDArray
 from tokenizers import Tokenizer, decoders, models, pre_tokenizers
 
 from shardex.errors import InvalidInputError
+from shardex.manifest.schema import Manifest
 from shardex.model.checkpoint import WEIGHTS_FILE_NAME
 from shardex.model.huggingface_config import read_config
 from shardex.model.layout import EMBEDDING_NAME, get_tensor_shapes
@@ -31,6 +33,13 @@ _BYTE_LEVEL_SPACE = "\u0120"
 
 def get_standin_name(index: int) -> str:
     return f"standin-{index}"
+
+
+def find_standin(manifest: Manifest) -> tuple[str, int] | None:
+    """Return the kind and index of the stand-in that has the manifest's name and hidden size, if any."""
+    match = re.fullmatch(r"standin-([0-9]{1,9})", manifest.name)
+    kinds = [kind for kind, sizes in STANDIN_SIZES.items() if sizes[1] == manifest.architecture.hidden_size]
+    return (kinds[0], int(match[1])) if match and kinds else None
 
 
 def write_standin(directory: Path, kind: str, index: int) -> None:

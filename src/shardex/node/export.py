@@ -1,0 +1,59 @@
+"""Exporting a published model as a Hugging Face directory."""
+
+import functools
+import json
+import os
+import tempfile
+from pathlib import Path
+
+from shardex.cache.shard_cache import ShardCache
+from shardex.errors import InvalidInputError
+from shardex.files import sync_directory, write_atomically
+from shardex.manifest.schema import FileEntry, Manifest, VerifiedManifest
+from shardex.model.checkpoint import INDEX_FILE_NAME
+from shardex.model.layout import get_tensor_shapes
+from shardex.node.loading import ProgressCallback, consume_file
+from shardex.node.runtime import Node
+
+# A signed model must not be able to place code or a pickle where transformers would find it.
+_EXPORTED_SUFFIXES = (".safetensors", ".json", ".jinja")
+
+
+async def export_model(
+    node: Node, manifest: VerifiedManifest, output_directory: Path, on_progress: ProgressCallback | None = None
+) -> None:
+    """Download every file, verified. `output_directory` must be absent or empty, and is never left incomplete."""
+    output_directory = output_directory.resolve()
+    if output_directory.exists() and (not output_directory.is_dir() or any(output_directory.iterdir())):
+        raise InvalidInputError(f"output_directory={output_directory} exists and is not an empty directory")
+    output_directory.parent.mkdir(parents=True, exist_ok=True)
+    files = [file for file in manifest.content.files if file.path.endswith(_EXPORTED_SUFFIXES)]
+    await node.swarm.fetch(manifest, files, on_progress)
+    with tempfile.TemporaryDirectory(dir=output_directory.parent, prefix=f".{output_directory.name}.") as parent:
+        directory = Path(parent) / "model"  # Unlike its parent, it gets the user's default permissions.
+        directory.mkdir()
+        for file in files:
+            await consume_file(
+                node, manifest, file, functools.partial(_copy_file, node.cache, manifest, file, directory)
+            )
+        write_atomically(directory / INDEX_FILE_NAME, _encode_index(manifest.content))
+        (directory / INDEX_FILE_NAME).chmod((directory / files[0].path).stat().st_mode)
+        directory.rename(output_directory)
+    sync_directory(output_directory.parent)
+
+
+def _copy_file(cache: ShardCache, manifest: VerifiedManifest, file: FileEntry, directory: Path) -> None:
+    with (directory / file.path).open("wb") as output:
+        output.writelines(cache.iterate_chunks(manifest, file))
+        output.flush()
+        os.fsync(output.fileno())
+
+
+def _encode_index(manifest: Manifest) -> bytes:
+    weight_map = {
+        name: block.file.path
+        for block in manifest.blocks
+        for name in get_tensor_shapes(manifest.architecture, range(block.start_layer, block.stop_layer))
+    }
+    metadata = {"total_size": sum(block.file.size_bytes for block in manifest.blocks)}
+    return json.dumps({"metadata": metadata, "weight_map": weight_map}, indent=2).encode()

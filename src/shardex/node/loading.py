@@ -1,0 +1,70 @@
+"""Reading a manifest's files through the swarm and the cache, verified."""
+
+import asyncio
+import logging
+from collections.abc import Callable
+from typing import TypeVar
+
+from shardex.errors import NotFoundError, VerificationError
+from shardex.manifest.schema import FileEntry, VerifiedManifest
+from shardex.model.block import Block
+from shardex.model.safetensors_format import read_tensors
+from shardex.node.runtime import Node
+from shardex.swarm.progress import Progress
+
+logger = logging.getLogger(__name__)
+
+ResultT = TypeVar("ResultT")
+ProgressCallback = Callable[[Progress], None]
+
+
+async def load_block(
+    node: Node,
+    manifest: VerifiedManifest,
+    block_index: int,
+    drift: float = 0.0,
+    on_progress: ProgressCallback | None = None,
+) -> Block:
+    """Fetch a block and build it from verified bytes. The node serves its shards until `swarm.release`."""
+    file = get_block_file(manifest, block_index)
+
+    def read_block() -> Block:
+        return Block(manifest.content, block_index, read_tensors(node.cache.read_file(manifest, file)), drift)
+
+    return await consume_file(node, manifest, file, read_block, on_progress)
+
+
+async def read_file(node: Node, manifest: VerifiedManifest, file: FileEntry) -> memoryview:
+    """Fetch a file and return its verified bytes. The node serves its shards until `swarm.release`."""
+    return await consume_file(node, manifest, file, lambda: node.cache.read_file(manifest, file))
+
+
+async def consume_file(
+    node: Node,
+    manifest: VerifiedManifest,
+    file: FileEntry,
+    consume: Callable[[], ResultT],
+    on_progress: ProgressCallback | None = None,
+) -> ResultT:
+    """Fetch `file`, then run `consume`, which reads it from the cache, in a thread. Repeat if a shard was corrupt."""
+    # Each failed attempt evicts one shard, and every shard may be corrupt.
+    remaining_retry_count = len(file.shards) + 1
+    while True:
+        node.trust.require(manifest)
+        await node.swarm.fetch(manifest, [file], on_progress)
+        try:
+            result = await asyncio.to_thread(consume)
+        except VerificationError as error:
+            if not remaining_retry_count:
+                raise
+            remaining_retry_count -= 1
+            logger.warning("fetching %s of %s again: %s", file.path, manifest.content.name, error)
+        else:
+            node.trust.require(manifest)
+            return result
+
+
+def get_block_file(manifest: VerifiedManifest, block_index: int) -> FileEntry:
+    if not 0 <= block_index < len(manifest.content.blocks):
+        raise NotFoundError(f"manifest_id={manifest.manifest_id} has no block_index={block_index}")
+    return manifest.content.blocks[block_index].file

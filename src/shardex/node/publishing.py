@@ -1,0 +1,143 @@
+"""Publishing: hash a model directory, upload it to the replicas, then register its name.
+
+The name is registered last, so an interrupted run changes nothing that clients see. The same directory, name and
+key give the same manifest, so a second run resumes the upload.
+"""
+
+import asyncio
+import logging
+import threading
+from collections.abc import Callable
+from pathlib import Path
+from typing import Literal
+
+from shardex.clock import get_monotonic_s
+from shardex.errors import OverloadedError, UnavailableError, VerificationError
+from shardex.manifest.schema import VerifiedManifest
+from shardex.model.packing import PackedModel, PackingOptions, pack_model
+from shardex.node.messages import PublishManifest
+from shardex.node.replication import ListReplicas, ReplicateModel, ReplicationStatus
+from shardex.node.runtime import Node
+from shardex.transport.connection import Connection
+from shardex.transport.messages import NodeAddress
+from shardex.trust.identity import Role
+
+logger = logging.getLogger(__name__)
+
+STALL_TIMEOUT_S = 120.0
+_CALL_TIMEOUT_S = 10.0
+_RETRY_DELAY_S = 0.25
+
+# Receives the phase, the completed bytes and the total bytes.
+PublishingCallback = Callable[[Literal["hashing", "uploading"], int, int], None]
+
+
+async def publish_model(
+    node: Node,
+    directory: Path,
+    name: str,
+    options: PackingOptions = PackingOptions(),  # noqa: B008
+    on_progress: PublishingCallback = lambda phase, completed_bytes, total_bytes: None,
+) -> VerifiedManifest:
+    """Return once the replicas hold the model durably and `name` refers to it. `node` must be a publisher."""
+    packed = await _pack_in_thread(node, directory, name, options, on_progress)
+    manifest = packed.manifest
+    node.trust.require(manifest)
+    await asyncio.to_thread(_copy_to_cache, node, packed)
+    await node.swarm.fetch(manifest, manifest.content.files)
+    upload = _Upload(node, manifest)
+    try:
+        await upload.wait_until_durable(on_progress)
+    finally:
+        upload.close()
+    await node.call_coordinator(PublishManifest(manifest.signed))
+    return manifest
+
+
+async def _pack_in_thread(
+    node: Node, directory: Path, name: str, options: PackingOptions, on_progress: PublishingCallback
+) -> PackedModel:
+    loop = asyncio.get_running_loop()
+    is_cancelled = threading.Event()
+
+    def report_progress(hashed_bytes: int, total_bytes: int) -> None:
+        if is_cancelled.is_set():
+            raise asyncio.CancelledError
+        loop.call_soon_threadsafe(on_progress, "hashing", hashed_bytes, total_bytes)
+
+    try:
+        return await asyncio.to_thread(pack_model, directory, name, node.identity, options, report_progress)
+    finally:
+        is_cancelled.set()
+
+
+def _copy_to_cache(node: Node, packed: PackedModel) -> None:
+    chunk_size_bytes = packed.manifest.content.chunk_size_bytes
+    for entry in packed.manifest.content.files:
+        start = 0
+        for shard in entry.shards:
+            stop = start + shard.size_bytes
+            with node.cache.create_writer(chunk_size_bytes) as writer:
+                for offset in range(start, stop, chunk_size_bytes):
+                    writer.write(packed.files[entry.path].read(offset, min(chunk_size_bytes, stop - offset)))
+                if writer.commit() != shard:
+                    raise VerificationError(f"the source of {entry.path} changed while it was being published")
+            start = stop
+
+
+class _Upload:
+    """Polls the replicas while they fetch one model through the swarm."""
+
+    def __init__(self, node: Node, manifest: VerifiedManifest) -> None:
+        self._node = node
+        self._manifest = manifest
+        self._connections: dict[NodeAddress, Connection] = {}
+
+    async def wait_until_durable(self, on_progress: PublishingCallback) -> None:
+        """Wait until every reachable replica holds its share, and every file is on at least one of them."""
+        max_verified_bytes, deadline_s = 0, get_monotonic_s() + STALL_TIMEOUT_S
+        while True:
+            statuses, errors = await self._poll_replicas()
+            verified_bytes = sum(status.verified_bytes for status in statuses)
+            total_bytes = sum(status.total_bytes for status in statuses)
+            on_progress("uploading", verified_bytes, total_bytes)
+            durable_paths = {path for status in statuses for path in status.durable_paths}
+            missing_paths = [file.path for file in self._manifest.content.files if file.path not in durable_paths]
+            if not missing_paths and all(status.is_complete for status in statuses):
+                for error in errors:
+                    logger.warning("a replica will fetch the model from its peers when it returns: %s", error)
+                return
+            if verified_bytes > max_verified_bytes:
+                max_verified_bytes, deadline_s = verified_bytes, get_monotonic_s() + STALL_TIMEOUT_S
+            elif get_monotonic_s() > deadline_s:
+                raise UnavailableError(
+                    f"the upload made no progress for {STALL_TIMEOUT_S:g} s: reachable_replica_count={len(statuses)}, "
+                    f"files on no replica={missing_paths}, errors={errors}"
+                )
+            await asyncio.sleep(_RETRY_DELAY_S)
+
+    def close(self) -> None:
+        for connection in self._connections.values():
+            connection.close()
+
+    async def _poll_replicas(self) -> tuple[list[ReplicationStatus], list[str]]:
+        try:
+            addresses = await self._node.call_coordinator(ListReplicas())
+        except UnavailableError as error:
+            return [], [str(error)]
+        statuses, errors = [], []
+        for result in await asyncio.gather(*map(self._poll_replica, addresses), return_exceptions=True):
+            if isinstance(result, ReplicationStatus):
+                statuses.append(result)
+            elif isinstance(result, UnavailableError) and not isinstance(result, OverloadedError):
+                errors.append(str(result))
+            else:
+                raise result
+        return statuses, errors
+
+    async def _poll_replica(self, address: NodeAddress) -> ReplicationStatus:
+        connection = self._connections.get(address)
+        if connection is None or connection.is_closed:
+            connection = await self._node.endpoint.connect(address.host, address.port, Role.REPLICA, address.node_id)
+            self._connections[address] = connection
+        return await connection.call(ReplicateModel(self._manifest.signed), _CALL_TIMEOUT_S)

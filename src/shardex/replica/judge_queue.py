@@ -1,0 +1,128 @@
+"""A bounded queue of jobs to judge. Jobs of one block are replayed together, outside the event loop."""
+
+import asyncio
+import collections
+from collections.abc import Awaitable, Callable, Hashable, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from typing import NamedTuple
+
+from shardex.audit.judge import judge_jobs
+from shardex.audit.verdict import Verdict
+from shardex.errors import OverloadedError
+from shardex.manifest.schema import VerifiedManifest
+from shardex.model.block import Block
+from shardex.model.job import JobInput
+from shardex.tasks import start_task
+
+MAX_QUEUED_JOB_COUNT = 8192
+MAX_QUEUED_SIZE_BYTES = 512 << 20  # An empty queue accepts any one call.
+MAX_BATCH_JOB_COUNT = 64
+MAX_BATCH_SIZE_BYTES = 2 << 20  # A larger job is a batch by itself.
+MAX_REMEMBERED_VERDICT_COUNT = 4096
+
+
+class Claim(NamedTuple):
+    """A job and its claimed output. Claims that are equal in all other fields may share a `key`; no others may."""
+
+    key: Hashable
+    manifest: VerifiedManifest
+    block_index: int
+    job: JobInput
+    output: bytes
+
+    @property
+    def size_bytes(self) -> int:
+        return len(self.job.payload) + len(self.output)
+
+
+class JudgeQueue:
+    """Verdicts are remembered by key, so a caller that times out and retries does not repeat the work."""
+
+    def __init__(self, get_block: Callable[[VerifiedManifest, int], Awaitable[Block]], thread_count: int) -> None:
+        self.queued_size_bytes = 0
+        self.judged_count = 0
+        self._get_block = get_block
+        # Each block submits one batch at a time, so the executor's FIFO order is round robin over the blocks.
+        self._executor = ThreadPoolExecutor(thread_count, "judge")
+        self._queues: dict[tuple[str, int], collections.deque[Claim]] = {}
+        self._tasks: set[asyncio.Task[None]] = set()
+        self._pending: dict[Hashable, asyncio.Future[Verdict]] = {}
+        self._finished: collections.OrderedDict[Hashable, asyncio.Future[Verdict]] = collections.OrderedDict()
+
+    @property
+    def queued_count(self) -> int:
+        return len(self._pending)
+
+    async def judge_claims(self, claims: Sequence[Claim]) -> list[Verdict]:
+        """Return one verdict per claim. Raise OverloadedError, having queued none of them, if they do not fit."""
+        new_claims = {claim.key: claim for claim in claims if not self._get_future(claim)}
+        self._check_capacity(list(new_claims.values()))
+        futures = [self._get_future(claim) or self._add_claim(claim) for claim in claims]
+        return await asyncio.gather(*map(asyncio.shield, futures))
+
+    def close(self) -> None:
+        for task in self._tasks:
+            task.cancel()
+        for future in self._pending.values():
+            future.cancel()
+        self._executor.shutdown(wait=False, cancel_futures=True)
+
+    def _get_future(self, claim: Claim) -> asyncio.Future[Verdict] | None:
+        return self._pending.get(claim.key) or self._finished.get(claim.key)
+
+    def _check_capacity(self, claims: Sequence[Claim]) -> None:
+        job_count = self.queued_count + len(claims)
+        size_bytes = self.queued_size_bytes + sum(claim.size_bytes for claim in claims)
+        if claims and self._pending and (job_count > MAX_QUEUED_JOB_COUNT or size_bytes > MAX_QUEUED_SIZE_BYTES):
+            raise OverloadedError(
+                f"the judge queue is full: job_count={job_count} (limit {MAX_QUEUED_JOB_COUNT}), "
+                f"size_bytes={size_bytes} (limit {MAX_QUEUED_SIZE_BYTES})"
+            )
+
+    def _add_claim(self, claim: Claim) -> asyncio.Future[Verdict]:
+        block_key = (claim.manifest.manifest_id, claim.block_index)
+        if block_key not in self._queues:
+            self._queues[block_key] = collections.deque()
+            task = start_task(self._drain_queue(block_key))
+            self._tasks.add(task)
+            task.add_done_callback(self._tasks.discard)
+        self._queues[block_key].append(claim)
+        self.queued_size_bytes += claim.size_bytes
+        self._pending[claim.key] = future = asyncio.get_running_loop().create_future()
+        return future
+
+    async def _drain_queue(self, block_key: tuple[str, int]) -> None:
+        queue = self._queues[block_key]
+        while queue:
+            batch = _take_batch(queue)
+            try:
+                block = await self._get_block(batch[0].manifest, batch[0].block_index)
+                jobs = [(claim.job, claim.output) for claim in batch]
+                verdicts = await asyncio.get_running_loop().run_in_executor(self._executor, judge_jobs, block, jobs)
+            except Exception as error:  # The callers receive it; it is not remembered.
+                for claim in batch:
+                    self._remove_claim(claim).set_exception(error)
+            else:
+                for claim, verdict in zip(batch, verdicts, strict=True):
+                    self._finish_claim(claim, verdict)
+        del self._queues[block_key]
+
+    def _remove_claim(self, claim: Claim) -> asyncio.Future[Verdict]:
+        self.queued_size_bytes -= claim.size_bytes
+        return self._pending.pop(claim.key)
+
+    def _finish_claim(self, claim: Claim, verdict: Verdict) -> None:
+        self.judged_count += 1
+        self._finished[claim.key] = future = self._remove_claim(claim)
+        future.set_result(verdict)
+        if len(self._finished) > MAX_REMEMBERED_VERDICT_COUNT:
+            self._finished.popitem(last=False)
+
+
+def _take_batch(queue: collections.deque[Claim]) -> list[Claim]:
+    batch = [queue.popleft()]
+    size_bytes = batch[0].size_bytes
+    while queue and len(batch) < MAX_BATCH_JOB_COUNT and size_bytes + queue[0].size_bytes <= MAX_BATCH_SIZE_BYTES:
+        size_bytes += queue[0].size_bytes
+        batch.append(queue.popleft())
+    return batch

@@ -1,0 +1,93 @@
+"""The replica's answers to JudgeJobs and JudgeProbe."""
+
+import asyncio
+import logging
+
+from shardex.audit.evidence import Evidence, encode_evidence_file, verify_evidence
+from shardex.audit.probe import create_probe_input
+from shardex.audit.verdict import Verdict
+from shardex.chain.checks import JudgeJobs, JudgeProbe
+from shardex.errors import TooLargeError, UnauthorizedError
+from shardex.ledger.receipt import compute_digest
+from shardex.manifest.schema import VerifiedManifest
+from shardex.node.loading import get_block_file
+from shardex.node.runtime import Node
+from shardex.replica.judge_queue import Claim, JudgeQueue
+from shardex.transport.connection import Connection
+from shardex.trust.identity import Role
+
+logger = logging.getLogger(__name__)
+
+MAX_EVIDENCE_COUNT = 1024
+# Below both limits, verification takes a few milliseconds at most, and a thread would only add to its cost.
+_MAX_INLINE_EVIDENCE_COUNT = 32
+_MAX_INLINE_SIZE_BYTES = 4 << 20
+
+
+class Judge:
+    def __init__(self, node: Node, queue: JudgeQueue) -> None:
+        self.mismatch_count = 0
+        self._node = node
+        self._queue = queue
+
+    async def answer_jobs(self, connection: Connection, request: JudgeJobs) -> list[Verdict]:
+        """Judge nothing unless every item is authentic. Convict the member of each mismatch before returning."""
+        if len(request.evidence) > MAX_EVIDENCE_COUNT:
+            raise TooLargeError(f"evidence count={len(request.evidence)} exceeds {MAX_EVIDENCE_COUNT}")
+        for evidence in request.evidence:
+            await self._check_witness(connection, evidence.signed_receipt.witness_id)
+        await _verify_batch(request.evidence)
+        claims = [await self._create_claim(evidence) for evidence in request.evidence]
+        verdicts = await self._queue.judge_claims(claims)
+        for evidence, claim, verdict in zip(request.evidence, claims, verdicts, strict=True):
+            if verdict.is_mismatch:
+                await self._convict_member(claim.manifest, evidence, verdict)
+        return verdicts
+
+    async def answer_probe(self, connection: Connection, request: JudgeProbe) -> Verdict:
+        manifest = await self._get_manifest(request.manifest_id, request.block_index)
+        job = create_probe_input(manifest.content, request.block_index, request.seed)
+        key = (request.manifest_id, request.block_index, request.seed, compute_digest(request.output))
+        (verdict,) = await self._queue.judge_claims([Claim(key, manifest, request.block_index, job, request.output)])
+        return verdict
+
+    async def _check_witness(self, connection: Connection, witness_id: str | None) -> None:
+        """Any key can sign as a witness, so only a gateway's signature may stand for the member's."""
+        if witness_id is None or witness_id == connection.peer_id:
+            return
+        services = self._node.registry.services
+        service = services.rows.get(witness_id) or await services.get(witness_id)
+        if service is None or service.role != Role.GATEWAY:
+            raise UnauthorizedError(f"witness_id={witness_id[:64]} is not an enrolled gateway")
+
+    async def _get_manifest(self, manifest_id: str, block_index: int) -> VerifiedManifest:
+        manifest = self._node.registry.get_manifest(manifest_id) or await self._node.get_manifest(manifest_id)
+        self._node.trust.require(manifest)
+        get_block_file(manifest, block_index)
+        return manifest
+
+    async def _create_claim(self, evidence: Evidence) -> Claim:
+        receipt = evidence.signed_receipt.receipt
+        manifest = await self._get_manifest(receipt.manifest_id, receipt.block_index)
+        return Claim(receipt, manifest, receipt.block_index, evidence.create_job_input(), evidence.output)
+
+    async def _convict_member(self, manifest: VerifiedManifest, evidence: Evidence, verdict: Verdict) -> None:
+        receipt = evidence.signed_receipt.receipt
+        self.mismatch_count += 1
+        if receipt.member_id not in self._node.registry.convictions.rows:
+            reason = f"block {receipt.block_index} of {manifest.content.name}: {verdict.reason}"
+            content = encode_evidence_file(manifest.signed, evidence)
+            await self._node.registry.convict(receipt.member_id, reason, content)
+            logger.warning("convicted member_id=%s: %s", receipt.member_id, reason)
+
+
+async def _verify_batch(batch: list[Evidence]) -> None:
+    def verify_each() -> None:
+        for evidence in batch:
+            verify_evidence(evidence)
+
+    size_bytes = sum(len(evidence.input) + len(evidence.output) for evidence in batch)
+    if len(batch) <= _MAX_INLINE_EVIDENCE_COUNT and size_bytes <= _MAX_INLINE_SIZE_BYTES:
+        verify_each()
+    else:
+        await asyncio.to_thread(verify_each)

@@ -1,0 +1,151 @@
+"""Keeps a replica's share of every unrevoked model on its disk, and serves it."""
+
+import asyncio
+import contextlib
+import logging
+from typing import NoReturn
+
+from shardex.clock import get_monotonic_s
+from shardex.errors import OverloadedError, RevokedError, UnauthorizedError, UnavailableError
+from shardex.manifest.schema import FileEntry, VerifiedManifest
+from shardex.manifest.signing import verify_manifest
+from shardex.node.replication import ReplicateModel, ReplicationStatus
+from shardex.node.runtime import Node
+from shardex.registry.replicas import select_replicas
+from shardex.swarm.progress import Progress
+from shardex.tasks import run_periodically, start_task
+from shardex.transport.connection import Connection
+from shardex.trust.identity import Role
+
+logger = logging.getLogger(__name__)
+
+MAX_UPLOAD_COUNT = 256  # Models that are being uploaded and are not yet registered.
+UPLOAD_EXPIRY_S = 600.0
+RECONCILE_INTERVAL_S = 0.5
+# Serving evicts a shard that fails its hash, so every file is checked for completeness at this interval.
+REPAIR_INTERVAL_S = 30.0
+_RETRY_DELAY_S = 1.0
+_REPLY_DELAY_S = 1.0
+
+
+class _SeededFile:
+    """Fetches one file until it is durable, and again whenever a shard of it is lost."""
+
+    def __init__(self, node: Node, manifest: VerifiedManifest, file: FileEntry) -> None:
+        self.file = file
+        self.verified_bytes = 0
+        self.is_durable = asyncio.Event()
+        self.overload_error: OverloadedError | None = None
+        self.task = start_task(self._keep_complete(node, manifest))
+
+    async def _keep_complete(self, node: Node, manifest: VerifiedManifest) -> None:
+        while True:
+            try:
+                await node.swarm.fetch(manifest, [self.file], self._record_progress)
+            except RevokedError:
+                return
+            except UnavailableError as error:
+                logger.warning("cannot fetch %s of %s: %s", self.file.path, manifest.content.name, error)
+                self.is_durable.clear()
+                self.overload_error = error if isinstance(error, OverloadedError) else None
+                await asyncio.sleep(_RETRY_DELAY_S)
+            else:
+                self.verified_bytes, self.overload_error = self.file.size_bytes, None
+                self.is_durable.set()
+                await asyncio.sleep(REPAIR_INTERVAL_S)
+
+    def _record_progress(self, progress: Progress) -> None:
+        self.verified_bytes = progress.verified_bytes
+
+
+class _SeededModel:
+    def __init__(self, manifest: VerifiedManifest) -> None:
+        self.manifest = manifest
+        self.files: dict[str, _SeededFile] = {}
+        self.polled_at_s = get_monotonic_s()
+
+
+class Seeder:
+    """A file that leaves this replica's share stays seeded, because its new holders may fetch it from here."""
+
+    def __init__(self, node: Node) -> None:
+        self._node = node
+        self._models: dict[str, _SeededModel] = {}
+
+    async def run(self) -> NoReturn:
+        try:
+            await run_periodically(self._reconcile_models, RECONCILE_INTERVAL_S)
+        finally:
+            for model in list(self._models.values()):
+                self._remove_model(model)
+
+    async def answer_publisher(self, connection: Connection, request: ReplicateModel) -> ReplicationStatus:
+        manifest = verify_manifest(request.signed)
+        await self._authorize_upload(connection, manifest)
+        model = self._seed_model(manifest)
+        model.polled_at_s = get_monotonic_s()
+        files = list(model.files.values())
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_REPLY_DELAY_S):
+                for file in files:
+                    await file.is_durable.wait()
+        for file in files:
+            if file.overload_error:
+                raise OverloadedError(f"replica_id={self._node.node_id} cannot store the model: {file.overload_error}")
+        durable_paths = [file.file.path for file in files if file.is_durable.is_set()]
+        return ReplicationStatus(
+            is_complete=len(durable_paths) == len(files),
+            durable_paths=durable_paths,
+            verified_bytes=sum(file.verified_bytes for file in files),
+            total_bytes=sum(file.file.size_bytes for file in files),
+        )
+
+    async def _authorize_upload(self, connection: Connection, manifest: VerifiedManifest) -> None:
+        registry, signer_id = self._node.registry, manifest.content.signer_id
+        self._node.trust.require(manifest)
+        if manifest.manifest_id in self._models:
+            return
+        # The share depends on the set of replicas, which the publisher has just read.
+        await asyncio.gather(registry.publishers.refresh(), registry.services.refresh())
+        if signer_id != connection.peer_id or signer_id not in registry.publishers.rows:
+            raise UnauthorizedError(f"signer_id={signer_id} is not the caller, or is not an enrolled publisher")
+        if len(self._models.keys() - registry.manifests.rows.keys()) >= MAX_UPLOAD_COUNT:
+            raise OverloadedError(f"more than {MAX_UPLOAD_COUNT} models are being uploaded")
+
+    async def _reconcile_models(self) -> None:
+        registry, trust = self._node.registry, self._node.trust
+        for manifest_id in registry.manifests.rows:
+            if (manifest := registry.get_manifest(manifest_id)) and not trust.is_revoked(manifest):
+                self._seed_model(manifest)
+        for manifest_id, model in list(self._models.items()):
+            is_expired = get_monotonic_s() - model.polled_at_s > UPLOAD_EXPIRY_S
+            if trust.is_revoked(model.manifest) or (is_expired and manifest_id not in registry.manifests.rows):
+                self._remove_model(model)
+
+    def _seed_model(self, manifest: VerifiedManifest) -> _SeededModel:
+        model = self._models.setdefault(manifest.manifest_id, _SeededModel(manifest))
+        for file in self._select_share(manifest):
+            if file.path not in model.files:
+                model.files[file.path] = _SeededFile(self._node, manifest, file)
+        return model
+
+    def _select_share(self, manifest: VerifiedManifest) -> list[FileEntry]:
+        node = self._node
+        replica_ids = {
+            node.node_id,
+            *(service.address.node_id for service in node.registry.list_services(Role.REPLICA)),
+        }
+        return [
+            *manifest.content.metadata_files,
+            *(
+                block.file
+                for block_index, block in enumerate(manifest.content.blocks)
+                if node.node_id in select_replicas(manifest.manifest_id, block_index, replica_ids)
+            ),
+        ]
+
+    def _remove_model(self, model: _SeededModel) -> None:
+        del self._models[model.manifest.manifest_id]
+        for file in model.files.values():
+            file.task.cancel()
+        self._node.swarm.release(model.manifest.manifest_id, [file.file for file in model.files.values()])

@@ -1,0 +1,48 @@
+"""The replica process: it seeds shards, judges jobs and probes, and checks tamper reports."""
+
+import asyncio
+import contextlib
+
+from shardex.accounting.service import serve_archive
+from shardex.chain.checks import JudgeJobs, JudgeProbe
+from shardex.node.replication import ReplicateModel
+from shardex.node.runtime import Node
+from shardex.replica.block_pool import BlockPool
+from shardex.replica.chunk_audit import ChunkAuditor
+from shardex.replica.judge_queue import JudgeQueue
+from shardex.replica.judging import Judge
+from shardex.replica.seeding import Seeder
+from shardex.tasks import run_periodically, run_together
+from shardex.trust.identity import Role
+
+_BLOCK_SWEEP_INTERVAL_S = 5.0
+_RETRY_DELAY_S = 1.0
+
+
+async def run_replica(node: Node) -> None:
+    """Serve until cancelled."""
+    seeder = Seeder(node)
+    blocks = BlockPool(node)
+    with contextlib.closing(JudgeQueue(blocks.get_block, node.config.max_cores)) as queue:
+        judge = Judge(node, queue)
+        node.endpoint.on_request(ReplicateModel, seeder.answer_publisher, Role.PUBLISHER)
+        node.endpoint.on_request(JudgeJobs, judge.answer_jobs, Role.GATEWAY)
+        node.endpoint.on_request(JudgeProbe, judge.answer_probe, Role.COORDINATOR, Role.GATEWAY)
+        serve_archive(node.endpoint, node.data_directory)
+        node.metrics.add("judged_jobs_total", "Jobs and probes replayed.", lambda: queue.judged_count)
+        node.metrics.add("mismatches_total", "Jobs judged wrong.", lambda: judge.mismatch_count)
+        node.metrics.add("judge_queue_jobs", "Jobs that await a verdict.", lambda: queue.queued_count)
+        node.metrics.add("loaded_blocks", "Blocks in memory.", lambda: len(blocks))
+        await run_together(
+            seeder.run(),
+            run_periodically(blocks.drop_unused_blocks, _BLOCK_SWEEP_INTERVAL_S),
+            run_periodically(lambda: _audit_chunks(node), _RETRY_DELAY_S),
+        )
+
+
+async def _audit_chunks(node: Node) -> None:
+    """Run the chunk auditor forever. Raises UnavailableError if no coordinator issues its certificate."""
+    member_id, credentials = await node.create_audit_credentials()
+    with contextlib.closing(ChunkAuditor(node, member_id, credentials)) as auditor:
+        await auditor.start(node.config.listen_host)
+        await asyncio.Future()

@@ -1,0 +1,98 @@
+import asyncio
+import threading
+
+import pytest
+
+from shardex.audit.probe import create_probe_input
+from shardex.errors import OverloadedError, UnavailableError
+from shardex.model.block import Block
+from shardex.model.packing import pack_model, read_block_file
+from shardex.model.safetensors_format import read_tensors
+from shardex.model.standin import write_standin
+from shardex.replica import judge_queue
+from shardex.replica.judge_queue import Claim, JudgeQueue
+from shardex.trust.identity import Identity
+
+
+class Model:
+    def __init__(self, directory):
+        write_standin(directory, "tiny", 0)
+        self.manifest = pack_model(directory, "model", Identity.generate()).manifest
+        content = self.manifest.content
+        self.blocks = [Block(content, i, read_tensors(read_block_file(directory, content, i))) for i in range(4)]
+        self.load_error = None
+        self.batches = []  # Block index, job count and thread of each call of the judge.
+
+    async def get_block(self, manifest, block_index):
+        if self.load_error:
+            raise self.load_error
+        return self.blocks[block_index]
+
+    def create_claim(self, block_index, seed, is_honest=True):
+        job = create_probe_input(self.manifest.content, block_index, seed)
+        (output,) = self.blocks[block_index if is_honest else 3 - block_index].replay([job])
+        return Claim((block_index, seed, is_honest), self.manifest, block_index, job, output)
+
+
+@pytest.fixture
+def model(tmp_path, monkeypatch):
+    model, judge_jobs = Model(tmp_path), judge_queue.judge_jobs
+
+    def record_batch(block, jobs):
+        model.batches.append((block.block_index, len(jobs), threading.current_thread()))
+        return judge_jobs(block, jobs)
+
+    monkeypatch.setattr(judge_queue, "judge_jobs", record_batch)
+    return model
+
+
+@pytest.fixture
+async def queue(model):
+    queue = JudgeQueue(model.get_block, thread_count=1)
+    yield queue
+    queue.close()
+
+
+async def test_concurrent_calls_share_one_batch_per_block_outside_the_event_loop(model, queue):
+    calls = [[model.create_claim(1, seed, is_honest=seed != 3), model.create_claim(2, seed)] for seed in range(5)]
+    results = await asyncio.gather(*map(queue.judge_claims, calls))
+    assert [[verdict.is_mismatch for verdict in result] for result in results] == [[i == 3, False] for i in range(5)]
+    assert [batch[:2] for batch in model.batches] == [(1, 5), (2, 5)]
+    assert threading.current_thread() not in [batch[2] for batch in model.batches]
+    assert (queue.queued_count, queue.queued_size_bytes) == (0, 0)
+
+
+async def test_busy_block_does_not_starve_another(model, queue, monkeypatch):
+    monkeypatch.setattr(judge_queue, "MAX_BATCH_JOB_COUNT", 2)
+    await queue.judge_claims([*(model.create_claim(1, seed) for seed in range(6)), model.create_claim(2, 0)])
+    assert [batch[:2] for batch in model.batches] == [(1, 2), (2, 1), (1, 2), (1, 2)]
+
+
+async def test_retry_after_a_timeout_does_not_repeat_the_work(model, queue):
+    claim = model.create_claim(1, 0, is_honest=False)
+    first_call = asyncio.create_task(queue.judge_claims([claim]))
+    await asyncio.sleep(0)
+    first_call.cancel()
+    for _ in range(2):
+        assert [verdict.is_mismatch for verdict in await queue.judge_claims([claim, claim])] == [True, True]
+    assert queue.judged_count == 1
+
+
+@pytest.mark.parametrize(("limit_name", "limit"), [("MAX_QUEUED_JOB_COUNT", 2), ("MAX_QUEUED_SIZE_BYTES", 40_000)])
+async def test_full_queue_refuses_a_whole_call_and_recovers(model, queue, monkeypatch, limit_name, limit):
+    monkeypatch.setattr(judge_queue, limit_name, limit)
+    claims = [model.create_claim(1, seed) for seed in range(4)]
+    calls = [queue.judge_claims(claims[:1]), queue.judge_claims(claims[1:])]
+    _, error = await asyncio.gather(*calls, return_exceptions=True)
+    assert isinstance(error, OverloadedError)
+    assert queue.judged_count == 1
+    assert len(await queue.judge_claims(claims[1:])) == 3
+
+
+async def test_failure_to_load_is_raised_and_not_remembered(model, queue):
+    claim = model.create_claim(1, 0, is_honest=False)
+    model.load_error = UnavailableError("no source")
+    with pytest.raises(UnavailableError, match="no source"):
+        await queue.judge_claims([claim])
+    model.load_error = None
+    assert (await queue.judge_claims([claim]))[0].is_mismatch
