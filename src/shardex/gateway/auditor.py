@@ -45,9 +45,7 @@ class Auditor:
         """Start the checks of an attempt's committed `jobs`; release its tensors once they are all resolved."""
         checks = [self._start_check(attempt.model, job, attempt, jobs) for job in jobs if job.disposition.opens_check]
         if checks:
-            asyncio.gather(*checks).add_done_callback(
-                lambda result: result.cancelled() or result.exception() or self._release_tensors(attempt)
-            )
+            start_task(self._release_after_checks(attempt, checks))
         else:
             self._release_tensors(attempt)
         return checks
@@ -73,6 +71,11 @@ class Auditor:
 
     def _close_window(self, receipt: Receipt) -> None:
         self._directory.get_member(receipt.member_id).lag.resolve_check(get_check_id(receipt))
+
+    async def _release_after_checks(self, attempt: Attempt, checks: list[asyncio.Task[Outcome]]) -> None:
+        for check in checks:
+            await check  # A dropped check cancels this task too: its adopter needs the tensors.
+        self._release_tensors(attempt)
 
     def _release_tensors(self, attempt: Attempt) -> None:
         for member in attempt.members:

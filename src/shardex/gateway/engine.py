@@ -182,7 +182,7 @@ class Engine:
     def _adopt_checks(self, jobs: list[JobRecord]) -> None:
         for job in jobs:
             manifest = self._node.registry.get_manifest(job.signed_receipt.receipt.manifest_id)
-            self.auditor.adopt_check(manifest and self._get_model(manifest), job)
+            self.auditor.adopt_check(self._get_model(manifest) if manifest else None, job)
 
     def _drop_checks(self) -> None:
         self.auditor.drop_checks()
@@ -200,7 +200,7 @@ class Engine:
 def _create_record(
     request: GenerationRequest, closed_attempts: list[_ClosedAttempt], price_factor: int
 ) -> RequestRecord:
-    """Price the jobs. Each position of each block is paid once, so rebuilding a KV cache costs the requester nothing."""
+    """Price the jobs. Each position of each block is paid once, so a failover costs the requester nothing."""
     content = request.manifest.content
     jobs = [job for closed in closed_attempts for job in closed.jobs]
     paid_counts = [0] * len(content.blocks)

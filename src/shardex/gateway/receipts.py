@@ -23,7 +23,8 @@ async def collect_receipts(attempt: Attempt) -> list[SignedReceipt | None]:
     if attempt.completed_count == 0:
         return receipts
     for block_index, commitment in enumerate(attempt.commitments[:block_count]):
-        receipts[block_index] = commitment and _verify_commitment(attempt, block_index, commitment)
+        if commitment:
+            receipts[block_index] = _verify_commitment(attempt, block_index, commitment)
     # A commitment that arrived with the last step passed through other members, so its absence blames nobody.
     missing_indices = [index for index, receipt in enumerate(receipts) if receipt is None]
     if missing_indices:

@@ -1,0 +1,180 @@
+"""The gateway's view of one attempt, with scripted members."""
+
+import numpy as np
+import pytest
+
+from shardex.audit.draw import AuditEpoch
+from shardex.audit.rates import REPLICA_MODE_RATES
+from shardex.chain.layout import ChainLayout
+from shardex.chain.messages import Commitment, FailureCause, JobFailed, Step
+from shardex.chain.ticket import Ticket
+from shardex.errors import NotFoundError
+from shardex.gateway.attempt import Attempt, Model
+from shardex.gateway.directory import MemberState
+from shardex.gateway.receipts import ReceiptReview, collect_receipts
+from shardex.gateway.router import Route
+from shardex.ledger.receipt import compute_digest, sign_receipt, verify_receipt
+from shardex.ledger.records import Disposition
+from shardex.model.job import Sampling
+from shardex.model.packing import pack_model
+from shardex.model.standin import write_standin
+from shardex.trust.identity import Identity
+
+TICKET_ID = b"t" * 16
+PROMPT = [1, 2, 3]
+
+
+@pytest.fixture(scope="module")
+def model(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("standin")
+    write_standin(directory, "tiny", 0)
+    manifest = pack_model(directory, "standin-0", Identity.generate()).manifest
+    return Model(manifest, ChainLayout(manifest.content))
+
+
+class ScriptedMember(MemberState):
+    def __init__(self):
+        self.identity = Identity.generate()
+        super().__init__(self.identity.node_id)
+        self.session_key = bytes(32)
+        self.received = []
+        self.direct_commitment = None
+
+    def send(self, message):
+        self.received.append(message)
+
+    async def call(self, request, timeout_s):
+        if self.direct_commitment is None:
+            raise NotFoundError("withheld")
+        return self.direct_commitment
+
+
+class Chain:
+    """Four members that run a prompt and sample one token."""
+
+    def __init__(self, model, is_relayed, is_drawn, monkeypatch):
+        monkeypatch.setattr("shardex.gateway.receipts.compute_draw", lambda *_: 0.0 if is_drawn else 0.99)
+        self.members = [ScriptedMember() for _ in range(4)]
+        self.witness = Identity.generate()
+        relayed_edges = [True, *[is_relayed] * 3, True]
+        member_ids = [member.member_id for member in self.members]
+        ticket = Ticket(TICKET_ID, model.manifest.manifest_id, 3, 3, Sampling(), member_ids, [1] * 4, relayed_edges)
+        epoch = AuditEpoch("gateway", 0, bytes(32), REPLICA_MODE_RATES, {})
+        self.token_ids = []
+        route = Route(self.members, relayed_edges)
+        self.attempt = Attempt(model, ticket, epoch, route, lambda _, token_id: not self.token_ids.append(token_id))
+        self.attempt.start("gateway", PROMPT)
+        states = [np.full((3, 128), index + 1, np.float32).tobytes() for index in range(3)]
+        self.edges = [np.array(PROMPT, np.uint32).tobytes(), *states, states[0][:512] + (7).to_bytes(4, "little")]
+        self.commitments = [self.sign(index, *self.edges[index : index + 2]) for index in range(4)]
+
+    def sign(self, block_index, job_input, job_output):
+        digests = compute_digest(job_input), compute_digest(job_output)
+        receipt = self.attempt.ticket.create_receipt(block_index, 3, *digests)
+        return Commitment(*digests, sign_receipt(receipt, self.members[block_index].identity).signature)
+
+    def send_output(self, block_index, payload=None, position=None):
+        position = 2 * (block_index == 3) if position is None else position
+        step = Step(TICKET_ID, block_index + 1, position, payload or self.edges[block_index + 1])
+        step.commitments = tuple(self.commitments)
+        self.attempt.handle_step(self.members[block_index].member_id, step)
+
+    async def review(self):
+        for block_index in range(4):
+            if self.attempt.ticket.relayed_edges[block_index + 1]:
+                self.send_output(block_index)
+        review = ReceiptReview(self.attempt, await collect_receipts(self.attempt), self.witness)
+        self.is_disputed = review.is_disputed
+        self.jobs = review.create_records(set(), can_blame=True, checks_all=False)
+        return [(job.disposition, job.credit) for job in self.jobs]
+
+
+@pytest.fixture
+def create_chain(model, monkeypatch):
+    return lambda is_relayed=False, is_drawn=False: Chain(model, is_relayed, is_drawn, monkeypatch)
+
+
+PAID = (Disposition.UNDRAWN, 1)
+
+
+@pytest.mark.parametrize("is_relayed", [False, True])
+async def test_honest_chain_is_paid(create_chain, is_relayed):
+    chain = create_chain(is_relayed)
+    assert await chain.review() == [PAID] * 4
+    assert (chain.token_ids, chain.attempt.ended.result(), chain.is_disputed) == ([7], None, False)
+
+
+async def test_signing_another_output_on_a_direct_edge_faults_both_ends(create_chain):
+    chain = create_chain()
+    chain.commitments[1] = chain.sign(1, chain.edges[1], b"other")
+    assert await chain.review() == [PAID, (Disposition.FAULTED, 0), (Disposition.FAULTED, 0), PAID]
+    assert chain.is_disputed
+
+
+async def test_signing_another_output_on_a_relayed_edge_is_judged_on_the_gateways_copy(create_chain):
+    chain = create_chain(is_relayed=True)
+    chain.commitments[1] = chain.sign(1, chain.edges[1], b"other")
+    assert await chain.review() == [PAID, (Disposition.ESCALATION, 0), PAID, PAID]
+    signed = chain.jobs[1].signed_receipt
+    verify_receipt(signed)
+    assert (signed.witness_id, signed.receipt.output_digest) == (chain.witness.node_id, compute_digest(chain.edges[2]))
+
+
+async def test_receipt_corrupted_by_a_downstream_member_is_requested_again(create_chain):
+    chain = create_chain()
+    chain.members[1].direct_commitment = chain.commitments[1]
+    chain.commitments[1] = chain.commitments[2]
+    assert await chain.review() == [PAID] * 4
+
+
+@pytest.mark.parametrize(
+    ("is_relayed", "is_drawn", "expected"),
+    [
+        (False, False, Disposition.UNVERIFIABLE),
+        (False, True, Disposition.FAULTED),
+        (True, False, Disposition.UNVERIFIABLE),
+        (True, True, Disposition.REPLICA),
+    ],
+)
+async def test_withheld_receipt_earns_nothing_and_does_not_escape_the_draw(
+    create_chain, is_relayed, is_drawn, expected
+):
+    chain = create_chain(is_relayed, is_drawn)
+    chain.commitments[1] = None
+    assert (await chain.review())[1] == (expected, 0)
+    assert [bool(member.watch_job_count) for member in chain.members] == [False, True, False, False]
+
+
+async def test_nan_on_a_relayed_edge_is_not_forwarded_and_forces_a_check(create_chain):
+    chain = create_chain(is_relayed=True)
+    chain.edges[2] = np.full((3, 128), np.nan, np.float32).tobytes()
+    assert await chain.review() == [(Disposition.ESCALATION, 0)]
+    assert chain.jobs[0].signed_receipt.receipt.member_id == chain.members[1].member_id
+    assert chain.members[2].received == []
+
+
+async def test_false_refusal_blames_nobody_until_the_edge_is_relayed(create_chain):
+    failure = JobFailed(TICKET_ID, FailureCause.INPUT, "hostile input")
+    direct, relayed = create_chain(), create_chain(is_relayed=True)
+    for chain in (direct, relayed):
+        chain.attempt.handle_failure(chain.members[1].member_id, failure)
+    assert [bool(member.watch_job_count) for member in direct.members] == [True, True, False, False]
+    assert not any(member.backoff_until_s for member in direct.members)
+    assert [bool(member.backoff_until_s) for member in relayed.members] == [False, True, False, False]
+
+
+@pytest.mark.parametrize(
+    ("payload", "position"), [(b"short", 2), (bytes(512) + b"\xff" * 4, 2), (bytes(516), 3), (bytes(1032), 2)]
+)
+async def test_malformed_token_fails_the_attempt(create_chain, payload, position):
+    chain = create_chain()
+    chain.send_output(3, payload, position)
+    assert chain.token_ids == []
+    assert "block_index=3" in str(chain.attempt.ended.result())
+
+
+async def test_token_from_a_member_outside_the_route_is_ignored(create_chain):
+    chain = create_chain()
+    chain.attempt.handle_step("stranger", Step(TICKET_ID, 4, 2, chain.edges[4]))
+    assert chain.token_ids == []
+    assert not chain.attempt.ended.done()

@@ -1,0 +1,96 @@
+import collections
+import random
+import types
+
+import pytest
+
+from shardex.chain.messages import MAX_LINK_COUNT
+from shardex.errors import OverloadedError, UnavailableError
+from shardex.gateway.directory import MemberState
+from shardex.gateway.router import Router
+from shardex.transport.messages import NodeAddress
+
+BLOCK_COUNT = 4
+
+
+class LinkingMember(MemberState):
+    """Opens each requested link at once."""
+
+    def __init__(self, member_id, members):
+        super().__init__(member_id)
+        self.members = members
+
+    def send(self, message):
+        self.link_requested_at_s = 0.0
+        self.linked_ids |= {message.address.node_id}
+        self.members[message.address.node_id].linked_ids |= {self.member_id}
+
+
+def create_router(holder_count, outbound_share=0.0, supervised_ids=()):
+    random.seed(0)
+    directory = types.SimpleNamespace(members={}, holders={}, loaders={})
+    for block_index in range(BLOCK_COUNT):
+        key = ("model", block_index)
+        holders = [LinkingMember(f"{block_index}-{index}", directory.members) for index in range(holder_count)]
+        for member in holders:
+            member.chain_block = key
+            member.address = None if random.random() < outbound_share else NodeAddress(member.member_id, "host", 1)
+            directory.members[member.member_id] = member
+        directory.holders[key], directory.loaders[key] = holders, list(holders)
+    router = Router(directory, lambda: supervised_ids)
+    router.lag_share = 10
+    return router, directory
+
+
+def select_route(router, previous_members=()):
+    return router.select_route("model", BLOCK_COUNT, previous_members, is_relayed=False)
+
+
+@pytest.mark.parametrize("holder_count", [2, 20, 200])
+def test_every_member_gets_jobs_over_a_bounded_number_of_links(holder_count):
+    router, directory = create_router(holder_count, outbound_share=0.5 * (holder_count > 2))
+    routes = [select_route(router) for _ in range(100 * holder_count)]
+    job_counts = collections.Counter(member for route in routes for member in route.members)
+    assert len(job_counts) == len(directory.members)
+    link_counts = [len(member.linked_ids) for member in directory.members.values()]
+    assert max(link_counts) <= MAX_LINK_COUNT
+    assert sum(link_counts) / len(link_counts) < 8
+    assert not any(any(route.relayed_edges[1:-1]) for route in routes[-20:])
+
+
+def test_both_edges_of_a_supervised_member_are_relayed():
+    router, _ = create_router(1, supervised_ids={"1-0"})
+    select_route(router)
+    assert select_route(router).relayed_edges == [True, True, True, False, True]
+
+
+def test_failover_replaces_only_the_failed_member():
+    router, _ = create_router(5)
+    members = select_route(router).members
+    members[2].is_unresponsive = True
+    replaced = select_route(router, members).members
+    assert [old is new for old, new in zip(members, replaced, strict=True)] == [True, True, False, True]
+
+
+def test_screener_serves_when_no_holder_can():
+    router, directory = create_router(2)
+    for member in directory.holders["model", 1]:
+        member.is_unresponsive = True
+    with pytest.raises(UnavailableError, match="block_index=1"):
+        select_route(router)
+    directory.loaders["model", 1].append(directory.members["3-0"])
+    member_ids = [member.member_id for member in select_route(router).members]
+    assert (member_ids[1], member_ids[3]) == ("3-0", "3-1")
+
+
+def test_member_at_its_lag_bound_gets_no_job():
+    router, directory = create_router(1)
+    lag = directory.members["2-0"].lag
+    for index in range(router.lag_share):
+        select_route(router)
+        lag.start_job()
+        lag.end_job("check" if index == 0 else None)
+    with pytest.raises(OverloadedError):
+        select_route(router)
+    lag.resolve_check("check")
+    assert select_route(router).members[2].member_id == "2-0"

@@ -1,0 +1,206 @@
+import asyncio
+import contextlib
+import ssl
+
+import msgspec
+import pytest
+from hypothesis import HealthCheck, given, settings
+from hypothesis import strategies as st
+
+from shardex.errors import NotFoundError, ProtocolError, UnauthorizedError, UnavailableError
+from shardex.node.directory import NodeDirectory
+from shardex.transport.connection import MAX_FRAME_SIZE_BYTES
+from shardex.transport.dispatcher import Dispatcher
+from shardex.transport.endpoint import MAX_CONNECTIONS_PER_MEMBER, Endpoint
+from shardex.transport.messages import Message, NodeAddress, Request
+from shardex.transport.pool import ConnectionPool
+from shardex.transport.tls import Credentials, create_context
+from shardex.trust.certificates import Authority
+from shardex.trust.identity import Identity, Role
+
+TIMEOUT_S = 60
+
+
+class Note(Message):
+    payload: bytes
+
+
+class Order(Message):
+    pass
+
+
+class Generate(Request[bytes]):
+    size_bytes: int
+
+
+class Hang(Request[None]):
+    pass
+
+
+async def generate_bytes(_, request):
+    if request.size_bytes < 0:
+        raise NotFoundError(f"size_bytes={request.size_bytes}")
+    return bytes(request.size_bytes)
+
+
+@pytest.fixture
+def create_credentials(tmp_path):
+    default_authority = Authority.generate()
+
+    def create(role, authority=default_authority):
+        identity = Identity.generate()
+        directory = NodeDirectory(tmp_path / identity.node_id)
+        directory.create()
+        directory.save_certificate(identity, *authority.issue_certificate(identity.node_id, role))
+        return Credentials(default_authority.create_root_pem(), directory.certificate_path)
+
+    return create
+
+
+@pytest.fixture
+async def server(create_credentials):
+    endpoint = Endpoint(create_credentials(Role.MEMBER))
+    endpoint.notes = asyncio.Queue()
+    endpoint.on_message(Note, lambda _, note: endpoint.notes.put_nowait(note.payload), Role.MEMBER)
+    endpoint.on_message(Order, lambda *_: endpoint.notes.put_nowait(b"order"), Role.GATEWAY)
+    endpoint.on_request(Generate, generate_bytes, Role.MEMBER)
+    endpoint.on_request(Hang, lambda connection, _: connection.wait_closed(), Role.MEMBER)
+    endpoint.port = await endpoint.listen("127.0.0.1", 0)
+    yield endpoint
+    endpoint.close()
+
+
+@pytest.fixture
+async def client(create_credentials):
+    endpoint = Endpoint(create_credentials(Role.MEMBER))
+    yield endpoint
+    endpoint.close()
+
+
+async def send_raw_bytes(server, credentials, pieces):
+    context = create_context(credentials, is_server=False)
+    reader, writer = await asyncio.open_connection("127.0.0.1", server.port, ssl=context, server_hostname="")
+    for piece in pieces:
+        writer.write(piece)
+        await writer.drain()
+    return reader, writer
+
+
+def encode_frame(body):
+    return len(body).to_bytes(4) + body
+
+
+async def test_messages_arrive_in_order_at_every_size(server, client):
+    connection = await client.connect("127.0.0.1", server.port, Role.MEMBER)
+    payloads = [bytes([index]) * size for index, size in enumerate([0, 1, 16380, 70000, 9 << 20, 9 << 20, 3])]
+    for payload in payloads:
+        connection.send(Note(payload))
+    assert [await server.notes.get() for _ in payloads] == payloads
+
+
+async def test_frames_split_at_every_byte_are_reassembled(server, create_credentials):
+    stream = b"".join(encode_frame(msgspec.msgpack.encode([Note(bytes([index]))])) for index in range(3))
+    _, writer = await send_raw_bytes(server, create_credentials(Role.MEMBER), [bytes([byte]) for byte in stream])
+    assert [await server.notes.get() for _ in range(3)] == [b"\0", b"\1", b"\2"]
+    writer.close()
+
+
+async def test_error_keeps_its_type_across_a_call(server, client):
+    connection = await client.connect("127.0.0.1", server.port)
+    with pytest.raises(NotFoundError, match="size_bytes=-1"):
+        await connection.call(Generate(-1), TIMEOUT_S)
+    assert await connection.call(Generate(2), TIMEOUT_S) == b"\0\0"
+
+
+async def test_call_fails_on_timeout_and_on_close(server, client):
+    connection = await client.connect("127.0.0.1", server.port)
+    with pytest.raises(UnavailableError, match="timeout_s"):
+        await connection.call(Hang(), 0.01)
+    call = asyncio.create_task(connection.call(Hang(), TIMEOUT_S))
+    await connection.call(Generate(0), TIMEOUT_S)
+    server.close()
+    with pytest.raises(UnavailableError, match="lost"):
+        await call
+
+
+async def test_oversized_response_needs_an_allowance(server, client):
+    connection = await client.connect("127.0.0.1", server.port)
+    size_bytes = MAX_FRAME_SIZE_BYTES + 1
+    assert len(await connection.call(Generate(size_bytes), TIMEOUT_S, size_bytes)) == size_bytes
+    with pytest.raises(UnavailableError, match="exceeds"):
+        await connection.call(Generate(size_bytes), TIMEOUT_S)
+
+
+@pytest.mark.parametrize(
+    "frame",
+    [
+        b"\xff\xff\xff\xff",
+        encode_frame(b""),
+        encode_frame(b"\xc1"),
+        encode_frame(msgspec.msgpack.encode([["Unknown"]])),
+        encode_frame(msgspec.msgpack.encode([["Note", "text"]])),
+        encode_frame(msgspec.msgpack.encode([Note(b"truncated")])[:-1]),
+        encode_frame(b"\x91\x93\xa4Call\x01" + b"\x91" * 500_000),
+        encode_frame(msgspec.msgpack.encode([Order()])),
+    ],
+    ids=["oversized", "empty", "invalid", "unknown", "wrong_type", "truncated", "nested", "wrong_role"],
+)
+async def test_bad_frame_closes_only_its_connection(server, client, create_credentials, frame):
+    other = await client.connect("127.0.0.1", server.port)
+    with contextlib.suppress(ConnectionError, ssl.SSLError):
+        reader, _ = await send_raw_bytes(server, create_credentials(Role.MEMBER), [frame])
+        assert await reader.read() == b""
+    assert await other.call(Generate(1), TIMEOUT_S) == b"\0"
+    assert server.notes.empty()
+
+
+@settings(derandomize=True, max_examples=300, suppress_health_check=list(HealthCheck))
+@given(st.integers(0, 20), st.binary(max_size=8))
+def test_mutated_frame_decodes_or_raises_protocol_error(offset, replacement):
+    dispatcher = Dispatcher()
+    dispatcher.on_message(Note, print, Role.MEMBER)
+    frame = msgspec.msgpack.encode([Note(b"payload"), Note(b"")])
+    with contextlib.suppress(ProtocolError):
+        messages = dispatcher.decode_frame(frame[:offset] + replacement + frame[offset + len(replacement) :])
+        assert all(isinstance(message, Message) for message in messages)
+
+
+async def test_call_from_wrong_role_is_refused(server, create_credentials):
+    connection = await Endpoint(create_credentials(Role.PUBLISHER)).connect("127.0.0.1", server.port)
+    with pytest.raises(UnauthorizedError, match="role=publisher"):
+        await connection.call(Generate(1), TIMEOUT_S)
+    connection.close()
+
+
+@pytest.mark.parametrize("kind", ["other_authority", "anonymous"])
+async def test_peer_without_the_co_ops_certificate_is_refused(server, create_credentials, kind):
+    credentials = create_credentials(Role.MEMBER, Authority.generate())
+    if kind == "anonymous":
+        credentials = credentials._replace(certificate_path=None)
+    with pytest.raises(UnavailableError):
+        connection = await Endpoint(credentials).connect("127.0.0.1", server.port)
+        await connection.call(Generate(1), TIMEOUT_S)
+    assert not server.connections
+
+
+async def test_member_posing_as_gateway_is_refused(server, client):
+    with pytest.raises(UnavailableError, match="expected gateway"):
+        await client.connect("127.0.0.1", server.port, Role.GATEWAY)
+
+
+async def test_connection_flood_from_one_member_is_refused(server, client):
+    for _ in range(MAX_CONNECTIONS_PER_MEMBER):
+        await (await client.connect("127.0.0.1", server.port)).call(Generate(0), TIMEOUT_S)
+    with pytest.raises(UnavailableError):
+        await (await client.connect("127.0.0.1", server.port)).call(Generate(0), TIMEOUT_S)
+
+
+async def test_pool_redials_a_lost_connection(server, client):
+    opened = asyncio.Queue()
+    pool = ConnectionPool(client, Role.MEMBER, opened.put_nowait)
+    pool.set_addresses([NodeAddress("", "127.0.0.1", server.port)])
+    (await opened.get()).close()
+    second = await opened.get()
+    assert list(pool.connections.values()) == [second]
+    pool.close()
+    await second.wait_closed()
