@@ -9,8 +9,28 @@ from shardex.errors import ShardexError
 
 # Each command is a function or a typer.Typer group, named as MODULE:ATTRIBUTE within shardex.cli.
 # Only the module of the invoked command is imported, which keeps start-up short.
-COMMANDS: dict[str, str] = {
+COMMANDS = {
+    "up": "up:run_local_cluster",
+    "demo": "demo:run_demo",
+    "chat": "chat:run_chat",
+    "status": "status:show_status",
+    "balance": "status:show_balance",
+    "join": "roles:join_cooperative",
+    "join-many": "up:run_member_group",
+    "init": "setup:initialize_cooperative",
+    "provision": "setup:provision_service",
+    "coordinator": "roles:run_coordinator",
+    "gateway": "roles:run_gateway",
+    "replica": "roles:run_replica",
+    "member": "roles:run_member",
+    "invite": "administration:create_invitations",
+    "revoke": "administration:revoke_subject",
+    "configure": "administration:configure_cooperative",
+    "service": "administration:service_app",
+    "api-key": "keys:api_key_app",
+    "publisher-key": "keys:publisher_key_app",
     "store": "store:app",
+    "cache": "cache:app",
 }
 
 

@@ -5,15 +5,21 @@ key give the same manifest, so a second run resumes the upload.
 """
 
 import asyncio
+import contextlib
+import functools
 import logging
 import threading
 from collections.abc import Callable
 from pathlib import Path
 from typing import Literal
 
+from shardex.cache.external_shard import ExternalShard
+from shardex.cache.layout import get_shard_keys
+from shardex.cache.shard_cache import ShardCache
 from shardex.clock import get_monotonic_s
 from shardex.errors import OverloadedError, UnavailableError, VerificationError
 from shardex.manifest.schema import VerifiedManifest
+from shardex.model.packed_file import PackedFile
 from shardex.model.packing import PackedModel, PackingOptions, pack_model
 from shardex.node.messages import PublishManifest
 from shardex.node.replication import ListReplicas, ReplicateModel, ReplicationStatus
@@ -43,13 +49,19 @@ async def publish_model(
     packed = await _pack_in_thread(node, directory, name, options, on_progress)
     manifest = packed.manifest
     node.trust.require(manifest)
-    await asyncio.to_thread(_copy_to_cache, node, packed)
+    shards = _attach_shards(node.cache, packed)
+
+    def report_upload(verified_bytes: int, total_bytes: int) -> None:
+        if not all(shard.is_source_intact for shard in shards):
+            raise VerificationError(f"a file in {directory} changed while it was being published")
+        on_progress("uploading", verified_bytes, total_bytes)
+
     await node.swarm.fetch(manifest, manifest.content.files)
-    upload = _Upload(node, manifest)
     try:
-        await upload.wait_until_durable(on_progress)
+        with contextlib.closing(_Upload(node, manifest)) as upload:
+            await upload.wait_until_durable(report_upload)
     finally:
-        upload.close()
+        node.swarm.release(manifest.manifest_id, manifest.content.files)
     await node.call_coordinator(PublishManifest(manifest.signed))
     return manifest
 
@@ -71,18 +83,19 @@ async def _pack_in_thread(
         is_cancelled.set()
 
 
-def _copy_to_cache(node: Node, packed: PackedModel) -> None:
-    chunk_size_bytes = packed.manifest.content.chunk_size_bytes
+def _attach_shards(cache: ShardCache, packed: PackedModel) -> list[ExternalShard]:
+    shards = []
     for entry in packed.manifest.content.files:
-        start = 0
-        for shard in entry.shards:
-            stop = start + shard.size_bytes
-            with node.cache.create_writer(chunk_size_bytes) as writer:
-                for offset in range(start, stop, chunk_size_bytes):
-                    writer.write(packed.files[entry.path].read(offset, min(chunk_size_bytes, stop - offset)))
-                if writer.commit() != shard:
-                    raise VerificationError(f"the source of {entry.path} changed while it was being published")
-            start = stop
+        offset = 0
+        for key in get_shard_keys(packed.manifest, entry):
+            read_into = functools.partial(_read_shard, packed.files[entry.path], offset)
+            shards.append(cache.attach_shard(key, b"".join(packed.leaves[key.root]), read_into))
+            offset += key.size_bytes
+    return shards
+
+
+def _read_shard(file: PackedFile, shard_offset: int, buffer: memoryview, offset: int) -> None:
+    file.read_into(buffer, shard_offset + offset)
 
 
 class _Upload:
@@ -93,14 +106,14 @@ class _Upload:
         self._manifest = manifest
         self._connections: dict[NodeAddress, Connection] = {}
 
-    async def wait_until_durable(self, on_progress: PublishingCallback) -> None:
+    async def wait_until_durable(self, on_progress: Callable[[int, int], None]) -> None:
         """Wait until every reachable replica holds its share, and every file is on at least one of them."""
         max_verified_bytes, deadline_s = 0, get_monotonic_s() + STALL_TIMEOUT_S
         while True:
             statuses, errors = await self._poll_replicas()
             verified_bytes = sum(status.verified_bytes for status in statuses)
             total_bytes = sum(status.total_bytes for status in statuses)
-            on_progress("uploading", verified_bytes, total_bytes)
+            on_progress(verified_bytes, total_bytes)
             durable_paths = {path for status in statuses for path in status.durable_paths}
             missing_paths = [file.path for file in self._manifest.content.files if file.path not in durable_paths]
             if not missing_paths and all(status.is_complete for status in statuses):

@@ -22,23 +22,21 @@ logger = logging.getLogger(__name__)
 MAX_UPLOAD_COUNT = 256  # Models that are being uploaded and are not yet registered.
 UPLOAD_EXPIRY_S = 600.0
 RECONCILE_INTERVAL_S = 0.5
-# Serving evicts a shard that fails its hash, so every file is checked for completeness at this interval.
-REPAIR_INTERVAL_S = 30.0
 _RETRY_DELAY_S = 1.0
 _REPLY_DELAY_S = 1.0
 
 
 class _SeededFile:
-    """Fetches one file until it is durable, and again whenever a shard of it is lost."""
+    """Fetches one file until it is durable. From then on the swarm serves and repairs it."""
 
     def __init__(self, node: Node, manifest: VerifiedManifest, file: FileEntry) -> None:
         self.file = file
         self.verified_bytes = 0
         self.is_durable = asyncio.Event()
         self.overload_error: OverloadedError | None = None
-        self.task = start_task(self._keep_complete(node, manifest))
+        self.task = start_task(self._fetch_until_durable(node, manifest))
 
-    async def _keep_complete(self, node: Node, manifest: VerifiedManifest) -> None:
+    async def _fetch_until_durable(self, node: Node, manifest: VerifiedManifest) -> None:
         while True:
             try:
                 await node.swarm.fetch(manifest, [self.file], self._record_progress)
@@ -46,13 +44,12 @@ class _SeededFile:
                 return
             except UnavailableError as error:
                 logger.warning("cannot fetch %s of %s: %s", self.file.path, manifest.content.name, error)
-                self.is_durable.clear()
                 self.overload_error = error if isinstance(error, OverloadedError) else None
                 await asyncio.sleep(_RETRY_DELAY_S)
             else:
                 self.verified_bytes, self.overload_error = self.file.size_bytes, None
                 self.is_durable.set()
-                await asyncio.sleep(REPAIR_INTERVAL_S)
+                return
 
     def _record_progress(self, progress: Progress) -> None:
         self.verified_bytes = progress.verified_bytes
