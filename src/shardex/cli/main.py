@@ -23,6 +23,7 @@ COMMANDS = {
     "gateway": "roles:run_gateway",
     "replica": "roles:run_replica",
     "member": "roles:run_member",
+    "selftest": "selftest:run_selftest",
     "invite": "administration:create_invitations",
     "revoke": "administration:revoke_subject",
     "configure": "administration:configure_cooperative",
@@ -30,6 +31,7 @@ COMMANDS = {
     "api-key": "keys:api_key_app",
     "publisher-key": "keys:publisher_key_app",
     "store": "store:app",
+    "bench": "bench:app",
     "cache": "cache:app",
 }
 

@@ -16,7 +16,13 @@ ClusterOption = Annotated[
 DataDirectoryOption = Annotated[
     Path, typer.Option("--data-dir", envvar="SHARDEX_DATA_DIR", metavar="DIR", help="The data directory.")
 ]
+ApiKeyOption = Annotated[
+    str | None, typer.Option("--api-key", envvar="SHARDEX_API_KEY", help="Default: the key in the cluster file.")
+]
 JsonOption = Annotated[bool, typer.Option("--json", help="Print JSON.")]
+SetOption = Annotated[
+    list[str] | None, typer.Option("--set", metavar="KEY=VALUE", help="A node configuration key; repeatable.")
+]
 
 
 def run_async(coroutine: Coroutine[Any, Any, ResultT]) -> ResultT:

@@ -51,6 +51,7 @@ class NodeConfig(Struct, frozen=True, kw_only=True, omit_defaults=True):
     cell: Annotated[int, Meta(ge=0)] = 0
     api_host: str = "127.0.0.1"
     api_port: Port = 8400
+    api_max_open_requests_per_account: PositiveInt = 2048
     api_certificate_file: str = ""  # A certificate chain and its private key in PEM; enables HTTPS.
     api_url: str = ""  # The URL that clients and other gateways use; see `get_api_url`.
     # Relaying every edge hides members' addresses from one another, but costs the gateway every activation.
@@ -131,6 +132,18 @@ def save_config(data_directory: Path, config: NodeConfig) -> None:
     # Every value is a string, number, boolean or array of strings, whose JSON form is also TOML.
     lines = [f"{key} = {json.dumps(value, ensure_ascii=False)}\n" for key, value in msgspec.to_builtins(config).items()]
     write_atomically(data_directory / CONFIG_FILE_NAME, "".join(lines).encode())
+
+
+def update_config(data_directory: Path, role: Role, values: Mapping[str, Any]) -> NodeConfig:
+    """Merge `values` into the node's config.toml; create it, and `data_directory`, if necessary."""
+    saved = read_config_file(data_directory) if (data_directory / CONFIG_FILE_NAME).exists() else {"role": role}
+    if saved.get("role") != role:
+        raise InvalidInputError(f"{data_directory} belongs to role={saved.get('role')}, not role={role}")
+    config = create_config({**saved, **values})
+    if not (data_directory / CONFIG_FILE_NAME).exists() or config != create_config(saved):
+        data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        save_config(data_directory, config)
+    return config
 
 
 def parse_assignments(assignments: list[str]) -> dict[str, str]:

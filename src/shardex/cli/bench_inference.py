@@ -1,0 +1,86 @@
+"""`shardex bench inference`."""
+
+import math
+import secrets
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from shardex.cli.options import ClusterOption, JsonOption, print_json, run_async
+from shardex.cluster.description import read_cluster_file
+from shardex.errors import InvalidInputError, UnavailableError, VerificationError
+from shardex.testing.load import fetch_target_models, run_benchmark
+from shardex.testing.load_client import LoadTarget
+from shardex.testing.load_report import LoadReport
+from shardex.testing.workloads import generate_arrivals, read_trace
+
+DEFAULT_DURATION_S = 30.0
+
+
+def bench_inference(
+    cluster: ClusterOption,
+    workload: Annotated[str | None, typer.Option(help="`short` (the default), `medium` or `full`.")] = None,
+    rate: Annotated[float | None, typer.Option(help="Mean requests per second.")] = None,
+    duration_s: Annotated[float | None, typer.Option("--duration-s", "--duration", help="Default: 30.")] = None,
+    seed: Annotated[int | None, typer.Option(min=0, help="Seeds the workload. Default: random.")] = None,
+    trace: Annotated[Path | None, typer.Option(help="Replay this JSON Lines file instead of a workload.")] = None,
+    model: Annotated[list[str] | None, typer.Option(help="Use only these models, in this order.")] = None,
+    temperature: Annotated[float, typer.Option(min=0, max=2)] = 0.0,
+    verification: Annotated[str, typer.Option(help="`sampled` or `full`.")] = "sampled",
+    network_s_per_token: Annotated[float, typer.Option(min=0, help="Injected network time per token.")] = 0.0,
+    clients: Annotated[int | None, typer.Option(min=1, help="Client processes. Default: one per 1,500/s.")] = None,
+    check_fraction: Annotated[float, typer.Option(min=0, max=1, help="The share of answers to check.")] = 1.0,
+    as_json: JsonOption = False,
+) -> None:
+    """Send requests in open loop, check the answers and report the on-time rate."""
+    if trace and (workload, rate, duration_s, seed) != (None,) * 4:
+        raise InvalidInputError("--trace cannot be combined with --workload, --rate, --duration-s or --seed")
+    description = read_cluster_file(cluster)
+    models = run_async(fetch_target_models(description, model or ()))
+    if trace:
+        arrivals = read_trace(trace, len(models))
+        duration_s = max(1, math.ceil(arrivals[-1].arrival_s))
+    elif rate is None:
+        raise InvalidInputError("give --rate or --trace")
+    else:
+        duration_s = DEFAULT_DURATION_S if duration_s is None else duration_s
+        seed = secrets.randbits(32) if seed is None else seed
+        context_length = min(entry.context_length for entry in models)
+        arrivals = generate_arrivals(workload or "short", rate, duration_s, len(models), context_length, seed)
+    source = trace or f"{workload or 'short'}, seed {seed}"
+    typer.echo(f"Sending {len(arrivals):,} requests ({source}) over {duration_s:g} s", err=True)
+    target = LoadTarget(
+        description.api_urls, description.api_key, models, temperature, verification, network_s_per_token
+    )
+    report = run_benchmark(description, target, arrivals, duration_s, clients, check_fraction)
+    (print_json if as_json else _print_report)(report)
+    if report.wrong_honest_chain_count:
+        raise VerificationError(
+            f"{report.wrong_honest_chain_count} wrong answers came from honest chains,"
+            f" such as request_id={report.wrong_honest_request_ids[0]}"
+        )
+    if not report.completed_count:
+        raise UnavailableError(f"no request completed: {report.error_counts}")
+
+
+def _format_values(values: dict[str, float]) -> str:
+    return ", ".join(f"{name} {value:,.2f}" for name, value in values.items()) or "not measured"
+
+
+def _print_report(report: LoadReport) -> None:
+    lines = {
+        "On time": f"{report.on_time_per_s:,.1f} of {report.offered_per_s:,.1f} requests/s, {report.on_time_share:.2%}",
+        "Requests": f"{report.completed_count:,} completed ({report.late_count:,} late), "
+        f"{report.refused_count:,} refused, {report.failed_count:,} failed",
+        "Answers": f"{report.checked_count:,} checked; wrong: {report.wrong_cheating_chain_count:,} from chains with "
+        f"a cheater, {report.wrong_honest_chain_count:,} from honest chains",
+        "Mean tokens": f"{report.mean_prompt_tokens:.1f} + {report.mean_output_tokens:.1f}",
+        "First token, ms": _format_values(report.first_token_ms),
+        "Per token, ms": _format_values(report.token_interval_ms),
+        "Send delay, ms": _format_values(report.send_delay_ms),
+        "CPU ms/request": f"{_format_values(report.cpu_ms_per_request)}; client {report.client_cpu_ms_per_request:.2f}",
+        "Errors": ", ".join(f"{count:,} x {error}" for error, count in report.error_counts.items()) or "none",
+    }
+    for label, text in lines.items():
+        print(f"{label:<17}{text}")

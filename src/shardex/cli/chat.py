@@ -1,0 +1,84 @@
+"""`shardex chat`."""
+
+import re
+import sys
+from typing import Annotated, Any
+
+import typer
+
+from shardex.cli.options import ApiKeyOption, ClusterOption, run_async
+from shardex.cluster.api_client import ApiClient
+from shardex.cluster.description import read_cluster_file
+from shardex.errors import NotFoundError, UnavailableError
+
+
+def run_chat(
+    cluster: ClusterOption,
+    message: Annotated[str | None, typer.Argument(help="Send this message and exit.")] = None,
+    model: Annotated[str | None, typer.Option(help="Default: the first servable model.")] = None,
+    system: Annotated[str | None, typer.Option(help="A system message.")] = None,
+    max_tokens: Annotated[int, typer.Option(help="The length limit of each reply.")] = 256,
+    temperature: float = 0.7,
+    seed: int | None = None,
+    verification: Annotated[str, typer.Option(help="`sampled` or `full`.")] = "sampled",
+    api_key: ApiKeyOption = None,
+) -> None:
+    """Chat with a model. Without MESSAGE, each line of standard input is a message."""
+    description = read_cluster_file(cluster)
+    parameters: dict[str, Any] = {
+        "model": model,
+        "messages": [{"role": "system", "content": system}] if system else [],
+        "max_tokens": max_tokens,
+        "temperature": temperature,
+        "seed": seed,
+        "verification": verification,
+    }
+
+    async def send_message(content: str) -> None:
+        async with ApiClient(description.api_urls, api_key or description.api_key) as client:
+            parameters["model"] = parameters["model"] or await _find_default_model(client)
+            parameters["messages"].append({"role": "user", "content": content})
+            parameters["messages"].append({"role": "assistant", "content": await _stream_reply(client, parameters)})
+
+    if message is not None:
+        run_async(send_message(message))
+        return
+    while (line := _read_line()) is not None:
+        if line.strip():
+            run_async(send_message(line))
+
+
+def _read_line() -> str | None:
+    try:
+        return input("> " if sys.stdin.isatty() else "")
+    except EOFError:
+        return None
+
+
+async def _find_default_model(client: ApiClient) -> str:
+    models = (await client.get_json("/v1/models"))["data"]
+    if not models:
+        raise NotFoundError("the co-op has no models; `shardex publish` adds one")
+    name: str = next((model for model in models if model["is_servable"]), models[0])["id"]
+    return name
+
+
+async def _stream_reply(client: ApiClient, parameters: dict[str, Any]) -> str:
+    """Print the reply as it arrives, and its cost on standard error. Return its text."""
+    texts = []
+    jobs = None
+    async for event in client.stream_events("/v1/chat/completions", parameters):
+        texts.append(event["choices"][0]["delta"]["content"])
+        typer.echo(remove_control_characters(texts[-1]), nl=False)
+        jobs = event.get("shardex", {}).get("jobs")
+    typer.echo()
+    if jobs is None:
+        raise UnavailableError("the stream ended before its last event")
+    credit = sum(job["credit"] for job in jobs)
+    typer.secho(f"[{parameters['model']}: {len(jobs)} jobs, {credit:,} credit]", dim=True, err=True)
+    return "".join(texts)
+
+
+def remove_control_characters(text: str) -> str:
+    """Strangers compute the text, so it must not reach a terminal as escape sequences."""
+    return re.sub(r"[\x00-\x08\x0b-\x1f\x7f-\x9f]", "", text)

@@ -1,0 +1,95 @@
+"""`shardex status` and `shardex balance`."""
+
+from pathlib import Path
+from typing import Annotated, Any
+from urllib.parse import urlencode
+
+import typer
+from rich.console import Console
+from rich.table import Table
+
+from shardex.cli.options import ApiKeyOption, ClusterOption, JsonOption, print_json, run_async
+from shardex.cluster.api_client import ApiClient
+from shardex.cluster.description import read_cluster_file
+
+_BALANCE_COLUMNS = {
+    "balance": "Balance",
+    "pending_credit": "Pending",
+    "granted_credit": "Granted",
+    "settled_credit": "Earned",
+    "spent_credit": "Spent",
+    "refunded_credit": "Refunded",
+}
+_MAX_PRINTED_COUNT = 10
+
+
+def show_status(cluster: ClusterOption, as_json: JsonOption = False) -> None:
+    """Show the models, members, audits, convictions and revocations of a co-op."""
+    status = run_async(_fetch_report(cluster, "/v1/status"))
+    del status["history"]
+    if as_json:
+        print_json(status)
+        return
+    console = Console(markup=False, highlight=False, emoji=False)
+    table = Table("Model", "State", "Holders per block", "Manifest", box=None, pad_edge=False)
+    for model in status["models"]:
+        state = "servable" if model["is_servable"] else "unavailable"
+        table.add_row(model["id"], state, " ".join(map(str, model["holder_counts"])), model["manifest_id"][:12])
+    console.print(table, "")
+    for label, text in _describe_status(status):
+        console.print(f"{label:<12}{text}", soft_wrap=True)
+
+
+def _describe_status(status: dict[str, Any]) -> list[tuple[str, str]]:
+    lines = [
+        ("Members", ", ".join(f"{count:,} {state}" for state, count in status["member_counts"].items()) or "none"),
+        ("Guarantee", status["guarantee"]["description"]),
+        (
+            "Audits",
+            "{job_count:,} jobs, {replica_check_count:,} replica checks, {screen_count:,} screens, "
+            "{escalation_count:,} escalations; oldest unresolved {oldest_unresolved_s:.1f} s".format(
+                **status["audits"]
+            ),
+        ),
+        (
+            "Credit",
+            "{pending_credit:,} pending, {settled_credit:,} settled, {voided_credit:,} voided".format(
+                **status["credit"]
+            ),
+        ),
+    ]
+    if not status["has_lease"]:
+        lines.append(("Warning", "the gateway has no trust lease, so it refuses requests"))
+    lines += [
+        ("Convicted", "{member_id}: {reason}".format(**conviction))
+        for conviction in status["convictions"][:_MAX_PRINTED_COUNT]
+    ]
+    return lines + [
+        ("Revoked", "{kind} {subject_id}".format(**revocation))
+        for revocation in status["revocations"][:_MAX_PRINTED_COUNT]
+    ]
+
+
+def show_balance(
+    cluster: ClusterOption,
+    account: Annotated[str | None, typer.Argument(help="Another account or member ID; needs the admin key.")] = None,
+    is_all: Annotated[bool, typer.Option("--all", help="Every account; needs the admin key.")] = False,
+    api_key: ApiKeyOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Show the credit of the API key's account."""
+    path = "/v1/balances" if is_all else "/v1/balance" + (f"?{urlencode({'account_id': account})}" if account else "")
+    report = run_async(_fetch_report(cluster, path, api_key, is_admin=is_all or account is not None))
+    if as_json:
+        print_json(report)
+        return
+    print("".join(f"{heading:>18}" for heading in _BALANCE_COLUMNS.values()), " Account")
+    for balance in report["data"] if is_all else [report]:
+        print("".join(f"{balance[field]:>18,}" for field in _BALANCE_COLUMNS), "", balance["account_id"])
+
+
+async def _fetch_report(cluster: Path, path: str, api_key: str | None = None, is_admin: bool = False) -> Any:
+    description = read_cluster_file(cluster)
+    default_key = (description.admin_key if is_admin else "") or description.api_key
+    async with ApiClient(description.api_urls, api_key or default_key) as client:
+        return await client.get_json(path)

@@ -1,0 +1,80 @@
+"""A client of a co-op's HTTP API, for commands and tests."""
+
+from collections.abc import AsyncIterator, Mapping, Sequence
+from contextlib import asynccontextmanager
+from typing import Any, Self
+
+import aiohttp
+import msgspec
+
+from shardex.errors import InvalidInputError, ShardexError, UnavailableError
+
+CONNECT_TIMEOUT_S = 5.0
+READ_TIMEOUT_S = 300.0
+
+
+class ApiError(ShardexError):
+    """The gateway answered with an error. `status` is 200 if a stream had already begun."""
+
+    def __init__(self, status: int, body: Mapping[str, Any]) -> None:
+        self.status = status
+        self.code: str = body["error"]["code"]
+        super().__init__(f"{body['error']['message']} (HTTP {status}, {self.code})")
+
+
+class ApiClient:
+    """Sends each request to the first of `api_urls` that accepts a connection. An async context manager."""
+
+    def __init__(self, api_urls: Sequence[str], api_key: str) -> None:
+        if not api_urls:
+            raise InvalidInputError("the cluster file has no api_urls")
+        self._api_urls = api_urls
+        self._session = aiohttp.ClientSession(
+            headers={"Authorization": f"Bearer {api_key}"},
+            timeout=aiohttp.ClientTimeout(connect=CONNECT_TIMEOUT_S, sock_read=READ_TIMEOUT_S),
+        )
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *exception_info: object) -> None:
+        await self._session.close()
+
+    async def get_json(self, path: str) -> Any:
+        async with self._open_response("GET", path) as response:
+            return await response.json(loads=msgspec.json.decode)
+
+    async def post_json(self, path: str, body: Mapping[str, Any]) -> Any:
+        async with self._open_response("POST", path, body) as response:
+            return await response.json(loads=msgspec.json.decode)
+
+    async def stream_events(self, path: str, body: Mapping[str, Any]) -> AsyncIterator[Any]:
+        """Post `body` with `stream` set, and yield the events."""
+        async with self._open_response("POST", path, {**body, "stream": True}) as response:
+            async for line in response.content:
+                if line.startswith(b"data: {"):
+                    event = msgspec.json.decode(line.removeprefix(b"data: "))
+                    if "error" in event:
+                        raise ApiError(response.status, event)
+                    yield event
+
+    @asynccontextmanager
+    async def _open_response(
+        self, method: str, path: str, body: Mapping[str, Any] | None = None
+    ) -> AsyncIterator[aiohttp.ClientResponse]:
+        try:
+            async with await self._send_request(method, path, body) as response:
+                if response.status != 200:
+                    raise ApiError(response.status, await response.json())
+                yield response
+        except aiohttp.ClientError as error:
+            raise UnavailableError(f"{method} {path} failed: {error}") from None
+
+    async def _send_request(self, method: str, path: str, body: Mapping[str, Any] | None) -> aiohttp.ClientResponse:
+        failures = []
+        for url in self._api_urls:
+            try:
+                return await self._session.request(method, url + path, json=body)
+            except (aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError) as error:
+                failures.append(str(error))
+        raise UnavailableError(f"no gateway is reachable: {'; '.join(failures)}")

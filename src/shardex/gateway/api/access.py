@@ -1,0 +1,107 @@
+"""Authentication, request bodies, and the limits that keep one account from exhausting a gateway."""
+
+import asyncio
+from collections import Counter, defaultdict
+
+from aiohttp import web
+
+from shardex.clock import get_monotonic_s
+from shardex.errors import InvalidInputError, OverloadedError, TooLargeError, UnauthorizedError
+from shardex.gateway.api.errors import BodyTimeoutError, ForbiddenError
+from shardex.gateway.api.parameters import MAX_BODY_SIZE_BYTES
+from shardex.registry.access import find_api_key
+from shardex.registry.records import ApiKeyRecord
+from shardex.registry.registry import Registry
+
+BODY_TIMEOUT_S = 30.0
+MAX_RUNNING_QUERY_COUNT = 8
+CONTENTION_DURATION_S = 3.0  # Longer than Retry-After.
+
+
+def authenticate_request(registry: Registry, request: web.Request) -> ApiKeyRecord:
+    scheme, _, api_key = request.headers.get("Authorization", "").partition(" ")
+    if scheme.lower() != "bearer":
+        raise UnauthorizedError("the request needs the header `Authorization: Bearer KEY`")
+    if (caller := find_api_key(registry, api_key.strip())) is None:
+        raise UnauthorizedError("the API key is unknown to this co-op")
+    return caller
+
+
+def require_admin(caller: ApiKeyRecord) -> None:
+    if not caller.is_admin:
+        raise ForbiddenError(f"account_id={caller.account_id} is not an admin; this request needs an admin key")
+
+
+async def read_body(request: web.Request) -> bytes:
+    if "Content-Encoding" in request.headers:
+        raise InvalidInputError("Content-Encoding is not supported")
+    try:
+        if (request.content_length or 0) > MAX_BODY_SIZE_BYTES:
+            raise web.HTTPRequestEntityTooLarge(MAX_BODY_SIZE_BYTES, request.content_length or 0)
+        if request.content.is_eof():  # The usual case, which needs no timer.
+            return await request.read()
+        async with asyncio.timeout(BODY_TIMEOUT_S):
+            return await request.read()
+    except web.HTTPRequestEntityTooLarge:
+        raise TooLargeError(f"the request body exceeds {MAX_BODY_SIZE_BYTES} bytes") from None
+    except web.RequestPayloadError as error:
+        raise InvalidInputError(f"the request body is malformed: {error}") from None
+    except TimeoutError:
+        raise BodyTimeoutError(f"the request body did not arrive within {BODY_TIMEOUT_S:g} s") from None
+
+
+class AccountLimiter:
+    """Bounds the open HTTP requests of each account. Keys of one account share its limit."""
+
+    def __init__(self, max_open_count: int) -> None:
+        self.open_count = 0
+        self._max_open_count = max_open_count
+        self._open_counts = Counter[str]()
+        # Queries read the store, which every gateway shares, so an account's queries take turns.
+        self.query_semaphores: defaultdict[str, asyncio.Semaphore] = defaultdict(
+            lambda: asyncio.Semaphore(MAX_RUNNING_QUERY_COUNT)
+        )
+
+    def acquire(self, account_id: str) -> None:
+        if self._open_counts[account_id] >= self._max_open_count:
+            raise OverloadedError(f"account_id={account_id} has {self._max_open_count} open requests at this gateway")
+        self._open_counts[account_id] += 1
+        self.open_count += 1
+
+    def release(self, account_id: str) -> None:
+        _decrement_count(self._open_counts, account_id)
+        self.open_count -= 1
+
+
+class FairShare:
+    """Divides an overloaded model among accounts.
+
+    When the engine refuses an account that holds less than an equal share of a model's running generations, every
+    account is held to that share for CONTENTION_DURATION_S, so the refused account's retry finds capacity.
+    """
+
+    def __init__(self) -> None:
+        self._running_counts: defaultdict[str, Counter[str]] = defaultdict(Counter)  # By manifest ID and account.
+        self._shares: dict[str, tuple[float, int]] = {}  # Expiry time and share, by manifest ID.
+
+    def acquire(self, manifest_id: str, account_id: str) -> None:
+        counts = self._running_counts[manifest_id]
+        if manifest_id in self._shares:
+            expiry_s, share = self._shares[manifest_id]
+            if get_monotonic_s() >= expiry_s:
+                del self._shares[manifest_id]
+            elif counts[account_id] >= share:
+                raise OverloadedError(f"the model is overloaded and account_id={account_id} is at its share of {share}")
+        counts[account_id] += 1
+
+    def release(self, manifest_id: str, account_id: str, is_refused: bool) -> None:
+        counts = self._running_counts[manifest_id]
+        if is_refused and len(counts) > 1 and counts[account_id] <= (share := counts.total() // len(counts)):
+            self._shares[manifest_id] = (get_monotonic_s() + CONTENTION_DURATION_S, share)
+        _decrement_count(counts, account_id)
+
+
+def _decrement_count(counts: Counter[str], key: str) -> None:
+    counts[key] -= 1
+    if not counts[key]:
+        del counts[key]

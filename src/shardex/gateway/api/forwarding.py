@@ -1,0 +1,85 @@
+"""Forwards a completion request to a gateway of a cell that has the model."""
+
+import logging
+import random
+import ssl
+
+import aiohttp
+from aiohttp import web
+
+from shardex.errors import UnavailableError
+from shardex.gateway.api.coverage import Coverage
+from shardex.gateway.api.errors import encode_error
+from shardex.gateway.api.responses import STREAM_HEADERS, frame_event
+from shardex.manifest.schema import VerifiedManifest
+from shardex.node.runtime import Node
+from shardex.trust.identity import Role
+
+logger = logging.getLogger(__name__)
+
+FORWARDED_HEADER = "Shardex-Forwarded"  # A request is forwarded at most once.
+MAX_ATTEMPT_COUNT = 3
+CONNECT_TIMEOUT_S = 1.0
+READ_TIMEOUT_S = 300.0
+
+
+class Forwarder:
+    def __init__(self, node: Node, coverage: Coverage) -> None:
+        self.forwarded_count = 0
+        self._node = node
+        self._coverage = coverage
+        tls_context = ssl.create_default_context()
+        if node.config.api_certificate_file:  # Lets gateways share a self-signed certificate or a private authority.
+            tls_context.load_verify_locations(node.config.api_certificate_file)
+        self._session = aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(limit=0, ssl=tls_context),
+            cookie_jar=aiohttp.DummyCookieJar(),
+            timeout=aiohttp.ClientTimeout(connect=CONNECT_TIMEOUT_S, sock_read=READ_TIMEOUT_S),
+        )
+
+    def list_target_urls(self, manifest: VerifiedManifest) -> list[str]:
+        cells = self._coverage.find_cells(manifest) - {self._node.config.cell}
+        return [gateway.api_url for gateway in self._node.registry.list_services(Role.GATEWAY) if gateway.cell in cells]
+
+    async def forward_request(
+        self, request: web.Request, body: bytes, manifest: VerifiedManifest
+    ) -> web.StreamResponse | None:
+        """Return the other gateway's response, or None if none could be reached."""
+        if FORWARDED_HEADER in request.headers:
+            return None
+        urls = self.list_target_urls(manifest)
+        headers = {"Authorization": request.headers["Authorization"], FORWARDED_HEADER: self._node.node_id}
+        for url in random.sample(urls, min(len(urls), MAX_ATTEMPT_COUNT)):
+            try:
+                async with self._session.post(url + request.path, data=body, headers=headers) as upstream:
+                    self.forwarded_count += 1
+                    return await _relay_response(request, upstream)
+            except (aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError) as error:
+                logger.debug("cannot forward to %s: %s", url, error)  # Nothing was sent, so a retry cannot pay twice.
+            except aiohttp.ClientError as error:
+                raise _create_lost_gateway_error(error) from None
+        return None
+
+    async def close(self) -> None:
+        await self._session.close()
+
+
+def _create_lost_gateway_error(cause: aiohttp.ClientError) -> UnavailableError:
+    return UnavailableError(f"lost the gateway that serves the model: {type(cause).__name__}")
+
+
+async def _relay_response(request: web.Request, upstream: aiohttp.ClientResponse) -> web.StreamResponse:
+    if upstream.content_type != STREAM_HEADERS["Content-Type"]:
+        headers = {name: upstream.headers[name] for name in ("Content-Type", "Retry-After") if name in upstream.headers}
+        return web.Response(status=upstream.status, body=await upstream.read(), headers=headers)
+    response = web.StreamResponse(headers=STREAM_HEADERS)
+    await response.prepare(request)
+    remainder = b""
+    try:
+        async for received in upstream.content.iter_any():
+            # Only whole events are relayed, so that an error event can follow at any time.
+            events, separator, remainder = (remainder + received).rpartition(b"\n\n")
+            await response.write(events + separator)
+    except aiohttp.ClientError as error:
+        await response.write(frame_event(encode_error(_create_lost_gateway_error(error))))
+    return response

@@ -1,0 +1,158 @@
+"""The routes that report on requests, members, audits and credit, and those that administer the ledger."""
+
+from typing import Annotated, Any
+
+from aiohttp import web
+from msgspec import Meta, Struct
+
+from shardex.accounting.operations import grant_credit, lift_supervision
+from shardex.accounting.reader import LedgerReader
+from shardex.audit.draw import AuditEpoch
+from shardex.errors import NotFoundError
+from shardex.gateway.api.access import read_body, require_admin
+from shardex.gateway.api.parameters import parse_body
+from shardex.gateway.api.responses import create_json_response
+from shardex.gateway.api.shared_query import SharedQuery
+from shardex.gateway.epochs import list_epochs
+from shardex.ledger.views import MemberView
+from shardex.registry.records import ApiKeyRecord, MemberRecord
+from shardex.registry.registry import Registry
+from shardex.trust.identity import Role
+
+MAX_TAINTED_REQUEST_COUNT = 100_000
+MAX_EPOCH_COUNT = 256
+
+
+class _Grant(Struct, forbid_unknown_fields=True):
+    account_id: Annotated[str, Meta(min_length=1, max_length=128)]
+    credit: Annotated[int, Meta(ge=1)]
+    grant_id: Annotated[str, Meta(min_length=1, max_length=128)] | None = None
+
+
+class LedgerRoutes:
+    def __init__(self, registry: Registry, reader: LedgerReader, gateway_id: str) -> None:
+        self._gateway_id = gateway_id
+        self._registry = registry
+        self._reader = reader
+        self.members_query = SharedQuery(self._describe_members)
+        self.audits_query = SharedQuery(reader.get_audit_totals)
+
+    async def get_request(self, request: web.Request, caller: ApiKeyRecord) -> web.Response:
+        """Another account's request gets the same answer as one that does not exist."""
+        request_id = request.match_info["id"]
+        try:
+            view = await self._reader.get_request(request_id)
+        except NotFoundError:
+            view = None
+        if view is None or not (caller.is_admin or view.account_id == caller.account_id):
+            raise NotFoundError(f"request_id={request_id!r} is not a recorded request of this account")
+        return create_json_response({"id": request_id, "jobs": view.jobs, "tainted": view.tainted})
+
+    async def list_members(self, request: web.Request, caller: ApiKeyRecord) -> web.Response:
+        return create_json_response({"data": await self.members_query.get_result()})
+
+    async def get_audits(self, request: web.Request, caller: ApiKeyRecord) -> web.Response:
+        return create_json_response(await self.audits_query.get_result())
+
+    async def list_epochs(self, request: web.Request, caller: ApiKeyRecord) -> web.Response:
+        gateway_ids = [gateway.address.node_id for gateway in self._registry.list_services(Role.GATEWAY)]
+        gateway_id = request.query.get("gateway_id", self._gateway_id)
+        if gateway_id not in (*gateway_ids, self._gateway_id):
+            raise NotFoundError(f"gateway_id={gateway_id!r} is not a gateway of this co-op")
+        epochs = await list_epochs(self._registry.store, gateway_id, MAX_EPOCH_COUNT)
+        return create_json_response(
+            {"gateway_id": gateway_id, "gateway_ids": gateway_ids, "data": list(map(_describe_epoch, epochs))}
+        )
+
+    async def get_balance(self, request: web.Request, caller: ApiKeyRecord) -> web.Response:
+        account_id = request.query.get("account_id", caller.account_id)
+        if account_id != caller.account_id:
+            require_admin(caller)
+        return create_json_response(await self._reader.get_balance(account_id))
+
+    async def list_balances(self, request: web.Request, caller: ApiKeyRecord) -> web.Response:
+        require_admin(caller)
+        return create_json_response({"data": await self._reader.list_balances()})
+
+    async def list_tainted_requests(self, request: web.Request, caller: ApiKeyRecord) -> web.Response:
+        require_admin(caller)
+        requests = await self._reader.list_tainted_requests(self._get_member_id(request), MAX_TAINTED_REQUEST_COUNT + 1)
+        has_more = len(requests) > MAX_TAINTED_REQUEST_COUNT
+        return create_json_response({"data": requests[:MAX_TAINTED_REQUEST_COUNT], "has_more": has_more})
+
+    async def get_evidence(self, request: web.Request, caller: ApiKeyRecord) -> web.Response:
+        """Evidence holds a requester's tokens or activations, so only admins and the convicted member get it."""
+        if request.match_info["id"] != caller.account_id:
+            require_admin(caller)
+        member_id = self._get_member_id(request)
+        return web.Response(
+            body=await self._registry.read_evidence(member_id),
+            content_type="application/octet-stream",
+            headers={"Content-Disposition": f'attachment; filename="{member_id}.evidence"'},
+        )
+
+    async def check_ledger(self, request: web.Request, caller: ApiKeyRecord) -> web.Response:
+        require_admin(caller)
+        return create_json_response(await self._reader.check_conservation())
+
+    async def create_grant(self, request: web.Request, caller: ApiKeyRecord) -> web.Response:
+        require_admin(caller)
+        grant = parse_body(await read_body(request), _Grant)
+        await grant_credit(self._registry.store, grant.account_id, grant.credit, grant.grant_id)
+        return create_json_response(await self._reader.get_balance(grant.account_id))
+
+    async def lift_supervision(self, request: web.Request, caller: ApiKeyRecord) -> web.Response:
+        require_admin(caller)
+        member_id = self._get_member_id(request)
+        await lift_supervision(self._registry.store, member_id)
+        return create_json_response({"id": member_id})
+
+    def _get_member_id(self, request: web.Request) -> str:
+        member_id = request.match_info["id"]
+        if member_id not in self._registry.members.rows and member_id not in self._registry.convictions.rows:
+            raise NotFoundError(f"member_id={member_id!r} is not a member of this co-op")
+        return member_id
+
+    async def _describe_members(self) -> list[dict[str, Any]]:
+        views = await self._reader.list_members()
+        await self._registry.convictions.refresh()  # A member whose credit is voided must show as convicted.
+        no_jobs = MemberView()
+        return [
+            self._describe_member(member_id, member, views.get(member_id, no_jobs))
+            for member_id, member in self._registry.members.rows.items()
+        ]
+
+    def _describe_member(self, member_id: str, member: MemberRecord, view: MemberView) -> dict[str, Any]:
+        manifest = self._registry.get_manifest(member.block.manifest_id) if member.block else None
+        return {
+            "id": member_id,
+            "state": _get_member_state(member, view, member_id in self._registry.convictions.rows),
+            "cell": member.cell,
+            "model": manifest.content.name if manifest else None,
+            "block_index": member.block.block_index if member.block else None,
+            "job_count": view.job_count,
+            "pending_credit": view.pending_credit,
+            "settled_credit": view.settled_credit,
+            "voided_credit": view.voided_credit,
+        }
+
+
+def _describe_epoch(epoch: AuditEpoch) -> dict[str, Any]:
+    return {
+        "id": epoch.epoch_id.hex(),
+        "started_at_s": epoch.started_at_s,
+        "seed_digest": epoch.seed_digest,
+        "seed": epoch.seed.hex() if epoch.is_closed else None,
+        "screen_mode_rates": epoch.screen_mode_rates,
+        "screened_blocks": epoch.screened_blocks,
+    }
+
+
+def _get_member_state(member: MemberRecord, view: MemberView, is_convicted: bool) -> str:
+    if is_convicted:
+        return "convicted"
+    if not member.is_online:
+        return "offline"
+    if view.is_supervised:
+        return "supervised"
+    return "active" if member.block in member.admitted_blocks else "joining"

@@ -1,0 +1,72 @@
+"""Tokenizes prompts and checks them against a model's limits."""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+
+from shardex.errors import InvalidInputError
+from shardex.gateway.api.parameters import (
+    DEFAULT_CHAT_MAX_TOKENS,
+    DEFAULT_COMPLETION_MAX_TOKENS,
+    ChatParameters,
+    CompletionParameters,
+)
+from shardex.gateway.request import MAX_FULLY_VERIFIED_TOKEN_COUNT
+from shardex.manifest.schema import Architecture
+from shardex.model.tokenizer import ModelTokenizer
+
+MAX_INLINE_TEXT_LENGTH = 512  # Tokenizing this much costs about as much as handing it to a thread.
+THREAD_COUNT = 2
+
+
+class PromptEncoder:
+    """Runs slow tokenization in threads. An account gets one at a time, so its large prompts delay only itself."""
+
+    def __init__(self) -> None:
+        self._executor = ThreadPoolExecutor(THREAD_COUNT, "tokenizer")
+        self._locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
+
+    async def encode_prompt(
+        self, parameters: ChatParameters | CompletionParameters, tokenizer: ModelTokenizer, account_id: str
+    ) -> list[int]:
+        if isinstance(parameters, ChatParameters):
+            messages = [message.convert_for_template() for message in parameters.messages]
+            return await self._run_in_thread(account_id, lambda: tokenizer.encode_chat(messages))
+        prompt = parameters.get_prompt()
+        if isinstance(prompt, list):
+            return prompt
+        if len(prompt) <= MAX_INLINE_TEXT_LENGTH:
+            return tokenizer.encode_text(prompt)
+        return await self._run_in_thread(account_id, lambda: tokenizer.encode_text(prompt))
+
+    def close(self) -> None:
+        self._executor.shutdown(wait=False, cancel_futures=True)
+
+    async def _run_in_thread(self, account_id: str, encode: Callable[[], list[int]]) -> list[int]:
+        async with self._locks[account_id]:
+            return await asyncio.get_running_loop().run_in_executor(self._executor, encode)
+
+
+def check_token_ids(token_ids: list[int], architecture: Architecture) -> None:
+    if not token_ids:
+        raise InvalidInputError("`prompt` is empty")
+    for token_id in (min(token_ids), max(token_ids)):
+        if not 0 <= token_id < architecture.vocabulary_size:
+            raise InvalidInputError(f"`prompt` holds token ID {token_id}, outside [0, {architecture.vocabulary_size})")
+
+
+def resolve_max_tokens(
+    parameters: ChatParameters | CompletionParameters, prompt_token_count: int, architecture: Architecture
+) -> int:
+    """Return `max_tokens`, or its default, after checking that it fits beside the prompt."""
+    limit, limit_name = architecture.context_length, "the model's context length"
+    if parameters.verification == "full" and limit > MAX_FULLY_VERIFIED_TOKEN_COUNT:
+        limit, limit_name = MAX_FULLY_VERIFIED_TOKEN_COUNT, "the limit of full verification"
+    default = DEFAULT_CHAT_MAX_TOKENS if isinstance(parameters, ChatParameters) else DEFAULT_COMPLETION_MAX_TOKENS
+    max_tokens = parameters.max_tokens or max(1, min(default, limit - prompt_token_count))
+    if prompt_token_count + max_tokens > limit:
+        raise InvalidInputError(
+            f"{prompt_token_count} prompt tokens and max_tokens={max_tokens} exceed {limit_name}, {limit} tokens"
+        )
+    return max_tokens

@@ -1,0 +1,206 @@
+"""The HTTP server and its routing table."""
+
+import contextlib
+import ssl
+from collections.abc import AsyncIterator, Awaitable, Callable
+from importlib import resources
+from typing import NoReturn
+
+from aiohttp import web
+from aiohttp.typedefs import Handler
+from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
+
+from shardex.accounting.reader import LedgerReader
+from shardex.errors import InvalidInputError, NotFoundError, UnavailableError
+from shardex.gateway.api.access import AccountLimiter, authenticate_request
+from shardex.gateway.api.completions import CompletionRoutes
+from shardex.gateway.api.coverage import Coverage
+from shardex.gateway.api.errors import create_error_response
+from shardex.gateway.api.forwarding import Forwarder
+from shardex.gateway.api.ledger_routes import LedgerRoutes
+from shardex.gateway.api.metrics import ApiMetrics
+from shardex.gateway.api.model_routes import ModelRoutes
+from shardex.gateway.api.parameters import MAX_BODY_SIZE_BYTES
+from shardex.gateway.api.responses import create_json_response
+from shardex.gateway.api.status_route import StatusRoute
+from shardex.gateway.api.tokenizer_cache import TokenizerCache
+from shardex.gateway.engine import Engine
+from shardex.node.config import NodeConfig
+from shardex.node.runtime import Node
+from shardex.registry.records import ApiKeyRecord
+from shardex.tasks import run_periodically
+
+REFRESH_INTERVAL_S = 0.5
+REFRESHES_PER_HISTORY_POINT = 4
+LISTEN_BACKLOG = 4096
+KEEPALIVE_TIMEOUT_S = 120.0
+DRAIN_TIMEOUT_S = 5.0
+
+_STATIC_FILES = {
+    "/": ("index.html", "text/html"),
+    "/status.css": ("status.css", "text/css"),
+    "/status.js": ("status.js", "text/javascript"),
+    "/charts.js": ("charts.js", "text/javascript"),
+    "/chat.js": ("chat.js", "text/javascript"),
+    "/common.js": ("common.js", "text/javascript"),
+}
+_STATIC_HEADERS = {
+    "Content-Security-Policy": "default-src 'self'; img-src data:; frame-ancestors 'none'; base-uri 'none'",
+    "X-Content-Type-Options": "nosniff",
+    "Cache-Control": "no-cache",
+}
+
+_KeyedHandler = Callable[[web.Request, ApiKeyRecord], Awaitable[web.StreamResponse]]
+
+
+class Api:
+    def __init__(self, node: Node, engine: Engine, ledger_reader: LedgerReader) -> None:
+        self._node = node
+        self._metrics = metrics = ApiMetrics()
+        self._limiter = AccountLimiter(node.config.api_max_open_requests_per_account)
+        self._tokenizers = tokenizers = TokenizerCache(node)
+        self._coverage = Coverage(node.registry)
+        self._forwarder = forwarder = Forwarder(node, self._coverage)
+        self._completions = CompletionRoutes(node, engine, tokenizers, forwarder, metrics)
+        self._models = ModelRoutes(node, engine, tokenizers, self._coverage, forwarder)
+        self._ledger = LedgerRoutes(node.registry, ledger_reader, node.node_id)
+        self._status = StatusRoute(node, self._models, self._ledger, metrics)
+        self._refresh_count = 0
+        node.metrics.add("api_open_requests", "Open authenticated requests.", lambda: self._limiter.open_count)
+        node.metrics.add("api_forwarded_total", "Requests forwarded to other cells.", lambda: forwarder.forwarded_count)
+        metrics.registry.register(node.metrics)
+
+    def create_application(self) -> web.Application:
+        ledger = self._ledger
+        keyed_routes: list[tuple[str, str, _KeyedHandler]] = [
+            ("POST", "/v1/completions", self._completions.create_completion),
+            ("POST", "/v1/chat/completions", self._completions.create_chat_completion),
+            ("GET", "/v1/models", self._models.list_models),
+            ("GET", "/v1/models/{name:.+}", self._models.get_model),
+            ("GET", "/v1/requests/{id}", ledger.get_request),
+            ("GET", "/v1/members", ledger.list_members),
+            ("GET", "/v1/members/{id}/evidence", ledger.get_evidence),
+            ("GET", "/v1/members/{id}/tainted-requests", ledger.list_tainted_requests),
+            ("POST", "/v1/members/{id}/lift-supervision", ledger.lift_supervision),
+            ("GET", "/v1/audits", ledger.get_audits),
+            ("GET", "/v1/audits/epochs", ledger.list_epochs),
+            ("GET", "/v1/balance", ledger.get_balance),
+            ("GET", "/v1/balances", ledger.list_balances),
+            ("POST", "/v1/grants", ledger.create_grant),
+            ("GET", "/v1/ledger", ledger.check_ledger),
+        ]
+        public_routes: list[tuple[str, str, Handler]] = [
+            ("GET", "/v1/status", self._status.get_status),
+            ("GET", "/metrics", self._get_metrics),
+            ("GET", "/healthz", self._get_health),
+            *(("GET", path, _create_static_handler(*file)) for path, file in _STATIC_FILES.items()),
+            ("*", "/{path:.*}", _refuse_unknown_route),
+        ]
+        application = web.Application(client_max_size=MAX_BODY_SIZE_BYTES)
+        routes = [(method, path, self._require_key(handler)) for method, path, handler in keyed_routes] + public_routes
+        application.add_routes(
+            web.route(method, path, self._report_errors(handler)) for method, path, handler in routes
+        )
+        return application
+
+    async def refresh(self) -> None:
+        self._coverage.refresh()
+        self._tokenizers.retain_models(self._node.registry.list_current_manifests())
+        self._refresh_count += 1
+        if self._refresh_count % REFRESHES_PER_HISTORY_POINT == 0:
+            self._metrics.append_history()
+
+    async def close(self) -> None:
+        self._tokenizers.close()
+        self._completions.close()
+        await self._forwarder.close()
+
+    def _require_key(self, handler: _KeyedHandler) -> Handler:
+        async def handle_request(request: web.Request) -> web.StreamResponse:
+            caller = authenticate_request(self._node.registry, request)
+            self._limiter.acquire(caller.account_id)
+            try:
+                if request.method == "POST":
+                    return await handler(request, caller)
+                async with self._limiter.query_semaphores[caller.account_id]:
+                    return await handler(request, caller)
+            finally:
+                self._limiter.release(caller.account_id)
+
+        return handle_request
+
+    def _report_errors(self, handler: Handler) -> Handler:
+        async def handle_request(request: web.Request) -> web.StreamResponse:
+            try:
+                return await handler(request)
+            except Exception as error:
+                response = create_error_response(error)
+                self._metrics.record_error(response.status)
+                return response
+
+        return handle_request
+
+    async def _get_metrics(self, request: web.Request) -> web.Response:
+        return web.Response(body=generate_latest(self._metrics.registry), headers={"Content-Type": CONTENT_TYPE_LATEST})
+
+    async def _get_health(self, request: web.Request) -> web.Response:
+        return create_json_response({"status": "ok", "has_lease": self._node.trust.has_lease})
+
+
+async def _refuse_unknown_route(request: web.Request) -> NoReturn:
+    raise NotFoundError(f"{request.method} {request.path[:200]} is not a route of this API")
+
+
+def _create_static_handler(file_name: str, content_type: str) -> Handler:
+    body = (resources.files("shardex.gateway.api") / "static" / file_name).read_bytes()
+
+    async def get_file(request: web.Request) -> web.Response:
+        return web.Response(body=body, content_type=content_type, charset="utf-8", headers=_STATIC_HEADERS)
+
+    return get_file
+
+
+def _create_tls_context(config: NodeConfig) -> ssl.SSLContext | None:
+    if not config.api_certificate_file:
+        return None
+    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    try:
+        context.load_cert_chain(config.api_certificate_file)
+    except OSError as error:
+        raise InvalidInputError(
+            f"api_certificate_file={config.api_certificate_file} must hold a certificate chain and its key: {error}"
+        ) from None
+    return context
+
+
+@contextlib.asynccontextmanager
+async def serve_api(node: Node, engine: Engine, ledger_reader: LedgerReader) -> AsyncIterator[Api]:
+    """Listen until exit, then give open requests DRAIN_TIMEOUT_S to finish."""
+    config = node.config
+    tls_context = _create_tls_context(config)
+    api = Api(node, engine, ledger_reader)
+    runner = web.AppRunner(
+        api.create_application(),
+        access_log=None,
+        handler_cancellation=True,
+        auto_decompress=False,
+        keepalive_timeout=KEEPALIVE_TIMEOUT_S,
+        shutdown_timeout=DRAIN_TIMEOUT_S,
+    )
+    await runner.setup()
+    try:
+        site = web.TCPSite(runner, config.api_host, config.api_port, ssl_context=tls_context, backlog=LISTEN_BACKLOG)
+        try:
+            await site.start()
+        except OSError as error:
+            raise UnavailableError(f"cannot listen on api_port={config.api_port}: {error}") from None
+        yield api
+    finally:
+        await runner.cleanup()
+        await api.close()
+
+
+async def run_api(node: Node, engine: Engine, ledger_reader: LedgerReader) -> NoReturn:
+    """Serve until cancelled. The engine and the ledger writer must outlive this call, which drains open requests."""
+    async with serve_api(node, engine, ledger_reader) as api:
+        await run_periodically(api.refresh, REFRESH_INTERVAL_S)

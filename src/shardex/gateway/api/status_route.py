@@ -1,0 +1,100 @@
+"""The summary behind the status page and `shardex status`."""
+
+import time
+from collections import Counter
+from typing import Any
+
+import msgspec
+from aiohttp import web
+
+from shardex.audit.rates import MAX_COLLUDING_SHARE, derive_rates
+from shardex.gateway.api.ledger_routes import LedgerRoutes
+from shardex.gateway.api.metrics import ApiMetrics
+from shardex.gateway.api.model_routes import ModelRoutes
+from shardex.gateway.api.shared_query import SharedQuery
+from shardex.node.runtime import Node
+
+MAX_LISTED_COUNT = 200  # Of the newest convictions, and of the newest revocations.
+
+
+class StatusRoute:
+    """GET /v1/status, which needs no key. It discloses nothing about any request or requester."""
+
+    def __init__(self, node: Node, models: ModelRoutes, ledger: LedgerRoutes, metrics: ApiMetrics) -> None:
+        self._node = node
+        self._models = models
+        self._ledger = ledger
+        self._metrics = metrics
+        self._query = SharedQuery(self._encode_status)
+
+    async def get_status(self, request: web.Request) -> web.Response:
+        return web.Response(body=await self._query.get_result(), content_type="application/json")
+
+    async def _encode_status(self) -> bytes:
+        members = await self._ledger.members_query.get_result()
+        audits = await self._ledger.audits_query.get_result()
+        registry = self._node.registry
+        return msgspec.json.encode(
+            {
+                "time_s": time.time(),
+                "gateway_id": self._node.node_id,
+                "cell": self._node.config.cell,
+                "has_lease": self._node.trust.has_lease,
+                "guarantee": self._describe_guarantee(),
+                "models": self._models.describe_models(),
+                "member_counts": Counter(member["state"] for member in members),
+                "credit": {
+                    name: sum(member[name] for member in members)
+                    for name in ("pending_credit", "settled_credit", "voided_credit")
+                },
+                "audits": audits,
+                "conviction_count": len(registry.convictions.rows),
+                "convictions": self._describe_convictions(),
+                "revocations": self._describe_revocations(),
+                "history": list(self._metrics.history),
+            }
+        )
+
+    def _describe_guarantee(self) -> dict[str, Any]:
+        """A budget that permits screens puts the weaker guarantee in force, whichever blocks use them at present."""
+        replica_budget = self._node.registry.get_settings().replica_budget
+        rates = derive_rates(replica_budget)
+        return {
+            "is_unconditional": not rates.uses_screens,
+            "description": "assuming at most a third of a block's screeners collude"
+            if rates.uses_screens
+            else "unconditional",
+            "max_colluding_share": MAX_COLLUDING_SHARE if rates.uses_screens else None,
+            "replica_budget": replica_budget,
+            "replica_rate": rates.replica_rate,
+            "total_rate": rates.total_rate,
+        }
+
+    def _describe_convictions(self) -> list[dict[str, Any]]:
+        convictions = sorted(self._node.registry.convictions.rows.items(), key=lambda item: -item[1].convicted_at_s)
+        return [
+            {
+                "member_id": member_id,
+                "reason": conviction.reason,
+                "convicted_at_s": conviction.convicted_at_s,
+                "has_evidence": bool(conviction.evidence_blob_id),
+            }
+            for member_id, conviction in convictions[:MAX_LISTED_COUNT]
+        ]
+
+    def _describe_revocations(self) -> list[dict[str, Any]]:
+        registry = self._node.registry
+        records = sorted(registry.revocations.rows.values(), key=lambda record: -record.revoked_at_s)
+        return [
+            {
+                "kind": record.revocation.kind,
+                "subject_id": record.revocation.subject_id,
+                "revoked_at_s": record.revoked_at_s,
+                "models": [
+                    name
+                    for name, model in registry.models.rows.items()
+                    if record.revocation.subject_id in (model.manifest_id, model.signer_id)
+                ],
+            }
+            for record in records[:MAX_LISTED_COUNT]
+        ]

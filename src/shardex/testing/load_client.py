@@ -1,0 +1,201 @@
+"""The open-loop HTTP client: it sends each request at its scheduled time, whatever earlier requests do."""
+
+import asyncio
+import sys
+import time
+from collections.abc import Sequence
+from typing import Literal
+
+import aiohttp
+import msgspec
+from msgspec import Struct
+
+from shardex.model.job import Sampling
+from shardex.testing.workloads import Arrival, create_prompt
+
+FIRST_TOKEN_DEADLINE_S = 2.0
+TOKEN_DEADLINE_S = 0.2
+LATE_RESPONSE_TIMEOUT_S = 30.0  # How long after its last deadline a response is abandoned.
+MAX_OPEN_REQUEST_COUNT = 8192  # Per client process; further arrivals fail unsent.
+
+Outcome = Literal["completed", "refused", "failed"]
+
+
+class TargetModel(Struct, frozen=True):
+    name: str
+    vocabulary_size: int
+    context_length: int
+
+
+class LoadTarget(Struct, frozen=True):
+    """Where requests go, and what they all have in common."""
+
+    api_urls: list[str]
+    api_key: str
+    models: list[TargetModel]
+    temperature: float = 0.0
+    verification: str = "sampled"
+    network_s_per_token: float = 0.0  # Injected network time, added to the deadline of every token.
+
+    def get_deadline_s(self, token_index: int) -> float:
+        """Return the time allowed after the scheduled arrival. The stream's end counts as one more token."""
+        return FIRST_TOKEN_DEADLINE_S + token_index * TOKEN_DEADLINE_S + (token_index + 1) * self.network_s_per_token
+
+    def get_sampling(self, arrival: Arrival) -> Sampling:
+        return Sampling(temperature=self.temperature, seed=arrival.seed)
+
+
+class RequestResult(Struct, gc=False):
+    """What the client saw. Times are seconds after the scheduled arrival."""
+
+    arrival: Arrival
+    outcome: Outcome = "failed"
+    error: str = ""
+    is_late: bool = False
+    sent_s: float = 0.0
+    first_token_s: float | None = None
+    ended_s: float = 0.0
+    request_id: str = ""
+    token_ids: tuple[int, ...] = ()
+    member_ids: tuple[str, ...] = ()  # One per job.
+    credit: int = 0
+
+
+class _Choice(Struct, gc=False):
+    token_ids: list[int] = []
+
+
+class _Job(Struct, gc=False):
+    member_id: str
+    credit: int
+
+
+class _Provenance(Struct, gc=False):
+    jobs: list[_Job]
+
+
+class _Error(Struct, gc=False):
+    code: str
+
+
+class _Event(Struct, gc=False):
+    id: str = ""
+    choices: list[_Choice] = []
+    shardex: _Provenance | None = None
+    error: _Error | None = None
+
+
+_event_decoder = msgspec.json.Decoder(_Event)
+
+
+async def send_arrivals(target: LoadTarget, arrivals: Sequence[Arrival]) -> list[RequestResult]:
+    """Send `arrivals`, which are in time order, starting now. Return one result for each, in the same order."""
+    results = [RequestResult(arrival) for arrival in arrivals]
+    open_tasks: set[asyncio.Task[None]] = set()
+    session = aiohttp.ClientSession(
+        connector=aiohttp.TCPConnector(limit=0),
+        cookie_jar=aiohttp.DummyCookieJar(),
+        headers={"Authorization": f"Bearer {target.api_key}", "Content-Type": "application/json"},
+        timeout=aiohttp.ClientTimeout(),
+    )
+    async with session, asyncio.TaskGroup() as task_group:
+        start_s = time.monotonic()
+        for index, result in enumerate(results):
+            scheduled_s = start_s + result.arrival.arrival_s
+            while (delay_s := scheduled_s - time.monotonic()) > 0:
+                await asyncio.sleep(max(delay_s, 0.001))  # uvloop rounds shorter delays to zero.
+            if len(open_tasks) >= MAX_OPEN_REQUEST_COUNT:
+                result.error = "too many open requests in the client"
+                continue
+            task = task_group.create_task(_Exchange(target, result, scheduled_s).run(session, index))
+            open_tasks.add(task)
+            task.add_done_callback(open_tasks.discard)
+    return results
+
+
+class _Exchange:
+    """One streamed request, which fills in its result."""
+
+    def __init__(self, target: LoadTarget, result: RequestResult, scheduled_s: float) -> None:
+        self._target = target
+        self._result = result
+        self._scheduled_s = scheduled_s
+        self._token_ids: list[int] = []
+
+    async def run(self, session: aiohttp.ClientSession, request_index: int) -> None:
+        result = self._result
+        result.sent_s = self._get_elapsed_s()
+        deadline_s = self._target.get_deadline_s(result.arrival.output_tokens)
+        try:
+            async with asyncio.timeout(deadline_s + LATE_RESPONSE_TIMEOUT_S):
+                async with await self._post_request(session, request_index) as response:
+                    await self._read_response(response)
+        except (aiohttp.ClientError, TimeoutError, msgspec.DecodeError) as error:
+            result.outcome, result.error = "failed", type(error).__name__
+        result.token_ids = tuple(self._token_ids)
+        result.ended_s = self._get_elapsed_s()
+        result.is_late |= result.ended_s > deadline_s
+
+    def _get_elapsed_s(self) -> float:
+        return time.monotonic() - self._scheduled_s
+
+    async def _post_request(self, session: aiohttp.ClientSession, request_index: int) -> aiohttp.ClientResponse:
+        """Spread requests over the gateways. Like a load balancer, skip one that refuses the connection."""
+        urls = self._target.api_urls
+        body = self._encode_body()
+        last_index = request_index + len(urls) - 1
+        for index in range(request_index, last_index):
+            try:
+                return await session.post(f"{urls[index % len(urls)]}/v1/completions", data=body)
+            except aiohttp.ClientConnectorError:
+                continue
+        return await session.post(f"{urls[last_index % len(urls)]}/v1/completions", data=body)
+
+    def _encode_body(self) -> bytes:
+        arrival = self._result.arrival
+        model = self._target.models[arrival.model_index]
+        sampling = self._target.get_sampling(arrival)
+        return msgspec.json.encode(
+            {
+                "model": model.name,
+                "prompt": create_prompt(arrival, model.vocabulary_size),
+                "max_tokens": arrival.output_tokens,
+                "temperature": sampling.temperature,
+                "seed": sampling.seed,
+                "verification": self._target.verification,
+                "stream": True,
+                "ignore_eos": True,
+                "return_token_ids": True,
+            }
+        )
+
+    async def _read_response(self, response: aiohttp.ClientResponse) -> None:
+        result = self._result
+        if response.status != 200:
+            error = _event_decoder.decode(await response.read()).error
+            result.outcome = "refused" if response.status in (429, 503) else "failed"
+            result.error = sys.intern(f"HTTP {response.status} {error.code if error else ''}")
+            return
+        result.error = "truncated stream"
+        remainder = b""
+        async for received in response.content.iter_any():
+            *events, remainder = (remainder + received).split(b"\n\n")
+            for event in events:
+                if event.startswith(b"data: {"):
+                    self._handle_event(_event_decoder.decode(event[len(b"data: ") :]))
+
+    def _handle_event(self, event: _Event) -> None:
+        result = self._result
+        result.request_id = event.id or result.request_id
+        if event.choices and event.choices[0].token_ids:
+            elapsed_s = self._get_elapsed_s()
+            if result.first_token_s is None:
+                result.first_token_s = elapsed_s
+            result.is_late |= elapsed_s > self._target.get_deadline_s(len(self._token_ids))
+            self._token_ids += event.choices[0].token_ids
+        if event.error:
+            result.error = f"stream error {event.error.code}"
+        elif event.shardex:
+            result.outcome, result.error = "completed", ""
+            result.member_ids = tuple(sys.intern(job.member_id) for job in event.shardex.jobs)
+            result.credit = sum(job.credit for job in event.shardex.jobs)

@@ -1,0 +1,91 @@
+"""Runs the open-loop client in several processes, and measures the co-op's CPU time meanwhile."""
+
+import contextlib
+import gc
+import multiprocessing
+import resource
+import time
+from collections.abc import Sequence
+from concurrent.futures import ProcessPoolExecutor
+from multiprocessing.synchronize import Barrier
+from typing import NamedTuple
+
+import psutil
+import uvloop
+
+from shardex.cluster.description import NodeDescription
+from shardex.testing.load_client import LoadTarget, RequestResult, send_arrivals
+from shardex.testing.workloads import Arrival
+
+START_TIMEOUT_S = 300.0
+
+# Set in each client process. The clients and their parent meet at it before and after the timed interval.
+_barriers: list[Barrier] = []
+
+
+class LoadRun(NamedTuple):
+    results: list[RequestResult]  # In order of arrival.
+    started_at_s: float  # Unix time.
+    cpu_s_by_role: dict[str, float]
+    unmeasured_node_count: int  # Nodes whose process did not exist for the whole run.
+    client_cpu_s: float
+
+
+def run_load(
+    target: LoadTarget, arrivals: Sequence[Arrival], process_count: int, nodes: Sequence[NodeDescription]
+) -> LoadRun:
+    """Send `arrivals` from `process_count` processes. Blocks until every request has ended."""
+    context = multiprocessing.get_context("spawn")
+    barrier = context.Barrier(process_count + 1)
+    with ProcessPoolExecutor(process_count, context, _initialize_client, (barrier,)) as executor:
+        futures = [
+            executor.submit(_run_client, target, arrivals[index::process_count]) for index in range(process_count)
+        ]
+        for future in futures:
+            future.add_done_callback(lambda done: barrier.abort() if done.exception() else None)
+        cpu_before_s = _read_cpu_times(nodes)
+        barrier.wait(START_TIMEOUT_S)
+        started_at_s = time.time()
+        barrier.wait()
+        cpu_after_s = _read_cpu_times(nodes)
+        outputs = [future.result() for future in futures]
+    measured_nodes = [node for node in nodes if node.pid in cpu_before_s and node.pid in cpu_after_s]
+    cpu_s_by_role: dict[str, float] = {}
+    for node in measured_nodes:
+        elapsed_cpu_s = cpu_after_s[node.pid] - cpu_before_s[node.pid]
+        cpu_s_by_role[node.role] = cpu_s_by_role.get(node.role, 0.0) + elapsed_cpu_s
+    return LoadRun(
+        sorted((result for results, _ in outputs for result in results), key=lambda result: result.arrival.arrival_s),
+        started_at_s,
+        cpu_s_by_role,
+        len(nodes) - len(measured_nodes),
+        sum(cpu_s for _, cpu_s in outputs),
+    )
+
+
+def _read_cpu_times(nodes: Sequence[NodeDescription]) -> dict[int, float]:
+    """Return the CPU seconds of each node that is running, by process ID."""
+    cpu_times_s = {}
+    for node in nodes:
+        with contextlib.suppress(psutil.NoSuchProcess):
+            process = psutil.Process(node.pid)
+            children = process.children() if node.role == "store" else []  # A store node runs etcd as its child.
+            cpu_times_s[node.pid] = sum(sum(each.cpu_times()[:2]) for each in (process, *children))
+    return cpu_times_s
+
+
+def _initialize_client(barrier: Barrier) -> None:
+    _barriers.append(barrier)
+    _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
+    with contextlib.suppress(ValueError):  # macOS reports a hard limit that it does not grant.
+        resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+
+
+def _run_client(target: LoadTarget, arrivals: Sequence[Arrival]) -> tuple[list[RequestResult], float]:
+    gc.freeze()
+    _barriers[0].wait()
+    cpu_before_s = time.process_time()
+    results = uvloop.run(send_arrivals(target, arrivals))
+    cpu_s = time.process_time() - cpu_before_s
+    _barriers[0].wait()
+    return results, cpu_s

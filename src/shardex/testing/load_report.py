@@ -1,0 +1,147 @@
+"""The figures of a load run."""
+
+import math
+from collections import Counter
+from collections.abc import Sequence
+
+import numpy as np
+from msgspec import Struct
+
+from shardex.cluster.description import NodeDescription
+from shardex.testing.load_client import RequestResult
+from shardex.testing.load_processes import LoadRun
+
+_PERCENTILES = {"p50": 50, "p90": 90, "p99": 99, "max": 100}
+
+
+class SecondReport(Struct):
+    """The requests that were scheduled in one second."""
+
+    second: int
+    offered_count: int
+    on_time_count: int
+    refused_count: int
+    failed_count: int
+    first_token_p99_ms: float | None
+
+
+class LoadReport(Struct, kw_only=True):
+    """See docs/benchmarking.md."""
+
+    started_at_s: float
+    duration_s: float
+    offered_count: int
+    completed_count: int
+    on_time_count: int
+    late_count: int
+    refused_count: int
+    failed_count: int
+    checked_count: int
+    wrong_cheating_chain_count: int
+    wrong_honest_chain_count: int
+    wrong_honest_request_ids: list[str]
+    offered_per_s: float
+    on_time_per_s: float
+    on_time_share: float
+    mean_prompt_tokens: float
+    mean_output_tokens: float
+    first_token_ms: dict[str, float]
+    token_interval_ms: dict[str, float]
+    latency_ms: dict[str, float]
+    send_delay_ms: dict[str, float]
+    cpu_ms_per_request: dict[str, float]
+    client_cpu_ms_per_request: float
+    unmeasured_node_count: int
+    error_counts: dict[str, int]
+    series: list[SecondReport]
+
+
+def summarize_run(
+    run: LoadRun,
+    duration_s: float,
+    checked_count: int,
+    wrong_results: Sequence[RequestResult],
+    nodes: Sequence[NodeDescription],
+) -> LoadReport:
+    results = run.results
+    completed = [result for result in results if result.outcome == "completed"]
+    # A member that tampers with chunks computes honestly, so it does not excuse a wrong answer.
+    cheater_ids = {node.id for node in nodes if node.behavior and not node.behavior.startswith("tamper")}
+    wrong_honest = [result for result in wrong_results if cheater_ids.isdisjoint(result.member_ids)]
+    series = _summarize_seconds(results, duration_s, {result.request_id for result in wrong_results})
+    on_time_count = sum(second.on_time_count for second in series)
+    cpu_s_by_role = {**run.cpu_s_by_role, "total": sum(run.cpu_s_by_role.values())}
+    return LoadReport(
+        started_at_s=run.started_at_s,
+        duration_s=duration_s,
+        offered_count=len(results),
+        completed_count=len(completed),
+        on_time_count=on_time_count,
+        late_count=sum(result.is_late for result in completed),
+        refused_count=sum(second.refused_count for second in series),
+        failed_count=sum(second.failed_count for second in series),
+        checked_count=checked_count,
+        wrong_cheating_chain_count=len(wrong_results) - len(wrong_honest),
+        wrong_honest_chain_count=len(wrong_honest),
+        wrong_honest_request_ids=[result.request_id for result in wrong_honest[:100]],
+        offered_per_s=len(results) / duration_s,
+        on_time_per_s=on_time_count / duration_s,
+        on_time_share=on_time_count / len(results),
+        mean_prompt_tokens=sum(result.arrival.prompt_tokens for result in results) / len(results),
+        mean_output_tokens=sum(result.arrival.output_tokens for result in results) / len(results),
+        first_token_ms=_compute_percentiles_ms(_get_first_token_times(results)),
+        token_interval_ms=_compute_percentiles_ms(_get_token_intervals(completed)),
+        latency_ms=_compute_percentiles_ms([result.ended_s for result in completed]),
+        send_delay_ms=_compute_percentiles_ms([result.sent_s for result in results]),
+        cpu_ms_per_request={
+            role: 1000 * cpu_s / len(completed)
+            for role, cpu_s in cpu_s_by_role.items()
+            if completed and run.cpu_s_by_role
+        },
+        client_cpu_ms_per_request=1000 * run.client_cpu_s / len(results),
+        unmeasured_node_count=run.unmeasured_node_count,
+        error_counts=dict(Counter(result.error for result in results if result.error).most_common()),
+        series=series,
+    )
+
+
+def _summarize_seconds(
+    results: Sequence[RequestResult], duration_s: float, wrong_request_ids: set[str]
+) -> list[SecondReport]:
+    groups: list[list[RequestResult]] = [[] for _ in range(math.ceil(duration_s))]
+    for result in results:
+        groups[min(int(result.arrival.arrival_s), len(groups) - 1)].append(result)
+    return [
+        SecondReport(
+            second=second,
+            offered_count=len(group),
+            on_time_count=sum(
+                result.outcome == "completed" and not result.is_late and result.request_id not in wrong_request_ids
+                for result in group
+            ),
+            refused_count=sum(result.outcome == "refused" for result in group),
+            failed_count=sum(result.outcome == "failed" for result in group),
+            first_token_p99_ms=_compute_percentiles_ms(_get_first_token_times(group)).get("p99"),
+        )
+        for second, group in enumerate(groups)
+    ]
+
+
+def _get_first_token_times(results: Sequence[RequestResult]) -> list[float]:
+    return [result.first_token_s for result in results if result.first_token_s is not None]
+
+
+def _get_token_intervals(results: Sequence[RequestResult]) -> list[float]:
+    """Return each request's mean time per token after the first, the commit of its receipts included."""
+    return [
+        (result.ended_s - result.first_token_s) / (len(result.token_ids) - 1)
+        for result in results
+        if result.first_token_s is not None and len(result.token_ids) > 1
+    ]
+
+
+def _compute_percentiles_ms(times_s: Sequence[float]) -> dict[str, float]:
+    if not times_s:
+        return {}
+    values_s = np.percentile(times_s, list(_PERCENTILES.values()), method="higher")
+    return {name: round(1000 * float(value_s), 2) for name, value_s in zip(_PERCENTILES, values_s, strict=True)}
