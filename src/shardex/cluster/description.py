@@ -10,12 +10,14 @@ from shardex.files import write_atomically
 from shardex.trust.identity import Role
 
 CLUSTER_FILE_NAME = "cluster.json"
+PUBLISHER_DIRECTORY_NAME = "publisher"
 
 
 class ModelDescription(Struct):
     name: str
     manifest_id: str
     directory: str  # A Hugging Face model directory.
+    signer_id: str = ""
 
 
 class NodeDescription(Struct):
@@ -34,19 +36,19 @@ class ClusterDescription(Struct):
     models: list[ModelDescription] = []  # Local co-ops only.
     nodes: list[NodeDescription] = []  # Local co-ops only.
     operator_dir: str = ""  # The authority's keys, relative to the file. Administrative commands need it.
+    publisher_dir: str = ""  # A publisher's data directory, relative to the file.
+
+
+def locate_cluster_file(path: Path) -> Path:
+    """Return the absolute path of the file `path`, or of the cluster.json in the directory `path`."""
+    return (path / CLUSTER_FILE_NAME if path.is_dir() else path).absolute()
 
 
 def read_cluster_file(path: Path) -> ClusterDescription:
-    """Read `path`, or the cluster.json in it. The result's `operator_dir` is absolute or empty."""
-    if path.is_dir():
-        path /= CLUSTER_FILE_NAME
     try:
-        description = msgspec.json.decode(path.read_bytes(), type=ClusterDescription)
+        return msgspec.json.decode(locate_cluster_file(path).read_bytes(), type=ClusterDescription)
     except (OSError, msgspec.DecodeError) as error:
         raise InvalidInputError(f"cannot read cluster file {path}: {error}") from None
-    if description.operator_dir:
-        description.operator_dir = str((path.parent / description.operator_dir).resolve())
-    return description
 
 
 def write_cluster_file(path: Path, description: ClusterDescription) -> None:

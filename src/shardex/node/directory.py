@@ -39,10 +39,9 @@ class NodeDirectory:
         self.certificate_path = path / "certificate.pem"
         self.authority_path = path / "authority.pem"
         self.authority_key_path = path / "authority.key"  # Coordinators and operators only.
-        self.store_authority_path = path / "store-authority.pem"  # Trusted roles on etcd only.
-        self.store_certificate_path = path / "store-certificate.pem"
         self.invitation_path = path / "invitation.txt"  # Kept, to enrol again if the certificate expires.
         self.trust_path = path / "trust.msgpack"
+        self.log_path = path / "node.log"  # Used when standard error is not available for logs.
         self.lock_path = path / "node.lock"  # Holds the process ID of the running node.
 
     def create(self) -> None:

@@ -4,21 +4,39 @@ import asyncio
 import logging
 import random
 import time
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Any
 
 from shardex.errors import InvalidInputError, UnavailableError
 from shardex.files import write_atomically
-from shardex.node.config import NodeConfig, parse_address
+from shardex.node.config import NodeConfig, parse_address, update_config
 from shardex.node.directory import NodeDirectory
-from shardex.node.messages import ENROLMENT_DOMAIN, Enrol
+from shardex.node.messages import ENROLMENT_DOMAIN, Enrol, PushRevocations
 from shardex.transport.endpoint import Credentials, Endpoint
-from shardex.transport.messages import NodeAddress
+from shardex.transport.messages import Request, ResponseT
 from shardex.trust.identity import Role
-from shardex.trust.invitation import Invitation, decode_invitation
+from shardex.trust.invitation import decode_invitation
 
 logger = logging.getLogger(__name__)
 
-ENROLMENT_TIMEOUT_S = 30.0
+CALL_TIMEOUT_S = 30.0
 MAX_RETRY_DELAY_S = 5.0
+
+
+def accept_invitation(data_directory: Path, role: Role, invitation_text: str, settings: Mapping[str, Any]) -> str:
+    """Prepare `data_directory` to enrol when its node starts, unless it already has. Return the node's ID."""
+    invitation = decode_invitation(invitation_text)
+    if invitation.role != role:
+        raise InvalidInputError(f"the invitation is for role={invitation.role}, not role={role}")
+    directory = NodeDirectory(data_directory)
+    is_enrolled = directory.read_certificate_expiry_s() > time.time()
+    if is_enrolled and directory.authority_path.read_text() != invitation.authority_pem:
+        raise InvalidInputError(f"{data_directory} belongs to another co-op; choose another --data-dir")
+    update_config(data_directory, role, {"coordinators": invitation.coordinators, **settings})
+    if not is_enrolled:
+        directory.save_invitation(invitation_text)
+    return directory.load_or_create_identity().node_id
 
 
 async def ensure_certificate(directory: NodeDirectory, config: NodeConfig) -> None:
@@ -30,31 +48,38 @@ async def ensure_certificate(directory: NodeDirectory, config: NodeConfig) -> No
                 f"{directory.certificate_path} is absent or expired; run `shardex provision` on the directory again"
             )
         try:
-            await enrol_node(directory, decode_invitation(directory.invitation_path.read_text()), config.coordinators)
+            await enrol_node(directory, config)
         except UnavailableError as error:
             logger.warning("enrolment failed: %s", error)
             await asyncio.sleep(delay_s * random.uniform(0.5, 1.0))
             delay_s = min(2 * delay_s, MAX_RETRY_DELAY_S)
 
 
-async def enrol_node(directory: NodeDirectory, invitation: Invitation, coordinators: tuple[str, ...]) -> None:
-    """Redeem `invitation` at any of `coordinators`, and save the certificate."""
+async def enrol_node(directory: NodeDirectory, config: NodeConfig) -> None:
+    """Redeem the saved invitation, and save the certificate."""
+    invitation = decode_invitation(directory.invitation_path.read_text())
     identity = directory.load_or_create_identity()
     request = Enrol(invitation.secret, identity.node_id, identity.sign(ENROLMENT_DOMAIN, invitation.secret.encode()))
-    addresses: list[NodeAddress] = [*map(parse_address, coordinators), *directory.load_trust().coordinators]
-    endpoint = Endpoint(Credentials(invitation.authority_pem, None))
+    issued = await call_coordinator_once(directory, config, Credentials(invitation.authority_pem, None), request)
+    write_atomically(directory.authority_path, invitation.authority_pem.encode())
+    directory.save_certificate(identity, issued.certificate_pem, issued.expires_at_s)
+
+
+async def call_coordinator_once(
+    directory: NodeDirectory, config: NodeConfig, credentials: Credentials, request: Request[ResponseT]
+) -> ResponseT:
+    """Dial the known coordinators in random order until one answers. This needs no running node."""
+    addresses = [*map(parse_address, config.coordinators), *directory.load_trust().coordinators]
+    endpoint = Endpoint(credentials)
+    endpoint.on_message(PushRevocations, lambda *_: None, Role.COORDINATOR)
     error = UnavailableError("no coordinator is configured")
     try:
         for address in random.sample(addresses, len(addresses)):
             try:
                 connection = await endpoint.connect(address.host, address.port, Role.COORDINATOR)
-                issued = await connection.call(request, ENROLMENT_TIMEOUT_S)
+                return await connection.call(request, CALL_TIMEOUT_S)
             except UnavailableError as call_error:
                 error = call_error
-            else:
-                write_atomically(directory.authority_path, invitation.authority_pem.encode())
-                directory.save_certificate(identity, issued.certificate_pem, issued.expires_at_s)
-                return
     finally:
         endpoint.close()
     raise error

@@ -1,7 +1,6 @@
 """A node's standing connections to coordinators, and the trust lease that it holds through them."""
 
 import asyncio
-import contextlib
 import logging
 import random
 
@@ -17,7 +16,7 @@ from shardex.node.messages import (
     RenewLease,
     RestoreRevocations,
 )
-from shardex.tasks import run_together
+from shardex.tasks import run_together, wait_for_event
 from shardex.transport.connection import Connection
 from shardex.transport.endpoint import Endpoint
 from shardex.transport.messages import NodeAddress, Request, ResponseT
@@ -108,9 +107,8 @@ class CoordinatorLink:
                 self._select_coordinators(is_connected_to_all)
             self._has_connected.clear()
             is_renewed = await self._try_renewal()
-            with contextlib.suppress(TimeoutError):
-                delay_s = RENEWAL_INTERVAL_S if is_renewed else RETRY_DELAY_S
-                await asyncio.wait_for(self._has_connected.wait(), delay_s * random.uniform(0.8, 1.0))
+            delay_s = RENEWAL_INTERVAL_S if is_renewed else RETRY_DELAY_S
+            await wait_for_event(self._has_connected, delay_s * random.uniform(0.8, 1.0))
 
     def _select_coordinators(self, is_connected_to_all: bool) -> None:
         """Dial the first candidates, after moving to the end those that were dialled and do not answer."""

@@ -4,6 +4,7 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
+from shardex.ledger.views import MemberView
 from shardex.manifest.schema import SignedManifest
 from shardex.registry.records import BlockId, Capacity
 from shardex.transport.messages import Message, NodeAddress, Request
@@ -68,6 +69,10 @@ class ResolveModel(Request[str]):
     name: Annotated[str, Meta(max_length=256)]
 
 
+class ListReplicas(Request[list[NodeAddress]]):
+    """Publisher to coordinator."""
+
+
 class PublishManifest(Request[None]):
     """Publisher to coordinator; see Registry.publish."""
 
@@ -75,12 +80,11 @@ class PublishManifest(Request[None]):
 
 
 class Assignment(Struct, array_like=True, frozen=True):
-    revision: int  # Of the member's row. Coordinators' mirrors lag, so a member ignores a lower revision.
-    block: BlockId | None
-    screen_blocks: tuple[BlockId, ...]
-    admitted_blocks: tuple[BlockId, ...]
-    gateways: tuple[NodeAddress, ...]
-    notice: str  # Why the member is not assigned or not admitted; for the volunteer.
+    block: BlockId | None = None
+    screen_blocks: tuple[BlockId, ...] = ()
+    admitted_blocks: tuple[BlockId, ...] = ()
+    gateways: tuple[NodeAddress, ...] = ()
+    notice: str = ""  # Why the member is not assigned or not admitted; for the volunteer.
 
 
 class ReportMember(Request[Assignment]):
@@ -92,3 +96,13 @@ class ReportMember(Request[Assignment]):
 
 class AssignmentChanged(Message):
     """Coordinator to member: send a ReportMember."""
+
+
+class GetMemberCredit(Request[MemberView]):
+    """Member to coordinator: the caller's own jobs and credit, a few seconds old."""
+
+
+class ReplaceMemberApiKey(Request[list[str]]):
+    """Member to coordinator: make this the only API key of the caller's account. Return the API's URLs."""
+
+    key_digest: NodeId  # Digests have the same form as node IDs.

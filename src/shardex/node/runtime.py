@@ -15,16 +15,16 @@ from shardex.manifest.signing import verify_manifest
 from shardex.node.config import NodeConfig, parse_address
 from shardex.node.directory import NodeDirectory, hold_lock
 from shardex.node.enrolment import ensure_certificate
-from shardex.node.link import CALL_TIMEOUT_S, RETRY_DELAY_S, CoordinatorLink
+from shardex.node.link import CALL_TIMEOUT_S, CoordinatorLink
 from shardex.node.messages import GetManifest, IssueAuditCertificate, RenewCertificate, ResolveModel
 from shardex.node.metrics import NodeMetrics
 from shardex.registry.records import ServiceRecord
 from shardex.swarm.limits import TransferLimits
 from shardex.swarm.service import Swarm
-from shardex.tasks import run_periodically, run_together, start_task
+from shardex.tasks import retry_until_available, run_periodically, run_together, start_task
 from shardex.transport.endpoint import Credentials, Endpoint
 from shardex.transport.messages import NodeAddress, Request, ResponseT
-from shardex.trust.identity import Identity, Role
+from shardex.trust.identity import SERVICE_ROLES, Identity, Role
 from shardex.trust.state import TrustState
 
 if TYPE_CHECKING:
@@ -33,7 +33,6 @@ if TYPE_CHECKING:
 
 logger = logging.getLogger(__name__)
 
-SERVICE_ROLES = (Role.GATEWAY, Role.COORDINATOR, Role.REPLICA)
 CERTIFICATE_CHECK_INTERVAL_S = 3600.0
 RENEW_CERTIFICATE_BEFORE_S = 60 * 86400.0
 
@@ -132,16 +131,10 @@ class Node:
 
         if self.config.outbound_only:
             raise InvalidInputError(f"role={self.config.role} cannot be outbound_only")
-        self.store = open_node_store(self.directory, self.config)
+        self.store = open_node_store(self.config, self.data_directory)
         resources.push_async_callback(self.store.close)
         self.registry = Registry(self.store)
-        while True:
-            try:
-                await self.registry.refresh()
-                break
-            except UnavailableError as error:
-                logger.warning("waiting for the store: %s", error)
-                await asyncio.sleep(RETRY_DELAY_S)
+        await retry_until_available(self.registry.refresh)
         self._start_task(self.registry.run())
 
     async def _listen(self) -> None:
@@ -152,16 +145,9 @@ class Node:
         self.address = NodeAddress(self.node_id, host, port)
         if not is_coordinator:
             await self.swarm.listen(config.listen_host, self.address, config.swarm_port)
-        if config.role in SERVICE_ROLES:
-            self._start_task(self._register_service(create_service_record(config, self.address)))
-
-    async def _register_service(self, service: ServiceRecord) -> None:
-        while self.registry.services.rows.get(self.node_id) != service:
-            try:
-                return await self.registry.services.put(self.node_id, service)
-            except UnavailableError as error:
-                logger.warning("cannot register the service: %s", error)
-                await asyncio.sleep(RETRY_DELAY_S)
+        service = create_service_record(config, self.address)
+        if config.role in SERVICE_ROLES and self.registry.services.rows.get(self.node_id) != service:
+            self._start_task(retry_until_available(lambda: self.registry.services.put(self.node_id, service)))
 
     async def _keep_certificate_valid(self) -> None:
         await self.link.wait_for_lease()

@@ -4,7 +4,7 @@ import asyncio
 import time
 from typing import Any, NoReturn
 
-from shardex.errors import InvalidInputError, NotFoundError, RevokedError, UnauthorizedError
+from shardex.errors import NotFoundError, RevokedError, UnauthorizedError
 from shardex.manifest.schema import SignedManifest, VerifiedManifest
 from shardex.manifest.signing import verify_manifest
 from shardex.registry.records import (
@@ -94,9 +94,8 @@ class Registry:
         return [manifest for manifest in manifests if manifest]
 
     def is_revoked(self, model: ModelRecord) -> bool:
-        return (
-            Revocation(RevocationKind.MANIFEST, model.manifest_id).key in self.revocations.rows
-            or Revocation(RevocationKind.SIGNER, model.signer_id).key in self.revocations.rows
+        return self.has_revocation(Revocation(RevocationKind.MANIFEST, model.manifest_id)) or self.has_revocation(
+            Revocation(RevocationKind.SIGNER, model.signer_id)
         )
 
     async def publish(self, manifest: VerifiedManifest) -> None:
@@ -118,11 +117,17 @@ class Registry:
         await self.manifests.insert(manifest.manifest_id, manifest.signed)
         await self.models.update(name, replace_model)
 
-    async def revoke(self, revocation: Revocation) -> None:
-        """Revoke a manifest or signer permanently. Return once that is durable."""
+    async def revoke(self, revocation: Revocation, reason: str = "") -> None:
+        """Return once `revocation` is durable. That of a member is a conviction for `reason`, without evidence."""
         if revocation.kind == RevocationKind.MEMBER:
-            raise InvalidInputError(f"kind={revocation.kind} is recorded by Registry.convict")
-        await self.revocations.insert(revocation.key, RevocationRecord(revocation, time.time()))
+            await self.convict(revocation.subject_id, reason, b"")
+        else:
+            await self.revocations.insert(revocation.key, RevocationRecord(revocation, time.time()))
+
+    def has_revocation(self, revocation: Revocation) -> bool:
+        if revocation.kind == RevocationKind.MEMBER:
+            return revocation.subject_id in self.convictions.rows
+        return revocation.key in self.revocations.rows
 
     async def convict(self, member_id: str, reason: str, evidence: bytes) -> None:
         """Convict a member permanently. Return once that is durable. Only its first conviction is kept."""

@@ -26,6 +26,10 @@ class Role(enum.StrEnum):
     ANONYMOUS = "anonymous"  # A peer without a certificate; it can only enrol.
 
 
+SERVICE_ROLES = (Role.GATEWAY, Role.COORDINATOR, Role.REPLICA)  # Trusted, with access to the store.
+ENROLLED_ROLES = tuple(role for role in Role if role != Role.ANONYMOUS)
+
+
 class Identity:
     """A signing key."""
 

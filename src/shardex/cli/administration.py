@@ -1,0 +1,156 @@
+"""Operator commands that write to the registry: `invite`, `revoke`, `configure` and `service`."""
+
+import enum
+import re
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+from typing import Annotated, TypeVar
+
+import msgspec
+import typer
+
+from shardex.audit.rates import derive_rates
+from shardex.cli.options import ClusterOption, JsonOption, print_json, run_async
+from shardex.cluster.operator import Operator
+from shardex.errors import InvalidInputError, NotFoundError
+from shardex.node.config import format_address
+from shardex.registry.records import Settings
+from shardex.registry.registry import Registry
+from shardex.trust.identity import SERVICE_ROLES, Role
+from shardex.trust.revocation import Revocation, RevocationKind
+
+ResultT = TypeVar("ResultT")
+
+MAX_INVITATION_COUNT = 100_000
+_DAY_S = 86400
+
+service_app = typer.Typer(no_args_is_help=True, help="List and remove gateways, coordinators and replicas.")
+
+
+class InvitedRole(enum.StrEnum):
+    MEMBER = "member"
+    PUBLISHER = "publisher"
+
+
+def run_with_registry(cluster_path: Path, function: Callable[[Registry], Awaitable[ResultT]]) -> ResultT:
+    async def run_function() -> ResultT:
+        async with Operator.from_cluster_file(cluster_path).open_registry() as registry:
+            return await function(registry)
+
+    return run_async(run_function())
+
+
+def parse_id(option: str, text: str) -> str:
+    if not re.fullmatch("[0-9a-f]{64}", text):
+        raise InvalidInputError(f"{option} {text!r} is not an ID of 64 lowercase hexadecimal digits")
+    return text
+
+
+def create_invitations(
+    cluster_path: ClusterOption,
+    count: Annotated[int, typer.Option(min=1, max=MAX_INVITATION_COUNT)] = 1,
+    role: InvitedRole = InvitedRole.MEMBER,
+    valid_days: Annotated[float, typer.Option(min=0, help="Until an unused invitation expires.")] = 7,
+) -> None:
+    """Print single-use invitations, one per line. Each is a secret."""
+    operator = Operator.from_cluster_file(cluster_path)
+    invitations = run_with_registry(
+        cluster_path, lambda registry: operator.create_invitations(registry, Role(role), count, valid_days * _DAY_S)
+    )
+    print("\n".join(invitations))
+
+
+def revoke_subject(
+    cluster_path: ClusterOption,
+    manifest_id: Annotated[str | None, typer.Option("--manifest", metavar="ID")] = None,
+    signer_id: Annotated[str | None, typer.Option("--signer", metavar="ID")] = None,
+    member_id: Annotated[
+        str | None, typer.Option("--member", metavar="ID", help="Has the effects of a conviction.")
+    ] = None,
+    force: Annotated[bool, typer.Option("--force", help="Revoke an ID that the co-op does not know.")] = False,
+) -> None:
+    """Permanently revoke a manifest, every manifest of a signer, or a member. Returns once that is durable."""
+    given = {RevocationKind.MANIFEST: manifest_id, RevocationKind.SIGNER: signer_id, RevocationKind.MEMBER: member_id}
+    revocations = [Revocation(kind, parse_id(f"--{kind}", text)) for kind, text in given.items() if text is not None]
+    if len(revocations) != 1:
+        raise InvalidInputError("give exactly one of --manifest, --signer and --member")
+    (revocation,) = revocations
+    kind, subject_id = revocation.kind, revocation.subject_id
+
+    async def write_revocation(registry: Registry) -> None:
+        known_ids = {
+            RevocationKind.MANIFEST: registry.manifests.rows.keys(),
+            RevocationKind.SIGNER: registry.publishers.rows.keys(),
+            RevocationKind.MEMBER: registry.members.rows.keys(),
+        }
+        # A mistyped ID would otherwise succeed, and leave the intended subject trusted.
+        if subject_id not in known_ids[kind] and not force:
+            raise NotFoundError(f"the co-op knows no {kind} with ID {subject_id}; --force revokes it regardless")
+        await registry.revoke(revocation, "revoked by the operator")
+
+    run_with_registry(cluster_path, write_revocation)
+    print(f"Revoked {kind} {subject_id}")
+
+
+def configure_cooperative(
+    cluster_path: ClusterOption,
+    replica_budget: Annotated[
+        float | None, typer.Option(metavar="FRACTION_OF_JOBS", help="Below 0.08, members screen jobs.")
+    ] = None,
+    is_json: JsonOption = False,
+) -> None:
+    """Change the co-op's settings, and print them. Running nodes follow the change."""
+
+    async def update_settings(registry: Registry) -> Settings:
+        settings = registry.get_settings()
+        if replica_budget is not None:
+            derive_rates(replica_budget)
+            settings = msgspec.structs.replace(settings, replica_budget=replica_budget)
+            await registry.save_settings(settings)
+        return settings
+
+    settings = run_with_registry(cluster_path, update_settings)
+    if is_json:
+        print_json(settings)
+    else:
+        print("\n".join(f"{key} = {value}" for key, value in msgspec.structs.asdict(settings).items()))
+
+
+@service_app.command("list")
+def list_services(cluster_path: ClusterOption, is_json: JsonOption = False) -> None:
+    """List the services that have ever started and have not been removed."""
+
+    async def read_services(registry: Registry) -> list[dict[str, object]]:
+        return [
+            {
+                "id": service.address.node_id,
+                "role": role,
+                "address": format_address(service.address.host, service.address.port),
+                **({"cell": service.cell, "api_url": service.api_url} if role == Role.GATEWAY else {}),
+            }
+            for role in SERVICE_ROLES
+            for service in registry.list_services(role)
+        ]
+
+    print_rows(run_with_registry(cluster_path, read_services), is_json)
+
+
+@service_app.command("remove")
+def remove_service(node_id: str, cluster_path: ClusterOption) -> None:
+    """Forget a stopped service, so that nodes stop dialling it and other replicas take over its blocks."""
+
+    async def delete_service(registry: Registry) -> None:
+        if node_id not in registry.services.rows:
+            raise NotFoundError(f"node_id={node_id} is not a service; see `shardex service list`")
+        await registry.services.delete(node_id)
+
+    run_with_registry(cluster_path, delete_service)
+    print(f"Removed {node_id}")
+
+
+def print_rows(rows: list[dict[str, object]], is_json: bool) -> None:
+    if is_json:
+        print_json({"data": rows})
+    else:
+        for row in rows:
+            print("  ".join(f"{key}={value}" for key, value in row.items()))

@@ -1,0 +1,130 @@
+"""`shardex api-key` and `shardex publisher-key`."""
+
+import re
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from shardex.cli.administration import print_rows, run_with_registry
+from shardex.cli.options import ClusterOption, DataDirectoryOption, JsonOption, print_json, run_async
+from shardex.cli.roles import DEFAULT_MEMBER_DIRECTORY
+from shardex.cluster.description import (
+    CLUSTER_FILE_NAME,
+    ClusterDescription,
+    locate_cluster_file,
+    read_cluster_file,
+    write_cluster_file,
+)
+from shardex.errors import InvalidInputError, NotFoundError
+from shardex.ledger.records import TREASURY_ACCOUNT_ID
+from shardex.node.config import load_config
+from shardex.node.directory import NodeDirectory
+from shardex.node.enrolment import accept_invitation, call_coordinator_once, enrol_node
+from shardex.node.messages import ReplaceMemberApiKey
+from shardex.registry.access import add_api_key, compute_secret_digest, generate_api_key
+from shardex.registry.registry import Registry
+from shardex.trust.identity import Role
+from shardex.trust.revocation import Revocation, RevocationKind
+
+KEY_ID_LENGTH = 16  # A key's ID is this prefix of its digest.
+
+api_key_app = typer.Typer(no_args_is_help=True, help="Create, list and delete API keys.")
+publisher_key_app = typer.Typer(
+    no_args_is_help=True, help="Keys that sign manifests. The operator's own is created by its first `publish`."
+)
+
+
+@api_key_app.command("create")
+def create_api_key(
+    account_id: Annotated[str, typer.Argument(metavar="ACCOUNT", help="The account that pays for the key's requests.")],
+    cluster_path: ClusterOption,
+    is_admin: Annotated[bool, typer.Option("--admin", help="May grant credit and read every request.")] = False,
+    should_save: Annotated[
+        bool, typer.Option("--save", help="Also make it the cluster file's api_key or admin_key.")
+    ] = False,
+) -> None:
+    """Print a new API key. The co-op stores only its digest."""
+    if not re.fullmatch(r"[\w.@-]{1,64}", account_id, re.ASCII) or account_id == TREASURY_ACCOUNT_ID:
+        raise InvalidInputError(
+            f"account={account_id!r} must be 1 to 64 letters, digits or _.@- and not {TREASURY_ACCOUNT_ID!r}"
+        )
+    api_key = generate_api_key()
+    run_with_registry(cluster_path, lambda registry: add_api_key(registry, api_key, account_id, is_admin))
+    if should_save:
+        description = read_cluster_file(cluster_path)
+        setattr(description, "admin_key" if is_admin else "api_key", api_key)
+        write_cluster_file(locate_cluster_file(cluster_path), description)
+    print(api_key)
+
+
+@api_key_app.command("list")
+def list_api_keys(cluster_path: ClusterOption, is_json: JsonOption = False) -> None:
+    """List the keys by ID."""
+
+    async def read_keys(registry: Registry) -> list[dict[str, object]]:
+        return [
+            {"id": digest[:KEY_ID_LENGTH], "account_id": key.account_id, "is_admin": key.is_admin}
+            for digest, key in sorted(registry.api_keys.rows.items(), key=lambda item: item[1].created_at_s)
+        ]
+
+    print_rows(run_with_registry(cluster_path, read_keys), is_json)
+
+
+@api_key_app.command("delete")
+def delete_api_key(key_id: Annotated[str, typer.Argument(metavar="ID_OR_KEY")], cluster_path: ClusterOption) -> None:
+    """Make every gateway refuse a key. Its account keeps its credit."""
+    prefix = key_id if len(key_id) == KEY_ID_LENGTH else compute_secret_digest(key_id)
+
+    async def delete_key(registry: Registry) -> None:
+        digests = [digest for digest in registry.api_keys.rows if digest.startswith(prefix)]
+        if not digests:
+            raise NotFoundError("no such API key; see `shardex api-key list`")
+        await registry.api_keys.write({}, digests)
+
+    run_with_registry(cluster_path, delete_key)
+    print(f"Deleted API key {prefix[:KEY_ID_LENGTH]}")
+
+
+@api_key_app.command("claim")
+def claim_member_api_key(
+    data_directory: DataDirectoryOption = DEFAULT_MEMBER_DIRECTORY, is_json: JsonOption = False
+) -> None:
+    """As a member, get a key that spends your settled credit. It replaces your previous key."""
+    directory = NodeDirectory(data_directory.expanduser())
+    config, api_key = load_config(directory.path), generate_api_key()
+    request = ReplaceMemberApiKey(compute_secret_digest(api_key))
+    api_urls = run_async(call_coordinator_once(directory, config, directory.load_credentials(), request))
+    cluster_path = directory.path / CLUSTER_FILE_NAME
+    write_cluster_file(cluster_path, ClusterDescription(api_urls, api_key))
+    if is_json:
+        print_json({"api_urls": api_urls, "api_key": api_key})
+    else:
+        print(f"API key: {api_key}\nAPI: {' '.join(api_urls)}\nTry: shardex balance --cluster {cluster_path}")
+
+
+@publisher_key_app.command("enrol")
+def enrol_publisher(invitation: str, data_directory: DataDirectoryOption) -> None:
+    """Create a publisher key in DIR, and enrol it with an invitation from `shardex invite --role publisher`."""
+    signer_id = accept_invitation(data_directory, Role.PUBLISHER, invitation, {"outbound_only": True})
+    run_async(enrol_node(NodeDirectory(data_directory), load_config(data_directory)))
+    cluster_path = Path(data_directory, CLUSTER_FILE_NAME)
+    write_cluster_file(cluster_path, ClusterDescription(publisher_dir="."))
+    print(f"Enrolled signer {signer_id}\nPublish with: shardex publish MODEL --cluster {cluster_path}")
+
+
+@publisher_key_app.command("list")
+def list_publishers(cluster_path: ClusterOption, is_json: JsonOption = False) -> None:
+    """List the enrolled signers and their models. `shardex revoke --signer ID` withdraws one."""
+
+    async def read_publishers(registry: Registry) -> list[dict[str, object]]:
+        return [
+            {
+                "signer_id": signer_id,
+                "is_revoked": registry.has_revocation(Revocation(RevocationKind.SIGNER, signer_id)),
+                "models": [name for name, model in registry.models.rows.items() if model.signer_id == signer_id],
+            }
+            for signer_id in registry.publishers.rows
+        ]
+
+    print_rows(run_with_registry(cluster_path, read_publishers), is_json)

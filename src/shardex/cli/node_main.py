@@ -1,0 +1,138 @@
+"""Runs one node until it is told to stop. Launchers run this module directly, because it loads no CLI library."""
+
+import argparse
+import asyncio
+import contextlib
+import fcntl
+import gc
+import os
+import resource
+import signal
+import sys
+import threading
+import time
+from collections.abc import Callable, Coroutine
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+import uvloop
+
+from shardex.errors import ShardexError
+from shardex.node.config import NodeConfig, load_config
+from shardex.node.directory import NodeDirectory, hold_lock
+from shardex.node.logs import configure_logging
+from shardex.tasks import run_together
+from shardex.trust.identity import Role
+
+if TYPE_CHECKING:
+    from shardex.member.service import MemberObserver
+    from shardex.node.runtime import Node
+
+ORPHAN_STOP_TIMEOUT_S = 5.0
+_THREAD_COUNT_VARIABLES = ("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_THREADS", "VECLIB_MAXIMUM_THREADS")
+
+
+def run_node(
+    config: NodeConfig, data_directory: Path, log_path: Path | None = None, observer: "MemberObserver | None" = None
+) -> None:
+    """Call this before NumPy is imported, because BLAS reads its thread count then."""
+    os.environ.update(dict.fromkeys(_THREAD_COUNT_VARIABLES, str(config.max_cores)))
+    node_id = NodeDirectory(data_directory).load_or_create_identity().node_id
+    configure_logging(config.log_level, config.role, node_id, log_path)
+    run_role = _import_role(config, data_directory, observer)
+    from shardex.node.runtime import open_node
+
+    async def serve() -> None:
+        async with open_node(config, data_directory) as node:
+            await run_together(run_role(node), node.wait_for_failure())
+
+    gc.freeze()  # Modules are never garbage, so collections need not scan them.
+    run_until_signal(serve())
+
+
+def run_until_signal(coroutine: Coroutine[Any, Any, object]) -> None:
+    """The first SIGINT or SIGTERM cancels `coroutine`, which may drain; a second SIGINT interrupts the drain."""
+    _, max_file_count = resource.getrlimit(resource.RLIMIT_NOFILE)
+    with contextlib.suppress(ValueError):  # macOS refuses an unlimited soft limit.
+        resource.setrlimit(resource.RLIMIT_NOFILE, (max_file_count, max_file_count))
+
+    async def supervise() -> None:
+        task = asyncio.create_task(coroutine)
+
+        def handle_signal(signal_number: int) -> None:
+            if not task.cancelling() or signal_number == signal.SIGINT:
+                task.cancel()
+
+        for signal_number in (signal.SIGINT, signal.SIGTERM):
+            asyncio.get_running_loop().add_signal_handler(signal_number, handle_signal, signal_number)
+        with contextlib.suppress(asyncio.CancelledError):
+            await task
+
+    uvloop.run(supervise())
+
+
+def _import_role(
+    config: NodeConfig, data_directory: Path, observer: "MemberObserver | None"
+) -> "Callable[[Node], Coroutine[Any, Any, object]]":
+    if config.role == Role.COORDINATOR:
+        from shardex.coordinator.service import run_coordinator
+
+        return run_coordinator
+    if config.role == Role.GATEWAY:
+        from shardex.gateway.service import run_gateway
+
+        return run_gateway
+    if config.role == Role.REPLICA:
+        from shardex.replica.service import run_replica
+
+        return run_replica
+    from shardex.member.service import run_member
+
+    behavior = None
+    if config.behavior:
+        from shardex.testing.behaviors import create_behavior
+
+        behavior = create_behavior(config.behavior, data_directory)
+    return lambda node: run_member(node, behavior, observer)
+
+
+def _run_store_node(config_directory: Path, data_directory: Path, log_path: Path | None) -> None:
+    from shardex.store.server.service import StoreNode
+
+    async def serve() -> None:
+        await StoreNode(config_directory, data_directory).run()
+
+    configure_logging("info", Role.STORE, config_directory.name, log_path)
+    with hold_lock(NodeDirectory(data_directory).lock_path):
+        run_until_signal(serve())
+
+
+def _stop_with_launcher(lock_path: Path) -> None:
+    """Block until the launcher releases its lock, as it does however it ends; then stop this process."""
+    with contextlib.suppress(FileNotFoundError), lock_path.open() as file:
+        fcntl.flock(file, fcntl.LOCK_SH)
+    os.kill(os.getpid(), signal.SIGTERM)
+    time.sleep(ORPHAN_STOP_TIMEOUT_S)
+    os._exit(1)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("data_directory", type=Path)
+    parser.add_argument("--launcher-lock", type=Path, required=True)
+    parser.add_argument("--store-config-dir", type=Path)
+    arguments = parser.parse_args()
+    threading.Thread(target=_stop_with_launcher, args=[arguments.launcher_lock], daemon=True).start()
+    directory = NodeDirectory(arguments.data_directory)
+    directory.create()
+    try:
+        if arguments.store_config_dir:
+            _run_store_node(arguments.store_config_dir, directory.path, directory.log_path)
+        else:
+            run_node(load_config(directory.path), directory.path, directory.log_path)
+    except ShardexError as error:
+        sys.exit(f"error: {error}")
+
+
+if __name__ == "__main__":
+    main()

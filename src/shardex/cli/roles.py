@@ -1,0 +1,92 @@
+"""Commands that run one node in the foreground: `join` and one per role."""
+
+import sys
+from pathlib import Path
+from typing import Annotated, Any
+
+import typer
+
+from shardex.cli.node_main import run_node
+from shardex.cli.options import DataDirectoryOption, SetOption
+from shardex.errors import InvalidInputError
+from shardex.node.config import load_config, parse_assignments, update_config
+from shardex.node.directory import NodeDirectory
+from shardex.node.enrolment import accept_invitation
+from shardex.trust.identity import Role
+
+DEFAULT_MEMBER_DIRECTORY = Path("~/.shardex")
+
+
+def join_cooperative(
+    invitation: Annotated[str, typer.Argument(help="The invitation, or @FILE to read it from a file.")] = "",
+    data_directory: DataDirectoryOption = DEFAULT_MEMBER_DIRECTORY,
+    memory: Annotated[str | None, typer.Option(metavar="SIZE", help="As in 8GiB. Default: half of the RAM.")] = None,
+    cores: Annotated[int | None, typer.Option(help="Threads for computing. Default: 1.")] = None,
+    disk: Annotated[str | None, typer.Option(metavar="SIZE", help="The shard cache's quota.")] = None,
+    upload: Annotated[str | None, typer.Option(metavar="SIZE", help="Shard bytes sent per second.")] = None,
+    download: Annotated[str | None, typer.Option(metavar="SIZE", help="Shard bytes received per second.")] = None,
+    public_host: Annotated[
+        str | None, typer.Option(metavar="HOST", help="Accept connections, which peers make to HOST. Default: none.")
+    ] = None,
+    port: Annotated[int, typer.Option(min=1, max=65534, help="With --public-host: uses PORT and PORT+1.")] = 8410,
+    assignments: SetOption = None,
+) -> None:
+    """Enrol with an invitation and serve as a member. The options are saved; run it without any to resume."""
+    data_directory = data_directory.expanduser()
+    limits = {
+        "max_memory_bytes": memory,
+        "max_cores": cores,
+        "max_disk_bytes": disk,
+        "max_upload_bytes_per_s": upload,
+        "max_download_bytes_per_s": download,
+    }
+    settings: dict[str, Any] = {key: value for key, value in limits.items() if value is not None}
+    is_new = not NodeDirectory(data_directory).identity_path.exists()
+    if public_host:
+        settings |= {"listen_host": "0.0.0.0", "advertised_host": public_host, "outbound_only": False}
+        settings |= {"listen_port": port, "swarm_port": port + 1}
+    elif is_new:
+        settings["outbound_only"] = True
+    settings |= parse_assignments(assignments or [])
+    if invitation:
+        text = Path(invitation[1:]).read_text() if invitation.startswith("@") else invitation
+        accept_invitation(data_directory, Role.MEMBER, text, settings)
+    elif is_new:
+        raise InvalidInputError(f"{data_directory} holds no member; give the INVITATION from the co-op's operator")
+    else:
+        update_config(data_directory, Role.MEMBER, settings)
+    _run_role(Role.MEMBER, data_directory, None)
+
+
+def run_member(data_directory: DataDirectoryOption, assignments: SetOption = None) -> None:
+    """Run a member that `join` has set up."""
+    _run_role(Role.MEMBER, data_directory, assignments)
+
+
+def run_coordinator(data_directory: DataDirectoryOption, assignments: SetOption = None) -> None:
+    """Run a coordinator: enrolment, trust leases, placement, the tracker and settlement."""
+    _run_role(Role.COORDINATOR, data_directory, assignments)
+
+
+def run_gateway(data_directory: DataDirectoryOption, assignments: SetOption = None) -> None:
+    """Run a gateway: the HTTP API, routing and audit scheduling."""
+    _run_role(Role.GATEWAY, data_directory, assignments)
+
+
+def run_replica(data_directory: DataDirectoryOption, assignments: SetOption = None) -> None:
+    """Run a replica: it seeds shards, recomputes jobs and judges them."""
+    _run_role(Role.REPLICA, data_directory, assignments)
+
+
+def _run_role(role: Role, data_directory: Path, assignments: list[str] | None) -> None:
+    config = load_config(data_directory, parse_assignments(assignments or []))
+    if config.role != role:
+        raise InvalidInputError(f"{data_directory} belongs to role={config.role}, not role={role}")
+    if role == Role.MEMBER and sys.stdout.isatty():
+        from shardex.cli.member_display import show_member
+
+        log_path = NodeDirectory(data_directory).log_path
+        print(f"Connecting to {', '.join(config.coordinators)}. Log: {log_path}")
+        run_node(config, data_directory, log_path, show_member)
+    else:
+        run_node(config, data_directory)

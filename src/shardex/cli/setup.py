@@ -1,0 +1,87 @@
+"""Commands that create a co-op's directories: `init` and `provision`. Neither contacts a running node."""
+
+import enum
+from pathlib import Path
+from typing import Annotated, Any
+
+import typer
+
+from shardex.cli.options import ClusterOption, DataDirectoryOption, SetOption
+from shardex.cluster.description import (
+    CLUSTER_FILE_NAME,
+    PUBLISHER_DIRECTORY_NAME,
+    ClusterDescription,
+    locate_cluster_file,
+    read_cluster_file,
+    write_cluster_file,
+)
+from shardex.cluster.operator import Operator
+from shardex.errors import InvalidInputError
+from shardex.node.config import parse_address, parse_assignments
+from shardex.store.server.provisioning import load_store_cluster
+from shardex.trust.identity import Role
+
+
+class ServiceRole(enum.StrEnum):
+    COORDINATOR = "coordinator"
+    GATEWAY = "gateway"
+    REPLICA = "replica"
+
+
+def initialize_cooperative(
+    data_directory: DataDirectoryOption,
+    coordinators: Annotated[
+        list[str], typer.Option("--coordinator", metavar="HOST:PORT", help="Where a coordinator will run; repeatable.")
+    ],
+) -> None:
+    """Create the operator's directory and the co-op's certificate authority.
+
+    The store is etcd if `shardex store init --output-dir DIR` has been run, and otherwise SQLite in DIR, which
+    only nodes on this machine can use. Run it again to change the coordinators; the authority is kept.
+    """
+    data_directory = data_directory.absolute()
+    store_cluster = load_store_cluster(data_directory)
+    store_url = store_cluster.url if store_cluster else f"sqlite://{data_directory / 'store.sqlite'}"
+    Operator.create(data_directory, coordinators, store_url)
+    cluster_path = data_directory / CLUSTER_FILE_NAME
+    if not cluster_path.exists():
+        write_cluster_file(cluster_path, ClusterDescription(operator_dir=".", publisher_dir=PUBLISHER_DIRECTORY_NAME))
+    print(f"Store: {store_url}\nCluster file: {cluster_path}")
+    print(f"Back up {data_directory} and keep it private: it holds the key that admits every node.")
+
+
+def provision_service(
+    role: ServiceRole,
+    cluster_path: ClusterOption,
+    address: Annotated[
+        str, typer.Option(metavar="HOST:PORT", help="Where peers reach it. A gateway or replica also uses PORT+1.")
+    ],
+    output_directory: Annotated[Path, typer.Option("--output-dir", metavar="DIR")],
+    listen_host: Annotated[str, typer.Option(help="The address to bind. Default: HOST.")] = "",
+    cell: Annotated[int | None, typer.Option(min=0, help="A gateway's cell. Default: 0.")] = None,
+    api_address: Annotated[
+        str, typer.Option(metavar="HOST:PORT", help="Where a gateway serves HTTP. Default: 127.0.0.1:8400.")
+    ] = "",
+    assignments: SetOption = None,
+) -> None:
+    """Write the data directory of a trusted node, to be copied to its machine. An existing identity is kept."""
+    if role != ServiceRole.GATEWAY and (cell is not None or api_address):
+        raise InvalidInputError(f"--cell and --api-address apply to a gateway, not to role={role}")
+    peer_address = parse_address(address)
+    host, port = peer_address.host, peer_address.port
+    settings: dict[str, Any] = {"advertised_host": host, "listen_host": listen_host or host, "listen_port": port}
+    if role != ServiceRole.COORDINATOR:
+        settings["swarm_port"] = port + 1
+    if cell is not None:
+        settings["cell"] = cell
+    if api_address:
+        api = parse_address(api_address)
+        settings |= {"api_host": api.host, "api_port": api.port}
+    settings |= parse_assignments(assignments or [])
+    node_id, config = Operator.from_cluster_file(cluster_path).provision_node(output_directory, Role(role), settings)
+    description = read_cluster_file(cluster_path)
+    if role == ServiceRole.GATEWAY and config.get_api_url() not in description.api_urls:
+        description.api_urls.append(config.get_api_url())
+        write_cluster_file(locate_cluster_file(cluster_path), description)
+    print(f"Provisioned {role} {node_id}")
+    print(f"Copy {output_directory} to {host} and run: shardex {role} --data-dir DIR")

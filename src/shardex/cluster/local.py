@@ -1,0 +1,231 @@
+"""A whole co-op as processes on this machine."""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import AsyncIterator, Mapping
+from pathlib import Path
+from typing import Any, NoReturn
+
+from msgspec.structs import replace
+
+from shardex.accounting.operations import grant_credit
+from shardex.clock import get_monotonic_s
+from shardex.cluster.client import provision_publisher
+from shardex.cluster.description import (
+    CLUSTER_FILE_NAME,
+    PUBLISHER_DIRECTORY_NAME,
+    ClusterDescription,
+    ModelDescription,
+    NodeDescription,
+    read_cluster_file,
+    write_cluster_file,
+)
+from shardex.cluster.members import list_member_settings, needs_invitation, start_members
+from shardex.cluster.operator import Operator
+from shardex.cluster.options import LocalClusterOptions, save_options
+from shardex.cluster.processes import NodeGroup, PortAllocator, open_node_group
+from shardex.cluster.readiness import find_unmet_condition
+from shardex.cluster.services import provision_services, start_store
+from shardex.coordinator.placement.model import MIN_HOLDER_COUNT
+from shardex.errors import InvalidInputError, RevokedError, UnavailableError
+from shardex.model.hub import resolve_model_directory
+from shardex.model.standin import get_standin_name, write_standin
+from shardex.node.publishing import publish_model
+from shardex.node.runtime import Node, open_node
+from shardex.registry.access import add_api_key, generate_api_key
+from shardex.registry.records import ServiceRecord, Settings
+from shardex.registry.registry import Registry
+from shardex.tasks import run_together
+from shardex.trust.identity import Role
+
+__all__ = ["LocalCluster", "LocalClusterOptions", "start_local_cluster"]
+
+logger = logging.getLogger(__name__)
+
+USER_ACCOUNT_ID = "local"
+ADMIN_ACCOUNT_ID = "admin"
+INITIAL_CREDIT = 10**15
+STORE_TIMEOUT_S = 60.0
+STALL_TIMEOUT_S = 600.0
+_POLL_INTERVAL_S = 0.1
+_LOG_INTERVAL_S = 3.0
+_INVITATION_VALIDITY_S = 3600.0
+
+
+class LocalCluster:
+    """Created by `start_local_cluster`."""
+
+    def __init__(self, options: LocalClusterOptions, group: NodeGroup, operator: Operator, registry: Registry) -> None:
+        self.options = options
+        self.cluster_path = options.data_directory / CLUSTER_FILE_NAME
+        self.registry = registry  # Call `refresh` before reading its mirrors.
+        self.operator = operator
+        self.description = _load_or_create_keys(operator)
+        self.description.nodes = group.nodes
+        self._group = group
+
+    def list_nodes(self, role: Role) -> list[NodeDescription]:
+        return [node for node in self.description.nodes if node.role == role]
+
+    async def add_member(self, behavior: str = "", **settings: Any) -> NodeDescription:
+        """Start one more member, with these configuration keys. Do not wait for it to become active."""
+        index = len(self.list_nodes(Role.MEMBER))
+        (node,) = await self._start_members({index: {**self._get_member_settings(), **settings, "behavior": behavior}})
+        write_cluster_file(self.cluster_path, self.description)
+        return node
+
+    async def stop_node(self, node: NodeDescription) -> None:
+        """Stop a node gracefully, unless it has already ended."""
+        await self._group.stop_nodes([Path(node.data_dir)])
+
+    async def restart_node(self, node: NodeDescription) -> None:
+        await self.stop_node(node)
+        self._group.spawn_process(node)
+        write_cluster_file(self.cluster_path, self.description)
+
+    async def wait_until_ready(self) -> None:
+        """Wait until every model is servable and every member is active or convicted."""
+        previous_condition = None
+        logged_at_s = changed_at_s = get_monotonic_s()
+        while True:
+            started_at_s = get_monotonic_s()
+            try:
+                condition = await find_unmet_condition(self.registry, self.description)
+            except UnavailableError as error:
+                condition = str(error)
+            if condition is None:
+                return
+            now_s = get_monotonic_s()
+            if condition != previous_condition:
+                previous_condition, changed_at_s = condition, now_s
+            elif now_s - changed_at_s > STALL_TIMEOUT_S:
+                raise UnavailableError(f"no progress for {STALL_TIMEOUT_S:g} s: {condition}")
+            if now_s - logged_at_s > _LOG_INTERVAL_S:
+                logger.info("Waiting: %s", condition)
+                logged_at_s = now_s
+            await asyncio.sleep(max(_POLL_INTERVAL_S, now_s - started_at_s))
+
+    async def _start(self, services: dict[Path, ServiceRecord], model_directories: dict[str, Path]) -> None:
+        await self._initialize_store(list(services.values()))
+        for directory, service in services.items():
+            self._group.start_node(service.address.node_id, service.role, directory)
+        self.description.api_urls = [service.api_url for service in services.values() if service.api_url]
+        await self._publish_models(model_directories)
+        options, member_count = self.options, self._count_members()
+        logger.info("Starting %d members", member_count)
+        settings = list_member_settings(
+            member_count, options.outbound_only_count, options.behaviors, self._get_member_settings()
+        )
+        await self._start_members(dict(enumerate(settings)))
+        await self.wait_until_ready()
+        write_cluster_file(self.cluster_path, self.description)
+
+    async def _initialize_store(self, services: list[ServiceRecord]) -> None:
+        """Register the services before they start, so that the partition among replicas never changes."""
+        registry, description = self.registry, self.description
+        rows = {service.address.node_id: service for service in services}
+        await registry.services.write(rows, registry.services.rows.keys() - rows.keys())
+        await registry.save_settings(Settings(replica_budget=self.options.replica_budget))
+        for api_key, account_id in ((description.api_key, USER_ACCOUNT_ID), (description.admin_key, ADMIN_ACCOUNT_ID)):
+            await add_api_key(registry, api_key, account_id, is_admin=account_id == ADMIN_ACCOUNT_ID)
+            await grant_credit(registry.store, account_id, INITIAL_CREDIT, grant_id=f"initial-{account_id}")
+
+    async def _publish_models(self, model_directories: dict[str, Path]) -> None:
+        directory = self.operator.path / PUBLISHER_DIRECTORY_NAME
+        async with open_node(await provision_publisher(self.operator, self.registry, directory), directory) as node:
+            logger.info("Publishing %d models", len(model_directories))
+            results = await asyncio.gather(
+                *(self._publish_model(node, name, path) for name, path in model_directories.items())
+            )
+        self.description.models = [model for model in results if model]
+        await self.registry.refresh()
+
+    async def _publish_model(self, node: Node, name: str, directory: Path) -> ModelDescription | None:
+        try:
+            manifest = await publish_model(node, directory, name)
+        except RevokedError as error:
+            logger.warning("Not serving %s: %s", name, error)
+            return None
+        return ModelDescription(name, manifest.manifest_id, str(directory), manifest.content.signer_id)
+
+    def _count_members(self) -> int:
+        options = self.options
+        block_count = sum(len(manifest.content.blocks) for manifest in self.registry.list_current_manifests())
+        if options.member_count is None:
+            previous_count = len(self._group.list_directories(Role.MEMBER))
+            return max(MIN_HOLDER_COUNT * block_count * options.cell_count, previous_count)
+        if options.member_count < block_count:
+            raise InvalidInputError(f"--members {options.member_count} is less than the {block_count} blocks to hold")
+        return options.member_count
+
+    def _get_member_settings(self) -> dict[str, Any]:
+        return {
+            **self.options.node_settings,
+            "coordinators": self.operator.config.coordinators,
+            "drift": self.options.drift,
+        }
+
+    async def _start_members(self, settings_by_index: Mapping[int, Mapping[str, Any]]) -> list[NodeDescription]:
+        indexes = [index for index in settings_by_index if needs_invitation(self._group, index)]
+        invitations = await self.operator.create_invitations(
+            self.registry, Role.MEMBER, len(indexes), _INVITATION_VALIDITY_S
+        )
+        return await start_members(self._group, settings_by_index, dict(zip(indexes, invitations, strict=True)))
+
+
+@contextlib.asynccontextmanager
+async def start_local_cluster(options: LocalClusterOptions) -> AsyncIterator[LocalCluster]:
+    """Start or resume a co-op, wait until it is ready, and stop every node on exit."""
+    options = replace(options, data_directory=options.data_directory.absolute())
+    cluster_path = options.data_directory / CLUSTER_FILE_NAME
+    async with contextlib.AsyncExitStack() as resources:
+        group = await resources.enter_async_context(open_node_group(options.data_directory))
+        cluster_path.unlink(missing_ok=True)  # Its presence means that this run is ready.
+        ports = PortAllocator()
+        operator, services = provision_services(group, options, ports, start_store(group, options, ports))
+        model_directories = await _prepare_model_directories(options)
+        registry = await _connect_to_store(operator, group, resources)
+        cluster = LocalCluster(options, group, operator, registry)
+        await run_together(cluster._start(services, model_directories), _watch_processes(group))
+        save_options(options)
+        yield cluster
+
+
+async def _prepare_model_directories(options: LocalClusterOptions) -> dict[str, Path]:
+    directories = {name: await asyncio.to_thread(resolve_model_directory, name) for name in options.models}
+    for index in range(options.get_standin_count()):
+        name = get_standin_name(index)
+        directories[name] = options.data_directory / "models" / name
+        await asyncio.to_thread(write_standin, directories[name], options.standin, index)
+    return {name: directory.absolute() for name, directory in directories.items()}
+
+
+async def _connect_to_store(operator: Operator, group: NodeGroup, resources: contextlib.AsyncExitStack) -> Registry:
+    deadline_s = get_monotonic_s() + STORE_TIMEOUT_S
+    while True:
+        try:
+            return await resources.enter_async_context(operator.open_registry())
+        except UnavailableError:
+            group.require_running()
+            if get_monotonic_s() > deadline_s:
+                raise
+            await asyncio.sleep(_POLL_INTERVAL_S)
+
+
+async def _watch_processes(group: NodeGroup) -> NoReturn:
+    while True:
+        group.require_running()
+        await asyncio.sleep(_POLL_INTERVAL_S)
+
+
+def _load_or_create_keys(operator: Operator) -> ClusterDescription:
+    """The API keys outlive a run in the operator's own cluster file."""
+    path = operator.path / CLUSTER_FILE_NAME
+    if not path.exists():
+        write_cluster_file(path, ClusterDescription(api_key=generate_api_key(), admin_key=generate_api_key()))
+    return replace(
+        read_cluster_file(path),
+        operator_dir=str(operator.path),
+        publisher_dir=str(operator.path / PUBLISHER_DIRECTORY_NAME),
+    )

@@ -1,0 +1,66 @@
+"""Starts many members on one machine."""
+
+import asyncio
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+from shardex.cluster.description import NodeDescription
+from shardex.cluster.processes import NodeGroup
+from shardex.errors import InvalidInputError
+from shardex.node.config import update_config
+from shardex.node.directory import NodeDirectory
+from shardex.node.enrolment import accept_invitation
+from shardex.trust.identity import Role
+
+BehaviorCounts = Sequence[tuple[int, str]]
+
+
+def parse_behavior(text: str) -> tuple[int, str]:
+    count, _, specification = text.partition(":")
+    if not count.isdecimal() or not specification:
+        raise InvalidInputError(f"--behavior {text!r} is not COUNT:SPEC, such as 2:skip=0.05")
+    return int(count), specification
+
+
+def list_member_settings(
+    member_count: int, outbound_only_count: int, behaviors: BehaviorCounts, common_settings: Mapping[str, Any]
+) -> list[dict[str, Any]]:
+    """Return each member's settings. The last members misbehave; the outbound-only ones are spread evenly."""
+    specifications = [specification for count, specification in behaviors for _ in range(count)]
+    for option, count in (("--behavior", len(specifications)), ("--outbound-only", outbound_only_count)):
+        if count > member_count:
+            raise InvalidInputError(f"{option} applies to {count} members, but there are only {member_count}")
+    return [
+        {
+            **common_settings,
+            "behavior": specification,
+            "outbound_only": (index + 1) * outbound_only_count % member_count < outbound_only_count,
+        }
+        for index, specification in enumerate([""] * (member_count - len(specifications)) + specifications)
+    ]
+
+
+def needs_invitation(group: NodeGroup, index: int) -> bool:
+    return not NodeDirectory(group.get_directory(Role.MEMBER, index)).certificate_path.exists()
+
+
+async def start_members(
+    group: NodeGroup, settings_by_index: Mapping[int, Mapping[str, Any]], invitations: Mapping[int, str]
+) -> list[NodeDescription]:
+    """Start the members with these indexes. One without an invitation must have enrolled before."""
+
+    def prepare_member(index: int) -> str:
+        directory = group.get_directory(Role.MEMBER, index)
+        if index in invitations:
+            return accept_invitation(directory, Role.MEMBER, invitations[index], settings_by_index[index])
+        update_config(directory, Role.MEMBER, settings_by_index[index])
+        return NodeDirectory(directory).load_or_create_identity().node_id
+
+    # Threads overlap the fsync calls.
+    node_ids = await asyncio.gather(*(asyncio.to_thread(prepare_member, index) for index in settings_by_index))
+    nodes = []
+    for (index, settings), node_id in zip(settings_by_index.items(), node_ids, strict=True):
+        directory = group.get_directory(Role.MEMBER, index)
+        nodes.append(group.start_node(node_id, Role.MEMBER, directory, settings.get("behavior", "")))
+        await asyncio.sleep(0)  # Lets a signal interrupt a long start-up.
+    return nodes

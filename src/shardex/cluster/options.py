@@ -1,0 +1,58 @@
+"""The options of a local co-op."""
+
+from pathlib import Path
+from typing import Any, Literal
+
+import msgspec
+from msgspec import Struct
+
+from shardex.audit.rates import derive_rates
+from shardex.errors import InvalidInputError
+from shardex.files import write_atomically
+
+_OPTIONS_FILE_NAME = "options.json"
+
+
+class LocalClusterOptions(Struct, frozen=True):
+    """A count of None selects the default that its comment names."""
+
+    data_directory: Path
+    models: tuple[str, ...] = ()  # Hub names or directories.
+    standin: Literal["tiny", "small"] = "tiny"
+    standin_count: int | None = None  # 1 without `models`, otherwise 0.
+    member_count: int | None = None  # Two holders of each block in each cell.
+    outbound_only_count: int = 0
+    gateway_count: int | None = None  # One per cell.
+    cell_count: int = 1
+    coordinator_count: int | None = None  # 1 on SQLite, 2 on etcd.
+    replica_count: int | None = None  # 1 on SQLite, 2 on etcd.
+    store: Literal["sqlite", "etcd"] = "sqlite"
+    drift: float = 1e-6
+    replica_budget: float = 0.08
+    behaviors: tuple[tuple[int, str], ...] = ()  # (member count, specification).
+    node_settings: dict[str, Any] = {}  # Configuration keys for every node.
+
+    def __post_init__(self) -> None:
+        derive_rates(self.replica_budget)
+        if not 0 <= self.drift < 1:
+            raise InvalidInputError(f"--drift {self.drift} must be in [0, 1)")
+        if self.gateway_count is not None and self.gateway_count < self.cell_count:
+            raise InvalidInputError(f"--gateways {self.gateway_count} is less than --cells {self.cell_count}")
+
+    def get_standin_count(self) -> int:
+        return int(not self.models) if self.standin_count is None else self.standin_count
+
+
+def save_options(options: LocalClusterOptions) -> None:
+    write_atomically(options.data_directory / _OPTIONS_FILE_NAME, msgspec.json.encode(options, enc_hook=str))
+
+
+def merge_saved_options(data_directory: Path, given: dict[str, Any]) -> LocalClusterOptions:
+    """Return the options of the previous run in `data_directory`, if any, overridden by `given`."""
+    path = data_directory / _OPTIONS_FILE_NAME
+    try:
+        saved = msgspec.json.decode(path.read_bytes(), type=dict[str, Any]) if path.exists() else {}
+        values = {**saved, **given, "data_directory": data_directory}
+        return msgspec.convert(values, LocalClusterOptions, dec_hook=lambda _, value: Path(value))
+    except msgspec.DecodeError as error:
+        raise InvalidInputError(f"invalid options in {path}: {error}") from None

@@ -1,0 +1,68 @@
+"""Decides when a local co-op is ready."""
+
+import asyncio
+import collections
+from typing import Any
+
+import aiohttp
+
+from shardex.audit.rates import derive_rates
+from shardex.cluster.description import ClusterDescription
+from shardex.coordinator.placement.screeners import LOADED_COUNT_PER_BLOCK
+from shardex.registry.records import MemberRecord
+from shardex.registry.registry import Registry
+from shardex.trust.identity import Role
+
+_HTTP_TIMEOUT = aiohttp.ClientTimeout(total=10)
+
+
+async def find_unmet_condition(registry: Registry, description: ClusterDescription) -> str | None:
+    """Return what the co-op is waiting for, or None once every model is servable and every member is active."""
+    await registry.refresh()
+    manifest_ids = {manifest.manifest_id for manifest in registry.list_current_manifests()}
+    model_names = {name for name, model in registry.models.rows.items() if model.manifest_id in manifest_ids}
+    member_ids = {node.id for node in description.nodes if node.role == Role.MEMBER} - registry.convictions.rows.keys()
+    if not model_names:
+        member_ids = set()  # Without a model, no member can become active.
+    records = [registry.members.rows.get(member_id) for member_id in member_ids]
+    admitted_records = [record for record in records if record and _is_admitted(record, manifest_ids)]
+    if len(admitted_records) < len(records):
+        return f"{len(admitted_records)} of {len(records)} members admitted"
+    if derive_rates(registry.get_settings().replica_budget).uses_screens and _lacks_screeners(admitted_records):
+        return "screeners are being assigned"
+    headers = {"Authorization": f"Bearer {description.admin_key}"}
+    async with aiohttp.ClientSession(headers=headers, timeout=_HTTP_TIMEOUT, raise_for_status=True) as session:
+        conditions = await asyncio.gather(
+            *(_check_gateway(session, url, model_names, member_ids) for url in description.api_urls)
+        )
+    return next(filter(None, conditions), None)
+
+
+def _is_admitted(record: MemberRecord, manifest_ids: set[str]) -> bool:
+    has_current_block = record.block is not None and record.block.manifest_id in manifest_ids
+    return has_current_block and set(record.assigned_blocks) <= set(record.admitted_blocks)
+
+
+def _lacks_screeners(records: list[MemberRecord]) -> bool:
+    cell_sizes = collections.Counter(record.cell for record in records)
+    loaded_counts = collections.Counter((record.cell, block) for record in records for block in record.assigned_blocks)
+    return any(count < min(LOADED_COUNT_PER_BLOCK, cell_sizes[cell]) for (cell, _), count in loaded_counts.items())
+
+
+async def _check_gateway(
+    session: aiohttp.ClientSession, url: str, model_names: set[str], member_ids: set[str]
+) -> str | None:
+    async def get_entries(route: str) -> Any:
+        async with session.get(url + route) as response:
+            return (await response.json())["data"]
+
+    try:
+        members, models = await get_entries("/v1/members"), await get_entries("/v1/models")
+    except (aiohttp.ClientError, TimeoutError) as error:
+        return f"{url} does not answer yet: {error}"
+    active_ids = {member["id"] for member in members if member["state"] in ("active", "supervised")}
+    if inactive_ids := member_ids - active_ids:
+        return f"{len(inactive_ids)} members are not active at {url}"
+    if unservable_names := model_names - {model["id"] for model in models if model["is_servable"]}:
+        return f"{len(unservable_names)} models are not servable at {url}, such as {min(unservable_names)}"
+    return None

@@ -1,0 +1,77 @@
+"""Sets up and starts the trusted nodes of a local co-op."""
+
+from pathlib import Path
+from typing import Any
+
+from shardex.cluster.operator import Operator
+from shardex.cluster.options import LocalClusterOptions
+from shardex.cluster.processes import LOOPBACK_HOST, NodeGroup, PortAllocator
+from shardex.errors import InvalidInputError
+from shardex.node.config import CONFIG_FILE_NAME, format_address, read_config_file
+from shardex.node.runtime import create_service_record
+from shardex.registry.records import ServiceRecord
+from shardex.store.server.config import NODE_COUNT, StoreNodeAddress
+from shardex.store.server.process import find_etcd
+from shardex.store.server.provisioning import create_store_cluster, load_store_cluster
+from shardex.transport.messages import NodeAddress
+from shardex.trust.identity import Role
+
+OPERATOR_DIRECTORY_NAME = "operator"
+
+
+def start_store(group: NodeGroup, options: LocalClusterOptions, ports: PortAllocator) -> str:
+    """Start the store's nodes, if it has any, and return its URL."""
+    operator_directory = options.data_directory / OPERATOR_DIRECTORY_NAME
+    previous_url = _read_saved_config(operator_directory).get("store_url", options.store)
+    if not previous_url.startswith(options.store):
+        raise InvalidInputError(f"--store {options.store} cannot resume a co-op whose store is {previous_url}")
+    if options.store == "sqlite":
+        return f"sqlite://{options.data_directory / 'store.sqlite'}"
+    find_etcd()
+    cluster = load_store_cluster(operator_directory)
+    if cluster is None:
+        allocate = ports.allocate_port
+        addresses = [StoreNodeAddress(LOOPBACK_HOST, allocate(), allocate(), allocate()) for _ in range(NODE_COUNT)]
+        cluster = create_store_cluster(operator_directory, addresses)
+    for index, config_directory in enumerate(cluster.config_directories):
+        arguments = ["--store-config-dir", str(config_directory)]
+        group.start_node(config_directory.name, Role.STORE, group.get_directory(Role.STORE, index), "", arguments)
+    return cluster.url
+
+
+def provision_services(
+    group: NodeGroup, options: LocalClusterOptions, ports: PortAllocator, store_url: str
+) -> tuple[Operator, dict[Path, ServiceRecord]]:
+    """Write the data directories of the coordinators, replicas and gateways. Each keeps its ports if they are free."""
+    default_count = 2 if options.store == "etcd" else 1
+    counts = {
+        Role.COORDINATOR: options.coordinator_count or default_count,
+        Role.REPLICA: options.replica_count or default_count,
+        Role.GATEWAY: options.gateway_count or options.cell_count,
+    }
+    plans = []
+    for role, count in counts.items():
+        for index in range(count):
+            directory = group.get_directory(role, index)
+            saved = _read_saved_config(directory)
+            settings = {**options.node_settings, "listen_port": ports.allocate_port(saved.get("listen_port", 0))}
+            if role == Role.GATEWAY:
+                settings["api_port"] = ports.allocate_port(saved.get("api_port", 0))
+                settings["cell"] = index % options.cell_count
+            plans.append((role, directory, settings))
+    coordinators = [
+        format_address(LOOPBACK_HOST, settings["listen_port"])
+        for role, _, settings in plans
+        if role == Role.COORDINATOR
+    ]
+    operator = Operator.create(options.data_directory / OPERATOR_DIRECTORY_NAME, coordinators, store_url)
+    services = {}
+    for role, directory, settings in plans:
+        node_id, config = operator.provision_node(directory, role, settings)
+        address = NodeAddress(node_id, config.get_advertised_host(), config.listen_port)
+        services[directory] = create_service_record(config, address)
+    return operator, services
+
+
+def _read_saved_config(directory: Path) -> dict[str, Any]:
+    return read_config_file(directory) if (directory / CONFIG_FILE_NAME).exists() else {}

@@ -1,0 +1,51 @@
+"""Lets a member see and spend its own credit."""
+
+import asyncio
+import math
+import time
+
+from shardex.accounting.reader import LedgerReader
+from shardex.clock import get_monotonic_s
+from shardex.errors import OverloadedError, UnauthorizedError
+from shardex.ledger.views import MemberView
+from shardex.node.messages import GetMemberCredit, ReplaceMemberApiKey
+from shardex.registry.records import ApiKeyRecord
+from shardex.registry.registry import Registry
+from shardex.transport.connection import Connection
+from shardex.transport.endpoint import Endpoint
+from shardex.trust.identity import Role
+
+MAX_CREDIT_AGE_S = 5.0
+MIN_KEY_REPLACEMENT_INTERVAL_S = 60.0
+
+
+class AccountService:
+    def __init__(self, endpoint: Endpoint, registry: Registry, reader: LedgerReader) -> None:
+        self._registry = registry
+        self._reader = reader
+        self._views: dict[str, MemberView] = {}  # One ledger read serves every member.
+        self._read_at_s = -math.inf
+        self._read_lock = asyncio.Lock()
+        self._key_replaced_at_s: dict[str, float] = {}
+        endpoint.on_request(GetMemberCredit, self._get_credit, Role.MEMBER)
+        endpoint.on_request(ReplaceMemberApiKey, self._replace_api_key, Role.MEMBER)
+
+    async def _get_credit(self, connection: Connection, request: GetMemberCredit) -> MemberView:
+        async with self._read_lock:
+            if get_monotonic_s() - self._read_at_s > MAX_CREDIT_AGE_S:
+                self._views = await self._reader.list_members()
+                self._read_at_s = get_monotonic_s()
+        return self._views.get(connection.peer_id) or MemberView()
+
+    async def _replace_api_key(self, connection: Connection, request: ReplaceMemberApiKey) -> list[str]:
+        member_id, api_keys = connection.peer_id, self._registry.api_keys
+        if get_monotonic_s() - self._key_replaced_at_s.get(member_id, -math.inf) < MIN_KEY_REPLACEMENT_INTERVAL_S:
+            raise OverloadedError(f"a member may replace its API key once in {MIN_KEY_REPLACEMENT_INTERVAL_S:g} s")
+        self._key_replaced_at_s[member_id] = get_monotonic_s()
+        await api_keys.insert(request.key_digest, ApiKeyRecord(member_id, False, time.time()))
+        await api_keys.refresh()
+        own_digests = {digest for digest, key in api_keys.rows.items() if key.account_id == member_id}
+        if request.key_digest not in own_digests:
+            raise UnauthorizedError("key_digest belongs to another account")
+        await api_keys.write({}, own_digests - {request.key_digest})
+        return [service.api_url for service in self._registry.list_services(Role.GATEWAY)]

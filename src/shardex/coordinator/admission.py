@@ -1,0 +1,104 @@
+"""Admits a member to a block once a replica has accepted its answer to a seeded probe."""
+
+import asyncio
+import logging
+import secrets
+
+from msgspec.structs import replace
+
+from shardex.audit.verdict import Verdict
+from shardex.chain.checks import JudgeProbe, RunProbe
+from shardex.clock import get_monotonic_s
+from shardex.errors import ShardexError, UnavailableError
+from shardex.registry.records import BlockId, MemberRecord
+from shardex.registry.registry import Registry
+from shardex.registry.replicas import select_replicas
+from shardex.tasks import start_task
+from shardex.transport.connection import Connection
+from shardex.transport.pool import ConnectionPool
+from shardex.trust.identity import Role
+
+logger = logging.getLogger(__name__)
+
+PROBE_TIMEOUT_S = 120.0
+MAX_CONCURRENT_JUDGEMENT_COUNT = 64
+MIN_RETRY_DELAY_S = 0.2
+MAX_RETRY_DELAY_S = 5.0
+MISMATCH_RETRY_DELAY_S = 300.0
+
+
+class AdmissionService:
+    """Each member has at most one probe in progress. A failed probe convicts nobody."""
+
+    def __init__(self, registry: Registry, replicas: ConnectionPool) -> None:
+        self.admitted_count = 0
+        self.mismatch_count = 0
+        self.notices: dict[str, str] = {}  # Why a member's latest probe did not admit it.
+        self._registry = registry
+        self._replicas = replicas
+        self._pending_blocks: dict[str, list[BlockId]] = {}
+        self._next_probe_at_s: dict[str, float] = {}
+        self._judgement_slots = asyncio.Semaphore(MAX_CONCURRENT_JUDGEMENT_COUNT)
+
+    def request_admission(self, connection: Connection, blocks: list[BlockId]) -> None:
+        """Probe `blocks`, in order, in place of those that the member requested before."""
+        member_id = connection.peer_id
+        if member_id in self._pending_blocks:
+            self._pending_blocks[member_id][:] = blocks
+        elif blocks and get_monotonic_s() >= self._next_probe_at_s.get(member_id, 0.0):
+            self._pending_blocks[member_id] = blocks
+            start_task(self._admit_blocks(connection, blocks))
+
+    async def _admit_blocks(self, connection: Connection, pending_blocks: list[BlockId]) -> None:
+        member_id = connection.peer_id
+        admitted_blocks: set[BlockId] = set()
+        delay_s = MIN_RETRY_DELAY_S
+        try:
+            while not connection.is_closed:
+                block = next((block for block in pending_blocks if block not in admitted_blocks), None)
+                if block is None:
+                    return
+                try:
+                    if not await self._admit_block(connection, block):
+                        return
+                    admitted_blocks.add(block)
+                except ShardexError as error:
+                    self.notices[member_id] = f"the admission probe is being retried: {error}"
+                    await asyncio.sleep(delay_s)
+                    delay_s = min(2 * delay_s, MAX_RETRY_DELAY_S)
+        finally:
+            del self._pending_blocks[member_id]
+
+    async def _admit_block(self, connection: Connection, block: BlockId) -> bool:
+        member_id = connection.peer_id
+        seed = secrets.randbits(63)
+        output = await connection.call(RunProbe(block.manifest_id, block.block_index, seed), PROBE_TIMEOUT_S)
+        async with self._judgement_slots:
+            verdict = await self._judge_probe(JudgeProbe(block.manifest_id, block.block_index, seed, output))
+            if verdict.is_mismatch:
+                logger.warning("member %s failed the probe of %s: %s", member_id, block, verdict.reason)
+                self.mismatch_count += 1
+                self.notices[member_id] = f"the admission probe failed ({verdict.reason}); run `shardex selftest`"
+                self._next_probe_at_s[member_id] = get_monotonic_s() + MISMATCH_RETRY_DELAY_S
+                return False
+            await self._registry.members.update(member_id, lambda record: _add_admitted_block(record, block))
+        self.admitted_count += 1
+        self.notices.pop(member_id, None)
+        return True
+
+    async def _judge_probe(self, request: JudgeProbe) -> Verdict:
+        replica_ids = [service.address.node_id for service in self._registry.list_services(Role.REPLICA)]
+        error = UnavailableError("no replica of the block is reachable")
+        for replica_id in select_replicas(request.manifest_id, request.block_index, replica_ids):
+            if connection := self._replicas.connections.get(replica_id):
+                try:
+                    return await connection.call(request, PROBE_TIMEOUT_S)
+                except UnavailableError as call_error:
+                    error = call_error
+        raise error
+
+
+def _add_admitted_block(record: MemberRecord | None, block: BlockId) -> MemberRecord | None:
+    if record is None or block not in record.assigned_blocks or block in record.admitted_blocks:
+        return None
+    return replace(record, admitted_blocks=(*record.admitted_blocks, block))

@@ -1,0 +1,48 @@
+"""Issues certificates: for an invitation, as a renewal, and for a replica's audit identity."""
+
+import logging
+import time
+
+from shardex.errors import UnauthorizedError
+from shardex.node.messages import ENROLMENT_DOMAIN, Enrol, IssueAuditCertificate, IssuedCertificate, RenewCertificate
+from shardex.registry.access import redeem_invitation
+from shardex.registry.records import PublisherRecord
+from shardex.registry.registry import Registry
+from shardex.transport.connection import Connection
+from shardex.transport.endpoint import Endpoint
+from shardex.trust.certificates import Authority
+from shardex.trust.identity import ENROLLED_ROLES, Role, verify_signature
+
+logger = logging.getLogger(__name__)
+
+
+class EnrolmentService:
+    def __init__(self, endpoint: Endpoint, registry: Registry, authority: Authority) -> None:
+        self.issued_count = 0
+        self._registry = registry
+        self._authority = authority
+        endpoint.on_request(Enrol, self._enrol_node, Role.ANONYMOUS)
+        endpoint.on_request(RenewCertificate, self._renew_certificate, *ENROLLED_ROLES)
+        endpoint.on_request(IssueAuditCertificate, self._issue_audit_certificate, Role.REPLICA)
+
+    async def _enrol_node(self, connection: Connection, request: Enrol) -> IssuedCertificate:
+        verify_signature(request.node_id, ENROLMENT_DOMAIN, request.secret.encode(), request.signature)
+        role = await redeem_invitation(self._registry, request.secret, request.node_id)
+        if role == Role.PUBLISHER:
+            await self._registry.publishers.insert(request.node_id, PublisherRecord(time.time()))
+        logger.info("enrolled %s %s from %s", role, request.node_id, connection.peer_host)
+        return self._issue_certificate(request.node_id, role)
+
+    async def _renew_certificate(self, connection: Connection, request: RenewCertificate) -> IssuedCertificate:
+        return self._issue_certificate(connection.peer_id, connection.peer_role)
+
+    async def _issue_audit_certificate(
+        self, connection: Connection, request: IssueAuditCertificate
+    ) -> IssuedCertificate:
+        return self._issue_certificate(request.node_id, Role.MEMBER)
+
+    def _issue_certificate(self, node_id: str, role: Role) -> IssuedCertificate:
+        if node_id in self._registry.convictions.rows:
+            raise UnauthorizedError(f"node_id={node_id} is convicted")
+        self.issued_count += 1
+        return IssuedCertificate(*self._authority.issue_certificate(node_id, role))

@@ -1,0 +1,145 @@
+"""Grants trust leases, and pushes revocations to connected nodes."""
+
+import asyncio
+import itertools
+import logging
+from collections.abc import Iterable
+from typing import NoReturn
+
+from shardex.clock import get_monotonic_s
+from shardex.errors import OverloadedError, UnavailableError
+from shardex.node.messages import LeaseGrant, PushRevocations, RenewLease, RestoreRevocations
+from shardex.registry.registry import Registry
+from shardex.transport.connection import Connection
+from shardex.transport.endpoint import Endpoint
+from shardex.trust.identity import ENROLLED_ROLES, Identity, Role
+from shardex.trust.revocation import (
+    EMPTY_SET_DIGEST,
+    Revocation,
+    RevocationKind,
+    SignedRevocation,
+    extend_set_digest,
+    sign_revocation,
+    verify_revocation,
+)
+
+logger = logging.getLogger(__name__)
+
+POLL_INTERVAL_S = 0.1
+_RESTORED_REASON = "convicted before the store was restored from a backup, which lacks the evidence"
+
+
+class RevocationLog:
+    """An append-only list in which a set digest identifies the prefix that a node already has."""
+
+    def __init__(self, authority: Identity) -> None:
+        self.entries: list[SignedRevocation] = []
+        self._authority = authority
+        self._revocations: set[Revocation] = set()
+        self._set_digest = EMPTY_SET_DIGEST
+        self._prefix_lengths = {EMPTY_SET_DIGEST: 0}
+
+    def extend(self, revocations: Iterable[Revocation]) -> list[SignedRevocation]:
+        """Append the new ones among `revocations`, and return them."""
+        previous_length = len(self.entries)
+        for revocation in revocations:
+            if revocation not in self._revocations:
+                self._revocations.add(revocation)
+                self.entries.append(sign_revocation(revocation, self._authority))
+                self._set_digest = extend_set_digest(self._set_digest, revocation)
+                self._prefix_lengths[self._set_digest] = len(self.entries)
+        return self.entries[previous_length:]
+
+    def get_missing(self, set_digest: bytes) -> list[SignedRevocation] | None:
+        """Return the entries after the prefix with `set_digest`, or None if there is no such prefix."""
+        length = self._prefix_lengths.get(set_digest)
+        return None if length is None else self.entries[length:]
+
+
+class LeaseService:
+    """One loop polls the store. Each lease request waits for the next poll, which all requests share."""
+
+    def __init__(self, endpoint: Endpoint, registry: Registry, authority: Identity) -> None:
+        self.granted_count = 0
+        self.requested_at_s: dict[Connection, float] = {}  # Each open connection's latest lease request.
+        self._endpoint = endpoint
+        self._registry = registry
+        self._authority_id = authority.node_id
+        self._log = RevocationLog(authority)
+        self._logged_row_count = 0
+        self._waiters: dict[Connection, asyncio.Future[UnavailableError | None]] = {}
+        self._restore_lock = asyncio.Lock()
+        endpoint.on_request(RenewLease, self._renew_lease, *ENROLLED_ROLES)
+        endpoint.on_request(RestoreRevocations, self._handle_restore, *ENROLLED_ROLES)
+
+    async def run(self, saved_revocations: list[SignedRevocation]) -> NoReturn:
+        """`saved_revocations`, from this coordinator's disk, are in the store before the first lease is granted."""
+        while True:
+            waiters, self._waiters = self._waiters, {}
+            failure = None
+            try:
+                await asyncio.gather(self._registry.revocations.refresh(), self._registry.convictions.refresh())
+                if saved_revocations:
+                    await self._restore(saved_revocations)
+                    saved_revocations = []
+                self._push_new_revocations()
+            except UnavailableError as error:
+                logger.warning("cannot read revocations, so no lease is granted: %s", error)
+                failure = error
+            for waiter in waiters.values():
+                waiter.set_result(failure)
+            await asyncio.sleep(POLL_INTERVAL_S)
+
+    async def _renew_lease(self, connection: Connection, request: RenewLease) -> LeaseGrant:
+        if connection not in self.requested_at_s:
+            connection.on_close(self._forget_connection)
+        self.requested_at_s[connection] = get_monotonic_s()
+        if connection in self._waiters:
+            raise OverloadedError("this connection already has a lease request pending")
+        self._waiters[connection] = waiter = asyncio.get_running_loop().create_future()
+        if failure := await asyncio.shield(waiter):
+            raise UnavailableError(f"the coordinator cannot read the store: {failure}")
+        self.granted_count += 1
+        missing = self._log.get_missing(request.set_digest)
+        coordinators = [service.address for service in self._registry.list_services(Role.COORDINATOR)]
+        return LeaseGrant(self._log.entries if missing is None else missing, missing is None, coordinators)
+
+    def _forget_connection(self, connection: Connection) -> None:
+        self.requested_at_s.pop(connection, None)
+
+    def _push_new_revocations(self) -> None:
+        revocations, convictions = self._registry.revocations, self._registry.convictions
+        row_count = len(revocations.rows) + len(convictions.rows)  # These tables only grow.
+        if row_count == self._logged_row_count:
+            return
+        self._logged_row_count = row_count
+        # Revision order makes the logs of all coordinators agree, so each recognises the others' prefixes.
+        by_revision = sorted(
+            itertools.chain(
+                ((revocations.revisions[key], row.revocation) for key, row in revocations.rows.items()),
+                ((revision, Revocation(RevocationKind.MEMBER, key)) for key, revision in convictions.revisions.items()),
+            ),
+            key=lambda entry: entry[0],
+        )
+        if entries := self._log.extend(revocation for _, revocation in by_revision):
+            push = PushRevocations(entries)
+            # Gateways and replicas first: one gateway stops more requests than any member can.
+            for connection in sorted(self._endpoint.connections, key=lambda peer: peer.peer_role == Role.MEMBER):
+                if connection.peer_role != Role.ANONYMOUS:
+                    connection.send(push)
+
+    async def _handle_restore(self, connection: Connection, request: RestoreRevocations) -> None:
+        if self._restore_lock.locked():
+            raise OverloadedError("another node's revocations are being restored")
+        async with self._restore_lock:
+            await self._restore(request.revocations)
+
+    async def _restore(self, revocations: list[SignedRevocation]) -> None:
+        registry = self._registry
+        missing = {signed for signed in revocations if not registry.has_revocation(signed.revocation)}
+        for signed in missing:
+            verify_revocation(signed, self._authority_id)
+            logger.warning("the store lacks revocation %s, which a node has seen; restoring it", signed.revocation.key)
+            await registry.revoke(signed.revocation, _RESTORED_REASON)
+        if missing:
+            await asyncio.gather(registry.revocations.refresh(), registry.convictions.refresh())

@@ -1,0 +1,1 @@
+"""Decides which member holds which block."""

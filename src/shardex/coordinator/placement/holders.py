@@ -1,0 +1,112 @@
+"""Assigns each member the block that it runs in chains."""
+
+import heapq
+import math
+
+from shardex.coordinator.placement.chains import plan_chains
+from shardex.coordinator.placement.model import MIN_HOLDER_COUNT, Member, ModelLoad, Slot
+from shardex.registry.records import BlockId
+
+# A member follows demand only if the pressure that it leaves behind is this many times lower than the one it eases.
+MIN_PRESSURE_RATIO = 1.5
+MAX_MOVED_SHARE_PER_ROUND = 0.01
+
+
+def create_slots(models: list[ModelLoad], cells: list[int], members: list[Member]) -> list[Slot]:
+    """Return the slots with their present holders. A member whose block has no slot, or does not fit, loses it."""
+    slots: dict[tuple[int | None, BlockId | None], Slot] = {}
+    hosting = plan_chains(models, cells, members)
+    for copy_index in range(len(cells)):  # Every model's first chain comes before any model's second.
+        for model in models:
+            hosting_cells = sorted(hosting[model.manifest_id])
+            for cell in hosting_cells[copy_index : copy_index + 1]:
+                for block_index, cost in enumerate(model.blocks):
+                    block = BlockId(model.manifest_id, block_index)
+                    load = model.demand * cost.work / len(hosting_cells)
+                    slots[cell, block] = Slot(cell, block, cost, load, len(slots))
+    for member in members:
+        slot = slots.get((member.record.cell, member.record.block))
+        if slot and member.can_hold(slot.cost):
+            slot.holders.append(member)
+        elif member.record.block:
+            member.set_blocks(None, None)
+    return list(slots.values())
+
+
+def assign_free_members(slots: list[Slot], members: list[Member]) -> None:
+    """Give each online member without a block the neediest slot that fits it."""
+    free_members = [member for member in members if member.record.is_online and not member.record.block]
+    if not free_members:
+        return
+    heap = [(slot.compute_priority(), slot) for slot in slots]
+    heapq.heapify(heap)
+    costs = {slot.cost for slot in slots}
+    # Members that accept connections come first, so that each block's first holder can be dialled.
+    for member in sorted(free_members, key=lambda member: member.record.capacity.is_outbound_only):
+        if not any(member.can_hold(cost) for cost in costs):
+            continue
+        popped_slots = [heapq.heappop(heap)[1]]
+        while not member.can_hold(popped_slots[-1].cost):
+            popped_slots.append(heapq.heappop(heap)[1])
+        popped_slots[-1].add_holder(member)
+        for slot in popped_slots:
+            heapq.heappush(heap, (slot.compute_priority(), slot))
+
+
+def repair_coverage(slots: list[Slot]) -> None:
+    """Move spare members to the slots that have too few holders."""
+    for coverage in range(MIN_HOLDER_COUNT):
+        for slot in slots:
+            if slot.coverage == coverage and not _move_spare_member(slots, slot, MIN_HOLDER_COUNT):
+                break
+    # Serving a model at all outranks the second holders of other models, if they suffice for all of its blocks.
+    chains: dict[tuple[str, int], list[Slot]] = {}
+    for slot in slots:
+        chains.setdefault((slot.block.manifest_id, slot.cell), []).append(slot)
+    covered_ids = {manifest_id for (manifest_id, _), chain in chains.items() if all(slot.holders for slot in chain)}
+    for (manifest_id, _), chain in chains.items():
+        if manifest_id not in covered_ids:
+            empty_slots = [slot for slot in chain if not slot.holders]
+            largest_cost = max(slot.cost for slot in empty_slots)
+            spare_count = sum(
+                any(member.can_hold(largest_cost) for member in _list_spare_members(slot, 1)) for slot in slots
+            )
+            if spare_count >= len(empty_slots):
+                covered_ids.add(manifest_id)
+                for slot in empty_slots:
+                    _move_spare_member(slots, slot, 1)
+
+
+def follow_demand(slots: list[Slot], member_count: int) -> None:
+    """Move a few settled spare members from the slots with the least pressure to those with the most."""
+    receivers = heapq.nlargest(math.ceil(MAX_MOVED_SHARE_PER_ROUND * member_count), slots, key=Slot.compute_pressure)
+    for _ in range(len(receivers)):
+        receiver = max(receivers, key=Slot.compute_pressure)
+        if not _move_spare_member(slots, receiver, MIN_HOLDER_COUNT, receiver.compute_pressure() / MIN_PRESSURE_RATIO):
+            return
+
+
+def _list_spare_members(slot: Slot, kept_count: int) -> list[Member]:
+    """Return the online holders without any one of which the slot keeps `kept_count` that are as useful."""
+    online_holders = [holder for holder in slot.holders if holder.record.is_online]
+    if len(online_holders) <= kept_count:
+        return []
+    if sum(holder.is_serving for holder in online_holders) > kept_count:
+        return online_holders
+    return [holder for holder in online_holders if not holder.is_serving]
+
+
+def _move_spare_member(slots: list[Slot], receiver: Slot, kept_count: int, max_pressure: float | None = None) -> bool:
+    """With `max_pressure`, move only a settled member, and only if its slot's pressure then stays below that."""
+    donors = [slot for slot in slots if len(slot.holders) > kept_count and slot is not receiver]
+    # A member that stays in its cell keeps its gateway connections.
+    for donor in sorted(donors, key=lambda slot: (slot.cell != receiver.cell, slot.compute_pressure(-1))):
+        for member in sorted(_list_spare_members(donor, kept_count), key=lambda member: member.is_serving):
+            if member.can_hold(receiver.cost) and (
+                max_pressure is None
+                or (member.is_settled and donor.compute_pressure(-member.core_count) < max_pressure)
+            ):
+                donor.holders.remove(member)
+                receiver.add_holder(member)
+                return True
+    return False

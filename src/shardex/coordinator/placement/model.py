@@ -1,0 +1,106 @@
+"""The working state of one placement round. This package's planning modules perform no I/O."""
+
+import dataclasses
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from shardex.manifest.schema import VerifiedManifest
+from shardex.registry.records import BlockId, MemberRecord
+
+MIN_HOLDER_COUNT = 2
+# A member states its own core count, so a false one must not be able to keep other holders away.
+MAX_CREDITED_CORE_COUNT = 4
+# Loading holds a 16-bit file beside its float32 weights; later that third of the memory holds KV caches.
+_WEIGHT_SHARE_OF_MEMORY = 2 / 3
+_VALUE_SIZE_BYTES = 4
+
+
+class BlockCost(NamedTuple):
+    memory_bytes: int
+    disk_bytes: int
+    work: float  # Proportional to the arithmetic per token.
+
+
+class ModelLoad(NamedTuple):
+    manifest_id: str
+    blocks: tuple[BlockCost, ...]
+    demand: float  # Tokens per second; positive.
+
+
+def estimate_block_costs(manifest: VerifiedManifest) -> tuple[BlockCost, ...]:
+    architecture = manifest.content.architecture
+    attention_width = 2 * architecture.head_size * (architecture.head_count + architecture.kv_head_count)
+    layer_parameter_count = architecture.hidden_size * (attention_width + 3 * architecture.intermediate_size)
+    embedding_parameter_count = architecture.hidden_size * architecture.vocabulary_size
+    costs = []
+    for block in manifest.content.blocks:
+        parameter_count = layer_parameter_count * (block.stop_layer - block.start_layer)
+        embedding_count = (block.start_layer == 0) + (block.stop_layer == architecture.layer_count)
+        weight_bytes = _VALUE_SIZE_BYTES * (parameter_count + embedding_count * embedding_parameter_count)
+        disk_bytes = sum(shard.size_bytes for shard in block.file.shards)
+        costs.append(BlockCost(round(weight_bytes / _WEIGHT_SHARE_OF_MEMORY), disk_bytes, parameter_count))
+    return tuple(costs)
+
+
+@dataclasses.dataclass(eq=False, slots=True)
+class Member:
+    """A member that counts as a holder: it is not convicted, lost or stalled."""
+
+    member_id: str
+    record: MemberRecord
+    is_settled: bool = True  # Has held its block for long enough to be moved because of demand.
+
+    @property
+    def is_serving(self) -> bool:
+        return self.record.is_online and self.record.block in self.record.admitted_blocks
+
+    @property
+    def core_count(self) -> int:
+        return min(self.record.capacity.core_count, MAX_CREDITED_CORE_COUNT)
+
+    def can_hold(self, *costs: BlockCost) -> bool:
+        capacity = self.record.capacity
+        return (
+            sum(cost.memory_bytes for cost in costs) <= capacity.memory_bytes
+            and sum(cost.disk_bytes for cost in costs) <= capacity.disk_bytes
+        )
+
+    def set_blocks(self, cell: int | None, block: BlockId | None, screen_blocks: tuple[BlockId, ...] = ()) -> None:
+        admitted_blocks = tuple(held for held in self.record.admitted_blocks if held == block or held in screen_blocks)
+        self.record = replace(
+            self.record, cell=cell, block=block, screen_blocks=screen_blocks, admitted_blocks=admitted_blocks
+        )
+
+
+@dataclasses.dataclass(eq=False, slots=True)
+class Slot:
+    """One block in one cell, and the members that run it."""
+
+    cell: int
+    block: BlockId
+    cost: BlockCost
+    load: float
+    order: int  # Breaks ties, so that one chain is completed before the next is begun.
+    holders: list[Member] = dataclasses.field(default_factory=list)
+
+    @property
+    def coverage(self) -> int:
+        """The number of holders, up to MIN_HOLDER_COUNT. A brief absence counts only while another is online."""
+        if not any(holder.record.is_online for holder in self.holders):
+            return 0
+        return min(len(self.holders), MIN_HOLDER_COUNT)
+
+    def compute_pressure(self, added_core_count: int = 0) -> float:
+        """Return the load per core if the slot gained `added_core_count` cores, which may be negative."""
+        return self.load / max(sum(holder.core_count for holder in self.holders) + added_core_count, 1)
+
+    def compute_priority(self) -> tuple[int, float, int]:
+        """The slot with the least priority value receives the next member."""
+        coverage = self.coverage
+        return coverage, -self.compute_pressure() if coverage == MIN_HOLDER_COUNT else 0.0, self.order
+
+    def add_holder(self, member: Member) -> None:
+        member.set_blocks(self.cell, self.block)
+        member.is_settled = False
+        self.holders.append(member)

@@ -1,0 +1,101 @@
+"""Turns the registry's rows and the members' presence into changed rows, one round at a time."""
+
+import math
+import random
+from collections.abc import Container, Iterable, Mapping
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from shardex.coordinator.placement.holders import assign_free_members, create_slots, follow_demand, repair_coverage
+from shardex.coordinator.placement.model import BlockCost, Member, ModelLoad
+from shardex.coordinator.placement.presence import PresenceTracker
+from shardex.coordinator.placement.screeners import assign_screeners, remove_screeners
+from shardex.registry.records import MemberRecord
+
+# While members keep arriving they fill the gaps, so moves and screeners wait for a pause, but not forever.
+ARRIVAL_PAUSE_S = 1.0
+MAX_DEFERRAL_S = 30.0
+DEMAND_ROUND_INTERVAL_S = 5.0
+DEMAND_TIME_CONSTANT_S = 20.0
+# Added to every model's demand, so that a few requests on an idle co-op move nobody.
+BASE_DEMAND_TOKENS_PER_S = 100.0
+
+
+class PlacementInput(NamedTuple):
+    records: Mapping[str, MemberRecord]
+    present_ids: Iterable[str]
+    convicted_ids: Container[str]
+    block_costs: Mapping[str, tuple[BlockCost, ...]]  # By manifest ID, oldest model first.
+    demand: Mapping[str, float]  # Tokens per second, by manifest ID.
+    cells: list[int]
+    uses_screens: bool
+
+
+class Planner:
+    def __init__(self, generator: random.Random, now_s: float) -> None:
+        self.uncovered_slot_count = 0
+        self._generator = generator
+        self._presence = PresenceTracker()
+        self._demand: dict[str, float] = {}
+        self._planned_at_s = self._repaired_at_s = self._followed_demand_at_s = now_s
+
+    def plan_round(self, state: PlacementInput, now_s: float) -> dict[str, MemberRecord]:
+        """Return the rows that must change."""
+        self._presence.observe(state.records, state.present_ids, now_s)
+        models = self._update_demand(state, now_s)
+        members = [self._create_member(member_id, record, now_s) for member_id, record in state.records.items()]
+        holders = [member for member in members if self._prepare_member(member, state, now_s)]
+        if state.cells:
+            self._place_members(holders, models, state, now_s)
+        return {
+            member.member_id: member.record for member in members if member.record != state.records[member.member_id]
+        }
+
+    def _update_demand(self, state: PlacementInput, now_s: float) -> list[ModelLoad]:
+        retained_share = math.exp((self._planned_at_s - now_s) / DEMAND_TIME_CONSTANT_S)
+        self._planned_at_s = now_s
+        self._demand = {
+            manifest_id: retained_share * self._demand.get(manifest_id, state.demand.get(manifest_id, 0.0))
+            + (1 - retained_share) * state.demand.get(manifest_id, 0.0)
+            for manifest_id in state.block_costs
+        }
+        return [
+            ModelLoad(manifest_id, costs, self._demand[manifest_id] + BASE_DEMAND_TOKENS_PER_S)
+            for manifest_id, costs in state.block_costs.items()
+        ]
+
+    def _create_member(self, member_id: str, record: MemberRecord, now_s: float) -> Member:
+        if record.is_online != self._presence.is_online(member_id, now_s):
+            record = replace(record, is_online=not record.is_online)
+        return Member(member_id, record, self._presence.is_settled(member_id, now_s))
+
+    def _prepare_member(self, member: Member, state: PlacementInput, now_s: float) -> bool:
+        """Return whether the member counts as a holder. A lost member keeps its block for its return."""
+        block = member.record.block
+        is_convicted = member.member_id in state.convicted_ids
+        if block and (is_convicted or block.manifest_id not in state.block_costs):
+            member.set_blocks(member.record.cell, block := None)
+        if is_convicted or self._presence.is_lost(member.member_id, now_s):
+            return False
+        if block is None or block in member.record.admitted_blocks:
+            return True
+        size_bytes = state.block_costs[block.manifest_id][block.block_index].disk_bytes
+        return not self._presence.is_stalled(member.member_id, size_bytes, now_s)
+
+    def _place_members(
+        self, members: list[Member], models: list[ModelLoad], state: PlacementInput, now_s: float
+    ) -> None:
+        slots = create_slots(models, state.cells, members)
+        assign_free_members(slots, members)
+        if now_s - self._presence.changed_at_s >= ARRIVAL_PAUSE_S or now_s - self._repaired_at_s >= MAX_DEFERRAL_S:
+            self._repaired_at_s = now_s
+            repair_coverage(slots)
+            if now_s - self._followed_demand_at_s >= DEMAND_ROUND_INTERVAL_S:
+                self._followed_demand_at_s = now_s
+                follow_demand(slots, len(members))
+            if state.uses_screens:
+                assign_screeners(slots, self._generator)
+            else:
+                remove_screeners(members)
+        self.uncovered_slot_count = sum(slot.coverage == 0 for slot in slots)

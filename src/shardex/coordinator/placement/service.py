@@ -1,0 +1,145 @@
+"""Runs the planner on one coordinator at a time, and commits its decisions."""
+
+import asyncio
+import collections
+import logging
+import random
+import time
+from typing import NoReturn
+
+from shardex.audit.rates import derive_rates
+from shardex.clock import get_monotonic_s
+from shardex.coordinator.leases import LeaseService
+from shardex.coordinator.placement.model import BlockCost, estimate_block_costs
+from shardex.coordinator.placement.planner import PlacementInput, Planner
+from shardex.errors import UnavailableError
+from shardex.node.link import RENEWAL_INTERVAL_S
+from shardex.node.runtime import Node
+from shardex.registry.records import MemberRecord
+from shardex.store.table import Table, Transaction
+from shardex.transport.connection import Connection
+from shardex.transport.messages import Request
+from shardex.trust.identity import Role
+
+logger = logging.getLogger(__name__)
+
+MIN_ROUND_INTERVAL_S = 0.25
+MAX_ROUND_INTERVAL_S = 2.0
+# Planning blocks the event loop that grants leases, so it is given at most this share of the time.
+MAX_PLANNING_SHARE = 0.05
+HEARTBEAT_INTERVAL_S = 2.0
+TAKEOVER_AFTER_S = 8.0
+PRESENCE_TIMEOUT_S = 2.0
+MAX_DEMAND_AGE_S = 60.0
+# A batch fails if admission has changed any of its rows, so batches are small.
+BATCH_ROW_COUNT = 25
+_LEADER_KEY = "leader"
+
+
+class GetPresentMembers(Request[list[str]]):
+    """Coordinator to coordinator: the members that are connected and have recently requested a lease."""
+
+
+class PlacementService:
+    """Every write is conditional on the revision of the leader's row, which fences a paused leader."""
+
+    def __init__(self, node: Node, leases: LeaseService) -> None:
+        self.planner: Planner | None = None  # None unless this coordinator is the leader.
+        self._node = node
+        self._registry = node.registry
+        self._leases = leases
+        self._leader = Table(node.store, "placement", str)
+        self._leader_revision = 0
+        self._leader_changed_at_s = get_monotonic_s()
+        self._block_costs: dict[str, tuple[BlockCost, ...]] = {}
+        node.endpoint.on_request(GetPresentMembers, self._get_present_members, Role.COORDINATOR)
+
+    async def run(self) -> NoReturn:
+        while True:
+            planning_s = 0.0
+            try:
+                if planner := await self._keep_leadership():
+                    planning_s = await self._run_round(planner)
+            except UnavailableError as error:
+                logger.warning("placement round failed: %s", error)
+            await asyncio.sleep(min(max(planning_s / MAX_PLANNING_SHARE, MIN_ROUND_INTERVAL_S), MAX_ROUND_INTERVAL_S))
+
+    async def _keep_leadership(self) -> Planner | None:
+        if self.planner and get_monotonic_s() - self._leader_changed_at_s < HEARTBEAT_INTERVAL_S:
+            return self.planner
+        leader_id, revision = await self._leader.get_with_revision(_LEADER_KEY)
+        silence_s = get_monotonic_s() - self._leader_changed_at_s
+        if leader_id not in (None, self._node.node_id):
+            self.planner = None
+            if revision != self._leader_revision:
+                self._leader_revision, self._leader_changed_at_s = revision, get_monotonic_s()
+                return None
+            if silence_s < TAKEOVER_AFTER_S:
+                return None
+        new_revision = await self._leader.compare_and_swap(_LEADER_KEY, revision, self._node.node_id)
+        if new_revision is None:
+            self.planner = None
+            return None
+        self._leader_revision, self._leader_changed_at_s = new_revision, get_monotonic_s()
+        # After a pause or a store outage, absences are timed afresh: they were the coordinator's, not the members'.
+        if self.planner is None or silence_s >= TAKEOVER_AFTER_S:
+            logger.info("this coordinator now runs placement")
+            self.planner = Planner(random.SystemRandom(), get_monotonic_s())
+        return self.planner
+
+    async def _run_round(self, planner: Planner) -> float:
+        """Return the time spent planning."""
+        registry = self._registry
+        present_ids = await self._collect_present_members()
+        await asyncio.gather(registry.refresh(), registry.demand.refresh())
+        started_at_s = get_monotonic_s()
+        changes = planner.plan_round(self._create_input(present_ids), started_at_s)
+        planning_s = get_monotonic_s() - started_at_s
+        await self._commit_changes(changes)
+        return planning_s
+
+    def _create_input(self, present_ids: set[str]) -> PlacementInput:
+        registry = self._registry
+        self._block_costs = {
+            manifest.manifest_id: self._block_costs.get(manifest.manifest_id) or estimate_block_costs(manifest)
+            for manifest in registry.list_current_manifests()
+        }
+        demand: dict[str, float] = collections.defaultdict(float)
+        for report in registry.demand.rows.values():
+            if time.time() - report.reported_at_s < MAX_DEMAND_AGE_S:
+                for manifest_id, tokens_per_s in report.tokens_per_s.items():
+                    demand[manifest_id] += tokens_per_s
+        return PlacementInput(
+            registry.members.rows,
+            present_ids,
+            registry.convictions.rows,
+            self._block_costs,
+            demand,
+            sorted({gateway.cell for gateway in registry.list_services(Role.GATEWAY)}),
+            derive_rates(registry.get_settings().replica_budget).uses_screens,
+        )
+
+    async def _commit_changes(self, changes: dict[str, MemberRecord]) -> None:
+        members = self._registry.members
+        transactions: list[Transaction] = []
+        for index, (member_id, record) in enumerate(changes.items()):
+            if index % BATCH_ROW_COUNT == 0:
+                transactions.append(Transaction(self._node.store))
+                self._leader.add_condition(transactions[-1], _LEADER_KEY, self._leader_revision)
+            members.add_condition(transactions[-1], member_id, members.revisions[member_id])
+            members.add_put(transactions[-1], member_id, record)
+        await asyncio.gather(*(transaction.commit() for transaction in transactions))
+
+    async def _collect_present_members(self) -> set[str]:
+        connections = list(self._node.link.pool.connections.values())
+        calls = (connection.call(GetPresentMembers(), PRESENCE_TIMEOUT_S) for connection in connections)
+        results = await asyncio.gather(*calls, return_exceptions=True)
+        return {member_id for result in results if isinstance(result, list) for member_id in result}
+
+    async def _get_present_members(self, connection: Connection, request: GetPresentMembers) -> list[str]:
+        oldest_s = get_monotonic_s() - 1.5 * RENEWAL_INTERVAL_S
+        return [
+            peer.peer_id
+            for peer, requested_at_s in self._leases.requested_at_s.items()
+            if requested_at_s >= oldest_s and peer.peer_role == Role.MEMBER
+        ]

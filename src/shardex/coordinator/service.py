@@ -1,0 +1,59 @@
+"""Wires up the coordinator."""
+
+from shardex.accounting.service import create_reader, run_settlement
+from shardex.coordinator.accounts import AccountService
+from shardex.coordinator.admission import AdmissionService
+from shardex.coordinator.catalog import CatalogService
+from shardex.coordinator.enrolment import EnrolmentService
+from shardex.coordinator.leases import LeaseService
+from shardex.coordinator.members import MemberService
+from shardex.coordinator.placement.service import PlacementService
+from shardex.node.directory import load_key
+from shardex.node.runtime import Node
+from shardex.swarm.tracker import Tracker
+from shardex.tasks import run_together
+from shardex.transport.pool import ConnectionPool
+from shardex.trust.certificates import Authority
+from shardex.trust.identity import Role
+
+
+async def run_coordinator(node: Node) -> None:
+    """Serve until cancelled. All handlers are registered before the first await, so no connection precedes them."""
+    endpoint, registry = node.endpoint, node.registry
+    authority = Authority(load_key(node.directory.authority_key_path))
+    replicas = ConnectionPool(endpoint, Role.REPLICA)
+
+    def dial_replicas(*_: object) -> None:
+        replicas.set_addresses(service.address for service in registry.list_services(Role.REPLICA))
+
+    registry.services.add_listener(dial_replicas)
+    dial_replicas()
+    Tracker(endpoint, node.trust)
+    CatalogService(endpoint, registry)
+    AccountService(endpoint, registry, create_reader(node.store, registry, endpoint))
+    enrolment = EnrolmentService(endpoint, registry, authority)
+    leases = LeaseService(endpoint, registry, authority.identity)
+    admission = AdmissionService(registry, replicas)
+    MemberService(endpoint, registry, admission)
+    placement = PlacementService(node, leases)
+
+    add_metric = node.metrics.add
+    add_metric("leases_granted_total", "Trust leases granted.", lambda: leases.granted_count)
+    add_metric("certificates_issued_total", "Certificates issued.", lambda: enrolment.issued_count)
+    add_metric("admissions_total", "Admission probes passed.", lambda: admission.admitted_count)
+    add_metric("admission_mismatches_total", "Admission probes failed.", lambda: admission.mismatch_count)
+    add_metric("lease_holders", "Connected nodes that have asked for a lease.", lambda: len(leases.requested_at_s))
+    add_metric("placement_leader", "1 if this coordinator runs placement.", lambda: placement.planner is not None)
+    add_metric(
+        "uncovered_blocks",
+        "Blocks of a cell that have no online holder; reported by the placement leader.",
+        lambda: planner.uncovered_slot_count if (planner := placement.planner) else 0,
+    )
+    try:
+        await run_together(
+            leases.run(list(node.trust.revocations.values())),
+            placement.run(),
+            run_settlement(node.store, registry, endpoint, node.node_id, node.data_directory),
+        )
+    finally:
+        replicas.close()

@@ -1,0 +1,149 @@
+"""Keeps the member's loaded blocks equal to its assignment."""
+
+import asyncio
+import logging
+import os
+import random
+import shutil
+from typing import NoReturn
+
+from shardex.errors import ShardexError, UnavailableError
+from shardex.manifest.schema import VerifiedManifest
+from shardex.member.worker import Worker
+from shardex.node.loading import load_block
+from shardex.node.messages import Assignment, AssignmentChanged, ReportMember
+from shardex.node.runtime import Node
+from shardex.registry.records import BlockId, Capacity
+from shardex.swarm.progress import Progress
+from shardex.tasks import start_task, wait_for_event
+from shardex.transport.connection import Connection
+from shardex.trust.identity import Role
+
+logger = logging.getLogger(__name__)
+
+# Changes are pushed; these polls cover a lost push or a coordinator that failed during admission.
+REPORT_INTERVAL_S = 30.0
+UNADMITTED_REPORT_INTERVAL_S = 5.0
+RETRY_DELAY_S = 1.0
+MAX_RETRY_DELAY_S = 60.0
+# Running jobs have this long to finish before a member that changed cell leaves its former gateways.
+CELL_CHANGE_DELAY_S = 10.0
+
+
+class AssignmentFollower:
+    def __init__(self, node: Node, worker: Worker) -> None:
+        self.assignment = Assignment()
+        self.manifests: dict[BlockId, VerifiedManifest] = {}  # Of the blocks that are loaded or being loaded.
+        self.loaded_blocks: set[BlockId] = set()
+        self.progress: Progress | None = None  # Of the download in progress.
+        self.load_error = ""
+        self._node = node
+        self._worker = worker
+        self._capacity = measure_capacity(node)
+        self._load_tasks: dict[BlockId, asyncio.Task[None]] = {}
+        self._load_lock = asyncio.Lock()  # One block at a time, in order of assignment.
+        self._gateway_timer: asyncio.TimerHandle | None = None
+        self._must_report = asyncio.Event()
+        node.endpoint.on_message(AssignmentChanged, lambda *_: self._must_report.set(), Role.COORDINATOR)
+        node.endpoint.on_connect(self._handle_connect)
+        node.trust.add_listener(self._remove_revoked_blocks)
+
+    async def run(self) -> NoReturn:
+        try:
+            while True:
+                self._must_report.clear()
+                await wait_for_event(self._must_report, await self._send_report() * random.uniform(0.8, 1.0))
+        finally:
+            for task in self._load_tasks.values():
+                task.cancel()
+
+    def _handle_connect(self, connection: Connection) -> None:
+        if connection.peer_role == Role.COORDINATOR:
+            # Only the coordinator that received the last report pushes changes, and this may be it.
+            connection.on_close(lambda _: self._must_report.set())
+            self._must_report.set()
+
+    async def _send_report(self) -> float:
+        """Return the delay until the next report."""
+        try:
+            assignment = await self._node.call_coordinator(ReportMember(self._capacity, list(self.loaded_blocks)))
+        except UnavailableError as error:
+            logger.debug("report failed: %s", error)
+            return RETRY_DELAY_S
+        self._apply_assignment(assignment)
+        is_admitted = assignment.block and self.loaded_blocks.issubset(assignment.admitted_blocks)
+        return REPORT_INTERVAL_S if is_admitted else UNADMITTED_REPORT_INTERVAL_S
+
+    def _apply_assignment(self, assignment: Assignment) -> None:
+        previous, self.assignment = self.assignment, assignment
+        blocks = [block for block in (assignment.block, *assignment.screen_blocks) if block]
+        if (assignment.block, assignment.notice) != (previous.block, previous.notice):
+            logger.info("assignment: block=%s notice=%r", assignment.block, assignment.notice)
+        for block in self._load_tasks.keys() - set(blocks):
+            self._load_tasks.pop(block).cancel()
+            self._unload_block(block)
+        for block in blocks:
+            if block not in self._load_tasks:
+                self._load_tasks[block] = start_task(self._load_until_success(block))
+        if assignment.gateways != previous.gateways:
+            if self._gateway_timer:
+                self._gateway_timer.cancel()
+            self._worker.set_gateways({*previous.gateways, *assignment.gateways})
+            self._gateway_timer = asyncio.get_running_loop().call_later(
+                CELL_CHANGE_DELAY_S, self._worker.set_gateways, assignment.gateways
+            )
+
+    def _remove_revoked_blocks(self) -> None:
+        for block, manifest in list(self.manifests.items()):
+            if self._node.trust.is_revoked(manifest):
+                logger.warning("manifest_id=%s is revoked; unloading block %d", block.manifest_id, block.block_index)
+                self._load_tasks[block].cancel()
+                self._unload_block(block)
+
+    def _unload_block(self, block: BlockId) -> None:
+        if block in self.loaded_blocks:
+            self.loaded_blocks.remove(block)
+            self._worker.remove_block(block.manifest_id, block.block_index)
+        if manifest := self.manifests.pop(block, None):
+            self._node.swarm.release(block.manifest_id, [manifest.content.blocks[block.block_index].file])
+
+    async def _load_until_success(self, block: BlockId) -> None:
+        delay_s = RETRY_DELAY_S
+        while True:
+            try:
+                async with self._load_lock:
+                    await self._load_block(block)
+                return
+            except (ShardexError, OSError, MemoryError) as error:
+                self.load_error = str(error) or type(error).__name__
+                logger.warning("cannot load %s: %s", block, self.load_error)
+            await asyncio.sleep(delay_s)
+            delay_s = min(2 * delay_s, MAX_RETRY_DELAY_S)
+
+    async def _load_block(self, block: BlockId) -> None:
+        node = self._node
+        await node.link.wait_for_lease()
+        self.manifests[block] = manifest = await node.get_manifest(block.manifest_id)
+        try:
+            loaded = await load_block(node, manifest, block.block_index, node.config.drift, self._record_progress)
+        finally:
+            self.progress = None
+        self._worker.set_block(manifest, block.block_index, loaded)
+        self.loaded_blocks.add(block)
+        self.load_error = ""
+        self._must_report.set()
+        logger.info("loaded block %d of %s", block.block_index, manifest.content.name)
+
+    def _record_progress(self, progress: Progress) -> None:
+        self.progress = progress
+
+
+def measure_capacity(node: Node) -> Capacity:
+    """Offer the configured limits or, without them, half of the machine's memory and half of its disk."""
+    config = node.config
+    return Capacity(
+        memory_bytes=config.max_memory_bytes or os.sysconf("SC_PAGE_SIZE") * os.sysconf("SC_PHYS_PAGES") // 2,
+        disk_bytes=config.max_disk_bytes or shutil.disk_usage(node.data_directory).total // 2,
+        core_count=config.max_cores,
+        is_outbound_only=node.address is None,
+    )

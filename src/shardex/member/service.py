@@ -1,0 +1,54 @@
+"""Wires up the member."""
+
+import asyncio
+import contextlib
+import logging
+from collections.abc import Callable, Coroutine
+from typing import Any, NamedTuple
+
+from shardex.member.assignment import AssignmentFollower
+from shardex.member.behavior import Behavior
+from shardex.member.worker import Worker
+from shardex.node.runtime import Node
+from shardex.tasks import run_together
+
+logger = logging.getLogger(__name__)
+
+DRAIN_TIMEOUT_S = 60.0
+
+
+class Member(NamedTuple):
+    node: Node
+    worker: Worker
+    follower: AssignmentFollower
+    is_stopping: asyncio.Event
+
+
+MemberObserver = Callable[[Member], Coroutine[Any, Any, object]]
+
+
+async def run_member(node: Node, behavior: Behavior | None = None, observer: MemberObserver | None = None) -> None:
+    """Serve until cancelled, then let running jobs finish. `observer` runs alongside, and must not return."""
+    if behavior:
+        behavior.attach(node)
+        node.swarm.alter_chunk = behavior.alter_chunk
+    worker = Worker(node, behavior or Behavior())
+    follower = AssignmentFollower(node, worker)
+    node.metrics.add("jobs_total", "Jobs started by this process.", lambda: worker.job_count)
+    node.metrics.add("loaded_blocks", "Blocks in memory.", lambda: len(follower.loaded_blocks))
+    node.metrics.add("admitted_blocks", "Blocks whose probe passed.", lambda: len(follower.assignment.admitted_blocks))
+    member = Member(node, worker, follower, asyncio.Event())
+    observers = [observer(member)] if observer else []
+    serving = asyncio.create_task(run_together(worker.run(), follower.run(), *observers))
+    try:
+        await asyncio.shield(serving)
+    except asyncio.CancelledError:
+        member.is_stopping.set()
+        logger.info("draining running jobs for at most %g s", DRAIN_TIMEOUT_S)
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(DRAIN_TIMEOUT_S):
+                await worker.drain()
+        raise
+    finally:
+        serving.cancel()
+        await asyncio.wait([serving])
