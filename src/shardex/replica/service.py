@@ -1,6 +1,5 @@
 """The replica process: it seeds shards, judges jobs and probes, and checks tamper reports."""
 
-import asyncio
 import contextlib
 
 from shardex.accounting.service import serve_archive
@@ -16,7 +15,6 @@ from shardex.tasks import run_periodically, run_together
 from shardex.trust.identity import Role
 
 _BLOCK_SWEEP_INTERVAL_S = 5.0
-_RETRY_DELAY_S = 1.0
 
 
 async def run_replica(node: Node) -> None:
@@ -28,6 +26,7 @@ async def run_replica(node: Node) -> None:
         node.endpoint.on_request(ReplicateModel, seeder.answer_publisher, Role.PUBLISHER)
         node.endpoint.on_request(JudgeJobs, judge.answer_jobs, Role.GATEWAY)
         node.endpoint.on_request(JudgeProbe, judge.answer_probe, Role.COORDINATOR, Role.GATEWAY)
+        ChunkAuditor(node)
         serve_archive(node.endpoint, node.data_directory)
         node.metrics.add("judged_jobs_total", "Jobs and probes replayed.", lambda: queue.judged_count)
         node.metrics.add("mismatches_total", "Jobs judged wrong.", lambda: judge.mismatch_count)
@@ -36,13 +35,4 @@ async def run_replica(node: Node) -> None:
         await run_together(
             seeder.run(),
             run_periodically(blocks.drop_unused_blocks, _BLOCK_SWEEP_INTERVAL_S),
-            run_periodically(lambda: _audit_chunks(node), _RETRY_DELAY_S),
         )
-
-
-async def _audit_chunks(node: Node) -> None:
-    """Run the chunk auditor forever. Raises UnavailableError if no coordinator issues its certificate."""
-    member_id, credentials = await node.create_audit_credentials()
-    with contextlib.closing(ChunkAuditor(node, member_id, credentials)) as auditor:
-        await auditor.start(node.config.listen_host)
-        await asyncio.Future()
