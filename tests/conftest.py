@@ -1,0 +1,27 @@
+"""Fixtures that run a local co-op."""
+
+import contextlib
+
+import pytest
+
+from shardex.cluster.local import LocalClusterOptions, start_local_cluster
+from tests.support import run_up_command
+
+
+@pytest.fixture
+async def start_cluster(tmp_path):
+    """`await start_cluster(**options)` returns a ready LocalCluster, which stops when the test ends."""
+    async with contextlib.AsyncExitStack() as clusters:
+
+        async def start(**options):
+            options = LocalClusterOptions(**{"data_directory": tmp_path / "co-op", **options})
+            return await clusters.enter_async_context(start_local_cluster(options))
+
+        yield start
+
+
+@pytest.fixture(scope="module")
+def shared_cluster(tmp_path_factory):
+    """`shardex up` with two stand-ins, shared by a module's tests, which must leave it intact."""
+    with run_up_command(tmp_path_factory.mktemp("co-op"), "--standin-count", "2", "--members", "10") as cluster:
+        yield cluster

@@ -1,0 +1,60 @@
+"""Helpers for tests that wait for a condition or run commands."""
+
+import asyncio
+import contextlib
+import inspect
+import subprocess
+import sys
+import time
+from pathlib import Path
+from typing import NamedTuple
+
+from shardex.cluster.description import CLUSTER_FILE_NAME, ClusterDescription, read_cluster_file
+
+COMMAND = [sys.executable, "-m", "shardex"]
+
+
+async def wait_until(condition, timeout_s=90):
+    """Return the first truthy result of `condition()`, which may be a coroutine function."""
+    async with asyncio.timeout(timeout_s):
+        while True:
+            result = condition()
+            if result := await result if inspect.isawaitable(result) else result:
+                return result
+            await asyncio.sleep(0.05)
+
+
+def run_shardex(*arguments, expected_status=0):
+    """Run a command, and return its standard output or, if it is expected to fail, its standard error."""
+    result = subprocess.run([*COMMAND, *map(str, arguments)], capture_output=True, text=True, check=False)
+    assert result.returncode == expected_status, f"arguments={arguments}:\n{result.stdout}\n{result.stderr}"
+    assert "Traceback" not in result.stderr, result.stderr
+    return result.stderr if expected_status else result.stdout
+
+
+@contextlib.contextmanager
+def start_shardex(*arguments):
+    """Run a command in the background, and stop it with SIGTERM on exit."""
+    with subprocess.Popen([*COMMAND, *map(str, arguments)]) as process:
+        try:
+            yield process
+        finally:
+            process.terminate()
+
+
+class RunningCluster(NamedTuple):
+    process: subprocess.Popen
+    cluster_path: Path
+    description: ClusterDescription
+
+
+@contextlib.contextmanager
+def run_up_command(data_directory, *arguments):
+    """Run `shardex up`, and yield a RunningCluster once it is ready."""
+    cluster_path = data_directory / CLUSTER_FILE_NAME
+    cluster_path.unlink(missing_ok=True)
+    with start_shardex("up", "--data-dir", data_directory, *arguments) as process:
+        while not cluster_path.exists():
+            assert process.poll() is None, f"shardex up exited with status {process.returncode}"
+            time.sleep(0.05)
+        yield RunningCluster(process, cluster_path, read_cluster_file(cluster_path))
