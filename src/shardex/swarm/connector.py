@@ -29,13 +29,12 @@ from shardex.swarm.stream import BufferPool, FrameStream
 from shardex.transport.connection import Connection
 from shardex.transport.endpoint import Endpoint
 from shardex.transport.messages import NodeAddress
-from shardex.trust.identity import Role
+from shardex.trust.identity import ENROLLED_ROLES
 
 HANDSHAKE_TIMEOUT_S = 10.0
 TICKET_VALIDITY_S = 600
 MAX_HANDSHAKE_COUNT = 256
 MAX_CACHED_TICKET_COUNT = 64
-ENROLLED_ROLES = tuple(role for role in Role if role != Role.ANONYMOUS)
 
 
 def _derive_keys(ticket_key: bytes, dialler_nonce: bytes, listener_nonce: bytes) -> tuple[bytes, bytes]:

@@ -9,7 +9,6 @@ import logging
 import random
 
 from shardex.errors import InvalidInputError, NotFoundError, OverloadedError, ShardexError
-from shardex.swarm.connector import ENROLLED_ROLES
 from shardex.swarm.limits import RateLimiter
 from shardex.swarm.messages import (
     AnnounceFile,
@@ -26,7 +25,7 @@ from shardex.tasks import start_task
 from shardex.transport.connection import Connection
 from shardex.transport.endpoint import Endpoint
 from shardex.transport.messages import NodeAddress
-from shardex.trust.identity import Role
+from shardex.trust.identity import ENROLLED_ROLES, Role
 from shardex.trust.state import TrustState
 
 logger = logging.getLogger(__name__)
@@ -96,6 +95,8 @@ class Tracker:
         self._audited_ids: set[str] = set()
         self._audit_slots = asyncio.Semaphore(MAX_CONCURRENT_AUDIT_COUNT)
         endpoint.on_connect(self._add_connection)
+        for connection in endpoint.connections:
+            self._add_connection(connection)
         endpoint.on_message(AnnounceFile, self._handle_announcement, *ENROLLED_ROLES)
         endpoint.on_message(WithdrawFile, self._handle_withdrawal, *ENROLLED_ROLES)
         endpoint.on_message(ReportTampering, self._handle_report, *ENROLLED_ROLES)

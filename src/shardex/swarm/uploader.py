@@ -51,7 +51,7 @@ class Uploader:
             self._finish_upload(link)
         else:
             self._limiter.charge(link.transfer.get_chunk_size(answer.chunk_index))
-            start_task(self._upload_chunk(link, answer.chunk_index, answer.needs_leaves))
+            start_task(self.upload_chunk(link, answer.chunk_index, answer.needs_leaves))
 
     def remove_link(self, link: Link) -> None:
         self._upload_count -= len(link.sent_offers)
@@ -84,7 +84,7 @@ class Uploader:
         link.stream.send(Offer(link.take_toggles(), candidates))
         return True
 
-    async def _upload_chunk(self, link: Link, chunk_index: int, needs_leaves: bool) -> None:
+    async def upload_chunk(self, link: Link, chunk_index: int, needs_leaves: bool) -> None:
         shard, index_in_shard = link.transfer.locate_chunk(chunk_index)
         content = self._resources.buffers.acquire(shard.key.get_chunk_size(index_in_shard))
         try:

@@ -1,0 +1,1 @@
+"""The cold-start storm benchmark: many members fetch one file at once."""
