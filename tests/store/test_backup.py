@@ -9,11 +9,15 @@ from shardex.store.table import Table
 ROWS = {str(index): index for index in range(1500)}
 
 
+def get_values(snapshot):
+    return {key: entry.value for key, entry in snapshot.entries.items()}
+
+
 @pytest.fixture
 async def backup_path(tmp_path):
     source = open_store(f"sqlite://{tmp_path}/source.db")
     await Table(source, "table", int).write(ROWS)
-    await create_backup(source, tmp_path / "backup")
+    await create_backup(source, tmp_path / "backup", get_values)
     await source.close()
     return tmp_path / "backup"
 
@@ -23,7 +27,7 @@ async def test_backup_restores_into_either_store(store, backup_path, tmp_path):
     table = Table(store, "table", int)
     await table.refresh()
     assert table.rows == ROWS
-    await create_backup(store, tmp_path / "second")
+    await create_backup(store, tmp_path / "second", get_values)
     assert (tmp_path / "second").read_bytes() == backup_path.read_bytes()
 
 
@@ -53,7 +57,7 @@ async def test_interrupted_restore_is_detected_and_repeatable(sqlite_store, back
         await restore_backup(sqlite_store, backup_path)
     monkeypatch.undo()
     with pytest.raises(InvalidInputError, match="interrupted restore"):
-        await create_backup(sqlite_store, tmp_path / "second")
+        await create_backup(sqlite_store, tmp_path / "second", get_values)
     await restore_backup(sqlite_store, backup_path)
-    await create_backup(sqlite_store, tmp_path / "second")
+    await create_backup(sqlite_store, tmp_path / "second", get_values)
     assert (tmp_path / "second").read_bytes() == backup_path.read_bytes()

@@ -8,18 +8,18 @@ from shardex.store.table import Table, Transaction
 
 
 class RecordingStore:
-    """Records the snapshots that it returns, and can withhold them."""
+    """Records the sizes of the snapshots that it returns, and can withhold them."""
 
     def __init__(self, store):
         self.store = store
-        self.snapshots = []
+        self.entry_counts = []
         self.has_read = asyncio.Event()
         self.may_return = asyncio.Event()
         self.may_return.set()
 
     async def read(self, *selectors):
         snapshot = await self.store.read(*selectors)
-        self.snapshots.append(snapshot)
+        self.entry_counts.append(len(snapshot.entries))
         self.has_read.set()
         await self.may_return.wait()
         return snapshot
@@ -44,11 +44,11 @@ async def test_refresh_reads_only_what_changed(store):
     writer, mirror = Table(store, "table", int), Table(recording_store, "table", int)
     await writer.write({str(index): index for index in range(100)})
     await mirror.refresh()
-    recording_store.snapshots.clear()
+    recording_store.entry_counts.clear()
     await asyncio.gather(*(mirror.refresh() for _ in range(50)))
     await writer.put("7", -7)
     await mirror.refresh()
-    assert [len(snapshot.entries) for snapshot in recording_store.snapshots] == [0, 1, 1]
+    assert recording_store.entry_counts == [0, 1, 2]  # Nothing; the write marker; the marker and the row.
     assert mirror.rows["7"] == -7
 
 
@@ -110,3 +110,14 @@ async def test_failed_refresh_raises_in_every_caller(tmp_path):
     results = await asyncio.gather(table.refresh(), table.refresh(), return_exceptions=True)
     assert [type(result) for result in results] == [UnavailableError] * 2
     await store.close()
+
+
+async def test_mirror_condition_fails_after_any_write(store):
+    table = Table(store, "table", int)
+    for write in (table.put("a", 1), table.delete("a")):
+        await table.refresh()
+        transaction = Transaction(store)
+        table.add_mirror_condition(transaction)
+        assert await transaction.commit() is not None
+        await write
+        assert await transaction.commit() is None

@@ -1,19 +1,19 @@
 """`shardex store`: set up and run the replicated store; back up and restore any store."""
 
-import asyncio
-import contextlib
 import enum
-import logging
-import signal
+import functools
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
+from shardex.accounting.revisions import pin_revisions
+from shardex.cli.node_main import run_until_signal
 from shardex.cli.options import DataDirectoryOption, run_async
 from shardex.errors import InvalidInputError, NotFoundError
 from shardex.node.config import load_config, parse_address
+from shardex.node.logs import configure_logging
 from shardex.store.backup import BackupSummary, create_backup, restore_backup
 from shardex.store.connect import load_store_credentials, open_store
 from shardex.store.credentials import CREDENTIALS_FILE_NAME
@@ -22,6 +22,7 @@ from shardex.store.server.config import StoreNodeAddress
 from shardex.store.server.guard import Action
 from shardex.store.server.provisioning import create_store_cluster
 from shardex.store.server.service import StoreNode
+from shardex.trust.identity import Role
 
 BACKUP_TIMEOUT_S = 120.0
 
@@ -64,17 +65,13 @@ def run_store_node(
     ] = None,
 ) -> None:
     """Run one store node: etcd with TLS, compaction and the start-up guard."""
-    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
+    configure_logging("info", Role.STORE, config_directory.name, None)
 
-    async def run_until_signal() -> None:
+    async def serve() -> None:
         node = StoreNode(config_directory.absolute(), data_directory.absolute(), listen_host)
-        task = asyncio.create_task(node.run(Action[override_guard.name] if override_guard else None))
-        for signal_number in (signal.SIGINT, signal.SIGTERM):
-            asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
-        with contextlib.suppress(asyncio.CancelledError):
-            await task
+        await node.run(Action[override_guard.name] if override_guard else None)
 
-    run_async(run_until_signal())
+    run_until_signal(serve())
 
 
 @app.command("backup")
@@ -83,7 +80,8 @@ def back_up_store(file: Path, data_directory: TrustedDirectoryOption) -> None:
     url = _get_store_url(data_directory)
     if url.startswith("sqlite://") and not Path(url.removeprefix("sqlite://")).exists():
         raise NotFoundError(f"store url={url} does not exist")
-    summary = run_async(_transfer_backup(create_backup, url, data_directory, file))
+    function = functools.partial(create_backup, get_values=pin_revisions)
+    summary = run_async(_transfer_backup(function, url, data_directory, file))
     print(f"Wrote {summary.key_count} keys ({summary.size_bytes} bytes) to {file}")
 
 

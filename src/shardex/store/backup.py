@@ -1,5 +1,6 @@
 """Backup files: every key of a store at one revision. A backup of either kind of store restores into either kind."""
 
+from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple
 
@@ -8,7 +9,7 @@ from blake3 import blake3
 
 from shardex.errors import InvalidInputError, VerificationError
 from shardex.files import write_atomically
-from shardex.store.interface import Selector, Store, split_into_batches
+from shardex.store.interface import Selector, Snapshot, Store, split_into_batches
 
 MAGIC = b"shardex backup 1\n"
 _DIGEST_SIZE_BYTES = 32
@@ -21,14 +22,18 @@ class BackupSummary(NamedTuple):
     size_bytes: int
 
 
-async def create_backup(store: Store, path: Path) -> BackupSummary:
-    """Durably write a consistent copy of `store`, which may be in use, to `path`."""
+async def create_backup(store: Store, path: Path, get_values: Callable[[Snapshot], dict[str, bytes]]) -> BackupSummary:
+    """Durably write a consistent copy of `store`, which may be in use, to `path`.
+
+    A restore renumbers the revisions, so `get_values` must move any that have a meaning into the values.
+    """
     snapshot = await store.read(Selector("", is_prefix=True))
     if RESTORE_MARKER_KEY in snapshot.entries:
         raise InvalidInputError("the store holds an interrupted restore; run the restore again")
-    body = msgspec.msgpack.encode({key: entry.value for key, entry in snapshot.entries.items()})
+    values = get_values(snapshot)
+    body = msgspec.msgpack.encode(values)
     write_atomically(path, MAGIC + blake3(body).digest() + body)
-    return BackupSummary(len(snapshot.entries), path.stat().st_size)
+    return BackupSummary(len(values), path.stat().st_size)
 
 
 async def restore_backup(store: Store, path: Path) -> BackupSummary:

@@ -46,6 +46,7 @@ class Table(Generic[RowT]):
         self._row_prefix = f"{name}/rows/"
         self._write_marker_key = f"{name}/written"  # Rewritten by every write.
         self._delete_marker_key = f"{name}/deleted"  # Rewritten by every deletion.
+        self._write_marker_revision = 0
         self._listeners: list[Callable[[str, RowT | None], None]] = []
         self._refresh_lock = asyncio.Lock()
         self._next_refresh: asyncio.Task[None] | None = None
@@ -116,6 +117,10 @@ class Table(Generic[RowT]):
     def add_condition(self, transaction: Transaction, key: str, expected_revision: int) -> None:
         transaction.conditions[self._row_prefix + key] = expected_revision
 
+    def add_mirror_condition(self, transaction: Transaction) -> None:
+        """Require that the table has had no write since the last refresh."""
+        transaction.conditions[self._write_marker_key] = self._write_marker_revision
+
     def add_put(self, transaction: Transaction, key: str, row: RowT) -> None:
         self._add_change(transaction, key, self._encode_row(row))
 
@@ -151,6 +156,7 @@ class Table(Generic[RowT]):
                 self.revision = snapshot.revision
                 return
             snapshot = await self.store.read(
+                Selector(self._write_marker_key),
                 Selector(self._delete_marker_key, min_revision=start_revision),
                 Selector(self._row_prefix, is_prefix=True, min_revision=start_revision),
             )
@@ -160,9 +166,10 @@ class Table(Generic[RowT]):
             self._apply_snapshot(snapshot, is_complete=has_deletions)
 
     async def _read_all_rows(self) -> Snapshot:
-        return await self.store.read(Selector(self._row_prefix, is_prefix=True))
+        return await self.store.read(Selector(self._write_marker_key), Selector(self._row_prefix, is_prefix=True))
 
     def _apply_snapshot(self, snapshot: Snapshot, is_complete: bool) -> None:
+        write_marker = snapshot.entries.pop(self._write_marker_key, None)
         entries = {key.removeprefix(self._row_prefix): entry for key, entry in snapshot.entries.items()}
         changed_rows = {
             key: self._decode_row(key, entry.value)
@@ -175,6 +182,7 @@ class Table(Generic[RowT]):
         self.rows.update(changed_rows)
         self.revisions.update({key: entries[key].revision for key in changed_rows})
         self.revision = snapshot.revision
+        self._write_marker_revision = write_marker.revision if write_marker else 0
         for listener in self._listeners:
             for key in (*deleted_keys, *changed_rows):
                 listener(key, changed_rows.get(key))
