@@ -37,7 +37,7 @@ class ChunkMap:
 
 
 class Transfer:
-    def __init__(self, file_id: FileId, manifest: VerifiedManifest, shards: list[StoredShard]) -> None:
+    def __init__(self, file_id: FileId, manifest: VerifiedManifest, shards: Sequence[StoredShard]) -> None:
         self.file_id = file_id
         self.manifest = manifest
         self.shards = shards
