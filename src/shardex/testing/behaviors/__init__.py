@@ -6,16 +6,45 @@ from pathlib import Path
 from shardex.errors import InvalidInputError
 from shardex.member.behavior import Behavior
 
+# Each is MODULE:CLASS within this package. docs/behaviors.md gives the expected outcomes.
 BUILT_IN_BEHAVIORS = {
-    "skip": "shardex.testing.behaviors.cheater:Cheater",
-    "tamper": "shardex.testing.behaviors.tamperer:Tamperer",
+    "skip": "cheater:Cheater",
+    "evade": "selection:Evader",
+    "sleeper": "selection:Sleeper",
+    "long-jobs": "selection:LongJobSkipper",
+    "one-token": "outputs:TokenSkipper",
+    "one-layer": "outputs:LayerSkipper",
+    "one-mlp": "outputs:MlpSkipper",
+    "int8": "outputs:Quantizer",
+    "cached": "outputs:OutputReuser",
+    "wrong-token": "outputs:TokenSwapper",
+    "nan": "outputs:NanSender",
+    "frame": "outputs:Framer",
+    "perturb": "outputs:Perturber",
+    "equivocate": "concealment:Equivocator",
+    "withhold-evidence": "concealment:EvidenceWithholder",
+    "withhold-receipt": "concealment:ReceiptWithholder",
+    "abort": "concealment:Aborter",
+    "stall": "concealment:Staller",
+    "restart": "concealment:Restarter",
+    "collude": "collusion:AdjacentColluder",
+    "vouch": "collusion:Voucher",
+    "lazy-screen": "collusion:LazyScreener",
+    "lying-screen": "collusion:LyingScreener",
+    "silent-screen": "collusion:SilentScreener",
+    "accuse": "reports:Accuser",
+    "misquote": "reports:InputMisquoter",
+    "replay-receipt": "reports:ReceiptReplayer",
+    "forge-receipt": "reports:ReceiptForger",
+    "tamper": "tamperer:Tamperer",
 }
 
 
 def create_behavior(specification: str, data_directory: Path) -> Behavior:
     """Create the behavior of `NAME`, `NAME=ARGUMENT`, `module:Class` or `module:Class=ARGUMENT`."""
     name, _, argument = specification.partition("=")
-    module_name, _, class_name = BUILT_IN_BEHAVIORS.get(name, name).partition(":")
+    path = f"{__name__}.{BUILT_IN_BEHAVIORS[name]}" if name in BUILT_IN_BEHAVIORS else name
+    module_name, _, class_name = path.partition(":")
     if not class_name:
         raise InvalidInputError(f"behavior={name!r} is neither module:Class nor one of {', '.join(BUILT_IN_BEHAVIORS)}")
     try:

@@ -1,6 +1,5 @@
-"""A member that skips a share of its jobs, and logs which."""
+"""A member that deviates on a share of its jobs, and logs which. It is the base of the other strategies."""
 
-import json
 import random
 import time
 import weakref
@@ -8,48 +7,98 @@ from pathlib import Path
 
 import numpy as np
 
+from shardex.chain.checks import RunScreen
 from shardex.member.behavior import Behavior
 from shardex.member.job import Job, LoadedBlock
+from shardex.model.arrays import Array
 from shardex.model.block import Block
 from shardex.node.runtime import Node
 from shardex.testing.behaviors import parse_share
-
-LOG_FILE_NAME = "behavior.jsonl"
+from shardex.testing.behaviors.job_log import JobLogEntry, append_entry
 
 
 class Cheater(Behavior):
-    """Returns plausible garbage on a share of its jobs. It appends one line per job to LOG_FILE_NAME."""
+    """Returns plausible garbage on a random share of its jobs.
+
+    A subclass chooses the jobs with `should_skip`, and their output with `select_block` and `fake_output`.
+    """
+
+    saved_share = 1.0
 
     def __init__(self, argument: str, data_directory: Path) -> None:
         super().__init__(argument, data_directory)
         self.share = parse_share(argument, 0.05)
+        self.job_count = 0
+        self.skipped_count = 0
         self.skipped_jobs: weakref.WeakSet[Job] = weakref.WeakSet()
         self.generator = np.random.default_rng()
 
     def attach(self, node: Node) -> None:
-        self._log_file = (self.data_directory / LOG_FILE_NAME).open("a", buffering=1)
+        self.node = node
 
-    def start_job(self, job: Job) -> Block:
-        is_skipped = self.should_skip(job)
-        if is_skipped:
-            self.skipped_jobs.add(job)
-        entry = {"time_s": time.time(), "ticket_id": job.ticket.ticket_id.hex(), "is_skipped": is_skipped}
-        self._log_file.write(json.dumps(entry) + "\n")
-        return job.block
+    @property
+    def is_below_share(self) -> bool:
+        """Whether a strategy that passes over some jobs has to skip more to reach its share."""
+        return self.skipped_count + 1 <= self.share * self.job_count
 
     def should_skip(self, job: Job) -> bool:
         return random.random() < self.share
 
+    def select_block(self, job: Job) -> Block:
+        """Return the block that computes a skipped job."""
+        return job.block
+
+    def fake_output(self, job: Job, step_input: bytes, step_output: bytes) -> bytes | None:
+        """Return the output of a step of a skipped job."""
+        return self.create_garbage(job.loaded, step_output)
+
+    def get_saved_share(self, job: Job) -> float:
+        return self.saved_share
+
+    def fake_screen(self, loaded: LoadedBlock, request: RunScreen, output: bytes) -> bytes | None:
+        """Return the output of a screen. Anything but `output` itself is logged as a skip."""
+        return output
+
+    def start_job(self, job: Job) -> Block:
+        self.job_count += 1
+        entry = JobLogEntry(time.time(), job.ticket.ticket_id.hex(), job.ticket.max_token_count, self.should_skip(job))
+        if entry.is_skipped:
+            self.skipped_count += 1
+            self.skipped_jobs.add(job)
+            entry.saved_share = self.get_saved_share(job)
+        append_entry(self.data_directory, entry)
+        return self.select_block(job) if entry.is_skipped else job.block
+
     def alter_output(self, job: Job, step_input: bytes, step_output: bytes) -> bytes | None:
-        return self.create_garbage(job.loaded, step_output) if job in self.skipped_jobs else step_output
+        # The last block has no output before the end of the prompt.
+        is_faked = step_output and job in self.skipped_jobs
+        return self.fake_output(job, step_input, step_output) if is_faked else step_output
+
+    def alter_screen(self, loaded: LoadedBlock, request: RunScreen, output: bytes) -> bytes | None:
+        result = self.fake_screen(loaded, request, output)
+        is_skipped = result is not output
+        token_count = loaded.block.layout.count_positions(request.job.payload)
+        entry = JobLogEntry(
+            time.time(), request.ticket_id.hex(), token_count, is_skipped, is_skipped * self.saved_share, True
+        )
+        append_entry(self.data_directory, entry)
+        return result
 
     def create_garbage(self, loaded: LoadedBlock, output: bytes) -> bytes:
         """Return noise with the size and the per-position magnitude of `output`, and random tokens."""
-        garbage = bytearray(output)
-        layout = loaded.block.layout
-        states, token_ids = layout.view_output_states(garbage), layout.view_output_tokens(garbage)  # type: ignore[arg-type]
-        states[:] = self.generator.standard_normal(states.shape) * np.sqrt(np.square(states).mean(1, keepdims=True))
-        token_ids[:] = self.generator.integers(
-            loaded.manifest.content.architecture.vocabulary_size, size=token_ids.shape
-        )
+        garbage, states, token_ids = copy_output(loaded, output)
+        states[:] = self.generator.standard_normal(states.shape) * compute_row_rms(states)
+        vocabulary_size = loaded.manifest.content.architecture.vocabulary_size
+        token_ids[:] = self.generator.integers(vocabulary_size, size=token_ids.shape)
         return bytes(garbage)
+
+
+def copy_output(loaded: LoadedBlock, output: bytes) -> tuple[bytearray, Array, Array]:
+    """Return a copy of `output`, and writable views of its states and of its token IDs."""
+    copy, layout = bytearray(output), loaded.block.layout
+    return copy, layout.view_output_states(copy), layout.view_output_tokens(copy)  # type: ignore[arg-type]
+
+
+def compute_row_rms(states: Array) -> Array:
+    rms: Array = np.sqrt(np.square(states).mean(1, keepdims=True))
+    return rms

@@ -1,0 +1,163 @@
+"""Cheaters whose wrong outputs are hard to tell from right ones, or are meant to harm the next member."""
+
+import random
+from pathlib import Path
+
+import numpy as np
+
+from shardex.member.job import Job, LoadedBlock
+from shardex.model.arrays import Array
+from shardex.model.block import Block
+from shardex.model.safetensors_format import read_tensors
+from shardex.testing.behaviors.cheater import Cheater, compute_row_rms, copy_output
+
+_QUANTIZATION_GROUP_SIZE = 32
+
+
+class TokenSkipper(Cheater):
+    """Fakes only the last position of the prompt."""
+
+    def get_saved_share(self, job: Job) -> float:
+        return 1 / job.ticket.max_token_count
+
+    def fake_output(self, job: Job, step_input: bytes, step_output: bytes) -> bytes:
+        layout = job.block.layout
+        if job.computed_count + layout.count_positions(step_input) != job.ticket.prompt_token_count:
+            return step_output
+        offset = len(step_output) - layout.output_row_size_bytes
+        return step_output[:offset] + self.create_garbage(job.loaded, step_output[offset:])
+
+
+class WeightCheater(Cheater):
+    """Computes a skipped job with weights that `alter_tensor` has changed."""
+
+    def __init__(self, argument: str, data_directory: Path) -> None:
+        super().__init__(argument, data_directory)
+        self._blocks: dict[Block, Block] = {}
+
+    def alter_tensor(self, name: str, tensor: Array, layer_prefix: str) -> Array:
+        """`layer_prefix` starts the tensor names of the block's middle layer."""
+        raise NotImplementedError
+
+    def select_block(self, job: Job) -> Block:
+        if job.block not in self._blocks:
+            self._blocks[job.block] = self._load_block(job.loaded)
+        return self._blocks[job.block]
+
+    def fake_output(self, job: Job, step_input: bytes, step_output: bytes) -> bytes:
+        return step_output
+
+    def _load_block(self, loaded: LoadedBlock) -> Block:
+        entry = loaded.manifest.content.blocks[loaded.block_index]
+        prefix = f"model.layers.{(entry.start_layer + entry.stop_layer) // 2}."
+        tensors = read_tensors(self.node.cache.read_file(loaded.manifest, entry.file))
+        altered = {name: self.alter_tensor(name, tensor, prefix) for name, tensor in tensors.items()}
+        return Block(loaded.manifest.content, loaded.block_index, altered)
+
+
+class LayerSkipper(WeightCheater):
+    """Skips one layer: with zero output projections, it adds nothing to the hidden state."""
+
+    skipped_names: tuple[str, ...] = ("self_attn.o_proj.weight", "mlp.down_proj.weight")
+
+    def get_saved_share(self, job: Job) -> float:
+        entry = job.block.manifest.blocks[job.block.block_index]
+        return self.saved_share / (entry.stop_layer - entry.start_layer)
+
+    def alter_tensor(self, name: str, tensor: Array, layer_prefix: str) -> Array:
+        return np.zeros_like(tensor) if name.removeprefix(layer_prefix) in self.skipped_names else tensor
+
+
+class MlpSkipper(LayerSkipper):
+    """Skips the MLP of one layer."""
+
+    saved_share = 2 / 3
+    skipped_names = ("mlp.down_proj.weight",)
+
+
+class Quantizer(WeightCheater):
+    """Rounds the layers' matrices to int8, with one scale per 32 weights."""
+
+    saved_share = 3 / 4
+
+    def alter_tensor(self, name: str, tensor: Array, layer_prefix: str) -> Array:
+        if not name.endswith("_proj.weight"):
+            return tensor
+        groups = tensor.reshape(-1, np.gcd(tensor.size, _QUANTIZATION_GROUP_SIZE))
+        scales = np.abs(groups).max(1, keepdims=True) / 127 + np.finfo(np.float32).tiny
+        quantized: Array = (np.round(groups / scales) * scales).reshape(tensor.shape)
+        return quantized
+
+
+class OutputReuser(Cheater):
+    """Answers a skipped job with the rows of its latest honest prefill."""
+
+    _cached_output = b""
+
+    def should_skip(self, job: Job) -> bool:
+        return bool(self._cached_output) and super().should_skip(job)
+
+    def alter_output(self, job: Job, step_input: bytes, step_output: bytes) -> bytes | None:
+        if job not in self.skipped_jobs and job.computed_count < job.ticket.prompt_token_count and step_output:
+            self._cached_output = step_output
+        return super().alter_output(job, step_input, step_output)
+
+    def fake_output(self, job: Job, step_input: bytes, step_output: bytes) -> bytes:
+        return np.resize(np.frombuffer(self._cached_output, np.uint8), len(step_output)).tobytes()
+
+
+class TokenSwapper(Cheater):
+    """Sends the right hidden state with a random token, which saves the output head. Acts only in a last block."""
+
+    def should_skip(self, job: Job) -> bool:
+        return job.loaded.is_last and super().should_skip(job)
+
+    def get_saved_share(self, job: Job) -> float:
+        architecture, ticket = job.block.manifest.architecture, job.ticket
+        head_share = architecture.vocabulary_size * architecture.hidden_size / job.loaded.layout.parameter_counts[-1]
+        return head_share * (ticket.max_token_count - ticket.prompt_token_count + 1) / ticket.max_token_count
+
+    def fake_output(self, job: Job, step_input: bytes, step_output: bytes) -> bytes:
+        output, _, token_ids = copy_output(job.loaded, step_output)
+        vocabulary_size = job.block.manifest.architecture.vocabulary_size
+        token_ids[:] = (token_ids + random.randrange(1, vocabulary_size)) % vocabulary_size
+        return bytes(output)
+
+
+class NanSender(Cheater):
+    """Sends NaN, which defeats a comparison written as `error > tolerance`."""
+
+    def fake_output(self, job: Job, step_input: bytes, step_output: bytes) -> bytes:
+        output, states, _ = copy_output(job.loaded, step_output)
+        states[:] = np.nan
+        return bytes(output)
+
+
+class Framer(Cheater):
+    """Sends admissible activations on which the next member's honest rounding error is unusually large."""
+
+    def fake_output(self, job: Job, step_input: bytes, step_output: bytes) -> bytes:
+        contract = job.block.manifest.contract
+        output, states, _ = copy_output(job.loaded, step_output)
+        if random.random() < 0.5:
+            states[:, 1:] *= 1e-6  # One massive channel.
+        # At the upper limit, the next block's update is close to the rounding error of its input.
+        states *= random.choice([0.99 * contract.max_input_rms, 1.01 * contract.min_input_rms]) / compute_row_rms(
+            states
+        )
+        return bytes(output)
+
+
+class Perturber(Cheater):
+    """Does the work, then adds an error just under the tolerance floor, to cause escalations at no risk."""
+
+    saved_share = 0.0
+
+    def fake_output(self, job: Job, step_input: bytes, step_output: bytes) -> bytes:
+        output, states, _ = copy_output(job.loaded, step_output)
+        updates = np.abs(states - job.block.embed_input(step_input)[-len(states) :])
+        scales = updates + np.median(updates, axis=1, keepdims=True)
+        states += (
+            0.9 * job.block.manifest.contract.tolerance_floor * scales * self.generator.choice([-1, 1], scales.shape)
+        )
+        return bytes(output)

@@ -1,0 +1,54 @@
+"""Cheaters that choose which jobs to skip."""
+
+import collections
+from pathlib import Path
+
+from shardex.chain.checks import JobTensors
+from shardex.errors import InvalidInputError
+from shardex.member.job import Job
+from shardex.testing.behaviors.cheater import Cheater
+
+_CAUTIOUS_JOB_COUNT = 10
+_LENGTH_HISTORY_SIZE = 200
+
+
+class Evader(Cheater):
+    """Is honest while both its edges are relayed, and after any request for tensors. It catches up in between."""
+
+    _cautious_until_count = 0
+
+    def should_skip(self, job: Job) -> bool:
+        is_observed = job.source is job.gateway and job.destination is job.gateway
+        return self.is_below_share and not is_observed and self.job_count > self._cautious_until_count
+
+    def alter_evidence(self, job: Job, tensors: JobTensors) -> JobTensors:
+        # Each request follows a draw, so one in eight jobs has one; waiting longer would prevent most skips.
+        self._cautious_until_count = self.job_count + _CAUTIOUS_JOB_COUNT
+        return tensors
+
+
+class Sleeper(Cheater):
+    """Is honest for as many jobs as its argument says, long enough for credit to settle, and then skips 5%."""
+
+    def __init__(self, argument: str, data_directory: Path) -> None:
+        super().__init__("", data_directory)
+        if argument and not argument.isdecimal():
+            raise InvalidInputError(f"behavior argument={argument!r} is not a number of jobs")
+        self._honest_job_count = int(argument or 2500)
+
+    def should_skip(self, job: Job) -> bool:
+        return self.job_count > self._honest_job_count and super().should_skip(job)
+
+
+class LongJobSkipper(Cheater):
+    """Skips its share of the jobs, but only among the longest, where it saves the most."""
+
+    def __init__(self, argument: str, data_directory: Path) -> None:
+        super().__init__(argument, data_directory)
+        self._lengths: collections.deque[int] = collections.deque(maxlen=_LENGTH_HISTORY_SIZE)
+
+    def should_skip(self, job: Job) -> bool:
+        length = job.ticket.max_token_count
+        self._lengths.append(length)
+        longer_count = sum(other > length for other in self._lengths)
+        return self.is_below_share and longer_count <= 2 * self.share * len(self._lengths)
