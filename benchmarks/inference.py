@@ -1,0 +1,108 @@
+"""Start a local co-op, run `shardex bench inference` phases on it, and print one line of figures per phase.
+
+Example: python benchmarks/inference.py short:2000:60 short:4000:30 -- --standin-count 40 --members 750 --gateways 8
+
+A phase is WORKLOAD:RATE:DURATION_S, optionally followed by :kill or :pause, which stops a tenth of the members
+halfway through it. Arguments after `--` go to `shardex up`.
+"""
+
+import argparse
+import json
+import os
+import random
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+import urllib.request
+from pathlib import Path
+
+import psutil
+
+SHARDEX = [sys.executable, "-m", "shardex"]
+FAULT_SIGNALS = {"kill": signal.SIGKILL, "pause": signal.SIGSTOP}
+
+
+def fetch_json(cluster, path):
+    headers = {"Authorization": f"Bearer {cluster['admin_key']}"}
+    with urllib.request.urlopen(urllib.request.Request(cluster["api_urls"][0] + path, headers=headers)) as response:
+        return json.load(response)
+
+
+def measure_memory(cluster):
+    """Return the mean PSS in MiB by role."""
+    sizes = {}
+    for node in cluster["nodes"]:
+        if psutil.pid_exists(node["pid"]):
+            sizes.setdefault(node["role"], []).append(psutil.Process(node["pid"]).memory_full_info().pss / 2**20)
+    return {role: round(sum(values) / len(values), 1) for role, values in sizes.items()}
+
+
+def run_phase(cluster_path, cluster, phase, bench_arguments):
+    workload, rate, duration_s, *fault = phase.split(":")
+    command = [*SHARDEX, "bench", "inference", "--cluster", cluster_path, "--json", *bench_arguments]
+    command += ["--workload", workload, "--rate", rate, "--duration-s", duration_s]
+    member_pids = [node["pid"] for node in cluster["nodes"] if node["role"] == "member"]
+    failed_pids = random.sample(member_pids, len(member_pids) // 10) if fault else []
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as process:
+        if fault:
+            time.sleep(float(duration_s) / 2)
+            for pid in filter(psutil.pid_exists, failed_pids):
+                os.kill(pid, FAULT_SIGNALS[fault[0]])
+        report = json.load(process.stdout)
+    for pid in filter(psutil.pid_exists, failed_pids):
+        os.kill(pid, signal.SIGCONT)
+    return report
+
+
+def format_report(phase, report):
+    cpu_ms = " ".join(f"{role} {value:.2f}" for role, value in report["cpu_ms_per_request"].items())
+    return (
+        f"{phase}: on time {report['on_time_per_s']:.0f}/s ({report['on_time_share']:.2%}), "
+        f"late {report['late_count']}, refused {report['refused_count']}, failed {report['failed_count']}, "
+        f"wrong from honest chains {report['wrong_honest_chain_count']} of {report['checked_count']}; "
+        f"first token p50 {report['first_token_ms'].get('p50')} p99 {report['first_token_ms'].get('p99')} ms; "
+        f"CPU ms {cpu_ms}"
+    )
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    parser.add_argument("phases", nargs="+")
+    parser.add_argument("--check-fraction", default="1")
+    parser.add_argument("--series", action="store_true", help="Print the on-time count of every second.")
+    separator_index = [*sys.argv, "--"].index("--")
+    arguments = parser.parse_args(sys.argv[1:separator_index])
+    with tempfile.TemporaryDirectory() as directory:
+        cluster_path = Path(directory, "cluster.json")
+        command = [*SHARDEX, "up", "--data-dir", directory, *sys.argv[separator_index + 1 :]]
+        started_at_s = time.monotonic()
+        with subprocess.Popen(command, stdout=subprocess.DEVNULL) as launcher:
+            try:
+                while not cluster_path.exists():
+                    if launcher.poll() is not None:
+                        sys.exit(f"shardex up exited with status {launcher.returncode}")
+                    time.sleep(0.2)
+                cluster = json.loads(cluster_path.read_text())
+                print(f"ready in {time.monotonic() - started_at_s:.0f} s; idle PSS MiB {measure_memory(cluster)}")
+                for phase in arguments.phases:
+                    report = run_phase(cluster_path, cluster, phase, ["--check-fraction", arguments.check_fraction])
+                    print(format_report(phase, report), report["error_counts"] or "", flush=True)
+                    if arguments.series:
+                        print(*(second["on_time_count"] for second in report["series"]))
+                print(f"PSS MiB {measure_memory(cluster)}; audits {fetch_json(cluster, '/v1/audits')}")
+                convicted_ids = {
+                    m["id"] for m in fetch_json(cluster, "/v1/members")["data"] if m["state"] == "convicted"
+                }
+                cheater_ids = {node["id"] for node in cluster["nodes"] if node["behavior"]}
+                print(
+                    f"convicted {len(convicted_ids & cheater_ids)} of {len(cheater_ids)} cheaters "
+                    f"and {len(convicted_ids - cheater_ids)} honest members"
+                )
+            finally:
+                launcher.terminate()
+
+
+if __name__ == "__main__":
+    main()
