@@ -10,7 +10,6 @@ from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Self
 
-from shardex.cache.external_shard import ExternalShard, ShardReader
 from shardex.cache.layout import CacheLayout, ShardKey, get_shard_keys, parse_file_name
 from shardex.cache.stored_shard import StoredShard, translate_disk_errors, write_fully
 from shardex.errors import InvalidInputError, OverloadedError, TooLargeError
@@ -57,14 +56,6 @@ class ShardCache:
             self.unpin_shards(keys)
             raise
         return shards
-
-    def attach_shard(self, key: ShardKey, leaves: bytes, read_into: ShardReader) -> ExternalShard:
-        """Add a complete shard without copying it. It is forgotten when the process ends."""
-        shard = ExternalShard(self.layout, key, leaves, read_into)
-        with self._lock:
-            self._touch_shard(key)
-            self._shards[key] = shard
-        return shard
 
     def unpin_shards(self, keys: Sequence[ShardKey]) -> None:
         with self._lock:

@@ -6,21 +6,16 @@ key give the same manifest, so a second run resumes the upload.
 
 import asyncio
 import contextlib
-import functools
 import logging
 import threading
 from collections.abc import Callable
 from pathlib import Path
 from typing import Literal
 
-from shardex.cache.external_shard import ExternalShard
-from shardex.cache.layout import get_shard_keys
-from shardex.cache.shard_cache import ShardCache
 from shardex.clock import get_monotonic_s
 from shardex.errors import OverloadedError, UnavailableError, VerificationError
 from shardex.manifest.schema import VerifiedManifest
-from shardex.model.packed_file import PackedFile
-from shardex.model.packing import PackedModel, PackingOptions, pack_model
+from shardex.model.packing import METADATA_FILE_NAMES, PackedModel, PackingOptions, pack_model
 from shardex.node.messages import PublishManifest
 from shardex.node.replication import ListReplicas, ReplicateModel, ReplicationStatus
 from shardex.node.runtime import Node
@@ -46,17 +41,19 @@ async def publish_model(
     on_progress: PublishingCallback = lambda phase, completed_bytes, total_bytes: None,
 ) -> VerifiedManifest:
     """Return once the replicas hold the model durably and `name` refers to it. `node` must be a publisher."""
+    modification_times = _read_modification_times(directory)
     packed = await _pack_in_thread(node, directory, name, options, on_progress)
     manifest = packed.manifest
     node.trust.require(manifest)
-    shards = _attach_shards(node.cache, packed)
 
     def report_upload(verified_bytes: int, total_bytes: int) -> None:
-        if not all(shard.is_source_intact for shard in shards):
+        # The swarm refuses to serve a changed chunk, which would otherwise only show as a stalled upload.
+        if _read_modification_times(directory) != modification_times:
             raise VerificationError(f"a file in {directory} changed while it was being published")
         on_progress("uploading", verified_bytes, total_bytes)
 
-    await node.swarm.fetch(manifest, manifest.content.files)
+    for file in manifest.content.files:
+        node.swarm.seed(manifest, file, packed.leaves, packed.files[file.path].read_into)
     try:
         with contextlib.closing(_Upload(node, manifest)) as upload:
             await upload.wait_until_durable(report_upload)
@@ -83,19 +80,9 @@ async def _pack_in_thread(
         is_cancelled.set()
 
 
-def _attach_shards(cache: ShardCache, packed: PackedModel) -> list[ExternalShard]:
-    shards = []
-    for entry in packed.manifest.content.files:
-        offset = 0
-        for key in get_shard_keys(packed.manifest, entry):
-            read_into = functools.partial(_read_shard, packed.files[entry.path], offset)
-            shards.append(cache.attach_shard(key, b"".join(packed.leaves[key.root]), read_into))
-            offset += key.size_bytes
-    return shards
-
-
-def _read_shard(file: PackedFile, shard_offset: int, buffer: memoryview, offset: int) -> None:
-    file.read_into(buffer, shard_offset + offset)
+def _read_modification_times(directory: Path) -> dict[Path, int]:
+    paths = [*directory.glob("*.safetensors"), *(directory / name for name in METADATA_FILE_NAMES)]
+    return {path: path.stat().st_mtime_ns for path in paths if path.exists()}
 
 
 class _Upload:
