@@ -4,20 +4,15 @@ import collections
 import contextlib
 import mmap
 import os
-import tempfile
 import threading
 from collections.abc import Iterable, Iterator, Sequence
 from pathlib import Path
-from typing import Self
 
 from shardex.cache.layout import CacheLayout, ShardKey, get_shard_keys, parse_file_name
-from shardex.cache.stored_shard import StoredShard, translate_disk_errors, write_fully
-from shardex.errors import InvalidInputError, OverloadedError, TooLargeError
+from shardex.cache.stored_shard import StoredShard, translate_disk_errors
+from shardex.errors import OverloadedError
 from shardex.files import sync_directory
-from shardex.manifest.merkle import compute_root, hash_leaf
-from shardex.manifest.schema import MAX_SHARD_SIZE_BYTES, FileEntry, Shard, VerifiedManifest
-
-_TEMPORARY_PREFIX = "unnamed-"
+from shardex.manifest.schema import FileEntry, VerifiedManifest
 
 
 class ShardCache:
@@ -95,9 +90,6 @@ class ShardCache:
                 shard.read_chunk(chunk_index, chunk)
                 yield bytes(chunk)
 
-    def create_writer(self, chunk_size_bytes: int) -> "ShardWriter":
-        return ShardWriter(self, chunk_size_bytes)
-
     @contextlib.contextmanager
     def _pin_file(
         self, manifest: VerifiedManifest, file_entry: FileEntry
@@ -114,8 +106,6 @@ class ShardCache:
         for path in sorted(paths, key=os.path.getmtime):
             if key := parse_file_name(path.name):
                 self._touch_shard(key)
-            elif path.name.startswith(_TEMPORARY_PREFIX):
-                path.unlink()
 
     def _touch_shard(self, key: ShardKey) -> StoredShard:
         if key not in self._shards:
@@ -140,59 +130,3 @@ class ShardCache:
         self._shards[key].delete()
         del self._shards[key]
         self.used_bytes -= key.disk_size_bytes
-
-
-class ShardWriter:
-    """Streams one new shard into a cache. Leaving the context without `commit` discards it."""
-
-    def __init__(self, cache: ShardCache, chunk_size_bytes: int) -> None:
-        self.size_bytes = 0
-        self._cache = cache
-        self._chunk_size_bytes = chunk_size_bytes
-        self._leaves: list[bytes] = []
-        self._partial_chunk = bytearray()
-        with translate_disk_errors(cache.layout.staging_directory):
-            self._descriptor, path = tempfile.mkstemp(dir=cache.layout.staging_directory, prefix=_TEMPORARY_PREFIX)
-        self._path = Path(path)
-
-    def __enter__(self) -> Self:
-        return self
-
-    def __exit__(self, *_: object) -> None:
-        os.close(self._descriptor)
-        self._path.unlink(missing_ok=True)
-
-    def write(self, content: bytes | bytearray | memoryview) -> None:
-        view = memoryview(content).cast("B")
-        if self.size_bytes + len(view) > MAX_SHARD_SIZE_BYTES:
-            raise TooLargeError(f"shard size_bytes={self.size_bytes + len(view)} exceeds {MAX_SHARD_SIZE_BYTES}")
-        while view:
-            part = view[: self._chunk_size_bytes - len(self._partial_chunk)]
-            view = view[len(part) :]
-            with translate_disk_errors(self._path):
-                write_fully(self._descriptor, part, self.size_bytes)
-            self.size_bytes += len(part)
-            if len(part) == self._chunk_size_bytes:
-                self._leaves.append(hash_leaf(part))
-                continue
-            self._partial_chunk += part
-            if len(self._partial_chunk) == self._chunk_size_bytes:
-                self._hash_partial_chunk()
-
-    def commit(self) -> Shard:
-        """Make the shard durable in the cache. The quota is charged now."""
-        if not self.size_bytes:
-            raise InvalidInputError("a shard cannot have size_bytes=0")
-        if self._partial_chunk:
-            self._hash_partial_chunk()
-        key = ShardKey(compute_root(self._leaves), self.size_bytes, self._chunk_size_bytes)
-        (shard,) = self._cache.pin_shards([key])
-        try:
-            shard.adopt(self._path, b"".join(self._leaves))
-        finally:
-            self._cache.unpin_shards([key])
-        return Shard(key.root, key.size_bytes)
-
-    def _hash_partial_chunk(self) -> None:
-        self._leaves.append(hash_leaf(memoryview(self._partial_chunk)))
-        self._partial_chunk = bytearray()

@@ -28,7 +28,7 @@ def translate_disk_errors(path: Path) -> Iterator[None]:
         raise error_type(f"cannot access {path}: {error.strerror}") from error
 
 
-def write_fully(descriptor: int, content: bytes | memoryview, offset: int) -> None:
+def _write_fully(descriptor: int, content: bytes | memoryview, offset: int) -> None:
     view = memoryview(content)
     while view:
         written_bytes = os.pwrite(descriptor, view, offset)
@@ -135,7 +135,7 @@ class StoredShard:
                 return
             descriptor = self._open_staged()
             try:
-                write_fully(descriptor, chunk.content, chunk_index * self.key.chunk_size_bytes)
+                _write_fully(descriptor, chunk.content, chunk_index * self.key.chunk_size_bytes)
             finally:
                 os.close(descriptor)
             self.chunk_mask |= 1 << chunk_index
@@ -144,15 +144,7 @@ class StoredShard:
         """Move the shard to cache/ durably, if all its chunks are staged."""
         with self._lock, translate_disk_errors(self._staging_path):
             if self.has_all_chunks and not self.is_complete:
-                self._move_to_cache(self._staging_path)
-
-    def adopt(self, path: Path, leaves: bytes) -> None:
-        """Move `path`, whose chunks hash to `leaves`, to cache/ durably."""
-        with self._lock, translate_disk_errors(path):
-            self._save_leaves(leaves)
-            self._move_to_cache(path)
-            self._staging_path.unlink(missing_ok=True)
-            self._is_loaded = True
+                self._move_to_cache()
 
     def read_chunk(self, chunk_index: int, destination: memoryview) -> bytes:
         """Fill `destination` with a verified chunk and return its leaf.
@@ -218,11 +210,11 @@ class StoredShard:
         self._leaves_path.write_bytes(leaves)
         self.leaves = leaves
 
-    def _move_to_cache(self, path: Path) -> None:
+    def _move_to_cache(self) -> None:
         try:
-            with open(path, "rb") as file:
+            with open(self._staging_path, "rb") as file:
                 os.fsync(file.fileno())
-            os.replace(path, self.cache_path)
+            os.replace(self._staging_path, self.cache_path)
             sync_directory(self._layout.cache_directory)
         except OSError:
             # After a failed fsync the kernel may have dropped the data, and a second fsync would report success.
