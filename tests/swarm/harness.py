@@ -11,7 +11,7 @@ from shardex.swarm.limits import TransferLimits
 from shardex.swarm.messages import FileId
 from shardex.swarm.service import Swarm
 from shardex.swarm.tracker import Tracker
-from shardex.testing.storm.content import attach_content, create_manifest, hash_content
+from shardex.testing.storm.content import create_manifest, hash_content
 from shardex.transport.endpoint import Credentials, Endpoint
 from shardex.transport.messages import NodeAddress
 from shardex.trust.certificates import Authority
@@ -62,9 +62,8 @@ class Peer:
     def revoke(self, kind, subject_id):
         self.trust.add_revocations([sign_revocation(Revocation(kind, subject_id), self._authority.identity)])
 
-    async def seed(self, sample):
-        attach_content(self.cache, sample.manifest, sample.leaves, sample.read_into)
-        await self.swarm.fetch(sample.manifest, [sample.file])
+    def seed(self, sample):
+        self.swarm.seed(sample.manifest, sample.file, sample.leaves, sample.read_into)
 
     async def fetch(self, sample, stall_timeout_s=TIMEOUT_S):
         """Fetch `sample`, check its content, and return the last progress report."""
@@ -108,7 +107,7 @@ class Network:
 
     async def add_source(self, sample, role=Role.MEMBER, **options):
         peer = await self.add_peer(role, **options)
-        await peer.seed(sample)
+        peer.seed(sample)
         return peer
 
     async def connect_to_tracker(self, peer):

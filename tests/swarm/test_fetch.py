@@ -146,7 +146,7 @@ async def test_rotten_shard_is_not_served_and_is_fetched_again(network, sample):
     origin.swarm.release(sample.manifest.manifest_id, [sample.file])
     task = asyncio.create_task(second.fetch(sample))
     await wait_until(lambda: not list(first.cache.layout.cache_directory.iterdir()))
-    await origin.seed(sample)
+    origin.seed(sample)
     assert not (await task).banned_ids
     await wait_until(lambda: verify_cache(first.directory.path).verified_count == 3)
 
@@ -172,7 +172,7 @@ async def test_source_file_that_changed_is_not_served(network, sample):
 
 async def test_quota_keeps_files_in_use_and_evicts_released_ones(network, sample):
     other = Sample(os.urandom(len(sample.content)))
-    await (await network.add_source(sample)).seed(other)
+    (await network.add_source(sample)).seed(other)
     member = await network.add_peer(quota_bytes=len(sample.content) * 3 // 2)
     await member.fetch(sample)
     with pytest.raises(OverloadedError, match="quota_bytes"):

@@ -3,10 +3,12 @@
 import asyncio
 import collections
 import contextlib
-from collections.abc import Callable, Iterable
+import itertools
+from collections.abc import Callable, Iterable, Mapping
 
 from shardex.cache.layout import get_shard_keys
 from shardex.cache.shard_cache import ShardCache
+from shardex.cache.source_shard import ReadInto, SourceShard
 from shardex.clock import get_monotonic_s
 from shardex.errors import UnavailableError
 from shardex.manifest.schema import FileEntry, VerifiedManifest
@@ -91,6 +93,22 @@ class Swarm:
             self._fetch_counts -= collections.Counter(entries.keys())
             self._close_unused(entries)
 
+    def seed(
+        self, manifest: VerifiedManifest, file: FileEntry, leaves: Mapping[str, list[bytes]], read_into: ReadInto
+    ) -> None:
+        """Serve `file` from outside the cache until `release`. `leaves` has each shard's leaves, by root."""
+        self._check_revocation(manifest)
+        file_id = FileId(manifest.manifest_id, file.path)
+        self._retained_ids.add(file_id)
+        if file_id not in self.exchange.transfers:
+            keys = get_shard_keys(manifest, file)
+            offsets = itertools.accumulate((key.size_bytes for key in keys), initial=0)
+            shards = [
+                SourceShard(self._cache.layout, key, b"".join(leaves[key.root]), read_into, offset)
+                for key, offset in zip(keys, offsets, strict=False)
+            ]
+            self.exchange.add_transfer(Transfer(file_id, manifest, shards))
+
     def release(self, manifest_id: str, files: Iterable[FileEntry]) -> None:
         """Stop serving `files`. Their shards stay on disk until the quota needs the space."""
         file_ids = {FileId(manifest_id, file.path) for file in files}
@@ -162,7 +180,8 @@ class Swarm:
     def _close_transfer(self, transfer: Transfer) -> None:
         self._retained_ids.discard(transfer.file_id)
         self.exchange.remove_transfer(transfer)
-        start_task(self._unpin_shards(transfer))
+        if not isinstance(transfer.shards[0], SourceShard):
+            start_task(self._unpin_shards(transfer))
 
     async def _unpin_shards(self, transfer: Transfer) -> None:
         await self._resources.run_file_operation(self._cache.unpin_shards, transfer.chunk_map.keys)

@@ -1,12 +1,9 @@
 """A file of random bytes with a valid manifest. It can be transferred, but not executed."""
 
-import functools
 import os
-from collections.abc import Callable
 from pathlib import Path
 
-from shardex.cache.layout import get_shard_keys
-from shardex.cache.shard_cache import ShardCache
+from shardex.cache.source_shard import ReadInto
 from shardex.manifest.merkle import compute_root, hash_leaf
 from shardex.manifest.schema import (
     CHUNK_SIZE_BYTES,
@@ -22,7 +19,6 @@ from shardex.manifest.schema import (
 from shardex.manifest.signing import sign_manifest
 from shardex.trust.identity import Identity
 
-ReadInto = Callable[[memoryview, int], None]  # Fills a chunk from an offset in the file.
 _STAMP_SIZE_BYTES = 8
 
 
@@ -59,20 +55,6 @@ def hash_content(
         shards.append(Shard(compute_root(leaves), stop - start))
         leaves_by_root[shards[-1].root] = leaves
     return FileEntry("storm.bin", tuple(shards)), leaves_by_root
-
-
-def attach_content(
-    cache: ShardCache, manifest: VerifiedManifest, leaves_by_root: dict[str, list[bytes]], read_into: ReadInto
-) -> None:
-    """Make `cache` serve the manifest's only file from `read_into`."""
-
-    def read_shard(start: int, chunk: memoryview, offset: int) -> None:
-        read_into(chunk, start + offset)
-
-    start = 0
-    for key in get_shard_keys(manifest, manifest.content.blocks[0].file):
-        cache.attach_shard(key, b"".join(leaves_by_root[key.root]), functools.partial(read_shard, start))
-        start += key.size_bytes
 
 
 def create_manifest(file: FileEntry, chunk_size_bytes: int, identity: Identity) -> VerifiedManifest:

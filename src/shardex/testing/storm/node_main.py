@@ -72,8 +72,7 @@ class _StormNode:
         sizes = (plan.shard_count * plan.shard_size_bytes, plan.shard_size_bytes, plan.chunk_size_bytes)
         file, leaves = await asyncio.to_thread(content.hash_content, source.read_into, *sizes)
         manifest = content.create_manifest(file, plan.chunk_size_bytes, node.identity)
-        content.attach_content(node.cache, manifest, leaves, source.read_into)
-        await node.swarm.fetch(manifest, [file])
+        node.swarm.seed(manifest, file, leaves, source.read_into)
         return manifest
 
     def _apply_behavior(self) -> None:
