@@ -1,0 +1,1 @@
+"""Fault injection under load, a recorded history, and one checker per promise."""
