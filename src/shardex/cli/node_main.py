@@ -32,11 +32,17 @@ ORPHAN_STOP_TIMEOUT_S = 5.0
 _THREAD_COUNT_VARIABLES = ("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_THREADS", "VECLIB_MAXIMUM_THREADS")
 
 
+def set_thread_count(thread_count: int) -> None:
+    """BLAS reads these variables when NumPy is first imported."""
+    os.environ.update(dict.fromkeys(_THREAD_COUNT_VARIABLES, str(thread_count)))
+
+
 def run_node(
     config: NodeConfig, data_directory: Path, log_path: Path | None = None, observer: "MemberObserver | None" = None
 ) -> None:
-    """Call this before NumPy is imported, because BLAS reads its thread count then."""
-    os.environ.update(dict.fromkeys(_THREAD_COUNT_VARIABLES, str(config.max_cores)))
+    """Call this before NumPy is imported."""
+    # A replica runs `max_cores` threads of its own.
+    set_thread_count(config.max_cores if config.role == Role.MEMBER else 1)
     node_id = NodeDirectory(data_directory).load_or_create_identity().node_id
     configure_logging(config.log_level, config.role, node_id, log_path)
     run_role = _import_role(config, data_directory, observer)
@@ -44,6 +50,8 @@ def run_node(
 
     async def serve() -> None:
         async with open_node(config, data_directory) as node:
+            with contextlib.suppress(OSError):
+                node.directory.started_path.touch()
             await run_together(run_role(node), node.wait_for_failure())
 
     gc.freeze()  # Modules are never garbage, so collections need not scan them.
@@ -116,12 +124,12 @@ def _stop_with_launcher(lock_path: Path) -> None:
     os._exit(1)
 
 
-def main() -> None:
+def main(argument_list: list[str]) -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("data_directory", type=Path)
     parser.add_argument("--launcher-lock", type=Path, required=True)
     parser.add_argument("--store-config-dir", type=Path)
-    arguments = parser.parse_args()
+    arguments = parser.parse_args(argument_list)
     threading.Thread(target=_stop_with_launcher, args=[arguments.launcher_lock], daemon=True).start()
     directory = NodeDirectory(arguments.data_directory)
     directory.create()
@@ -135,4 +143,4 @@ def main() -> None:
 
 
 if __name__ == "__main__":
-    main()
+    main(sys.argv[1:])

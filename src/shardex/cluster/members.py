@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Mapping, Sequence
 from typing import Any
 
+from shardex.clock import get_monotonic_s
 from shardex.cluster.description import NodeDescription
 from shardex.cluster.processes import NodeGroup
 from shardex.errors import InvalidInputError
@@ -11,6 +12,11 @@ from shardex.node.config import update_config
 from shardex.node.directory import NodeDirectory
 from shardex.node.enrolment import accept_invitation
 from shardex.trust.identity import Role
+
+# New members start as earlier ones get their first lease, so that their handshakes do not starve the coordinators.
+MAX_STARTING_MEMBER_COUNT = 32
+MAX_START_WAIT_S = 10.0
+_POLL_INTERVAL_S = 0.05
 
 BehaviorCounts = Sequence[tuple[int, str]]
 
@@ -47,7 +53,7 @@ def needs_invitation(group: NodeGroup, index: int) -> bool:
 async def start_members(
     group: NodeGroup, settings_by_index: Mapping[int, Mapping[str, Any]], invitations: Mapping[int, str]
 ) -> list[NodeDescription]:
-    """Start the members with these indexes. One without an invitation must have enrolled before."""
+    """Start the members with these indexes, in order. One without an invitation must have enrolled before."""
 
     def prepare_member(index: int) -> str:
         directory = group.get_directory(Role.MEMBER, index)
@@ -59,8 +65,17 @@ async def start_members(
     # Threads overlap the fsync calls.
     node_ids = await asyncio.gather(*(asyncio.to_thread(prepare_member, index) for index in settings_by_index))
     nodes = []
+    deadlines_s: dict[NodeDirectory, float] = {}  # Of the members that are starting.
     for (index, settings), node_id in zip(settings_by_index.items(), node_ids, strict=True):
-        directory = group.get_directory(Role.MEMBER, index)
-        nodes.append(group.start_node(node_id, Role.MEMBER, directory, settings.get("behavior", "")))
-        await asyncio.sleep(0)  # Lets a signal interrupt a long start-up.
+        while len(deadlines_s) >= MAX_STARTING_MEMBER_COUNT:
+            await asyncio.sleep(_POLL_INTERVAL_S)
+            deadlines_s = {
+                directory: deadline_s
+                for directory, deadline_s in deadlines_s.items()
+                if not directory.started_path.exists() and get_monotonic_s() < deadline_s
+            }
+        directory = NodeDirectory(group.get_directory(Role.MEMBER, index))
+        directory.started_path.unlink(missing_ok=True)
+        nodes.append(group.start_node(node_id, Role.MEMBER, directory.path, settings.get("behavior", "")))
+        deadlines_s[directory] = get_monotonic_s() + MAX_START_WAIT_S
     return nodes

@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import itertools
+import json
 import logging
 import os
 import random
@@ -11,10 +13,15 @@ import subprocess
 import sys
 from collections.abc import AsyncIterator, Iterable
 from pathlib import Path
+from subprocess import DEVNULL, PIPE
+from typing import IO, cast
+
+import psutil
 
 from shardex.clock import get_monotonic_s
 from shardex.cluster.description import NodeDescription
 from shardex.errors import ShardexError, UnavailableError
+from shardex.node.config import load_config
 from shardex.node.directory import NodeDirectory, get_lock_holder_pid, hold_lock
 from shardex.tasks import run_periodically, start_task
 from shardex.trust.identity import Role
@@ -23,6 +30,7 @@ logger = logging.getLogger(__name__)
 
 LOOPBACK_HOST = "127.0.0.1"
 STOP_TIMEOUT_S = 10.0
+_NODE_COMMAND = (sys.executable, "-m", "shardex.cli.node_main")
 _POLL_INTERVAL_S = 0.05
 _REAP_INTERVAL_S = 0.25
 _LOG_TAIL_LENGTH = 2000
@@ -60,7 +68,13 @@ class NodeGroup:
         self.nodes: list[NodeDescription] = []
         self.lock_path = data_directory / "launcher.lock"
         self._nodes_directory = data_directory / "nodes"
-        self._processes: dict[Path, subprocess.Popen[bytes]] = {}
+        self._pids: dict[Path, int] = {}  # Of the running nodes that this group started.
+        self._children: dict[int, subprocess.Popen[bytes]] = {}  # Those that this process must reap.
+        self._failed_directories: list[Path] = []
+        self._stopping_directories: set[Path] = set()
+        self._fork_server = subprocess.Popen(
+            [sys.executable, "-m", "shardex.cli.fork_server"], stdin=PIPE, stdout=PIPE, start_new_session=True
+        )
 
     def get_directory(self, role: Role, index: int) -> Path:
         return self._nodes_directory / f"{role}-{index}"
@@ -72,68 +86,99 @@ class NodeGroup:
     def start_node(
         self, node_id: str, role: Role, directory: Path, behavior: str = "", arguments: Iterable[str] = ()
     ) -> NodeDescription:
-        command = [sys.executable, "-m", "shardex.cli.node_main", str(directory)]
-        command += ["--launcher-lock", str(self.lock_path), *arguments]
+        command = [*_NODE_COMMAND, str(directory), "--launcher-lock", str(self.lock_path), *arguments]
         node = NodeDescription(node_id, role, 0, str(directory), command, behavior or None)
         self.spawn_process(node)
         self.nodes.append(node)
         return node
 
     def spawn_process(self, node: NodeDescription) -> None:
-        """Run the node's command and update its `pid`. Its own session keeps Ctrl-C from reaching it directly."""
+        """Start the node and update its `pid`. Its own session keeps Ctrl-C from reaching it directly."""
         directory = NodeDirectory(Path(node.data_dir))
         directory.create()
-        with directory.log_path.open("ab") as log:
-            process = subprocess.Popen(
-                node.command, stdin=subprocess.DEVNULL, stdout=log, stderr=log, start_new_session=True
-            )
-        self._processes[directory.path] = process
-        node.pid = process.pid
+        # The fork server has already fixed the BLAS thread count at 1.
+        if node.role == Role.MEMBER and load_config(directory.path).max_cores == 1:
+            node.pid = self._fork_member(node.command[len(_NODE_COMMAND) :])
+        else:
+            with directory.log_path.open("ab") as log:
+                child = subprocess.Popen(node.command, stdin=DEVNULL, stdout=log, stderr=log, start_new_session=True)
+            node.pid = child.pid
+            self._children[child.pid] = child
+        self._pids[directory.path] = node.pid
 
     def require_running(self) -> None:
-        """Raise ShardexError, with the end of its log, if a node has exited."""
-        for directory, process in list(self._processes.items()):
-            if process.returncode is not None:
-                log_path = NodeDirectory(directory).log_path
-                log_tail = log_path.read_text(errors="replace")[-_LOG_TAIL_LENGTH:]
-                raise ShardexError(f"{directory.name} exited with status {process.returncode}; {log_path}:\n{log_tail}")
+        """Raise ShardexError, with the end of its log, if a node has exited without being stopped."""
+        if self._failed_directories:
+            log_path = NodeDirectory(self._failed_directories[0]).log_path
+            log_tail = log_path.read_text(errors="replace")[-_LOG_TAIL_LENGTH:]
+            raise ShardexError(f"{log_path.parent.name} exited; the end of {log_path}:\n{log_tail}")
 
     async def reap_processes(self) -> None:
-        for directory, process in self._processes.items():
-            if process.returncode is None and process.poll() is not None:
-                logger.warning("%s exited with status %s", directory.name, process.returncode)
+        for directory in list(self._pids):
+            if not self._is_running(directory) and directory not in self._stopping_directories:
+                logger.warning("%s exited", directory.name)
+                self._failed_directories.append(directory)
 
     async def stop_nodes(self, directories: list[Path]) -> None:
-        """Send SIGTERM, and SIGKILL after STOP_TIMEOUT_S. Return once the processes have ended."""
-        for signal_numbers in ((signal.SIGTERM, signal.SIGCONT), (signal.SIGKILL,)):
-            for directory in directories:
-                for pid in self._list_pids(directory):
-                    for signal_number in signal_numbers:
-                        with contextlib.suppress(ProcessLookupError):
+        """Send SIGTERM, and SIGKILL once no node has ended for STOP_TIMEOUT_S. Return when all have ended."""
+        self._stopping_directories.update(directories)
+        try:
+            for signal_numbers in ((signal.SIGTERM, signal.SIGCONT), (signal.SIGKILL,)):
+                for pid, signal_number in itertools.product(map(self._find_pid, directories), signal_numbers):
+                    with contextlib.suppress(ProcessLookupError):
+                        if pid:
                             os.kill(pid, signal_number)
-            deadline_s = get_monotonic_s() + STOP_TIMEOUT_S
-            while (directories := [path for path in directories if self._list_pids(path)]) and (
-                get_monotonic_s() < deadline_s
-            ):
-                await asyncio.sleep(_POLL_INTERVAL_S)
+                await self._wait_for_exits(directories)
+        finally:
+            self._stopping_directories.difference_update(directories)
 
     async def stop_all_nodes(self) -> None:
         for roles in _STOP_ORDER:
             await self.stop_nodes([directory for role in roles for directory in self.list_directories(role)])
 
-    def _list_pids(self, directory: Path) -> set[int]:
-        process = self._processes.get(directory)
-        if process and process.poll() is None:
-            return {process.pid}
-        pid = get_lock_holder_pid(NodeDirectory(directory).lock_path)
-        return {pid} if pid else set()
+    def close(self) -> None:
+        self._fork_server.kill()
+        self._fork_server.communicate()
+
+    def _fork_member(self, arguments: list[str]) -> int:
+        requests, replies = cast(IO[bytes], self._fork_server.stdin), cast(IO[bytes], self._fork_server.stdout)
+        try:
+            requests.write(json.dumps(arguments).encode() + b"\n")
+            requests.flush()
+            return int(replies.readline())
+        except (BrokenPipeError, ValueError):
+            raise ShardexError(f"the fork server (process {self._fork_server.pid}) has exited") from None
+
+    async def _wait_for_exits(self, directories: list[Path]) -> None:
+        deadline_s = get_monotonic_s() + STOP_TIMEOUT_S
+        while running_directories := list(filter(self._find_pid, directories)):
+            if len(running_directories) < len(directories):
+                directories, deadline_s = running_directories, get_monotonic_s() + STOP_TIMEOUT_S
+            elif get_monotonic_s() > deadline_s:
+                return
+            await asyncio.sleep(_POLL_INTERVAL_S)
+
+    def _is_running(self, directory: Path) -> bool:
+        """Whether the process that this group started is running. An ended one is forgotten: its ID may be reused."""
+        if not (pid := self._pids.get(directory)):
+            return False
+        if self._children[pid].poll() is None if pid in self._children else psutil.pid_exists(pid):
+            return True
+        del self._pids[directory]
+        self._children.pop(pid, None)
+        return False
+
+    def _find_pid(self, directory: Path) -> int | None:
+        """Return the ID of the node's process, whoever started it."""
+        if self._is_running(directory):
+            return self._pids[directory]
+        return get_lock_holder_pid(NodeDirectory(directory).lock_path)
 
 
 @contextlib.asynccontextmanager
 async def open_node_group(data_directory: Path) -> AsyncIterator[NodeGroup]:
     NodeDirectory(data_directory).create()
-    group = NodeGroup(data_directory)
-    with hold_lock(group.lock_path):
+    with contextlib.closing(NodeGroup(data_directory)) as group, hold_lock(group.lock_path):
         await group.stop_all_nodes()  # Those of a launcher that was killed may still be stopping, or paused.
         reaper = start_task(run_periodically(group.reap_processes, _REAP_INTERVAL_S))
         try:

@@ -19,6 +19,7 @@ from shardex.trust.identity import Role
 
 CONFIG_FILE_NAME = "config.toml"
 ENVIRONMENT_PREFIX = "SHARDEX_NODE_"
+_WILDCARD_HOSTS = ("0.0.0.0", "::")
 _SIZE_PATTERN = re.compile(r"(\d+(?:\.\d+)?) ?(?:([KMGT])(i?))?B?")
 
 Port = Annotated[int, Meta(ge=0, le=65535)]
@@ -64,25 +65,26 @@ class NodeConfig(Struct, frozen=True, kw_only=True, omit_defaults=True):
 
     def __post_init__(self) -> None:
         for coordinator in self.coordinators:
-            parse_address(coordinator)
+            parse_address(coordinator, "coordinators")
+        if self.get_advertised_host() in _WILDCARD_HOSTS:
+            raise InvalidInputError(
+                f"listen_host={self.listen_host} requires advertised_host, the host that peers dial"
+            )
 
     def get_advertised_host(self) -> str:
-        host = self.advertised_host or self.listen_host
-        if host in ("0.0.0.0", "::"):
-            raise InvalidInputError(f"listen_host={host} requires advertised_host, the host that peers dial")
-        return host
+        return self.advertised_host or self.listen_host
 
     def get_api_url(self) -> str:
         scheme = "https" if self.api_certificate_file else "http"
-        host = self.get_advertised_host() if self.api_host in ("0.0.0.0", "::") else self.api_host
+        host = self.get_advertised_host() if self.api_host in _WILDCARD_HOSTS else self.api_host
         return self.api_url or f"{scheme}://{format_address(host, self.api_port)}"
 
 
-def parse_address(text: str) -> NodeAddress:
+def parse_address(text: str, name: str = "address") -> NodeAddress:
     """Parse HOST:PORT into an address with an empty node ID."""
     host, _, port = text.rpartition(":")
     if not host or not port.isdecimal() or not 0 < int(port) <= 65535:
-        raise InvalidInputError(f"address={text!r} is not HOST:PORT")
+        raise InvalidInputError(f"{name}={text!r} is not HOST:PORT")
     return NodeAddress("", host.strip("[]"), int(port))
 
 
@@ -90,10 +92,10 @@ def format_address(host: str, port: int) -> str:
     return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
 
 
-def parse_size(text: str) -> int:
+def parse_size(text: str, name: str = "size") -> int:
     """Parse a byte count such as 1048576, 500MB or 1.5GiB."""
     if not (match := _SIZE_PATTERN.fullmatch(text)):
-        raise InvalidInputError(f"size={text!r} is not a byte count such as 1048576, 500MB or 1.5GiB")
+        raise InvalidInputError(f"{name}={text!r} is not a byte count such as 1048576, 500MB or 1.5GiB")
     number, prefix, is_binary = match.groups()
     multiplier: int = (1024 if is_binary else 1000) ** ("KMGT".index(prefix) + 1) if prefix else 1
     return round(float(number) * multiplier)
@@ -162,5 +164,5 @@ def _parse_value(key: str, value: Any) -> Any:
     if isinstance(value, str) and key == "coordinators":
         return value.split(",")
     if isinstance(value, str) and "_bytes" in key:
-        return parse_size(value)
+        return parse_size(value, key)
     return value

@@ -42,6 +42,7 @@ class NodeDirectory:
         self.invitation_path = path / "invitation.txt"  # Kept, to enrol again if the certificate expires.
         self.trust_path = path / "trust.msgpack"
         self.log_path = path / "node.log"  # Used when standard error is not available for logs.
+        self.started_path = path / "node.started"  # Created, for a launcher, once the node has its first lease.
         self.lock_path = path / "node.lock"  # Holds the process ID of the running node.
 
     def create(self) -> None:

@@ -7,7 +7,7 @@ import random
 from blake3 import blake3
 
 from shardex.clock import get_monotonic_s
-from shardex.errors import UnavailableError
+from shardex.errors import ShardexError, UnavailableError
 from shardex.node.directory import NodeDirectory, SavedTrust
 from shardex.node.messages import (
     MAX_RESTORED_REVOCATION_COUNT,
@@ -16,7 +16,7 @@ from shardex.node.messages import (
     RenewLease,
     RestoreRevocations,
 )
-from shardex.tasks import run_together, wait_for_event
+from shardex.tasks import run_together, start_task, wait_for_event
 from shardex.transport.connection import Connection
 from shardex.transport.endpoint import Endpoint
 from shardex.transport.messages import NodeAddress, Request, ResponseT
@@ -26,11 +26,15 @@ from shardex.trust.state import TrustState
 
 logger = logging.getLogger(__name__)
 
-# After a renewal at 4 s and one timeout of 5 s, 11 s of the lease remain for the other coordinator.
 RENEWAL_INTERVAL_S = 4.0
+# After this long without a grant, the next coordinator is asked too. A late grant still counts.
+HEDGE_DELAY_S = 3.0
+RENEWAL_TIMEOUT_S = 15.0
 CALL_TIMEOUT_S = 5.0
-RETRY_DELAY_S = 0.5
+RETRY_DELAY_S = 1.0
 MEMBER_CONNECTION_COUNT = 2
+# Handshakes are expensive, so a member tries other coordinators no more often than this.
+SELECTION_INTERVAL_S = 10.0
 
 
 class CoordinatorLink:
@@ -47,6 +51,7 @@ class CoordinatorLink:
         self._node_id = node_id
         self._candidates: list[NodeAddress] = []
         self._failed_at_s: dict[str, float] = {}
+        self._renewing_connections: set[Connection] = set()
         self._has_connected = asyncio.Event()
         self._has_renewed = asyncio.Event()
         self._is_trust_unsaved = asyncio.Event()
@@ -59,7 +64,12 @@ class CoordinatorLink:
 
     async def run(self, is_connected_to_all: bool) -> None:
         try:
-            await run_together(self._keep_lease(is_connected_to_all), self._watch_lease(), self._keep_trust_saved())
+            await run_together(
+                self._keep_connections(is_connected_to_all),
+                self._keep_lease(),
+                self._watch_lease(),
+                self._keep_trust_saved(),
+            )
         finally:
             self.pool.close()
 
@@ -70,14 +80,10 @@ class CoordinatorLink:
 
     async def call(self, request: Request[ResponseT], timeout_s: float = CALL_TIMEOUT_S) -> ResponseT:
         """Return the first answer to an idempotent request. Each coordinator is given `timeout_s`."""
-        _, response = await self._call_any(request, timeout_s)
-        return response
-
-    async def _call_any(self, request: Request[ResponseT], timeout_s: float) -> tuple[Connection, ResponseT]:
-        error = UnavailableError(f"no coordinator is reachable at {self._describe_candidates()}")
+        error = self._create_unreachable_error()
         for connection in sorted(self.pool.connections.values(), key=self._get_preference):
             try:
-                return connection, await connection.call(request, timeout_s)
+                return await connection.call(request, timeout_s)
             except UnavailableError as call_error:
                 self._failed_at_s[connection.peer_id] = get_monotonic_s()
                 error = call_error
@@ -90,8 +96,9 @@ class CoordinatorLink:
         """Order coordinators differently on each node, which spreads the load."""
         return blake3(f"{self._node_id}:{coordinator}".encode()).digest()
 
-    def _describe_candidates(self) -> str:
-        return ", ".join(f"{address.host}:{address.port}" for address in self._candidates)
+    def _create_unreachable_error(self) -> UnavailableError:
+        addresses = ", ".join(f"{address.host}:{address.port}" for address in self._candidates)
+        return UnavailableError(f"no coordinator is reachable at {addresses}")
 
     def _handle_connect(self, connection: Connection) -> None:
         self._has_connected.set()  # Renew now: pushes may have been missed.
@@ -99,53 +106,60 @@ class CoordinatorLink:
     def _handle_push(self, connection: Connection, push: PushRevocations) -> None:
         self._trust.add_revocations(push.revocations)
 
-    async def _keep_lease(self, is_connected_to_all: bool) -> None:
-        selected_at_s = -RENEWAL_INTERVAL_S
+    async def _keep_connections(self, is_connected_to_all: bool) -> None:
         while True:
-            if get_monotonic_s() - selected_at_s >= CALL_TIMEOUT_S or not self._candidates:
-                selected_at_s = get_monotonic_s()
-                self._select_coordinators(is_connected_to_all)
-            self._has_connected.clear()
-            is_renewed = await self._try_renewal()
-            delay_s = RENEWAL_INTERVAL_S if is_renewed else RETRY_DELAY_S
-            await wait_for_event(self._has_connected, delay_s * random.uniform(0.8, 1.0))
+            self._order_candidates()
+            self.pool.set_addresses(self._candidates[: None if is_connected_to_all else MEMBER_CONNECTION_COUNT])
+            await asyncio.sleep(SELECTION_INTERVAL_S * random.uniform(0.8, 1.2))
 
-    def _select_coordinators(self, is_connected_to_all: bool) -> None:
-        """Dial the first candidates, after moving to the end those that were dialled and do not answer."""
+    def _order_candidates(self) -> None:
+        """Add new coordinators, and move to the end those that were dialled and are not connected."""
         node_ids = {NodeAddress("", known.host, known.port): known.node_id for known in self._coordinators}
         addresses = {*self._seeds, *node_ids}
-        working_ids = {
-            node_id
-            for node_id in self.pool.connections
-            if get_monotonic_s() - self._failed_at_s.get(node_id, -CALL_TIMEOUT_S) >= CALL_TIMEOUT_S
-        }
-        failed = [
-            address
-            for address in self._candidates[:MEMBER_CONNECTION_COUNT]
-            if node_ids.get(address) not in working_ids
-        ]
+        dialled = self._candidates[:MEMBER_CONNECTION_COUNT]
+        failed = [address for address in dialled if node_ids.get(address) not in self.pool.connections]
+        if not failed and not self._trust.has_lease:
+            failed = dialled[:1]  # Both may be cut off from the store, while a third is not.
         added = sorted(addresses - set(self._candidates), key=lambda address: self._compute_rank(repr(address)))
         ordered = [address for address in self._candidates if address not in failed] + added + failed
         self._candidates = [address for address in ordered if address in addresses]
-        self.pool.set_addresses(self._candidates[: None if is_connected_to_all else MEMBER_CONNECTION_COUNT])
 
-    async def _try_renewal(self) -> bool:
-        had_lease = self._trust.has_lease
+    async def _keep_lease(self) -> None:
+        while True:
+            self._has_connected.clear()
+            delay_s = RENEWAL_INTERVAL_S if await self._renew_with_any() else RETRY_DELAY_S
+            await wait_for_event(self._has_connected, delay_s * random.uniform(0.8, 1.0))
+
+    async def _renew_with_any(self) -> bool:
+        if not self.pool.connections:
+            self.last_error = str(self._create_unreachable_error())
+        for connection in sorted(
+            set(self.pool.connections.values()) - self._renewing_connections, key=self._get_preference
+        ):
+            renewal = start_task(self._try_renewal(connection))
+            await asyncio.wait([renewal], timeout=HEDGE_DELAY_S)
+            if renewal.done() and renewal.result():
+                return True
+            self._failed_at_s[connection.peer_id] = get_monotonic_s()
+        return False
+
+    async def _try_renewal(self, connection: Connection) -> bool:
+        self._renewing_connections.add(connection)
+        requested_at_s = get_monotonic_s()
         try:
-            await self._renew_lease()
+            await self._renew_lease(connection, requested_at_s)
         except UnavailableError as error:
-            if had_lease and not self.last_error:
-                logger.warning("lease renewal failed: %s", error)
             self.last_error = str(error)
+            if get_monotonic_s() - requested_at_s >= RENEWAL_TIMEOUT_S:
+                connection.close(self.last_error)
             return False
-        if not had_lease:
-            logger.info("trust lease acquired")
+        finally:
+            self._renewing_connections.discard(connection)
         self.last_error = ""
         return True
 
-    async def _renew_lease(self) -> None:
-        requested_at_s = get_monotonic_s()
-        connection, grant = await self._call_any(RenewLease(self._trust.set_digest), CALL_TIMEOUT_S)
+    async def _renew_lease(self, connection: Connection, requested_at_s: float) -> None:
+        grant = await connection.call(RenewLease(self._trust.set_digest), RENEWAL_TIMEOUT_S)
         self._trust.add_revocations(grant.revocations)
         self._trust.extend_lease(requested_at_s)
         self._has_renewed.set()
@@ -160,11 +174,19 @@ class CoordinatorLink:
         granted = {signed.revocation for signed in grant.revocations}
         missing = [signed for revocation, signed in self._trust.revocations.items() if revocation not in granted]
         if missing:
-            await connection.call(RestoreRevocations(missing[:MAX_RESTORED_REVOCATION_COUNT]), CALL_TIMEOUT_S)
+            try:
+                await connection.call(RestoreRevocations(missing[:MAX_RESTORED_REVOCATION_COUNT]), CALL_TIMEOUT_S)
+            except ShardexError as error:
+                logger.warning("cannot return %d revocations to the store: %s", len(missing), error)
 
     async def _watch_lease(self) -> None:
         while True:
-            await self.wait_for_lease()
+            while not self._trust.has_lease:
+                self._has_renewed.clear()
+                await wait_for_event(self._has_renewed, SELECTION_INTERVAL_S)
+                if not self._has_renewed.is_set():
+                    logger.warning("waiting for a trust lease: %s", self.last_error)
+            logger.info("trust lease acquired")
             while self._trust.has_lease:
                 await asyncio.sleep(self._trust.lease_remaining_s)
             logger.warning("trust lease expired; refusing all work: %s", self.last_error)

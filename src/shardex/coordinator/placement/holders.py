@@ -4,12 +4,13 @@ import heapq
 import math
 
 from shardex.coordinator.placement.chains import plan_chains
-from shardex.coordinator.placement.model import MIN_HOLDER_COUNT, Member, ModelLoad, Slot
+from shardex.coordinator.placement.model import MIN_HOLDER_COUNT, BlockCost, Member, ModelLoad, Slot
 from shardex.registry.records import BlockId
 
 # A member follows demand only if the pressure that it leaves behind is this many times lower than the one it eases.
 MIN_PRESSURE_RATIO = 1.5
 MAX_MOVED_SHARE_PER_ROUND = 0.01
+MAX_REPAIR_COUNT_PER_ROUND = 50  # Each move scans every slot, and planning blocks the event loop.
 
 
 def create_slots(models: list[ModelLoad], cells: list[int], members: list[Member]) -> list[Slot]:
@@ -55,18 +56,27 @@ def assign_free_members(slots: list[Slot], members: list[Member]) -> None:
 
 def repair_coverage(slots: list[Slot]) -> None:
     """Move spare members to the slots that have too few holders."""
-    for coverage in range(MIN_HOLDER_COUNT):
-        for slot in slots:
-            if slot.coverage == coverage and not _move_spare_member(slots, slot, MIN_HOLDER_COUNT):
-                break
-    # Serving a model at all outranks the second holders of other models, if they suffice for all of its blocks.
+    receivers = [slot for coverage in range(MIN_HOLDER_COUNT) for slot in slots if slot.coverage <= coverage]
+    unmet_costs: set[BlockCost] = set()  # No spare member can hold these.
+    move_count = 0
+    for slot in receivers:
+        if slot.cost not in unmet_costs:
+            if not _move_spare_member(slots, slot, MIN_HOLDER_COUNT):
+                unmet_costs.add(slot.cost)
+            elif (move_count := move_count + 1) >= MAX_REPAIR_COUNT_PER_ROUND:
+                return
+    _cover_unservable_models(slots)
+
+
+def _cover_unservable_models(slots: list[Slot]) -> None:
+    """Serving a model at all outranks the second holders of other blocks, if they suffice to complete a chain."""
     chains: dict[tuple[str, int], list[Slot]] = {}
     for slot in slots:
         chains.setdefault((slot.block.manifest_id, slot.cell), []).append(slot)
-    covered_ids = {manifest_id for (manifest_id, _), chain in chains.items() if all(slot.holders for slot in chain)}
+    covered_ids = {manifest_id for (manifest_id, _), chain in chains.items() if all(slot.coverage for slot in chain)}
     for (manifest_id, _), chain in chains.items():
         if manifest_id not in covered_ids:
-            empty_slots = [slot for slot in chain if not slot.holders]
+            empty_slots = [slot for slot in chain if not slot.coverage]
             largest_cost = max(slot.cost for slot in empty_slots)
             spare_count = sum(
                 any(member.can_hold(largest_cost) for member in _list_spare_members(slot, 1)) for slot in slots

@@ -1,0 +1,226 @@
+"""The planner, driven by a simulated clock and simulated members."""
+
+import collections
+import random
+
+import pytest
+from msgspec.structs import replace
+
+from shardex.coordinator.placement.model import BlockCost
+from shardex.coordinator.placement.planner import PlacementInput, Planner
+from shardex.coordinator.placement.presence import LOST_AFTER_S, STALLED_AFTER_S
+from shardex.coordinator.placement.screeners import LOADED_COUNT_PER_BLOCK
+from shardex.registry.records import BlockId, Capacity, MemberRecord
+
+COST = BlockCost(memory_bytes=10, disk_bytes=10, work=1.0)
+
+
+class Simulation:
+    def __init__(self, block_counts, member_count, cell_count=1, uses_screens=False):
+        self.block_costs = {f"model-{index}": (COST,) * count for index, count in enumerate(block_counts)}
+        self.records, self.demand = {}, {}
+        self.absent_ids, self.convicted_ids, self.failing_ids = set(), set(), set()
+        self.cells, self.uses_screens = list(range(cell_count)), uses_screens
+        self.now_s = 0.0
+        self.move_count = 0
+        self.replace_leader()
+        self.add_members(member_count)
+
+    def replace_leader(self):
+        self.planner = Planner(random.Random(0), self.now_s)
+
+    def add_members(self, count, memory_bytes=1000, is_outbound_only=False):
+        member_ids = [f"member-{len(self.records) + index}" for index in range(count)]
+        self.records |= dict.fromkeys(member_ids, MemberRecord(Capacity(memory_bytes, 1000, 1, is_outbound_only)))
+        return member_ids
+
+    def run_for(self, duration_s, step_s=2.0):
+        for _ in range(round(duration_s / step_s)):
+            self.now_s += step_s
+            present_ids = self.records.keys() - self.absent_ids
+            for member_id in present_ids - self.failing_ids:
+                record = self.records[member_id]
+                self.records[member_id] = replace(record, admitted_blocks=record.assigned_blocks)
+            state = PlacementInput(
+                self.records,
+                present_ids,
+                self.convicted_ids,
+                self.block_costs,
+                self.demand,
+                self.cells,
+                self.uses_screens,
+            )
+            for member_id, record in self.planner.plan_round(state, self.now_s).items():
+                previous = self.records[member_id]
+                self.move_count += previous.block is not None and (previous.block, previous.cell) != (
+                    record.block,
+                    record.cell,
+                )
+                self.records[member_id] = record
+        return self
+
+    def count_holders(self):
+        working_ids = self.records.keys() - self.absent_ids - self.failing_ids
+        return collections.Counter(self.records[member_id].block for member_id in working_ids)
+
+    def get_min_holder_count(self):
+        counts = self.count_holders()
+        return min(
+            counts[BlockId(name, index)] for name, costs in self.block_costs.items() for index in range(len(costs))
+        )
+
+    def list_holders(self, name, block_index):
+        return [member_id for member_id, record in self.records.items() if record.block == BlockId(name, block_index)]
+
+
+def test_every_block_gets_two_holders_without_a_move():
+    simulation = Simulation([4, 5, 8], 0)
+    for _ in range(34):
+        simulation.add_members(1)
+        simulation.run_for(2)
+    assert (simulation.run_for(120).get_min_holder_count(), simulation.move_count) == (2, 0)
+
+
+def test_scarce_members_complete_one_chain_first():
+    counts = Simulation([4, 4], 4).run_for(10).count_holders()
+    assert counts == {BlockId("model-0", index): 1 for index in range(4)}
+
+
+def test_each_block_gets_a_holder_that_accepts_connections():
+    simulation = Simulation([4], 0)
+    simulation.add_members(4, is_outbound_only=True)
+    inbound_ids = simulation.add_members(4)
+    simulation.run_for(10)
+    assert len({simulation.records[member_id].block for member_id in inbound_ids}) == 4
+
+
+def test_member_gets_only_a_block_that_fits():
+    simulation = Simulation([4], 0)
+    simulation.block_costs["model-0"] = (COST._replace(memory_bytes=500),) * 3 + (COST,)
+    (small_id,), (too_small_id,) = simulation.add_members(1, memory_bytes=20), simulation.add_members(1, memory_bytes=5)
+    simulation.run_for(10)
+    assert simulation.records[small_id].block == BlockId("model-0", 3)
+    assert simulation.records[too_small_id].block is None
+
+
+def test_brief_absence_or_a_new_leader_moves_nobody():
+    simulation = Simulation([4, 4], 20).run_for(120)
+    simulation.absent_ids = {simulation.list_holders("model-1", index)[0] for index in range(4)}
+    simulation.run_for(LOST_AFTER_S - 10)
+    assert not any(simulation.records[member_id].is_online for member_id in simulation.absent_ids)
+    simulation.absent_ids = set()
+    simulation.replace_leader()
+    assert simulation.run_for(300).move_count == 0
+    assert all(record.is_online for record in simulation.records.values())
+
+
+def test_absence_of_every_member_moves_nobody():
+    simulation = Simulation([4, 4], 30).run_for(120)
+    simulation.absent_ids = set(simulation.records)
+    simulation.run_for(300)
+    simulation.absent_ids = set()
+    assert simulation.run_for(300).move_count == 0
+
+
+def test_lost_member_is_replaced_and_keeps_its_block():
+    simulation = Simulation([4], 9).run_for(10)
+    lost_id = simulation.list_holders("model-0", 3)[0]
+    simulation.absent_ids = {lost_id}
+    assert simulation.run_for(LOST_AFTER_S + 4).get_min_holder_count() == 2
+    assert simulation.records[lost_id].block == BlockId("model-0", 3)
+
+
+def test_block_without_an_online_holder_is_covered_before_the_grace_period_ends():
+    simulation = Simulation([4], 8).run_for(10)
+    simulation.absent_ids = set(simulation.list_holders("model-0", 2))
+    assert simulation.run_for(20).get_min_holder_count() == 1
+
+
+def test_convicted_member_loses_its_block_and_is_replaced():
+    simulation = Simulation([4], 9).run_for(10)
+    convicted_id = simulation.list_holders("model-0", 3)[0]
+    simulation.convicted_ids = {convicted_id}
+    assert simulation.run_for(4).get_min_holder_count() == 2
+    assert simulation.records[convicted_id].assigned_blocks == ()
+
+
+def test_member_that_never_passes_admission_cannot_occupy_a_block():
+    simulation = Simulation([4], 9)
+    simulation.failing_ids = {"member-3"}
+    assert simulation.run_for(STALLED_AFTER_S + 10).get_min_holder_count() == 2
+
+
+def test_new_model_takes_second_holders_only_if_they_complete_it():
+    simulation = Simulation([4], 8).run_for(10)
+    simulation.block_costs["too-long"] = (COST,) * 5
+    assert simulation.run_for(10).move_count == 0
+    del simulation.block_costs["too-long"]
+    simulation.block_costs["model-1"] = (COST,) * 4
+    assert simulation.run_for(10).get_min_holder_count() == 1
+
+
+def test_members_of_a_revoked_model_move_to_the_others():
+    simulation = Simulation([4, 4], 16).run_for(10)
+    del simulation.block_costs["model-0"]
+    assert simulation.run_for(4).get_min_holder_count() == 4
+
+
+def test_spare_members_follow_demand_and_then_stay():
+    simulation = Simulation([4, 4, 4], 60).run_for(10)
+    simulation.demand = {"model-2": 50_000.0}
+    simulation.run_for(400)
+    assert min(len(simulation.list_holders("model-2", index)) for index in range(4)) >= 10
+    assert simulation.get_min_holder_count() == 2
+    move_count = simulation.move_count
+    assert simulation.run_for(400).move_count == move_count
+
+
+def test_noisy_demand_moves_nobody():
+    simulation = Simulation([4, 4, 4], 60)
+    simulation.demand = dict.fromkeys(simulation.block_costs, 10_000.0)
+    simulation.run_for(10)
+    generator = random.Random(0)
+    for _ in range(200):
+        simulation.demand = {name: generator.uniform(5000, 15000) for name in simulation.block_costs}
+        simulation.run_for(4)
+    assert simulation.move_count == 0
+
+
+@pytest.mark.parametrize(("member_count", "expected_chain_count"), [(32, 4), (96, 12)])
+def test_cells_hold_whole_chains(member_count, expected_chain_count):
+    simulation = Simulation([4] * 4, member_count, cell_count=3).run_for(200)
+    counts = collections.Counter((record.cell, record.block) for record in simulation.records.values())
+    chains = {(cell, block.manifest_id) for cell, block in counts}
+    assert len(chains) == expected_chain_count
+    assert {cell for cell, _ in chains} == {0, 1, 2}
+    assert all(counts[cell, BlockId(name, index)] == 2 for cell, name in chains for index in range(4))
+
+
+def test_duplicate_chains_dissolve_when_most_members_are_lost():
+    simulation = Simulation([4] * 4, 96, cell_count=3).run_for(10)
+    simulation.absent_ids = set(random.Random(0).sample(sorted(simulation.records), 64))
+    simulation.run_for(400)
+    slots = {(record.cell, record.block) for record in simulation.records.values() if record.is_online}
+    for name in simulation.block_costs:
+        assert any(all((cell, BlockId(name, index)) in slots for index in range(4)) for cell in simulation.cells)
+    move_count = simulation.move_count
+    assert simulation.run_for(400).move_count == move_count
+
+
+def test_members_of_a_cell_without_gateways_move_to_another():
+    simulation = Simulation([4], 16, cell_count=2).run_for(10)
+    simulation.cells = [1]
+    assert {record.cell for record in simulation.run_for(4).records.values()} == {1}
+
+
+def test_screeners_are_assigned_within_capacity_and_replaced():
+    simulation = Simulation([4, 4], 40, uses_screens=True)
+    small_ids = simulation.add_members(4, memory_bytes=COST.memory_bytes)
+    simulation.run_for(10).convicted_ids = {"member-0", "member-1"}
+    records = simulation.run_for(10).records
+    loaded_counts = collections.Counter(block for record in records.values() for block in record.assigned_blocks)
+    assert min(loaded_counts.values()) >= LOADED_COUNT_PER_BLOCK
+    assert all(len(set(record.assigned_blocks)) == len(record.assigned_blocks) for record in records.values())
+    assert not any(records[member_id].screen_blocks for member_id in small_ids)
+    simulation.uses_screens = False
+    assert not any(record.screen_blocks for record in simulation.run_for(4).records.values())
