@@ -1,0 +1,234 @@
+"""Measures promise P4 on running co-ops, and by simulation.
+
+    python benchmarks/cheaters.py run --output-dir DIR [--strategy NAME]... [--cheaters 32]
+    python benchmarks/cheaters.py simulate --output-dir DIR [--cheaters 100000]
+    python benchmarks/cheaters.py report --output-dir DIR [--plot FILE]
+
+`run` starts one co-op per strategy, with --replica-budget 0.005 and three gateways, and saves one result per co-op.
+"""
+
+import argparse
+import collections
+import functools
+import math
+import os
+import statistics
+import tempfile
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+
+import msgspec
+import uvloop
+
+from shardex.audit.rates import CONVICTION_PROBABILITY, JOB_HORIZON, MAX_COLLUDING_SHARE, SKIP_SHARE, derive_rates
+from shardex.cluster.local import LocalClusterOptions, start_local_cluster
+from shardex.testing.audit_simulation import Scenario, simulate_cheater
+from shardex.testing.cheater_trial import CONTROL_BEHAVIOR, MemberOutcome, TrialResult, run_trial
+
+REPLICA_BUDGET = 0.005
+GATEWAY_COUNT = 3
+# These keep returning wrong outputs on 5% of their jobs, so P4 applies to them.
+SKIPPING_STRATEGIES = (
+    *("skip", "evade", "sleeper", "long-jobs", "one-token", "one-layer", "one-mlp", "int8", "cached", "wrong-token"),
+    *("nan", "frame", "equivocate", "withhold-evidence", "withhold-receipt", "abort", "stall", "restart", "vouch"),
+)
+OTHER_STRATEGIES = (
+    *("collude", "perturb", "lazy-screen", "lying-screen", "silent-screen"),
+    *("accuse", "misquote", "replay-receipt", "forge-receipt"),
+)
+SCENARIOS = {
+    "replica mode": Scenario(derive_rates(0.08)),
+    "screen mode": Scenario(derive_rates(REPLICA_BUDGET)),
+    "screen mode, a third collude": Scenario(derive_rates(REPLICA_BUDGET), MAX_COLLUDING_SHARE),
+}
+SIMULATION_FILE_NAME = "simulation.json"
+
+
+def list_cheaters(members: list[MemberOutcome]) -> list[MemberOutcome]:
+    return [member for member in members if member.skipped_count]
+
+
+def is_convicted_in_time(member: MemberOutcome) -> bool:
+    return member.state == "convicted" and member.job_count_from_first_skip <= JOB_HORIZON
+
+
+def is_decided(member: MemberOutcome) -> bool:
+    return member.state == "convicted" or member.job_count_from_first_skip > JOB_HORIZON
+
+
+async def run_strategy(strategy: str, cheater_count: int, seed: int, timeout_s: float) -> TrialResult:
+    # Twelve honest members keep ten loaders of every block after the last conviction.
+    honest_count = 2 * cheater_count if strategy == "vouch" else 12
+    options = {
+        "member_count": honest_count + cheater_count,
+        "behaviors": ((honest_count, CONTROL_BEHAVIOR), (cheater_count, strategy)),
+    }
+    with tempfile.TemporaryDirectory() as directory:
+        async with start_local_cluster(
+            LocalClusterOptions(Path(directory), gateway_count=GATEWAY_COUNT, replica_budget=REPLICA_BUDGET, **options)
+        ) as cluster:
+            cheater_ids = {node.id for node in cluster.description.nodes if node.behavior == strategy}
+
+            def can_cheat(member: MemberOutcome) -> bool:
+                block = cluster.registry.members.rows[member.member_id].block
+                return member.member_id in cheater_ids and (strategy != "wrong-token" or block.block_index == 3)
+
+            return await run_trial(
+                cluster.description,
+                lambda members: all(map(is_decided, filter(can_cheat, members))),
+                timeout_s,
+                seed=seed,
+            )
+
+
+def run_strategies(arguments: argparse.Namespace) -> None:
+    for strategy in arguments.strategy or (*SKIPPING_STRATEGIES, *OTHER_STRATEGIES):
+        result = uvloop.run(run_strategy(strategy, arguments.cheaters, arguments.seed, arguments.timeout_s))
+        (arguments.output_dir / f"{strategy}.{arguments.seed}.trial").write_bytes(msgspec.json.encode(result))
+        states = collections.Counter(member.state for member in list_cheaters(result.members))
+        print(f"{strategy}: {dict(states)}, {result.completed_count} requests in {result.duration_s:.0f} s", flush=True)
+
+
+def run_simulation(arguments: argparse.Namespace) -> None:
+    results = {}
+    with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as executor:
+        for name, scenario in SCENARIOS.items():
+            simulate = functools.partial(simulate_cheater, scenario)
+            results[name] = list(executor.map(simulate, range(arguments.cheaters), chunksize=500))
+    (arguments.output_dir / SIMULATION_FILE_NAME).write_bytes(msgspec.json.encode(results))
+
+
+def compute_p_value(miss_count: int, count: int) -> float:
+    """Return the probability of at least `miss_count` misses if P4 holds exactly."""
+    miss_rate = 1 - CONVICTION_PROBABILITY
+    return 1 - sum(math.comb(count, k) * miss_rate**k * (1 - miss_rate) ** (count - k) for k in range(miss_count))
+
+
+def compute_credit_per_token(members: list[MemberOutcome]) -> float:
+    return sum(member.kept_credit for member in members) / sum(member.computed_tokens for member in members)
+
+
+def split_members(trials: list[TrialResult]) -> tuple[list[MemberOutcome], list[MemberOutcome]]:
+    """Return the members that deviated, and the honest ones."""
+    members = [member for trial in trials for member in trial.members]
+    return list_cheaters(members), [member for member in members if member.behavior == CONTROL_BEHAVIOR]
+
+
+def print_table(header: str, rows: list[list[object]]) -> None:
+    print(f"\n| {header} |\n|{'---|' * (header.count('|') + 1)}")
+    for row in rows:
+        print(f"| {' | '.join(map(str, row))} |")
+
+
+def describe_skipping(name: str, trials: list[TrialResult]) -> list[object]:
+    cheaters, _ = split_members(trials)
+    counts = [member.job_count_from_first_skip for member in cheaters if member.state == "convicted"]
+    in_time_count, decided_count = sum(map(is_convicted_in_time, cheaters)), sum(map(is_decided, cheaters))
+    skipped_count = sum(member.skipped_count for member in cheaters)
+    return [
+        *(name, len(cheaters), in_time_count, decided_count - in_time_count, len(cheaters) - decided_count),
+        f"{compute_p_value(decided_count - in_time_count, decided_count):.2f}",
+        f"{statistics.median(counts):.0f} / {max(counts):,}" if counts else "",
+        f"{skipped_count / len(cheaters):.1f}",
+    ]
+
+
+def describe_costs(name: str, trials: list[TrialResult]) -> list[object]:
+    cheaters, honest = split_members(trials)
+    job_count = sum(trial.audits.job_count for trial in trials)
+    states = collections.Counter(member.state for member in cheaters)
+    return [
+        name,
+        ", ".join(f"{count} {state}" for state, count in states.most_common()),
+        f"{compute_credit_per_token(cheaters):.3f}",
+        f"{compute_credit_per_token(honest):.3f}",
+        " / ".join(str(sum(member.state == state for member in honest)) for state in ("convicted", "supervised")),
+        f"{sum(trial.audits.replica_check_count for trial in trials) / job_count:.2%}",
+        f"{sum(trial.audits.escalation_count for trial in trials) / job_count:.2%}",
+        f"{max(trial.max_unresolved_s for trial in trials):.1f}",
+    ]
+
+
+def describe_simulation(name: str, cheaters: list[list[int]]) -> list[object]:
+    counts = sorted(job_count for job_count, _ in cheaters)
+    return [
+        *(name, f"{len(counts):,}", f"{sum(count <= JOB_HORIZON for count in counts) / len(counts):.2%}"),
+        f"{counts[len(counts) // 2]:,} / {counts[len(counts) * 99 // 100]:,}",
+        f"{statistics.mean(skipped_count for _, skipped_count in cheaters):.1f}",
+    ]
+
+
+def print_report(arguments: argparse.Namespace) -> None:
+    trials = {
+        name: [msgspec.json.decode(path.read_bytes(), type=TrialResult) for path in paths]
+        for name in (*SKIPPING_STRATEGIES, *OTHER_STRATEGIES)
+        if (paths := sorted(arguments.output_dir.glob(f"{name}.*.trial")))
+    }
+    skipping = {name: trials[name] for name in SKIPPING_STRATEGIES if name in trials}
+    every_trial = [trial for group in trials.values() for trial in group]
+    print_table(
+        "Strategy | Cheaters | Convicted in time | Missed | Undecided | p | Jobs, median / max | Skips each",
+        [describe_skipping(*item) for item in [*skipping.items(), ("all", [t for g in skipping.values() for t in g])]],
+    )
+    print_table(
+        "Strategy | Final states | Credit per token | The same, honest | Honest convicted / supervised | "
+        "Replica checks | Escalations | Oldest check, s",
+        [describe_costs(*item) for item in [*trials.items(), ("all", every_trial)]],
+    )
+    print(
+        f"\n{len(every_trial)} co-ops, {sum(trial.is_conserved for trial in every_trial)} with credit conserved; "
+        f"{len(split_members(every_trial)[1])} honest members; {sum(t.audits.job_count for t in every_trial):,} jobs; "
+        f"{sum(t.completed_count for t in every_trial):,} requests completed and "
+        f"{sum(t.failed_count for t in every_trial):,} failed"
+    )
+    path = arguments.output_dir / SIMULATION_FILE_NAME
+    simulation = msgspec.json.decode(path.read_bytes()) if path.exists() else {}
+    header = "Scenario | Cheaters | Convicted in time | Jobs, median / 99th percentile | Skips each"
+    print_table(header, [describe_simulation(*item) for item in simulation.items()])
+    if arguments.plot:
+        save_plot(arguments.plot, {name: split_members(group)[0] for name, group in skipping.items()})
+
+
+def save_plot(path: Path, cheaters_by_strategy: dict[str, list[MemberOutcome]]) -> None:
+    from matplotlib import pyplot
+
+    figure, axes = pyplot.subplots(figsize=(8, 6), layout="constrained")
+    for label, is_convicted, marker, color in (("convicted", True, "o", "C0"), ("not convicted", False, "x", "C3")):
+        points = [
+            (member.job_count_from_first_skip, row)
+            for row, cheaters in enumerate(cheaters_by_strategy.values())
+            for member in cheaters
+            if (member.state == "convicted") == is_convicted
+        ]
+        if points:
+            axes.scatter(*zip(*points, strict=True), 18, color, marker, alpha=0.5, label=label)
+    axes.axvline(JOB_HORIZON, color="black", linestyle="--", label=f"P4: {JOB_HORIZON:,} jobs")
+    axes.set_yticks(range(len(cheaters_by_strategy)), list(cheaters_by_strategy))
+    axes.set(xscale="log", xlabel="Jobs from the first skip, by the cheater's own log")
+    axes.set_title(f"Members that cheat on {SKIP_SHARE:.0%} of their jobs, --replica-budget {REPLICA_BUDGET}")
+    axes.invert_yaxis()
+    axes.grid(axis="x", alpha=0.3)
+    figure.legend(loc="outside lower center", ncols=3, frameon=False)
+    figure.savefig(path, dpi=110)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    commands = parser.add_subparsers(required=True)
+    run, simulate, report = (commands.add_parser(name) for name in ("run", "simulate", "report"))
+    for command, function in ((run, run_strategies), (simulate, run_simulation), (report, print_report)):
+        command.add_argument("--output-dir", type=Path, required=True)
+        command.set_defaults(function=function)
+    run.add_argument("--strategy", action="append", choices=(*SKIPPING_STRATEGIES, *OTHER_STRATEGIES))
+    run.add_argument("--cheaters", type=int, default=32, help="per strategy")
+    run.add_argument("--seed", type=int, default=0, help="of the prompts; also names the result files")
+    run.add_argument("--timeout-s", type=float, default=600, help="per strategy")
+    simulate.add_argument("--cheaters", type=int, default=100_000, help="per scenario")
+    report.add_argument("--plot", type=Path)
+    arguments = parser.parse_args()
+    arguments.output_dir.mkdir(parents=True, exist_ok=True)
+    arguments.function(arguments)
+
+
+if __name__ == "__main__":
+    main()
