@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from shardex.model.arrays import REFERENCE_DTYPE, Array
+from shardex.model.arrays import REFERENCE_DTYPE, Array, run_unchecked
 from shardex.model.block import Block
 
 
@@ -10,7 +10,7 @@ def compute_last_updates(block: Block, sequences: Array) -> Array:
     """Return the float64 update of the last position of each sequence."""
     sequence_count, length, hidden_size = sequences.shape
     segments = [(block.create_cache(length, REFERENCE_DTYPE), length, 1) for _ in range(sequence_count)]
-    return block.run_layers(sequences.reshape(-1, hidden_size), segments, np.matmul) - sequences[:, -1]
+    return run_unchecked(block.stack.run, sequences.reshape(-1, hidden_size), segments, np.matmul) - sequences[:, -1]
 
 
 def search_zero_update(block: Block, initial_rows: Array, iteration_count: int = 20) -> Array:

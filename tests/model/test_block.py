@@ -1,6 +1,7 @@
 """Steps, batches and replay of a block agree with one another."""
 
 import tracemalloc
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -159,3 +160,13 @@ def test_admissible_lengths_tokens_and_parameters(blocks):
     assert not is_job_admissible(manifest, FIRST, JobInput(payload, 0, SAMPLING))
     for sampling in (Sampling(-1), Sampling(np.nan), Sampling(np.inf), Sampling(1, 0), Sampling(1, 1, 1 << 64)):
         assert not is_job_admissible(manifest, FIRST, JobInput(payload, 1, sampling))
+
+
+def test_threads_share_a_block(blocks):
+    prompts = [[token_id] for token_id in range(8)]
+    expected = [generate_tokens(blocks, prompt_ids, 10, SAMPLING) for prompt_ids in prompts]
+    with ThreadPoolExecutor(4) as executor:
+        assert (
+            list(executor.map(lambda prompt_ids: generate_tokens(blocks, prompt_ids, 10, SAMPLING), prompts))
+            == expected
+        )

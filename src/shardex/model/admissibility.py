@@ -1,9 +1,11 @@
 """The inputs for which the numeric contract holds. A member refuses any other, and none can convict it."""
 
+import math
+
 import numpy as np
 
 from shardex.manifest.schema import Manifest
-from shardex.model.arrays import TOKEN_DTYPE, VALUE_DTYPE
+from shardex.model.arrays import TOKEN_DTYPE, VALUE_DTYPE, run_unchecked
 from shardex.model.job import TOKEN_SIZE_BYTES, VALUE_SIZE_BYTES, JobInput
 from shardex.model.sampling import is_valid_sampling
 
@@ -18,13 +20,12 @@ def is_admissible(manifest: Manifest, block_index: int, payload: bytes) -> bool:
     if block_index == 0:
         token_ids: list[int] = np.frombuffer(payload, TOKEN_DTYPE).tolist()
         return max(token_ids) < architecture.vocabulary_size
-    # A non-finite value makes its row's sum of squares infinite or NaN, which fails the comparison.
-    min_square_sum, max_square_sum = hidden_size * contract.min_input_rms**2, hidden_size * contract.max_input_rms**2
     rows = np.ndarray((row_count, hidden_size), VALUE_DTYPE, payload)
-    if row_count == 1:
-        return min_square_sum <= float(np.vdot(rows, rows)) <= max_square_sum
-    with np.errstate(all="ignore"):
-        return all(min_square_sum <= square_sum <= max_square_sum for square_sum in np.vecdot(rows, rows).tolist())
+    for square_sum in run_unchecked(np.vecdot, rows, rows).tolist():
+        # A non-finite value makes the RMS infinite or NaN, which fails the comparison.
+        if not contract.min_input_rms <= math.sqrt(square_sum / hidden_size) <= contract.max_input_rms:
+            return False
+    return True
 
 
 def is_job_admissible(manifest: Manifest, block_index: int, job: JobInput) -> bool:

@@ -7,13 +7,12 @@ from msgspec import Struct
 
 from shardex.errors import InvalidInputError, TooLargeError
 from shardex.manifest.schema import Manifest
-from shardex.model.arrays import REFERENCE_DTYPE, VALUE_DTYPE, Array, FloatDtype, Matmul
+from shardex.model.arrays import VALUE_DTYPE, Array, FloatDtype, Matmul, run_unchecked
 from shardex.model.head import Head
 from shardex.model.job import JobInput, Sampling
 from shardex.model.job_layout import BlockLayout
 from shardex.model.kv_cache import KvCache
-from shardex.model.layer import Layer, Segment
-from shardex.model.rope import get_rotation_table
+from shardex.model.stack import LayerStack, Segment
 from shardex.model.weights import WeightLoader
 
 __all__ = ["Block", "BlockStep", "KvCache"]
@@ -46,48 +45,34 @@ class Block:
         layers = range(entry.start_layer, entry.stop_layer)
         loader = WeightLoader(architecture, layers, tensors, drift)
         self._embedding = loader.load_embedding() if self.layout.is_first else None
-        self._layers = [Layer(architecture, loader, index, index - layers.start) for index in layers]
+        self.stack = LayerStack(architecture, layers, loader)
         self._head = Head(architecture, loader) if self.layout.is_last else None
-        self._rotation_tables = {
-            dtype: get_rotation_table(architecture, dtype) for dtype in (VALUE_DTYPE, REFERENCE_DTYPE)
-        }
 
     def create_cache(self, capacity: int, dtype: FloatDtype = VALUE_DTYPE) -> KvCache:
         """Return an empty cache for `capacity` positions."""
         context_length = self.manifest.architecture.context_length
         if capacity > context_length:
             raise TooLargeError(f"capacity={capacity} exceeds context_length={context_length}")
-        return KvCache(self.manifest.architecture, len(self._layers), capacity, dtype)
+        return self.stack.create_cache(capacity, dtype)
 
-    @np.errstate(all="ignore")
     def run_steps(self, steps: Sequence[BlockStep]) -> list[bytes]:
         """Run steps of different requests in one pass, and return each step's output.
 
         Raise InvalidInputError, and change no cache, if a step is not whole rows or does not fit its cache.
         """
-        segments = [self._create_segment(step) for step in steps]
-        if not segments:
-            return []
-        states = self.run_layers(self.embed_input(b"".join([step.payload for step in steps])), segments, np.matmul)
-        if self._head is not None:
-            samples = [(step.sampling, step.cache.token_count - 1) for step in steps if step.sampling is not None]
-            rows = iter(self._head.sample_rows(states, samples))
-            return [b"" if step.sampling is None else next(rows) for step in steps]
-        if len(steps) == 1:
-            return [states.tobytes()]
-        return [part.tobytes() for part in _split_rows(states, segments)]
+        return run_unchecked(self._run_steps, steps) if steps else []
 
-    @np.errstate(all="ignore")
     def replay(self, jobs: Sequence[JobInput]) -> list[bytes]:
         """Return the output of each whole job, in the layout of its concatenated steps."""
-        outputs = []
-        for job, states in zip(jobs, self.compute_states(jobs), strict=True):
-            if self._head is None:
-                outputs.append(states.tobytes())
-            else:
-                samples = [(job.sampling, job.prompt_token_count - 1 + index) for index in range(len(states))]
-                outputs.append(b"".join(self._head.sample_rows(states, samples)))
-        return outputs
+        return [self.encode_output(job, states) for job, states in zip(jobs, self.compute_states(jobs), strict=True)]
+
+    @np.errstate(all="ignore")
+    def encode_output(self, job: JobInput, states: Array) -> bytes:
+        """Return a job's output, given the states of its output rows."""
+        if self._head is None:
+            return states.tobytes()
+        samples = [(job.sampling, job.prompt_token_count - 1 + row) for row in range(len(states))]
+        return b"".join(self._head.sample_rows(states, samples))
 
     @np.errstate(all="ignore")
     def compute_states(
@@ -96,7 +81,7 @@ class Block:
         """Return the states of each job's output rows, computed in `dtype` and with `matmul` for every product."""
         parts: list[list[Array]] = [[] for _ in jobs]
         for job_indices, payloads, segments in self._plan_passes(jobs, dtype):
-            states = self.run_layers(self.embed_input(b"".join(payloads)).astype(dtype, copy=False), segments, matmul)
+            states = self.stack.run(self.embed_input(b"".join(payloads)).astype(dtype, copy=False), segments, matmul)
             for job_index, part in zip(job_indices, _split_rows(states, segments), strict=True):
                 parts[job_index].append(part)
         return [np.concatenate(job_parts) for job_parts in parts]
@@ -111,15 +96,25 @@ class Block:
         rows = self.layout.view_input(payload)
         return rows if self._embedding is None else self._embedding.take(rows, 0)
 
-    def _create_segment(self, step: BlockStep) -> Segment:
-        cache = step.cache
-        row_count, remainder = divmod(len(step.payload), self.layout.input_row_size_bytes)
-        if remainder or not 0 < row_count <= cache.capacity - cache.token_count:
-            raise InvalidInputError(
-                f"a payload of {len(step.payload)} bytes is not 1 to {cache.capacity - cache.token_count} rows "
-                f"of {self.layout.input_row_size_bytes} bytes"
-            )
-        return cache, row_count, row_count if self._head is None else int(step.sampling is not None)
+    def _run_steps(self, steps: Sequence[BlockStep]) -> list[bytes]:
+        segments, payloads, samples = [], [], []
+        for step in steps:
+            cache = step.cache
+            row_count, remainder = divmod(len(step.payload), self.layout.input_row_size_bytes)
+            if remainder or not 0 < row_count <= cache.capacity - cache.token_count:
+                raise InvalidInputError(
+                    f"a payload of {len(step.payload)} bytes is not 1 to {cache.capacity - cache.token_count} rows "
+                    f"of {self.layout.input_row_size_bytes} bytes"
+                )
+            segments.append((cache, row_count, row_count if self._head is None else int(step.sampling is not None)))
+            payloads.append(step.payload)
+            if step.sampling is not None:
+                samples.append((step.sampling, cache.token_count + row_count - 1))
+        states = self.stack.run(self.embed_input(b"".join(payloads)), segments, np.matmul)
+        if self._head is not None:
+            rows = iter(self._head.sample_rows(states, samples))
+            return [b"" if step.sampling is None else next(rows) for step in steps]
+        return [states.tobytes()] if len(steps) == 1 else [part.tobytes() for part in _split_rows(states, segments)]
 
     def _plan_passes(
         self, jobs: Sequence[JobInput], dtype: FloatDtype
@@ -145,18 +140,6 @@ class Block:
                 pass_row_count += stop - start
         if segments:
             yield job_indices, payloads, segments
-
-    def run_layers(self, states: Array, segments: Sequence[Segment], matmul: Matmul) -> Array:
-        """Extend the caches of `segments` by `states`, and return the states of their output rows."""
-        table = self._rotation_tables[states.dtype]
-        parts = [table.get_rotations(cache.token_count, cache.token_count + count) for cache, count, _ in segments]
-        rotations = parts[0] if len(parts) == 1 else np.concatenate(parts)
-        last_layer = self._layers[-1]
-        for layer in self._layers:
-            states = layer.run(states, rotations, segments, matmul, layer is last_layer)
-        for cache, row_count, _ in segments:
-            cache.token_count += row_count
-        return states
 
 
 def _split_rows(states: Array, segments: Sequence[Segment]) -> Iterator[Array]:

@@ -9,6 +9,7 @@ from shardex.manifest.schema import Architecture
 from shardex.model.arrays import FLOAT32_ROUNDOFF, Array
 from shardex.model.job import TOKEN_SIZE_BYTES, JobInput, Sampling
 from shardex.model.layer import normalize_rows
+from shardex.model.matrix import allocate_product
 from shardex.model.sampling import is_token_plausible, sample_token
 from shardex.model.weights import WeightLoader
 
@@ -20,13 +21,16 @@ class Head:
     def __init__(self, architecture: Architecture, loader: WeightLoader) -> None:
         self._hidden_size = architecture.hidden_size
         self._epsilon = architecture.rms_norm_epsilon * architecture.hidden_size
-        self._matrix, self._max_logit = loader.load_head()
+        self._vocabulary_size = architecture.vocabulary_size
+        self._panels, self._max_logit = loader.load_head()
 
     def iterate_logits(self, states: Array) -> Iterator[Array]:
         """Yield the logits of each row of `states`."""
         for start in range(0, len(states), _MAX_BATCH_ROW_COUNT):
             rows = normalize_rows(states[start : start + _MAX_BATCH_ROW_COUNT], self._epsilon)
-            yield from self._matrix.multiply(rows, np.matmul)
+            logits, logit_panels = allocate_product(len(rows), self._vocabulary_size, rows.dtype)
+            np.matmul(rows, self._panels, logit_panels)
+            yield from logits
 
     def sample_rows(self, states: Array, samples: Sequence[tuple[Sampling, int]]) -> list[bytes]:
         """Return the last block's output row for each state and its (sampling, position)."""

@@ -1,30 +1,23 @@
-"""The memory layout of a weight matrix."""
+"""The memory layout of weight matrices: contiguous panels of columns.
+
+BLAS repacks the whole matrix for a product with a few rows, which triples the memory traffic. A panel stays in
+the cache, and is small enough for OpenBLAS's kernel that does not repack (journal/model-kernels.md).
+"""
 
 import numpy as np
 
-from shardex.model.arrays import Array, Matmul
+from shardex.model.arrays import Array, FloatDtype
 
-# BLAS repacks the whole matrix for a product with a few rows, which triples the memory traffic. A panel of
-# this width stays in the cache, and takes OpenBLAS's unpacked kernel (journal/model-kernels.md).
 PANEL_WIDTH = 64
 
 
-class Matrix:
-    """A float32 matrix, stored as contiguous column panels."""
+def create_panels(weights: Array) -> Array:
+    """Convert weights of shape (output_size, input_size) to zero-padded panels of shape (panel, input_size, column)."""
+    padded = np.pad(weights, ((0, -len(weights) % PANEL_WIDTH), (0, 0)))
+    return np.ascontiguousarray(padded.reshape(-1, PANEL_WIDTH, weights.shape[1]).transpose(0, 2, 1))
 
-    def __init__(self, weights: Array) -> None:
-        """`weights` has the shape (output_size, input_size), as in a Hugging Face checkpoint."""
-        self.output_size, input_size = weights.shape
-        padded = np.pad(weights, ((0, -self.output_size % PANEL_WIDTH), (0, 0)))
-        self._padded_size = len(padded)
-        self._panels = np.ascontiguousarray(padded.reshape(-1, PANEL_WIDTH, input_size).transpose(0, 2, 1), np.float32)
 
-    def multiply(self, rows: Array, matmul: Matmul) -> Array:
-        """Return the product, of shape (len(rows), output_size) and of the dtype of `rows`."""
-        row_count = len(rows)
-        if row_count == 1:
-            product = matmul(rows, self._panels).reshape(1, -1)
-        else:
-            product = np.empty((row_count, self._padded_size), rows.dtype)
-            matmul(rows, self._panels, product.reshape(row_count, -1, PANEL_WIDTH).transpose(1, 0, 2))
-        return product if self._padded_size == self.output_size else product[:, : self.output_size]
+def allocate_product(row_count: int, output_size: int, dtype: FloatDtype) -> tuple[Array, Array]:
+    """Return an array of shape (row_count, output_size), and its view to pass as `out` of `matmul(rows, panels)`."""
+    panels = np.empty((row_count, -(-output_size // PANEL_WIDTH), PANEL_WIDTH), dtype)
+    return panels.reshape(row_count, -1)[:, :output_size], panels.transpose(1, 0, 2)

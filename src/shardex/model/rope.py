@@ -6,7 +6,7 @@ import math
 import numpy as np
 
 from shardex.manifest.schema import Architecture, RopeScaling
-from shardex.model.arrays import Array, FloatDtype
+from shardex.model.arrays import Array, FloatDtype, get_complex_dtype
 
 _MIN_TABLE_LENGTH = 256
 
@@ -51,11 +51,11 @@ class RotationTable:
     def __init__(self, architecture: Architecture, dtype: FloatDtype) -> None:
         self._frequencies = compute_frequencies(architecture)
         self._amplitude = architecture.rope_scaling.attention_factor if architecture.rope_scaling else 1.0
-        self._rotations: Array = np.empty(0, np.result_type(dtype, np.complex64))
+        self._rotations: Array = np.empty(0, get_complex_dtype(dtype))
 
-    def get_rotations(self, start_position: int, stop_position: int) -> Array:
+    def get_rotations(self, start_position: int, position_count: int) -> Array:
         """Return an array of shape (position, 1, frequency)."""
-        rotations = self._rotations
+        rotations, stop_position = self._rotations, start_position + position_count
         if stop_position > len(rotations):
             # Angles are float64: in float32 their error grows with the position and differs among machines.
             positions = np.arange(max(_MIN_TABLE_LENGTH, 1 << (stop_position - 1).bit_length()))

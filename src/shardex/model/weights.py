@@ -14,9 +14,7 @@ from shardex.manifest.schema import Architecture
 from shardex.model.arrays import Array
 from shardex.model.drift import Drift
 from shardex.model.layout import EMBEDDING_NAME, OUTPUT_HEAD_NAME, get_tensor_shapes
-from shardex.model.matrix import Matrix
-
-_LOG2_E = math.log2(math.e)
+from shardex.model.matrix import create_panels
 
 
 class WeightLoader:
@@ -35,33 +33,31 @@ class WeightLoader:
     def load_embedding(self) -> Array:
         return self._read(EMBEDDING_NAME)
 
-    def load_head(self) -> tuple[Matrix, float]:
+    def load_head(self) -> tuple[Array, float]:
         """Return the output head, with the final norm folded in, and the largest L2 norm of its columns."""
         weights = self._read(EMBEDDING_NAME if self._architecture.has_tied_embeddings else OUTPUT_HEAD_NAME)
         weights *= self._read_norm("model.norm.weight")
-        return self._create_matrix(weights), math.sqrt(np.vecdot(weights, weights).max())
+        return self._create_panels(weights), math.sqrt(np.vecdot(weights, weights).max())
 
-    def load_attention(self, layer_index: int) -> tuple[Matrix, Matrix]:
+    def load_attention(self, layer_index: int) -> tuple[Array, Array]:
         """Return the fused query, key and value projection, and the output projection."""
         prefix = f"model.layers.{layer_index}"
         query, key, value, output = (self._read(f"{prefix}.self_attn.{name}_proj.weight") for name in "qkvo")
-        query *= _LOG2_E / math.sqrt(self._architecture.head_size)  # The softmax uses exp2.
+        query /= math.sqrt(self._architecture.head_size)
         fused = np.concatenate([self._interleave_halves(query), self._interleave_halves(key), value])
         fused *= self._read_norm(f"{prefix}.input_layernorm.weight")
-        return self._create_matrix(fused), self._create_matrix(output)
+        return self._create_panels(fused), self._create_panels(output)
 
-    def load_mlp(self, layer_index: int) -> tuple[Matrix, Matrix]:
+    def load_mlp(self, layer_index: int) -> tuple[Array, Array]:
         """Return the fused gate and up projection, and the down projection.
 
-        With g = -gate * log2(e) and u = -up / log2(e), silu(gate) * up equals g * u / (1 + exp2(g)).
+        Both halves are negated: with g = -gate and u = -up, silu(gate) * up equals g * u / (1 + exp(g)).
         """
         prefix = f"model.layers.{layer_index}"
         gate, up, down = (self._read(f"{prefix}.mlp.{name}_proj.weight") for name in ("gate", "up", "down"))
-        gate *= -_LOG2_E
-        up /= -_LOG2_E
         fused = np.concatenate([gate, up])
-        fused *= self._read_norm(f"{prefix}.post_attention_layernorm.weight")
-        return self._create_matrix(fused), self._create_matrix(down)
+        fused *= -self._read_norm(f"{prefix}.post_attention_layernorm.weight")
+        return self._create_panels(fused), self._create_panels(down)
 
     def _interleave_halves(self, weights: Array) -> Array:
         """Make each pair of channels that RoPE rotates together adjacent, so that it is one complex number."""
@@ -81,7 +77,7 @@ class WeightLoader:
             raise InvalidInputError(f"tensor {name} has shape={tensor.shape}; expected {self._shapes[name]}")
         return tensor.astype(np.float32)
 
-    def _create_matrix(self, weights: Array) -> Matrix:
+    def _create_panels(self, weights: Array) -> Array:
         if self._drift.relative_error:
             weights *= self._drift.draw_factors((len(weights), 1))
-        return Matrix(weights)
+        return create_panels(weights)

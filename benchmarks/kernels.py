@@ -1,0 +1,94 @@
+"""Single-process speed of a chain of blocks, and the cost of checking its jobs.
+
+    OPENBLAS_NUM_THREADS=1 python -m benchmarks.kernels MODEL_DIRECTORY --block-count 4
+
+Times are medians, in milliseconds, summed over the blocks of one request.
+"""
+
+import argparse
+import json
+import statistics
+import time
+from collections.abc import Callable
+from pathlib import Path
+
+import numpy as np
+
+from shardex.audit.judge import judge_jobs
+from shardex.audit.score import do_outputs_agree
+from shardex.model.block import Block, BlockStep
+from shardex.model.job import JobInput, Sampling
+from shardex.model.reference import encode_tokens, open_model
+
+WORKLOADS = {"short": (24, 4), "medium": (128, 64)}
+
+
+def measure_ms(function: Callable[[], object], duration_s: float = 1.0) -> float:
+    durations_s = []
+    while len(durations_s) < 3 or sum(durations_s) < duration_s:
+        start_s = time.perf_counter()
+        function()
+        durations_s.append(time.perf_counter() - start_s)
+    return round(1000 * statistics.median(durations_s), 3)
+
+
+def create_prompt(token_count: int) -> bytes:
+    return encode_tokens(np.random.default_rng().integers(1000, size=token_count))
+
+
+def measure_step(blocks: list[Block], stream_count: int, cached_count: int, token_count: int) -> float:
+    """Time one step of `token_count` tokens for each stream, after `cached_count` positions."""
+    caches = [[block.create_cache(cached_count + token_count) for _ in range(stream_count)] for block in blocks]
+
+    def run_step(start_position: int, row_count: int) -> None:
+        payloads = [create_prompt(row_count)] * stream_count
+        for block, block_caches in zip(blocks, caches, strict=True):
+            for cache in block_caches:
+                cache.token_count = start_position
+            payloads = block.run_steps(
+                [BlockStep(*pair, Sampling()) for pair in zip(block_caches, payloads, strict=True)]
+            )
+
+    if cached_count:
+        run_step(0, cached_count)
+    return measure_ms(lambda: run_step(cached_count, token_count))
+
+
+def measure_checks(blocks: list[Block], prompt_count: int, output_count: int) -> dict[str, float]:
+    """Time the checks of all the jobs of one request."""
+    payload = create_prompt(prompt_count + output_count - 1)
+    claims = []
+    for block in blocks:
+        job = JobInput(payload, prompt_count, Sampling())
+        (payload,) = block.replay([job])
+        claims.append((block, job, payload))
+    return {
+        "replay": measure_ms(lambda: [block.replay([job]) for block, job, _ in claims]),
+        "compare": measure_ms(
+            lambda: [do_outputs_agree(block.manifest, block.block_index, job, out, out) for block, job, out in claims]
+        ),
+        "judge": measure_ms(lambda: [judge_jobs(block, [(job, output)]) for block, job, output in claims]),
+        "convict": measure_ms(
+            lambda: [judge_jobs(block, [(job, bytes(len(output)))]) for block, job, output in claims]
+        ),
+    }
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("model_directory", type=Path)
+    parser.add_argument("--block-count", type=int, default=4)
+    parser.add_argument("--checks", action="store_true", help="time the checks instead of the steps")
+    arguments = parser.parse_args()
+    manifest, tensors = open_model(arguments.model_directory, arguments.block_count)
+    blocks = [Block(manifest, index, tensors) for index in range(arguments.block_count)]
+    if arguments.checks:
+        print(json.dumps({name: measure_checks(blocks, *lengths) for name, lengths in WORKLOADS.items()}))
+        return
+    results = {f"decode_{count}": measure_step(blocks, count, 40, 1) for count in (1, 4, 8, 16)}
+    results |= {f"prefill_{count}": measure_step(blocks, 1, 0, count) for count in (8, 24, 128, 1024)}
+    print(json.dumps(results))
+
+
+if __name__ == "__main__":
+    main()

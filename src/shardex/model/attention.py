@@ -1,0 +1,45 @@
+"""Causal grouped-query attention."""
+
+import functools
+
+import numpy as np
+
+from shardex.model.arrays import Array, Matmul
+
+# Queries are taken this many at a time, so that memory is linear in the sequence length.
+_QUERY_TILE_SIZE = 64
+_CAUSAL_MASK = np.triu(np.full((_QUERY_TILE_SIZE, _QUERY_TILE_SIZE), -np.inf, np.float32), 1)
+# Within this range, the weights that matter and their products with the values are normal float32 numbers.
+_MIN_WEIGHT_SUM, _MAX_WEIGHT_SUM = 2.0**-60, 2.0**80
+
+
+def attend(queries: Array, keys: Array, values: Array, context: Array, matmul: Matmul) -> None:
+    """Write the attention of `queries`, which belong to the last positions of `keys`, to `context`.
+
+    The axes are (KV head, query head of the group, position, channel); those of `keys` end in (channel, position).
+    """
+    query_count, key_count = queries.shape[2], keys.shape[3]
+    if query_count > _QUERY_TILE_SIZE:
+        for start in range(0, query_count, _QUERY_TILE_SIZE):
+            tile = np.s_[:, :, start : start + _QUERY_TILE_SIZE]
+            stop = key_count - query_count + start + _QUERY_TILE_SIZE
+            attend(queries[tile], keys[..., :stop], values[:, :, :stop], context[tile], matmul)
+        return
+    scores = matmul(queries, keys)
+    if query_count > 1:
+        scores[..., -query_count:] += _CAUSAL_MASK[:query_count, :query_count]
+    # Subtracting each row's maximum only prevents overflow and underflow, so it is done when they occur.
+    ones = _get_ones(key_count.bit_length())[:key_count]
+    weights = np.exp(scores)
+    sums = np.matmul(weights, ones)
+    sum_list = sums.ravel().tolist()
+    if min(sum_list) < _MIN_WEIGHT_SUM or max(sum_list) > _MAX_WEIGHT_SUM:
+        scores -= scores.max(-1, keepdims=True)
+        sums = np.matmul(np.exp(scores, weights), ones)
+    np.divide(matmul(weights, values), sums, context)
+
+
+@functools.cache
+def _get_ones(length_bit_count: int) -> Array:
+    """Return a column of ones. A product with it is several times faster than `sum`."""
+    return np.ones((1 << length_bit_count, 1), np.float32)
