@@ -1,6 +1,7 @@
 """`shardex demo`: the whole life cycle on a temporary local co-op."""
 
 import asyncio
+import logging
 import signal
 import tempfile
 import time
@@ -31,6 +32,7 @@ _console = Console(highlight=False, soft_wrap=True)
 def run_demo() -> None:
     """Start a temporary co-op and show a tamperer banned, a cheater convicted and a model revoked."""
     signal.signal(signal.SIGTERM, lambda *_: signal.raise_signal(signal.SIGINT))  # Stops the nodes, as Ctrl-C does.
+    logging.getLogger("shardex.swarm").setLevel(logging.ERROR)  # The demo reports the ban itself.
     started_at_s = time.monotonic()
     with tempfile.TemporaryDirectory(prefix="shardex-demo-") as directory:
         run_async(_run_steps(Path(directory)))
@@ -83,21 +85,17 @@ class _Demo:
         tamperer = await self._cluster.add_member("tamper=1")
         await self._cluster.wait_until_ready()
         _console.print(f"Member {tamperer.id[:8]} joined. It alters every chunk that it serves.")
-        # A download need not select the tamperer as a source, so new downloaders run until one does.
-        while True:
-            async with open_client_node(self._cluster.cluster_path) as node:
-                manifest = await node.get_manifest(self._model.manifest_id)
-                with _create_progress_bars() as bars:
-                    for block in manifest.content.blocks:
-                        await _fetch_file(node, manifest, block.file, bars)
-                    bars.live.transient = tamperer.id not in node.swarm.banned_ids
-                if tamperer.id in node.swarm.banned_ids:
-                    _console.print(f"[red]Banned {tamperer.id[:8]}[/]: its chunk did not hash to the manifest.")
-                    _console.print("The chunk was discarded unwritten and fetched from another peer.")
-                    _console.print(
-                        f"[red]Convicted {tamperer.id[:8]}[/]: {await self._wait_for_conviction(tamperer.id)}"
-                    )
-                    return
+        with _create_progress_bars() as bars:
+            # A download need not select the tamperer as a source, so new downloaders run until one does.
+            while tamperer.id not in await self._download_blocks(bars):
+                for task_id in bars.task_ids:
+                    bars.remove_task(task_id)
+        _console.print(f"[red]Banned {tamperer.id[:8]}[/]: its chunk did not hash to the manifest.")
+        _console.print("The chunk was discarded unwritten and fetched from another peer.")
+        await self._wait_for_conviction(tamperer.id)
+        _console.print(
+            f"[red]Convicted {tamperer.id[:8]}[/]: the replica fetched from it too, and got a tampered chunk."
+        )
 
     async def stream_answer(self) -> None:
         question = "Who computes this answer?"
@@ -149,6 +147,13 @@ class _Demo:
             if error.status != 410:
                 raise
             _console.print(f"{time.monotonic() - revoked_at_s:.2f} s later, a request is refused: {error}")
+
+    async def _download_blocks(self, bars: progress.Progress) -> set[str]:
+        """Fetch every block as a new node. Return the IDs of the sources that it banned."""
+        async with open_client_node(self._cluster.cluster_path) as node:
+            manifest = await node.get_manifest(self._model.manifest_id)
+            await asyncio.gather(*(_fetch_file(node, manifest, block.file, bars) for block in manifest.content.blocks))
+            return set(node.swarm.banned_ids)
 
     async def _send_requests(self) -> None:
         """Send requests until one fails for a reason other than a temporary refusal."""

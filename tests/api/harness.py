@@ -1,0 +1,121 @@
+"""The real HTTP server, registry and ledger reader around a scripted engine."""
+
+import asyncio
+import contextlib
+import itertools
+import socket
+import time
+from collections.abc import AsyncIterator, Callable
+from dataclasses import dataclass
+from pathlib import Path
+from types import SimpleNamespace
+
+from shardex.accounting.service import create_reader
+from shardex.clock import get_monotonic_s
+from shardex.gateway.api.server import Api, serve_api
+from shardex.gateway.request import GenerationRequest
+from shardex.ledger.receipt import Receipt, SignedReceipt
+from shardex.ledger.records import Disposition, JobRecord, RequestRecord
+from shardex.model.packing import PackedModel, pack_model
+from shardex.model.standin import write_standin
+from shardex.node.config import NodeConfig
+from shardex.node.metrics import NodeMetrics
+from shardex.registry.access import add_api_key
+from shardex.registry.records import PublisherRecord
+from shardex.registry.registry import Registry
+from shardex.store.connect import open_store
+from shardex.trust.identity import Identity, Role
+from shardex.trust.state import TrustState
+
+MODEL_NAME = "standin-0"
+MEMBER_ID = "ab" * 32
+API_KEYS = {"alice": "alice-key", "bob": "bob-key", "admin": "admin-key"}
+BLOCK = object()  # A script step that waits until the engine's `unblocked` is set.
+
+
+class ScriptedEngine:
+    """Each generation follows the next of `scripts`: token IDs, exceptions and BLOCK. The default never ends."""
+
+    def __init__(self) -> None:
+        self.scripts: list[list[object]] = []
+        self.requests: list[GenerationRequest] = []
+        self.unblocked = asyncio.Event()
+        self.cancelled = asyncio.Event()
+        self.has_chain = True
+        self._request_numbers = itertools.count()
+
+    def is_servable(self, manifest_id: str) -> bool:
+        return self.has_chain
+
+    def create_request_id(self) -> str:
+        return f"request-{next(self._request_numbers)}"
+
+    async def generate(self, request: GenerationRequest, on_token: Callable[[int], bool]) -> RequestRecord:
+        self.requests.append(request)
+        token_count = 0
+        try:
+            for step in self.scripts.pop(0) if self.scripts else itertools.repeat(500):
+                await (self.unblocked.wait() if step is BLOCK else asyncio.sleep(0))
+                if isinstance(step, Exception):
+                    raise step
+                if isinstance(step, int):
+                    token_count += 1
+                    if not on_token(step) or token_count == request.max_tokens:
+                        break
+        except asyncio.CancelledError:
+            self.cancelled.set()
+            raise
+        receipt = Receipt(b"", request.manifest.manifest_id, 0, MEMBER_ID, token_count, 1, request.sampling, b"", b"")
+        job = JobRecord(SignedReceipt(receipt, b""), 7, Disposition.UNDRAWN)
+        return RequestRecord(request.request_id, request.account_id, time.time(), [job])
+
+
+@dataclass
+class Gateway:
+    url: str
+    engine: ScriptedEngine
+    node: SimpleNamespace
+    api: Api
+
+
+def pack_standin(directory: Path, name: str = MODEL_NAME) -> PackedModel:
+    write_standin(directory, "tiny", 0)
+    return pack_model(directory, name, Identity.generate())
+
+
+@contextlib.asynccontextmanager
+async def open_registry(directory: Path, model: PackedModel) -> AsyncIterator[Registry]:
+    store = open_store(f"sqlite:///{directory}/store.sqlite")
+    registry = Registry(store)
+    await registry.publishers.insert(model.manifest.content.signer_id, PublisherRecord(0))
+    await registry.publish(model.manifest)
+    for account_id, api_key in API_KEYS.items():
+        await add_api_key(registry, api_key, account_id, is_admin=account_id == "admin")
+    await registry.refresh()
+    try:
+        yield registry
+    finally:
+        await store.close()
+
+
+def find_free_port() -> int:
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        return listener.getsockname()[1]
+
+
+@contextlib.asynccontextmanager
+async def start_gateway(registry: Registry, model: PackedModel, **settings: object) -> AsyncIterator[Gateway]:
+    node = SimpleNamespace(
+        node_id=Identity.generate().node_id,
+        config=NodeConfig(role=Role.GATEWAY, api_port=find_free_port(), **settings),
+        registry=registry,
+        trust=TrustState(),
+        metrics=NodeMetrics(),
+        swarm=SimpleNamespace(fetch=lambda *_: asyncio.sleep(0), release=lambda *_: None),
+        cache=SimpleNamespace(read_file=lambda _, file: model.files[file.path].read(0, file.size_bytes)),
+    )
+    node.trust.extend_lease(get_monotonic_s() + 3600)
+    engine = ScriptedEngine()
+    async with serve_api(node, engine, create_reader(registry.store, registry, endpoint=None)) as api:
+        await api.refresh()
+        yield Gateway(node.config.get_api_url(), engine, node, api)

@@ -1,0 +1,104 @@
+import asyncio
+
+import aiohttp
+import pytest
+from blake3 import blake3
+
+from shardex.audit.draw import AuditEpoch
+from shardex.audit.rates import REPLICA_MODE_RATES
+from shardex.cluster.api_client import ApiClient, ApiError
+from shardex.errors import OverloadedError
+from shardex.gateway.api import access, ledger_routes
+from shardex.gateway.api.access import FairShare
+from shardex.gateway.api.shared_query import SharedQuery
+from shardex.registry.records import Settings
+from tests.api.harness import API_KEYS, MEMBER_ID
+from tests.support import wait_until
+
+
+@pytest.mark.parametrize(
+    ("method", "path"),
+    [
+        ("GET", "/v1/balances"),
+        ("GET", "/v1/balance?account_id=bob"),
+        ("GET", "/v1/ledger"),
+        ("GET", f"/v1/members/{MEMBER_ID}/evidence"),
+        ("GET", f"/v1/members/{MEMBER_ID}/tainted-requests"),
+        ("POST", f"/v1/members/{MEMBER_ID}/lift-supervision"),
+        ("POST", "/v1/grants"),
+    ],
+)
+async def test_admin_route_refuses_other_keys(gateway, registry, method, path):
+    await registry.convict(MEMBER_ID, "reason", b"evidence")
+    await registry.refresh()
+    for api_key, expected_status in (("", 401), ("unknown", 401), (API_KEYS["alice"], 403), (API_KEYS["admin"], 200)):
+        headers = {"Authorization": f"Bearer {api_key}"}
+        body = {"account_id": "alice", "credit": 5}
+        async with aiohttp.request(method, gateway.url + path, headers=headers, json=body) as response:
+            assert response.status == expected_status
+
+
+async def test_grant_reaches_only_its_account(gateway, client):
+    async with ApiClient([gateway.url], API_KEYS["admin"]) as admin:
+        for account_id in ("alice", "alice", "bob"):
+            await admin.post_json("/v1/grants", {"account_id": account_id, "credit": 5, "grant_id": account_id})
+    assert (await client.get_json("/v1/balance"))["balance"] == 5
+
+
+async def test_seed_of_open_epoch_is_secret(monkeypatch, client):
+    async def list_epochs(*_):
+        return [AuditEpoch("g", 0, bytes([index]) * 32, REPLICA_MODE_RATES, {}, index == 1) for index in (1, 2)]
+
+    monkeypatch.setattr(ledger_routes, "list_epochs", list_epochs)
+    closed_epoch, open_epoch = (await client.get_json("/v1/audits/epochs"))["data"]
+    assert blake3(bytes.fromhex(closed_epoch["seed"])).hexdigest() == closed_epoch["seed_digest"]
+    assert "02" * 32 not in str(open_epoch)
+    with pytest.raises(ApiError, match="HTTP 404"):
+        await client.get_json("/v1/audits/epochs?gateway_id=unknown")
+
+
+@pytest.mark.parametrize(("replica_budget", "expected"), [(0.08, "unconditional"), (0.005, "at most a third")])
+async def test_status_names_guarantee(registry, client, replica_budget, expected):
+    await registry.save_settings(Settings(replica_budget=replica_budget))
+    await registry.refresh()
+    assert expected in (await client.get_json("/v1/status"))["guarantee"]["description"]
+
+
+async def test_stalled_body_times_out(monkeypatch, gateway):
+    monkeypatch.setattr(access, "BODY_TIMEOUT_S", 0.01)
+    reader, writer = await asyncio.open_connection("127.0.0.1", gateway.node.config.api_port)
+    writer.write(b"POST /v1/completions HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer bob-key\r\n")
+    writer.write(b"Content-Length: 9\r\n\r\n{")
+    assert b" 408 " in await reader.readline()
+    writer.close()
+
+
+def test_account_that_fills_model_is_held_to_its_share(monkeypatch):
+    fair_share = FairShare()
+    for account_id in ["heavy"] * 9 + ["light"]:
+        fair_share.acquire("model", account_id)
+    fair_share.release("model", "light", is_refused=True)
+    with pytest.raises(OverloadedError, match="share of 5"):
+        fair_share.acquire("model", "heavy")
+    fair_share.acquire("model", "light")
+    fair_share.acquire("other-model", "heavy")
+    monkeypatch.setattr(access, "get_monotonic_s", lambda: float("inf"))
+    fair_share.acquire("model", "heavy")
+
+
+async def test_shared_query_is_shared_but_never_stale():
+    run_count = 0
+    may_finish = asyncio.Event()
+
+    async def count_runs():
+        nonlocal run_count
+        run_number = run_count = run_count + 1
+        await may_finish.wait()
+        return run_number
+
+    query = SharedQuery(count_runs)
+    first = asyncio.create_task(query.get_result())
+    await wait_until(lambda: run_count)
+    later = asyncio.gather(*(query.get_result() for _ in range(5)))
+    may_finish.set()
+    assert (await first, await later) == (1, [2] * 5)

@@ -1,0 +1,115 @@
+import datetime
+import ipaddress
+import ssl
+
+import aiohttp
+import pytest
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+
+from shardex.cluster.api_client import ApiClient, ApiError
+from shardex.errors import InsufficientCreditError, InvalidInputError, UnavailableError
+from shardex.registry.records import BlockId, Capacity, MemberRecord, ServiceRecord
+from shardex.transport.messages import NodeAddress
+from shardex.trust.identity import Role
+from tests.api.harness import API_KEYS, BLOCK, MODEL_NAME, find_free_port, start_gateway
+from tests.support import wait_until
+
+PATH = "/v1/completions"
+BODY = {"model": MODEL_NAME, "prompt": [5], "max_tokens": 2, "return_token_ids": True}
+
+
+async def register_cell(registry, manifest, cell, api_urls):
+    for index in range(len(manifest.content.blocks)):
+        block = BlockId(manifest.manifest_id, index)
+        await registry.members.put(f"{cell}-{index}", MemberRecord(Capacity(1, 1), cell, block, (), (block,)))
+    for url in api_urls:
+        await registry.services.put(url, ServiceRecord(Role.GATEWAY, NodeAddress(url, "127.0.0.1", 1), cell, url))
+    await registry.refresh()
+
+
+@pytest.fixture
+async def remote(registry, packed_model, gateway):
+    """The live gateway of the only cell that has the model. That cell also has a dead gateway."""
+    async with start_gateway(registry, packed_model, cell=1) as remote:
+        await register_cell(registry, packed_model.manifest, 1, [remote.url, f"http://127.0.0.1:{find_free_port()}"])
+        gateway.engine.has_chain = False
+        await gateway.api.refresh()
+        yield remote
+
+
+async def test_request_is_served_by_cell_with_model(gateway, remote, client):
+    for _ in range(8):
+        assert (await client.post_json(PATH, BODY))["choices"][0]["token_ids"] == [500, 500]
+    events = [event async for event in client.stream_events(PATH, BODY)]
+    assert "shardex" in events[-1]
+    assert [request.account_id for request in remote.engine.requests] == ["alice"] * 9
+    assert not gateway.engine.requests
+    assert (await client.get_json(f"/v1/models/{MODEL_NAME}"))["is_servable"]
+
+
+async def test_remote_error_keeps_its_status(remote, client):
+    remote.engine.scripts = [[InsufficientCreditError("no credit")]]
+    with pytest.raises(ApiError, match="HTTP 402"):
+        await client.post_json(PATH, BODY)
+
+
+async def test_disconnect_cancels_remote_generation(remote, client):
+    remote.engine.scripts = [[400, BLOCK]]
+    events = client.stream_events(PATH, BODY)
+    await anext(events)
+    await events.aclose()
+    await wait_until(remote.engine.cancelled.is_set)
+
+
+async def test_request_is_forwarded_at_most_once(registry, packed_model, gateway, remote, client):
+    await register_cell(registry, packed_model.manifest, 0, [gateway.url])
+    remote.engine.has_chain = False
+    await remote.api.refresh()
+    remote.engine.scripts = [[UnavailableError("no chain in cell 1")]]
+    with pytest.raises(ApiError, match="no chain in cell 1"):
+        await client.post_json(PATH, BODY)
+
+
+@pytest.fixture
+def certificate_file(tmp_path):
+    key = ec.generate_private_key(ec.SECP256R1())
+    name = x509.Name.from_rfc4514_string("CN=gateway")
+    now, day = datetime.datetime.now(datetime.UTC), datetime.timedelta(days=1)
+    certificate = (
+        x509.CertificateBuilder(name, name, key.public_key(), 1, now - day, now + day)
+        .add_extension(x509.SubjectAlternativeName([x509.IPAddress(ipaddress.ip_address("127.0.0.1"))]), False)
+        .sign(key, hashes.SHA256())
+    )
+    pem = serialization.Encoding.PEM
+    key_pem = key.private_bytes(pem, serialization.PrivateFormat.PKCS8, serialization.NoEncryption())
+    path = tmp_path / "api.pem"
+    path.write_bytes(certificate.public_bytes(pem) + key_pem)
+    return str(path)
+
+
+async def test_https_serves_and_forwards(registry, packed_model, certificate_file):
+    async with (
+        start_gateway(registry, packed_model, api_certificate_file=certificate_file) as local,
+        start_gateway(registry, packed_model, api_certificate_file=certificate_file, cell=1) as remote,
+        aiohttp.TCPConnector(ssl=ssl.create_default_context(cafile=certificate_file)) as connector,
+    ):
+        await register_cell(registry, packed_model.manifest, 1, [remote.url])
+        local.engine.has_chain = False
+        await local.api.refresh()
+        headers = {"Authorization": f"Bearer {API_KEYS['alice']}"}
+        async with aiohttp.request(
+            "POST", local.url + PATH, json=BODY, headers=headers, connector=connector
+        ) as response:
+            assert (response.url.scheme, response.status) == ("https", 200)
+        assert len(remote.engine.requests) == 1
+        async with ApiClient([local.url], API_KEYS["alice"]) as untrusting_client:
+            with pytest.raises(UnavailableError, match="CERTIFICATE_VERIFY_FAILED"):
+                await untrusting_client.get_json("/healthz")
+
+
+async def test_missing_certificate_is_named(registry, packed_model, tmp_path):
+    with pytest.raises(InvalidInputError, match=r"api_certificate_file=.*missing\.pem"):
+        async with start_gateway(registry, packed_model, api_certificate_file=str(tmp_path / "missing.pem")):
+            pass

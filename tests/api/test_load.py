@@ -1,0 +1,63 @@
+import asyncio
+import os
+
+import pytest
+
+from shardex.cluster.description import ClusterDescription, ModelDescription, NodeDescription
+from shardex.errors import OverloadedError, RevokedError
+from shardex.model.job import Sampling
+from shardex.model.reference import ReferenceModel
+from shardex.testing import load_client
+from shardex.testing.load import fetch_target_models, run_benchmark
+from shardex.testing.load_client import LoadTarget, TargetModel, send_arrivals
+from shardex.testing.load_processes import LoadRun
+from shardex.testing.load_report import summarize_run
+from shardex.testing.workloads import Arrival, create_prompt
+from shardex.trust.identity import Role
+from tests.api.harness import API_KEYS, BLOCK, MEMBER_ID, MODEL_NAME, find_free_port
+from tests.support import wait_until
+
+ARRIVAL = Arrival(0, 0, 5, 2, 9)
+
+
+def create_target(*urls):
+    return LoadTarget(list(urls), API_KEYS["alice"], [TargetModel(MODEL_NAME, 1024, 8192)], network_s_per_token=60)
+
+
+async def test_requests_are_sent_while_earlier_ones_are_open(gateway):
+    gateway.engine.scripts = [[BLOCK, 1, 2]] * 20
+    dead_url = f"http://127.0.0.1:{find_free_port()}"
+    sending = asyncio.create_task(send_arrivals(create_target(gateway.url, dead_url), [ARRIVAL] * 20))
+    await wait_until(lambda: len(gateway.engine.requests) == 20)
+    gateway.engine.unblocked.set()
+    assert {(result.outcome, result.token_ids) for result in await sending} == {("completed", (1, 2))}
+
+
+async def test_refused_failed_and_late_requests_are_misses(monkeypatch, gateway):
+    gateway.engine.scripts = [[1, 2], [OverloadedError()], [1, RevokedError()]]
+    results = await send_arrivals(create_target(gateway.url), [ARRIVAL] * 3)
+    monkeypatch.setattr(load_client, "FIRST_TOKEN_DEADLINE_S", -61)
+    results += await send_arrivals(create_target(gateway.url), [ARRIVAL])
+    report = summarize_run(LoadRun(results, 0, {}, 0, 0), 1, 0, [], [])
+    assert (report.on_time_count, report.refused_count, report.failed_count, report.late_count) == (1, 1, 1, 1)
+    assert report.on_time_share == 0.25
+    assert report.error_counts == {"HTTP 429 overloaded": 1, "stream error revoked": 1}
+
+
+@pytest.mark.parametrize(("behavior", "expected_counts"), [("skip=0.05", (2, 0)), ("tamper=1", (0, 2))])
+async def test_wrong_answers_are_attributed(gateway, model_directory, behavior, expected_counts):
+    correct = ReferenceModel(model_directory).generate_tokens(create_prompt(ARRIVAL, 1024), 2, Sampling())
+    gateway.engine.scripts = [correct, [correct[0], (correct[1] + 1) % 1024], correct[:1]]
+    member = NodeDescription(MEMBER_ID, Role.MEMBER, os.getpid(), "", [], behavior)
+    description = ClusterDescription(
+        [gateway.url],
+        API_KEYS["alice"],
+        models=[ModelDescription(MODEL_NAME, "", str(model_directory))],
+        nodes=[member],
+    )
+    target = create_target(gateway.url)
+    assert await fetch_target_models(description) == target.models
+    report = await asyncio.to_thread(run_benchmark, description, target, [ARRIVAL] * 3, 1, client_count=2)
+    assert (report.checked_count, report.on_time_count) == (3, 1)
+    assert (report.wrong_cheating_chain_count, report.wrong_honest_chain_count) == expected_counts
+    assert report.cpu_ms_per_request.keys() == {"member", "total"}

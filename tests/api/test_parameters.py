@@ -1,0 +1,85 @@
+import json
+
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from shardex.errors import InvalidInputError
+from shardex.gateway.api.parameters import ChatParameters, CompletionParameters, parse_body
+from shardex.model.sampling import is_valid_sampling
+
+
+def parse_completion(**fields):
+    return parse_body(json.dumps({"model": "m", "prompt": "p", **fields}).encode(), CompletionParameters)
+
+
+@pytest.mark.parametrize(
+    ("name", "value"),
+    [
+        ("n", 2),
+        ("best_of", 3),
+        ("echo", True),
+        ("suffix", "end"),
+        ("logprobs", 0),
+        ("logprobs", True),
+        ("frequency_penalty", 0.1),
+        ("logit_bias", {"5": 1}),
+        ("tools", [{"type": "function"}]),
+        ("response_format", {"type": "json_object"}),
+        ("top_k", 5),
+        ("temprature", 0),
+        ("temperature", -0.1),
+        ("temperature", "1"),
+        ("top_p", 0),
+        ("max_tokens", 0),
+        ("max_tokens", 1.5),
+        ("seed", 1 << 64),
+        ("stop", ""),
+        ("stop", list("abcde")),
+        ("verification", "none"),
+        ("stream_options", {"include_usage": True}),
+    ],
+)
+def test_refusal_names_parameter(name, value):
+    with pytest.raises(InvalidInputError, match=name):
+        parse_completion(**{name: value})
+
+
+def test_neutral_values_and_nulls_select_defaults():
+    parameters = parse_completion(n=1, presence_penalty=0.0, logprobs=None, echo=False, temperature=None, seed=-1)
+    sampling = parameters.create_sampling()
+    assert (sampling.temperature, sampling.top_p, sampling.seed) == (1.0, 1.0, (1 << 64) - 1)
+
+
+@pytest.mark.parametrize(("prompt", "expected"), [("a", "a"), (["a"], "a"), ([1], [1]), ([[1, 2]], [1, 2])])
+def test_single_prompt_forms(prompt, expected):
+    assert parse_completion(prompt=prompt).get_prompt() == expected
+
+
+@pytest.mark.parametrize("prompt", [["a", "b"], [[1], [2]], [1, "a"]])
+def test_prompt_batch_is_refused(prompt):
+    with pytest.raises(InvalidInputError, match="several prompts"):
+        parse_completion(prompt=prompt).get_prompt()
+
+
+def test_conflicting_token_limits_are_refused():
+    body = {"model": "m", "messages": [{"role": "user", "content": ""}], "max_tokens": 1, "max_completion_tokens": 2}
+    with pytest.raises(InvalidInputError, match="differ"):
+        parse_body(json.dumps(body).encode(), ChatParameters)
+
+
+json_values = st.recursive(
+    st.none() | st.booleans() | st.integers() | st.floats() | st.floats(0, 1) | st.text(max_size=3),
+    lambda children: st.lists(children, max_size=2) | st.dictionaries(st.text(max_size=2), children, max_size=2),
+    max_leaves=3,
+)
+
+
+@settings(derandomize=True, deadline=None, max_examples=300)
+@given(st.dictionaries(st.sampled_from(CompletionParameters.__struct_fields__), json_values, max_size=2))
+def test_any_body_is_refused_or_gives_sampling_that_members_accept(fields):
+    try:
+        parameters = parse_completion(**fields)
+    except InvalidInputError:
+        return
+    assert is_valid_sampling(parameters.create_sampling())
