@@ -203,8 +203,7 @@ class Allowances:
             credit += min(prefetch_credit, PREFETCH_REQUEST_COUNT * allowance.request_credit)
         if not credit:
             allowance.refill_threshold = 0
-            if allowance.waiters:
-                allowance.next_withdrawal_at_s = get_monotonic_s() + WITHDRAWAL_RETRY_DELAY_S
+            allowance.next_withdrawal_at_s = get_monotonic_s() + WITHDRAWAL_RETRY_DELAY_S
         return credit
 
     def _admit_waiters(self, account_id: str) -> None:

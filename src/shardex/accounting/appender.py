@@ -10,6 +10,7 @@ from msgspec.structs import replace
 
 from shardex.accounting import layout
 from shardex.accounting.log import replay_open_checks
+from shardex.accounting.revisions import stamp_value
 from shardex.errors import FencedError, UnavailableError
 from shardex.ledger.batch import Batch, OpenChecks, get_check_id
 from shardex.ledger.encoding import decode_value, encode_value
@@ -36,12 +37,14 @@ class LogAppender:
         self.head_revision = 0
         self.open_checks = OpenChecks()
         self._store = store
+        self._revision_offset = 0
         self._writer_id = writer_id
         self._head_key = layout.HEAD_PREFIX + writer_id
 
     async def claim_log(self) -> None:
         """Fence the previous incarnation, return its allowances and take over its open checks."""
-        snapshot = await self._store.read(Selector(self._head_key))
+        snapshot = await self._store.read(Selector(self._head_key), Selector(layout.REVISION_OFFSET_KEY))
+        self._revision_offset = layout.decode_entry(snapshot, layout.REVISION_OFFSET_KEY, int)
         entry = snapshot.entries.get(self._head_key)
         head = decode_value(entry.value, layout.Head) if entry else self.head
         self.open_checks = await replay_open_checks(self._store, self._writer_id, head)
@@ -70,16 +73,20 @@ class LogAppender:
         puts = {key: encode_value(update.value) for key, update in updates.items()}
         puts[self._head_key] = encode_value(head)
         if not is_empty:
-            puts[layout.get_batch_key(self._writer_id, sequence)] = encode_value(batch)
-        for closed in batch.closed_checks:
-            if closed.is_refunded:
-                puts[layout.get_unverifiable_key(get_check_id(closed.resolution))] = encode_value(None)
+            puts.update(self._encode_batch(batch, sequence))
         revision = await self._transact_once(conditions, puts, head)
         if revision is None:
             return False
         self.head, self.head_revision = head, revision
-        self.open_checks.apply_batch(batch, sequence, revision)
+        self.open_checks.apply_batch(batch, sequence, self._revision_offset + revision)
         return True
+
+    def _encode_batch(self, batch: Batch, sequence: int) -> dict[str, bytes]:
+        contents = {layout.get_batch_key(self._writer_id, sequence): encode_value(batch)}
+        for closed in batch.closed_checks:
+            if closed.is_refunded:
+                contents[layout.get_unverifiable_key(get_check_id(closed.resolution))] = b""
+        return {key: stamp_value(content, self._revision_offset) for key, content in contents.items()}
 
     async def _transact_once(self, conditions: dict[str, int], puts: dict[str, bytes], head: layout.Head) -> int | None:
         """Repeat the identical transaction until its outcome is known.

@@ -14,7 +14,7 @@ from shardex.accounting.archive_client import ArchiveClient
 from shardex.accounting.archive_host import DeleteSegments, FindMissingSegments, ReadSegment, WriteSegment
 from shardex.accounting.history import read_page
 from shardex.accounting.log import HEADS_SELECTOR, decode_heads, iterate_logs
-from shardex.clock import get_monotonic_s
+from shardex.accounting.revisions import unstamp_entry
 from shardex.errors import UnavailableError
 from shardex.ledger.batch import StoredBatch
 from shardex.ledger.encoding import encode_value
@@ -25,10 +25,9 @@ logger = logging.getLogger(__name__)
 
 COPY_COUNT = 2
 DEFAULT_RETENTION_S = 7 * 24 * 3600.0
-# A segment is sealed when it reaches any of these.
+# A segment is full at either limit.
 SEGMENT_SIZE_BYTES = 8 << 20
 SEGMENT_BATCH_COUNT = 1000
-SEGMENT_INTERVAL_S = 10.0
 PAGE_SEGMENT_COUNT = 256
 PAGE_DURATION_S = 3600.0
 HOST_REPLACEMENT_TIMEOUT_S = 600.0  # A reboot should not trigger a copy of everything that the host holds.
@@ -42,35 +41,30 @@ class Archiver:
         self._store = store
         self._archive = archive
         self._retention_s = retention_s
-        self._sealed_at_s = get_monotonic_s()
 
-    async def seal_segment(self, is_forced: bool = False) -> bool:
-        """Archive the oldest batches if a segment is due, and return whether one was."""
+    async def seal_segment(self) -> bool:
+        """Archive the oldest batches that are applied and hold no open check. Return whether more may remain."""
         snapshot = await self._store.read(HEADS_SELECTOR, Selector(layout.SUMMARY_KEY), Selector(layout.ARCHIVE_KEY))
         state = layout.decode_entry(snapshot, layout.ARCHIVE_KEY, layout.ArchiveState)
         applied_sequences = layout.decode_entry(snapshot, layout.SUMMARY_KEY, layout.Summary).sequences
         heads = decode_heads(snapshot)
-        batch_count = sum(applied_sequences.values()) - sum(state.sequences.values())
-        is_overdue = is_forced or get_monotonic_s() >= self._sealed_at_s + SEGMENT_INTERVAL_S
-        if not is_overdue and batch_count < SEGMENT_BATCH_COUNT:
-            return False
         batches: list[StoredBatch] = []
-        size_bytes = 0
+        size_bytes, is_full = 0, False
         async for stored in iterate_logs(self._store, state.sequences, applied_sequences):
             if stored.sequence >= heads[stored.writer_id].replay_sequence:
                 break  # An adopter may need this batch.
             batches.append(stored)
             size_bytes += len(stored.encoded)
-            if size_bytes >= SEGMENT_SIZE_BYTES or len(batches) == SEGMENT_BATCH_COUNT:
+            if is_full := size_bytes >= SEGMENT_SIZE_BYTES or len(batches) == SEGMENT_BATCH_COUNT:
                 break
-        self._sealed_at_s = get_monotonic_s()
         if not batches:
             return False
         name, span, content = await asyncio.to_thread(build_segment, batches)
         segment = layout.Segment(name, span, await self._write_copies(name, content, ()))
         if len(segment.holder_ids) < COPY_COUNT:
-            raise UnavailableError(f"{batch_count} batches stay in the store: fewer than {COPY_COUNT} archive hosts")
-        return await self._commit_segment(segment, batches, state, layout.get_revision(snapshot, layout.ARCHIVE_KEY))
+            raise UnavailableError(f"receipts stay in the store: fewer than {COPY_COUNT} archive hosts are available")
+        state_revision = layout.get_revision(snapshot, layout.ARCHIVE_KEY)
+        return await self._commit_segment(segment, batches, state, state_revision) and is_full
 
     async def repair_segments(self) -> None:
         """Restore the missing copies. Each call also hashes one segment per page and host, to find corruption."""
@@ -101,8 +95,10 @@ class Archiver:
         for host_id in self._archive.list_host_ids():
             with contextlib.suppress(UnavailableError):  # The next expiry covers the same files.
                 await self._archive.call_host(host_id, DeleteSegments(state.expired_revision + 1))
-        markers = await self._store.read(Selector(layout.UNVERIFIABLE_PREFIX, is_prefix=True, keys_only=True))
-        keys = [key for key, entry in markers.entries.items() if entry.revision <= state.expired_revision]
+        markers = await self._store.read(Selector(layout.UNVERIFIABLE_PREFIX, is_prefix=True))
+        keys = [
+            key for key, entry in markers.entries.items() if unstamp_entry(entry).revision <= state.expired_revision
+        ]
         for start in range(0, len(keys), MAX_DELETE_COUNT):
             await self._store.transact({}, {}, keys[start : start + MAX_DELETE_COUNT])
 

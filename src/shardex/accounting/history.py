@@ -8,6 +8,7 @@ from shardex.accounting import layout
 from shardex.accounting.archive_client import ArchiveClient
 from shardex.accounting.archive_host import SearchSegment
 from shardex.accounting.log import HEADS_SELECTOR, get_last_sequences, iterate_log, iterate_logs, retry_on_truncation
+from shardex.accounting.revisions import unstamp_entry
 from shardex.errors import NotFoundError, UnavailableError
 from shardex.ledger.batch import get_job_check_id
 from shardex.ledger.request_id import ParsedRequestId, parse_request_id
@@ -49,7 +50,7 @@ class History:
         """Return what each account paid for the voided jobs, except those already refunded as unverifiable."""
         selector = Selector(f"{layout.UNVERIFIABLE_PREFIX}{voided.member_id}/", is_prefix=True)
         markers = (await self._store.read(selector)).entries
-        refunded_keys = {key for key, entry in markers.items() if entry.revision <= voided.last_revision}
+        refunded_keys = {key for key, entry in markers.items() if unstamp_entry(entry).revision <= voided.last_revision}
         refunds: dict[str, int] = collections.defaultdict(int)
         query = RequestQuery("", voided.member_id, voided.first_revision, voided.last_revision)
         async for request in self.iterate_requests(query):

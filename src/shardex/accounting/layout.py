@@ -18,6 +18,7 @@ FUNDING_PREFIX = "ledger/funding/"  # + account ID: Funding.
 GRANT_PREFIX = "ledger/grant/"  # + grant ID: Grant.
 LIFT_PREFIX = "ledger/lift/"  # + member ID: an operator's order to lift supervision, until it is applied.
 UNVERIFIABLE_PREFIX = "ledger/unverifiable/"  # + member, ticket and block: a check that ended with a refund.
+REVISION_OFFSET_KEY = "ledger/revision-offset"  # Written only by a restore; see `revisions`.
 SUMMARY_KEY = "ledger/summary"
 ACCOUNTS_PREFIX = "ledger/accounts/"  # + partition: Account by ID.
 MEMBERS_PREFIX = "ledger/members/"  # + partition: Member by ID.

@@ -6,6 +6,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 from typing import TypeVar
 
 from shardex.accounting import layout
+from shardex.accounting.revisions import unstamp_entry
 from shardex.errors import UnavailableError
 from shardex.ledger.batch import OpenChecks, StoredBatch
 from shardex.store.interface import Selector, Snapshot, Store
@@ -40,7 +41,8 @@ async def iterate_log(
         for sequence, key in zip(sequences, keys, strict=True):
             if (entry := snapshot.entries.get(key)) is None:
                 raise LogTruncatedError(f"batch key={key} is no longer in the store")
-            yield StoredBatch(entry.revision, writer_id, sequence, entry.value)
+            encoded, revision = unstamp_entry(entry)
+            yield StoredBatch(revision, writer_id, sequence, encoded)
 
 
 async def iterate_logs(

@@ -9,7 +9,7 @@ from shardex.accounting.checkpoint import CHECKPOINT_SELECTORS, decode_books
 from shardex.accounting.history import History
 from shardex.accounting.log import HEADS_SELECTOR, decode_heads, get_last_sequences, iterate_logs, retry_on_truncation
 from shardex.clock import get_monotonic_s
-from shardex.errors import InvalidInputError, UnavailableError
+from shardex.errors import UnavailableError
 from shardex.ledger import views
 from shardex.ledger.accounts import Account, Funding, Member, compute_treasury_funding
 from shardex.ledger.batch import get_job_check_id
@@ -21,7 +21,6 @@ from shardex.store.interface import Selector, Store
 from shardex.store.table import Table
 
 MAX_UNSETTLED_BATCH_COUNT = 20_000
-MAX_TAINTED_REQUEST_COUNT = 100_000
 IDLE_TIME_RATIO = 3.0  # Loading the books takes at most a quarter of the process's time.
 BATCHES_PER_YIELD = 16
 
@@ -73,8 +72,6 @@ class LedgerReader:
 
     async def list_tainted_requests(self, member_id: str, limit: int = 1000) -> list[views.TaintedRequest]:
         """Return the latest retained requests that `member_id` served, newest first; none unless it is convicted."""
-        if not 1 <= limit <= MAX_TAINTED_REQUEST_COUNT:
-            raise InvalidInputError(f"limit={limit} is outside [1, {MAX_TAINTED_REQUEST_COUNT}]")
         await self._convictions.refresh()
         requests: list[views.TaintedRequest] = []
         if member_id in self._convictions.rows:
@@ -82,7 +79,7 @@ class LedgerReader:
                 record = logged.record
                 if not record.is_screen:
                     requests.append(views.TaintedRequest(record.request_id, record.account_id, record.ended_at_s))
-                if len(requests) == limit:
+                if len(requests) >= limit:
                     break
         return requests
 

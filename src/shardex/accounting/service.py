@@ -1,8 +1,8 @@
 """The ledger's parts as each role runs them."""
 
-import asyncio
 from collections.abc import Mapping
 from pathlib import Path
+from typing import Any
 
 from shardex.accounting.archive_client import ArchiveClient
 from shardex.accounting.archive_host import ArchiveHost
@@ -12,13 +12,14 @@ from shardex.accounting.reader import LedgerReader
 from shardex.accounting.settler import Settler
 from shardex.registry.registry import Registry
 from shardex.store.interface import Store
-from shardex.tasks import run_periodically
+from shardex.store.table import Table
+from shardex.tasks import run_periodically, run_together
 from shardex.transport.endpoint import Endpoint
 from shardex.transport.messages import NodeAddress
 from shardex.trust.identity import Role
 
 SETTLEMENT_INTERVAL_S = 0.4
-ARCHIVE_INTERVAL_S = 1.0
+ARCHIVE_INTERVAL_S = 5.0
 MAINTENANCE_INTERVAL_S = 15.0
 
 
@@ -43,7 +44,13 @@ async def run_settlement(
 ) -> None:
     """Settle and archive whenever this coordinator is the leader, and hold archive segments, until cancelled."""
     archive = _create_archive_client(registry, endpoint, {node_id: serve_archive(endpoint, data_directory)})
-    settler = Settler(store, registry.convictions, History(store, archive), node_id)
+    await run_settler(store, registry.convictions, archive, node_id, retention_s)
+
+
+async def run_settler(
+    store: Store, convictions: Table[Any], archive: ArchiveClient, node_id: str, retention_s: float
+) -> None:
+    settler = Settler(store, convictions, History(store, archive), node_id)
     archiver = Archiver(store, archive, retention_s)
 
     async def seal_segments() -> None:
@@ -55,11 +62,12 @@ async def run_settlement(
             await archiver.expire_segments()
             await archiver.repair_segments()
 
-    async with asyncio.TaskGroup() as tasks:
-        tasks.create_task(run_periodically(settler.run_round, SETTLEMENT_INTERVAL_S))
-        tasks.create_task(run_periodically(settler.compute_refunds, SETTLEMENT_INTERVAL_S))
-        tasks.create_task(run_periodically(seal_segments, ARCHIVE_INTERVAL_S))
-        tasks.create_task(run_periodically(maintain_archive, MAINTENANCE_INTERVAL_S))
+    await run_together(
+        run_periodically(settler.run_round, SETTLEMENT_INTERVAL_S),
+        run_periodically(settler.compute_refunds, SETTLEMENT_INTERVAL_S),
+        run_periodically(seal_segments, ARCHIVE_INTERVAL_S),
+        run_periodically(maintain_archive, MAINTENANCE_INTERVAL_S),
+    )
 
 
 def _create_archive_client(

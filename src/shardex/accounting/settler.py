@@ -60,6 +60,7 @@ class Settler:
         if size_bytes < MAX_ROUND_SIZE_BYTES:  # A lift must follow the faults that preceded it.
             self._apply_lifts(books, snapshot, transaction)
         await self._convictions.refresh()
+        self._convictions.add_mirror_condition(transaction)  # No credit settles after a durable conviction.
         books.convict_members(self._convictions.rows)
         for member_id, refunds in self._refunds.items():
             books.refund_voided_credit(member_id, refunds)

@@ -2,9 +2,9 @@
 
 import asyncio
 import collections
-import contextlib
 import itertools
 import logging
+import math
 import time
 from collections.abc import Callable
 from typing import NamedTuple
@@ -22,7 +22,7 @@ from shardex.ledger.batch import Batch, CheckCounts, CheckId, ClosedCheck, OpenC
 from shardex.ledger.records import Disposition, JobRecord, RequestRecord, Resolution
 from shardex.ledger.request_id import create_request_id, parse_request_id
 from shardex.store.interface import Selector, Store
-from shardex.tasks import run_periodically
+from shardex.tasks import retry_until_available, run_periodically, run_together, wait_for_event
 
 __all__ = ["LedgerWriter", "Reservation"]
 
@@ -33,7 +33,7 @@ BACKGROUND_COMMIT_INTERVAL_S = 0.2  # For resolutions and counters, which nobody
 POLL_INTERVAL_S = 0.5
 CLOSE_TIMEOUT_S = 3.0
 # The archiver keeps every batch from an open check onward, so an older check is written again.
-CARRY_SEQUENCE_COUNT = 100
+CARRY_INTERVAL_S = 15.0
 MAX_CARRIED_CHECK_COUNT = 2000  # Per batch, as are the next two.
 MAX_BATCH_JOB_COUNT = 4000
 MAX_RESOLUTION_COUNT = 700
@@ -75,25 +75,20 @@ class LedgerWriter:
         self._resolutions: dict[CheckId, Resolution] = {}
         self._check_counts = CheckCounts()
         self._fault_sequences: dict[str, int] = {}  # By member ID: own batches with a fault, until settled.
-        self._committed_at_s = self._returned_at_s = 0.0
+        self._committed_at_s = self._returned_at_s = self._marked_at_s = 0.0
+        self._carry_sequence = self._marked_sequence = 0
         self._is_closed = False
 
     async def start(self) -> None:
         """Take over this gateway's log, waiting for the store if necessary."""
-        while True:
-            try:
-                await self._appender.claim_log()
-                break
-            except UnavailableError as error:
-                logger.warning("claiming the log of writer_id=%s will be retried: %s", self.writer_id, error)
-                await asyncio.sleep(RETRY_DELAY_S)
+        await retry_until_available(self._appender.claim_log, RETRY_DELAY_S)
         self._record_commit()
         self._report_adopted([check for _, check in self._appender.open_checks.entries.values()])
 
     async def run(self) -> None:
-        async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(run_periodically(self._poll_store, POLL_INTERVAL_S))
-            tasks.create_task(run_periodically(self._commit_when_due, 0))
+        await run_together(
+            run_periodically(self._poll_store, POLL_INTERVAL_S), run_periodically(self._commit_when_due, 0)
+        )
 
     async def close(self) -> None:
         """Commit what is queued, return the allowances, and offer the open checks for adoption.
@@ -166,10 +161,13 @@ class LedgerWriter:
             raise InvalidInputError(f"request_id={record.request_id} has a negative fee or credit")
 
     def _compute_commit_delay_s(self) -> float:
-        # Waiting helps only if a running request could join the batch.
-        if (self._queue and not self._allowances.reservations) or self._allowances.has_waiters:
+        """Return how long to wait. While callers wait too, that helps only if a running request can join them."""
+        is_awaited = bool(self._queue) or self._allowances.has_waiters
+        if self._is_closed:
+            return math.inf
+        if self._suspects or (is_awaited and not self._allowances.reservations):
             return 0.0
-        if self._queue or len(self._resolutions) >= MAX_RESOLUTION_COUNT:
+        if is_awaited or len(self._resolutions) >= MAX_RESOLUTION_COUNT:
             interval_s = GROUP_COMMIT_INTERVAL_S
         elif self._resolutions or self._allowances.needs_withdrawal or self._check_counts != CheckCounts():
             interval_s = BACKGROUND_COMMIT_INTERVAL_S
@@ -178,12 +176,9 @@ class LedgerWriter:
         return self._committed_at_s + interval_s - get_monotonic_s()
 
     async def _commit_when_due(self) -> None:
-        while self._is_closed or (not self._suspects and self._compute_commit_delay_s() > 0):
+        while (delay_s := self._compute_commit_delay_s()) > 0:
             self._wakeup.clear()
-            delay_s = HEARTBEAT_INTERVAL_S if self._is_closed else self._compute_commit_delay_s()
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(min(max(delay_s, 0.001), BACKGROUND_COMMIT_INTERVAL_S)):
-                    await self._wakeup.wait()
+            await wait_for_event(self._wakeup, min(delay_s, BACKGROUND_COMMIT_INTERVAL_S))
         async with self._append_lock:
             try:
                 await self._commit_batch()
@@ -228,15 +223,23 @@ class LedgerWriter:
         for check_id, resolution in itertools.islice(self._resolutions.items(), MAX_RESOLUTION_COUNT):
             _, check = entries[check_id]
             batch.closed_checks.append(ClosedCheck(resolution, check.payer_id, check.job.credit, check.job_revision))
-        for check_id, (sequence, check) in itertools.islice(entries.items(), MAX_CARRIED_CHECK_COUNT):
-            if sequence + CARRY_SEQUENCE_COUNT > self._appender.head.sequence:
-                break
-            if check_id not in self._resolutions:
-                batch.carried_checks.append(check)
+        batch.carried_checks = self._select_carried_checks()
         if get_monotonic_s() >= self._returned_at_s + POLL_INTERVAL_S:
             self._returned_at_s = get_monotonic_s()
             batch.returns = self._allowances.take_idle_credit()
         return batch
+
+    def _select_carried_checks(self) -> list[OpenCheck]:
+        """Return the unresolved checks that were last written one to two carry intervals ago."""
+        if get_monotonic_s() >= self._marked_at_s + CARRY_INTERVAL_S:
+            self._marked_at_s = get_monotonic_s()
+            self._carry_sequence, self._marked_sequence = self._marked_sequence, self._appender.head.sequence
+        entries = itertools.islice(self._appender.open_checks.entries.items(), MAX_CARRIED_CHECK_COUNT)
+        return [
+            check
+            for check_id, (sequence, check) in entries
+            if sequence <= self._carry_sequence and check_id not in self._resolutions
+        ]
 
     def _record_commit(self) -> None:
         self._committed_at_s = get_monotonic_s()

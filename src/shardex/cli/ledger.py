@@ -1,0 +1,76 @@
+"""Operator commands on the ledger: `grant`, `lift-supervision`, `tainted` and `check-ledger`."""
+
+import datetime
+import secrets
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Annotated, Any
+from urllib.parse import quote
+
+import typer
+
+from shardex.cli.options import ClusterOption, JsonOption, print_json, run_async
+from shardex.cluster.api_client import ApiClient, ApiError
+from shardex.cluster.description import read_cluster_file
+from shardex.errors import UnavailableError, VerificationError
+
+MemberArgument = Annotated[str, typer.Argument(metavar="MEMBER_ID")]
+
+
+def grant_credit(
+    account_id: Annotated[str, typer.Argument(metavar="ACCOUNT", help="An API key's account, or a member's ID.")],
+    credit: Annotated[int, typer.Argument(metavar="CREDIT", min=1)],
+    cluster: ClusterOption,
+    grant_id: Annotated[str | None, typer.Option(help="A repeated grant with the same ID has no effect.")] = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Transfer credit from the treasury to an account."""
+    body = {"account_id": account_id, "credit": credit, "grant_id": grant_id or secrets.token_hex(8)}
+    try:
+        balance = run_async(_call_api(cluster, "/v1/grants", body))
+    except (ApiError, UnavailableError) as error:
+        if isinstance(error, ApiError) and error.status < 500:
+            raise
+        raise UnavailableError(
+            f"{error}; the grant may have been made, so repeat it with --grant-id {body['grant_id']}"
+        ) from None
+    if as_json:
+        print_json(balance)
+    else:
+        print(f"Granted {credit:,} to {account_id}; its balance is {balance['balance']:,}")
+
+
+def lift_supervision(member_id: MemberArgument, cluster: ClusterOption) -> None:
+    """End a member's supervision, even a permanent one, so that its credit can settle."""
+    run_async(_call_api(cluster, f"/v1/members/{quote(member_id, safe='')}/lift-supervision", {}))
+    print(f"Lifted the supervision of {member_id}")
+
+
+def list_tainted_requests(member_id: MemberArgument, cluster: ClusterOption, as_json: JsonOption = False) -> None:
+    """List the requests that a convicted member served, newest first: end time, request ID and account."""
+    report = run_async(_call_api(cluster, f"/v1/members/{quote(member_id, safe='')}/tainted-requests"))
+    if as_json:
+        print_json(report)
+        return
+    for request in report["data"]:
+        ended_at = datetime.datetime.fromtimestamp(request["ended_at_s"], datetime.UTC)
+        print(ended_at.isoformat(timespec="seconds"), request["request_id"], request["account_id"])
+    typer.echo(f"{'More than ' * report['has_more']}{len(report['data']):,} tainted requests", err=True)
+
+
+def check_ledger(cluster: ClusterOption, as_json: JsonOption = False) -> None:
+    """Check that credit is conserved to the unit and that no account is overdrawn."""
+    report = run_async(_call_api(cluster, "/v1/ledger"))
+    if as_json:
+        print_json(report)
+    else:
+        for name, credit in (*report["totals"].items(), ("sum", sum(report["totals"].values()))):
+            print(f"{name:<12}{credit:>28,}")
+    if not report["is_conserved"]:
+        raise VerificationError(f"credit is not conserved: {'; '.join(report['violations'])}")
+
+
+async def _call_api(cluster_path: Path, path: str, body: Mapping[str, Any] | None = None) -> Any:
+    description = read_cluster_file(cluster_path)
+    async with ApiClient(description.api_urls, description.admin_key) as client:
+        return await (client.get_json(path) if body is None else client.post_json(path, body))

@@ -1,0 +1,20 @@
+"""Ledger records with only the fields that accounting reads filled in."""
+
+import itertools
+
+from shardex.ledger.receipt import Receipt, SignedReceipt
+from shardex.ledger.records import Disposition, JobRecord, Resolution
+from shardex.model.job import Sampling
+
+_ticket_numbers = itertools.count()
+
+
+def create_job(member_id, credit=10, disposition=Disposition.UNDRAWN, block_index=0):
+    ticket_id = next(_ticket_numbers).to_bytes(16)
+    receipt = Receipt(ticket_id, "0" * 64, block_index, member_id, 28, 24, Sampling(), bytes(32), bytes(32))
+    return JobRecord(SignedReceipt(receipt, bytes(64)), credit, disposition)
+
+
+def create_resolution(job, outcome):
+    receipt = job.signed_receipt.receipt
+    return Resolution(receipt.ticket_id, receipt.block_index, receipt.member_id, outcome)
