@@ -1,0 +1,106 @@
+import asyncio
+import datetime
+import time
+
+import pytest
+
+from shardex.cluster.operator import Operator
+from shardex.errors import InvalidInputError, UnauthorizedError, UnavailableError, VerificationError
+from shardex.node.config import load_config
+from shardex.node.directory import NodeDirectory, load_key
+from shardex.node.enrolment import accept_invitation, call_coordinator_once, enrol_node
+from shardex.node.messages import ENROLMENT_DOMAIN, Enrol, IssueAuditCertificate, RenewCertificate
+from shardex.transport.endpoint import Credentials
+from shardex.trust.certificates import Authority
+from shardex.trust.identity import Identity, Role
+from shardex.trust.invitation import decode_invitation
+from shardex.trust.revocation import Revocation, RevocationKind
+from tests.support import wait_until
+
+
+async def create_invitation(operator, role=Role.MEMBER, validity_s=600):
+    async with operator.open_registry() as registry:
+        return (await operator.create_invitations(registry, role, 1, validity_s))[0]
+
+
+async def enrol_directory(path, invitation, role=Role.MEMBER):
+    node_id = accept_invitation(path, role, invitation, {})
+    await enrol_node(NodeDirectory(path), load_config(path))
+    return node_id
+
+
+def replace_certificate(plane, name, validity):
+    directory = NodeDirectory(plane.directory / name)
+    authority = Authority(load_key(NodeDirectory(plane.operator.path).authority_key_path))
+    identity = directory.load_or_create_identity()
+    directory.save_certificate(identity, *authority.issue_certificate(identity.node_id, Role.MEMBER, validity))
+
+
+async def test_invitation_admits_one_identity_even_in_a_race(create_plane):
+    plane = await create_plane(2)
+    invitation = await create_invitation(plane.operator)
+    attempts = (enrol_directory(plane.directory / f"member-{index}", invitation) for index in range(8))
+    results = await asyncio.gather(*attempts, return_exceptions=True)
+    assert sorted(type(result).__name__ for result in results) == ["UnauthorizedError"] * 7 + ["str"]
+
+
+async def test_expired_invitation_is_refused(plane):
+    with pytest.raises(UnauthorizedError, match="expired"):
+        await enrol_directory(plane.directory / "member", await create_invitation(plane.operator, validity_s=-1))
+
+
+async def test_invitation_of_another_authority_never_reaches_the_coordinator(plane, tmp_path):
+    other = Operator.create(tmp_path / "other", plane.operator.config.coordinators, plane.operator.config.store_url)
+    with pytest.raises(UnavailableError, match="certificate verify failed"):
+        await enrol_directory(tmp_path / "member", await create_invitation(other))
+
+
+async def test_enrolment_of_a_key_that_the_caller_does_not_hold_is_refused(plane):
+    invitation = decode_invitation(await create_invitation(plane.operator))
+    signature = Identity.generate().sign(ENROLMENT_DOMAIN, invitation.secret.encode())
+    request = Enrol(invitation.secret, Identity.generate().node_id, signature)
+    credentials = Credentials(invitation.authority_pem, None)
+    with pytest.raises(VerificationError):
+        await call_coordinator_once(NodeDirectory(plane.directory), plane.operator.config, credentials, request)
+
+
+async def test_only_a_publisher_invitation_enrols_a_signer(plane):
+    member_invitation = await create_invitation(plane.operator)
+    with pytest.raises(InvalidInputError, match="role=member"):
+        await enrol_directory(plane.directory / "member", member_invitation, Role.PUBLISHER)
+    await enrol_directory(plane.directory / "member", member_invitation)
+    publisher_invitation = await create_invitation(plane.operator, Role.PUBLISHER)
+    signer_id = await enrol_directory(plane.directory / "publisher", publisher_invitation, Role.PUBLISHER)
+    async with plane.operator.open_registry() as registry:
+        assert list(registry.publishers.rows) == [signer_id]
+
+
+async def test_member_cannot_create_identities(plane):
+    node = await plane.start_node("member")
+    with pytest.raises(UnauthorizedError):
+        await node.call_coordinator(IssueAuditCertificate(Identity.generate().node_id))
+
+
+async def test_convicted_member_gets_no_new_certificate(plane):
+    node = await plane.start_node("member")
+    await plane.revoke(Revocation(RevocationKind.MEMBER, node.node_id))
+    await wait_until(lambda: node.trust.is_convicted(node.node_id))
+    with pytest.raises(UnauthorizedError, match="convicted"):
+        await node.call_coordinator(RenewCertificate())
+
+
+async def test_certificate_is_renewed_without_closing_a_connection(plane):
+    plane.operator.provision_node(plane.directory / "member", Role.MEMBER, {})
+    replace_certificate(plane, "member", datetime.timedelta(days=1))
+    node = await plane.run_node("member")
+    connections = set(node.endpoint.connections)
+    await wait_until(lambda: node.directory.read_certificate_expiry_s() > time.time() + 80 * 86400)
+    assert connections and not any(connection.is_closed for connection in connections)
+    peer = await plane.start_node("peer")
+    assert (await peer.endpoint.connect(node.address.host, node.address.port)).peer_id == node.node_id
+
+
+async def test_member_whose_certificate_expired_enrols_again_with_the_same_identity(plane):
+    node_id = await enrol_directory(plane.directory / "member", await create_invitation(plane.operator))
+    replace_certificate(plane, "member", datetime.timedelta(days=-1))
+    assert (await plane.run_node("member")).node_id == node_id

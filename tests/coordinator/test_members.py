@@ -1,0 +1,120 @@
+"""Publication, assignment and admission, with a scripted member and replica."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from shardex.audit.verdict import Verdict
+from shardex.chain.checks import JudgeProbe, RunProbe
+from shardex.coordinator import leases
+from shardex.coordinator.placement import service as placement
+from shardex.errors import RevokedError, UnauthorizedError
+from shardex.manifest.schema import BlockEntry, FileEntry, Shard
+from shardex.manifest.signing import sign_manifest
+from shardex.model.reference import open_model
+from shardex.model.standin import write_standin
+from shardex.node.messages import AssignmentChanged, PublishManifest, ReportMember
+from shardex.registry.records import BlockId, Capacity, MemberRecord, PublisherRecord
+from shardex.trust.identity import Identity, Role
+from shardex.trust.revocation import Revocation, RevocationKind
+from tests.support import wait_until
+
+CAPACITY = Capacity(1 << 30, 1 << 30)
+
+
+@pytest.fixture(scope="module")
+def create_manifest(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("standin")
+    write_standin(directory, "tiny", 0)
+    content, _ = open_model(directory, 4)
+    shards = (Shard("0" * 64, 1),)
+    blocks = tuple(BlockEntry(index, index + 1, FileEntry(f"{index}.safetensors", shards)) for index in range(4))
+    return lambda identity: sign_manifest(replace(content, blocks=blocks, signer_id=identity.node_id), identity)
+
+
+async def publish_manifest(plane, manifest):
+    async with plane.operator.open_registry() as registry:
+        await registry.publishers.put(manifest.content.signer_id, PublisherRecord(0))
+        await registry.publish(manifest)
+
+
+async def test_unenrolled_signer_cannot_publish(plane, create_manifest):
+    publisher = await plane.start_node("publisher", Role.PUBLISHER)
+    with pytest.raises(UnauthorizedError, match="not an enrolled publisher"):
+        await publisher.call_coordinator(PublishManifest(create_manifest(publisher.identity).signed))
+
+
+async def test_publisher_cannot_replay_another_signers_manifest(plane, create_manifest):
+    await publish_manifest(plane, manifest := create_manifest(Identity.generate()))
+    publisher = await plane.start_node("publisher", Role.PUBLISHER)
+    with pytest.raises(UnauthorizedError, match="not the caller"):
+        await publisher.call_coordinator(PublishManifest(manifest.signed))
+
+
+async def test_name_belongs_to_its_signer_until_revoked(plane, create_manifest):
+    first, second = create_manifest(Identity.generate()), create_manifest(Identity.generate())
+    await publish_manifest(plane, first)
+    with pytest.raises(UnauthorizedError, match="belongs to"):
+        await publish_manifest(plane, second)
+    await plane.revoke(Revocation(RevocationKind.SIGNER, first.content.signer_id))
+    with pytest.raises(RevokedError):
+        await publish_manifest(plane, first)
+    await publish_manifest(plane, second)
+    node = await plane.start_node("member")
+    assert await node.resolve_model(second.content.name) == second
+
+
+async def start_scripted_member(plane, name, probe_output):
+    """Return a function that reports the member's assigned block, and every other one, as loaded."""
+    node = await plane.start_node(name)
+
+    async def answer_probe(*_):
+        return probe_output
+
+    node.endpoint.on_request(RunProbe, answer_probe, Role.COORDINATOR)
+    node.endpoint.on_message(AssignmentChanged, lambda *_: None, Role.COORDINATOR)
+    (manifest_id,) = plane.coordinators[0].registry.manifests.rows
+    return lambda: node.call_coordinator(ReportMember(CAPACITY, [BlockId(manifest_id, index) for index in range(4)]))
+
+
+async def test_only_a_correct_probe_of_the_assigned_block_admits(plane, create_manifest):
+    await publish_manifest(plane, create_manifest(Identity.generate()))
+    await plane.start_node("gateway", Role.GATEWAY)
+    replica = await plane.start_node("replica", Role.REPLICA)
+
+    async def judge_probe(_, request):
+        return Verdict(request.output != b"correct", False, 0.0, "wrong output")
+
+    replica.endpoint.on_request(JudgeProbe, judge_probe, Role.COORDINATOR)
+    registry = plane.coordinators[0].registry
+    await registry.refresh()
+    report_honest = await start_scripted_member(plane, "honest", b"correct")
+    report_faulty = await start_scripted_member(plane, "faulty", b"wrong")
+
+    async def is_decided():
+        return (await report_honest()).admitted_blocks and "probe failed" in (await report_faulty()).notice
+
+    await wait_until(is_decided)
+    honest, faulty = await report_honest(), await report_faulty()
+    assert honest.admitted_blocks == (honest.block,)
+    assert (faulty.admitted_blocks, registry.convictions.rows) == ((), {})
+
+
+async def test_deposed_placement_leader_cannot_write(plane, monkeypatch):
+    monkeypatch.setattr(placement, "TAKEOVER_AFTER_S", 0.0)
+    first_node, second_node = await plane.start_node("a", Role.GATEWAY), await plane.start_node("b", Role.GATEWAY)
+    await plane.stop_node("coordinator-0")
+    first, second = (
+        placement.PlacementService(node, leases.LeaseService(node.endpoint, node.registry, node.identity))
+        for node in (first_node, second_node)
+    )
+    members = first_node.registry.members
+    await members.put("member", MemberRecord(CAPACITY))
+    await asyncio.gather(members.refresh(), second_node.registry.members.refresh())
+    await wait_until(first._keep_leadership)
+    await wait_until(second._keep_leadership)
+    await first._commit_changes({"member": MemberRecord(CAPACITY, cell=1)})
+    assert (await members.get("member")).cell is None
+    await second._commit_changes({"member": MemberRecord(CAPACITY, cell=2)})
+    assert (await members.get("member")).cell == 2
