@@ -1,9 +1,120 @@
 """Natural and hostile inputs of a block."""
 
-import numpy as np
+import functools
+from collections.abc import Callable
+from pathlib import Path
+from pydoc_data.topics import topics
 
+import numpy as np
+import torch
+from tokenizers import Tokenizer
+
+from benchmarks.tolerance.members import TransformersBlock
 from shardex.model.arrays import REFERENCE_DTYPE, Array, run_unchecked
 from shardex.model.block import Block
+from shardex.model.job import JobInput, Sampling
+from shardex.model.reference import encode_tokens, open_model
+
+BLOCK_COUNT = 4
+SEARCHED_FAMILIES = ("zero_update", "amplification")
+FAMILIES = ("natural", "one_token", "long", "scaled", "repeated", "one_hot", "massive_channel", *SEARCHED_FAMILIES)
+
+
+class Model:
+    """A model's blocks without drift, and a source of its jobs."""
+
+    def __init__(self, directory: Path, search_step_count: int = 200) -> None:
+        self.directory = directory
+        self.manifest, self.tensors = open_model(directory, BLOCK_COUNT)
+        self.blocks = [Block(self.manifest, index, self.tensors) for index in range(BLOCK_COUNT)]
+        self._search_step_count = search_step_count
+        tokenizer = Tokenizer.from_file(str(directory / "tokenizer.json"))
+        self._corpus = np.array(tokenizer.encode(" ".join(" ".join(topics.values()).split()[:30_000])).ids)
+
+    def create_job_source(
+        self, block_index: int, family: str, generator: np.random.Generator
+    ) -> Callable[[int], list[JobInput]]:
+        """Return a function that creates the given number of fresh jobs. A searched family runs its search here."""
+        if family in ("natural", "one_token", "long"):
+            lengths = {"natural": [2, 3, 4, 6, 8, 27], "one_token": [1], "long": [191, 600]}[family]
+            return lambda count: self._create_natural_jobs(block_index, generator.choice(lengths, count), generator)
+        block = self.blocks[block_index]
+        (natural_job,) = self._create_natural_jobs(block_index, [8], generator)
+        rows = block.embed_input(natural_job.payload)
+        if family == "zero_update":
+            rows = search_zero_update(block, rows[-2:], self._search_step_count // 10)
+        elif family == "amplification":
+            rows = search_amplification(TransformersBlock(block, self.tensors), rows[:4], self._search_step_count)
+        vary = functools.partial(_vary_rows, family, rows, generator)
+        return lambda count: [_create_job(*_encode_rows(vary()), generator) for _ in range(count)]
+
+    def _create_natural_jobs(self, block_index: int, lengths: Array, generator: np.random.Generator) -> list[JobInput]:
+        """Run prose, or random tokens, through the blocks before `block_index`."""
+        payloads = []
+        for length in lengths:
+            offset = generator.integers(len(self._corpus) - length)
+            random_ids = generator.integers(self.manifest.architecture.vocabulary_size, size=length)
+            payloads.append(encode_tokens(random_ids if offset % 2 else self._corpus[offset : offset + length]))
+        for block in self.blocks[:block_index]:
+            payloads = block.replay([JobInput(payload, 1, Sampling()) for payload in payloads])
+        return [_create_job(payload, int(length), generator) for payload, length in zip(payloads, lengths, strict=True)]
+
+
+def _create_job(payload: bytes, length: int, generator: np.random.Generator) -> JobInput:
+    temperature, top_p = [(0.0, 1.0), (1.0, 1.0), (0.7, 0.9)][generator.integers(3)]
+    prompt_token_count = max(length - int(generator.integers(4)), 1)
+    return JobInput(payload, prompt_token_count, Sampling(temperature, top_p, int(generator.integers(1 << 63))))
+
+
+def _encode_rows(rows: Array) -> tuple[bytes, int]:
+    """Scale any row that is outside the default admissible range to just inside it."""
+    rms = np.sqrt(np.mean(np.square(rows, dtype=np.float64), -1, keepdims=True))
+    return (rows * (rms.clip(1.001e-6, 0.999e4) / rms)).astype(np.float32).tobytes(), len(rows)
+
+
+def _vary_rows(family: str, rows: Array, generator: np.random.Generator) -> Array:
+    """Return a fresh member of `family`, derived from natural or searched `rows`."""
+    if family not in SEARCHED_FAMILIES:
+        rows = rows[: generator.integers(1, 5)]
+    noise = generator.standard_normal(rows.shape)
+    row_noise = noise * rows.std(-1, keepdims=True)
+    is_peak = noise == noise.max(-1, keepdims=True)
+    match family:
+        case "scaled":
+            return (rows + 0.1 * row_noise) * 10 ** generator.uniform(-7, 5, (len(rows), 1))
+        case "repeated":
+            return rows[generator.integers(len(rows))] + row_noise * 10 ** generator.uniform(-8, -2)
+        case "one_hot":
+            return is_peak * 10 ** generator.uniform(-5, 5)
+        case "massive_channel":
+            return rows + is_peak * 10 ** generator.uniform(1, 5)
+        case _:
+            return rows + row_noise * 10 ** generator.uniform(-7.5, -2)
+
+
+def search_amplification(block: TransformersBlock, initial_rows: Array, step_count: int) -> Array:
+    """Return rows that maximize the last position's drift relative to its update (Adam)."""
+
+    def add_noise(_module: torch.nn.Module, _inputs: object, products: torch.Tensor) -> torch.Tensor:
+        return torch.stack([products[0], products[1] * (1 + 1e-4 * torch.randn_like(products[1]))])
+
+    for module in block.layers.modules():
+        if isinstance(module, torch.nn.Linear):
+            module.register_forward_hook(add_noise)
+    torch.manual_seed(0)
+    scales = torch.tensor(initial_rows.std(-1, keepdims=True))
+    directions, log_scales = (torch.tensor(initial_rows) / scales).requires_grad_(), scales.log().requires_grad_()
+    optimizer = torch.optim.Adam([directions, log_scales], lr=0.05)
+    schedule = torch.optim.lr_scheduler.ExponentialLR(optimizer, 0.02 ** (1 / step_count))
+    for _ in range(step_count):
+        rows = directions * log_scales.exp()
+        exact, noisy = block.compute_states(rows.expand(2, -1, -1))[:, -1]
+        optimizer.zero_grad()
+        (((exact - rows[-1]).norm() + 1e-20).log() - ((noisy - exact).norm() + 1e-20).log()).backward()
+        torch.nn.utils.clip_grad_norm_([directions, log_scales], 1.0)
+        optimizer.step()
+        schedule.step()
+    return (directions * log_scales.exp()).detach().numpy()
 
 
 def compute_last_updates(block: Block, sequences: Array) -> Array:

@@ -22,7 +22,7 @@ from shardex.model.job import JobInput
 
 TOLERANCE_FACTOR = 8
 MAX_TOLERANCE = 0.1  # Above this, a token's tolerance could admit skipped work.
-NOISE_SIGNS = (0, 1, -1) + (0,) * 29  # One noisy run each; 0 is an independent sign per element.
+BIAS_SIGNS = (0, 1, -1) + (0,) * 29  # One noisy run each; see `NoisyMatmul`.
 
 
 def judge_jobs(block: Block, claims: Sequence[tuple[JobInput, bytes]]) -> list[Verdict]:
@@ -75,10 +75,10 @@ def _judge_adaptively(block: Block, job: JobInput, claimed: Array, inputs: Array
     tolerances = np.full(len(scores), contract.tolerance_floor)
     is_outside = scores > tolerances
     drift = Drift(contract.drift_bound, blake3(payload).digest())
-    for sign in NOISE_SIGNS:
+    for bias_sign in BIAS_SIGNS:
         if not is_outside.any():
             break  # Tolerances only grow, so further runs cannot convict.
-        (noisy,) = block.compute_states(jobs, matmul=NoisyMatmul(drift, sign))
+        (noisy,) = block.compute_states(jobs, matmul=NoisyMatmul(drift, bias_sign))
         tolerances = np.maximum(tolerances, TOLERANCE_FACTOR * compute_token_scores(noisy, reference, inputs))
         is_outside = (scores > tolerances) & ((tolerances <= MAX_TOLERANCE) | np.isinf(scores))
     max_score = float(scores.max())

@@ -1,5 +1,7 @@
 """Simulated floating-point drift: a relative error of a given size in the elements of matrix products."""
 
+import math
+
 import numpy as np
 from blake3 import blake3
 
@@ -16,7 +18,7 @@ class Drift:
 
     def draw_factors(self, shape: tuple[int, ...]) -> Array:
         """Return float32 values that are `1 + relative_error` or `1 - relative_error`, independently."""
-        factor_count = int(np.prod(shape))
+        factor_count = math.prod(shape)
         random_bytes = self._stream.digest(-(-factor_count // 8), seek=self._offset_bytes)
         self._offset_bytes += len(random_bytes)
         bits = np.unpackbits(np.frombuffer(random_bytes, np.uint8), count=factor_count).reshape(shape)
@@ -26,20 +28,22 @@ class Drift:
 
 
 class NoisyMatmul:
-    """`np.matmul` with a relative error in each element of the left operand and of the product.
+    """`np.matmul` with three relative errors, each as large as the drift, to cover any honest kernel.
 
-    The operand's error stands for accumulation error, which is proportional to the summands and so is large
-    where they cancel. `sign` is the sign of the product's error: +1, -1, or 0 for an independent sign per element.
+    Each element of the left operand gets one, which stands for accumulation error: that is proportional to the
+    summands, so it is large where they cancel. Each element of the product gets one. Each row of the product gets
+    one more, which stands for biased rounding; its sign is `bias_sign`, or random per row if that is 0.
     """
 
-    def __init__(self, drift: Drift, sign: int) -> None:
+    def __init__(self, drift: Drift, bias_sign: int) -> None:
         self._drift = drift
-        self._sign = sign
+        self._bias_sign = bias_sign
 
     def __call__(self, left: Array, right: Array, out: Array | None = None) -> Array:
         product: Array = np.matmul(left * self._drift.draw_factors(left.shape), right, out)
-        if self._sign:
-            product *= 1 + self._sign * self._drift.relative_error
+        product *= self._drift.draw_factors(product.shape)
+        if self._bias_sign:
+            product *= 1 + self._bias_sign * self._drift.relative_error
         else:
-            product *= self._drift.draw_factors(product.shape)
+            product *= self._drift.draw_factors((product.shape[-2], 1))
         return product

@@ -1,0 +1,45 @@
+"""A member in a child process that has its own BLAS kernels. It imports neither PyTorch nor transformers.
+
+It reads pickled jobs from its parent on stdin, and writes their outputs to stdout.
+"""
+
+import contextlib
+import os
+import pickle
+import subprocess
+import sys
+from collections.abc import Callable, Iterator, Sequence
+from pathlib import Path
+
+from shardex.model.block import Block
+from shardex.model.job import JobInput
+from shardex.model.reference import open_model
+
+
+@contextlib.contextmanager
+def start_remote_member(
+    directory: Path, block: Block, blas_kernel: str
+) -> Iterator[Callable[[Sequence[JobInput]], list[bytes]]]:
+    command = [sys.executable, __file__, directory, str(len(block.manifest.blocks)), str(block.block_index)]
+    environment = os.environ | {"OPENBLAS_CORETYPE": blas_kernel}
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, env=environment) as process:
+
+        def replay_jobs(jobs: Sequence[JobInput]) -> list[bytes]:
+            pickle.dump(jobs, process.stdin)
+            process.stdin.flush()
+            return pickle.load(process.stdout)
+
+        yield replay_jobs
+
+
+def main() -> None:
+    directory, block_count, block_index = sys.argv[1:]
+    manifest, tensors = open_model(Path(directory), int(block_count))
+    block = Block(manifest, int(block_index), tensors)
+    while sys.stdin.buffer.peek(1):
+        pickle.dump(block.replay(pickle.load(sys.stdin.buffer)), sys.stdout.buffer)
+        sys.stdout.buffer.flush()
+
+
+if __name__ == "__main__":
+    main()
