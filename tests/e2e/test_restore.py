@@ -1,0 +1,48 @@
+"""`shardex store backup` and `restore` on a co-op whose store is then lost."""
+
+import asyncio
+
+import pytest
+
+from shardex.cluster.api_client import ApiClient, ApiError
+from shardex.cluster.local import LocalClusterOptions, start_local_cluster
+from shardex.trust.identity import Role
+from shardex.trust.revocation import Revocation, RevocationKind
+from tests.support import run_shardex, wait_until
+
+
+async def complete_prompt(client, model_name):
+    return await client.post_json("/v1/completions", {"model": model_name, "prompt": [1, 2, 3], "max_tokens": 2})
+
+
+async def test_restore_keeps_credit_and_undoes_no_revocation_or_conviction(tmp_path):
+    options = LocalClusterOptions(tmp_path / "co-op", standin_count=2, member_count=10)
+    async with start_local_cluster(options) as cluster:
+        description, registry = cluster.description, cluster.registry
+        arguments = [tmp_path / "backup", "--data-dir", cluster.list_nodes(Role.COORDINATOR)[0].data_dir]
+        revocation = Revocation(RevocationKind.MANIFEST, description.models[1].manifest_id)
+        async with ApiClient(description.api_urls, description.api_key) as client:
+            saved_completion = await complete_prompt(client, "standin-0")
+            await asyncio.to_thread(run_shardex, "store", "backup", *arguments)
+            convicted_id = (await complete_prompt(client, "standin-1"))["shardex"]["jobs"][0]["member_id"]
+        await registry.convict(convicted_id, "test", b"")
+        await registry.revoke(revocation)
+        trust_paths = list(options.data_directory.glob("nodes/member-*/trust.msgpack"))
+        subject_ids = [revocation.subject_id.encode(), convicted_id.encode()]
+        await wait_until(lambda: any(all(each in path.read_bytes() for each in subject_ids) for path in trust_paths))
+
+    assert "not empty" in run_shardex("store", "restore", *arguments, expected_status=1)
+    for path in options.data_directory.glob("store.sqlite*"):
+        path.unlink()
+    run_shardex("store", "restore", *arguments)
+
+    async with start_local_cluster(options) as cluster:
+        assert await cluster.registry.revocations.get(revocation.key)
+        assert await cluster.registry.convictions.get(convicted_id)
+        async with ApiClient(cluster.description.api_urls, description.admin_key) as client:
+            with pytest.raises(ApiError, match="HTTP 410"):
+                await complete_prompt(client, "standin-1")
+            for completion in (saved_completion, await complete_prompt(client, "standin-0")):
+                jobs = (await client.get_json(f"/v1/requests/{completion['id']}"))["jobs"]
+                assert jobs == [job | {"state": "pending"} for job in completion["shardex"]["jobs"]]
+            assert (await client.get_json("/v1/ledger"))["is_conserved"]

@@ -1,0 +1,108 @@
+"""Breaks the node processes that have this directory on PYTHONPATH. SHARDEX_TEST_DEFECTS names the defects.
+
+The harness's own process is not broken, so its scans and downloads still verify.
+"""
+
+import asyncio
+import os
+import sys
+from unittest import mock
+
+
+def skip_verification_on_read():
+    from shardex.cache.stored_shard import StoredShard, get_leaf
+
+    read_chunk = StoredShard._try_read_chunk
+
+    def read_without_verification(shard, chunk_index, destination):
+        leaf = read_chunk(shard, chunk_index, destination)
+        return get_leaf(shard.leaves, chunk_index) if shard.is_complete else leaf
+
+    mock.patch.object(StoredShard, "_try_read_chunk", read_without_verification).start()
+
+
+def download_directly_into_cache():
+    from shardex.cache.stored_shard import StoredShard
+
+    mock.patch.object(StoredShard, "_staging_path", StoredShard.cache_path).start()
+
+
+def never_expire_lease():
+    mock.patch("shardex.trust.state.LEASE_DURATION_S", 1e6).start()
+
+
+def convict_without_mismatch():
+    from shardex.replica.judge import Judge
+
+    answer_jobs = Judge.answer_jobs
+
+    async def convict_first_member(judge, connection, request):
+        verdicts = await answer_jobs(judge, connection, request)
+        if not judge._node.registry.convictions.rows:
+            await judge._node.registry.convict(request.evidence[0].signed_receipt.receipt.member_id, "defect", b"")
+        return verdicts
+
+    mock.patch.object(Judge, "answer_jobs", convict_first_member).start()
+
+
+def never_convict():
+    from shardex.replica.judge import Judge
+
+    from shardex.audit.verdict import Verdict
+
+    async def pass_all_jobs(judge, connection, request):
+        return [Verdict(False, False, 0.0, "")] * len(request.evidence)
+
+    mock.patch.object(Judge, "answer_jobs", pass_all_jobs).start()
+
+
+def acknowledge_before_commit():
+    from shardex.accounting.writer import LedgerWriter
+    from shardex.tasks import start_task
+
+    commit = LedgerWriter.commit
+
+    async def commit_later(*arguments):
+        await asyncio.sleep(2)
+        await commit(*arguments)
+
+    async def return_at_once(*arguments):
+        start_task(commit_later(*arguments))
+
+    mock.patch.object(LedgerWriter, "commit", return_at_once).start()
+
+
+def commit_twice():
+    from shardex.accounting.writer import LedgerWriter
+
+    commit = LedgerWriter.commit
+
+    async def repeat_commit(writer, record, reservation):
+        await commit(writer, record, reservation)
+        await commit(writer, record, None)
+
+    mock.patch.object(LedgerWriter, "commit", repeat_commit).start()
+
+
+def alter_streamed_tokens():
+    from shardex.gateway.engine import Engine
+
+    generate = Engine.generate
+
+    async def generate_altered(engine, request, on_token):
+        return await generate(engine, request, lambda token_id: on_token(token_id ^ (token_id % 16 == 0)))
+
+    mock.patch.object(Engine, "generate", generate_altered).start()
+
+
+DEFECTS_BY_ROLE = {
+    "member": [skip_verification_on_read, download_directly_into_cache, never_expire_lease],
+    "replica": [convict_without_mismatch, never_convict, download_directly_into_cache],
+    "gateway": [acknowledge_before_commit, commit_twice, alter_streamed_tokens],
+}
+
+if "shardex.cli.node_main" in sys.orig_argv:
+    directory = sys.orig_argv[sys.orig_argv.index("shardex.cli.node_main") + 1]
+    for defect in DEFECTS_BY_ROLE.get(os.path.basename(directory).partition("-")[0], []):
+        if defect.__name__ in os.environ["SHARDEX_TEST_DEFECTS"].split(","):
+            defect()

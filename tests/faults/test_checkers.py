@@ -1,0 +1,116 @@
+"""Each rule of each checker, on a history that is correct but for one event."""
+
+import pytest
+from msgspec.structs import replace
+
+from shardex.errors import InvalidInputError
+from shardex.ledger.views import JobState, JobView
+from shardex.model.job import Sampling
+from shardex.model.reference import ReferenceModel
+from shardex.model.standin import write_standin
+from shardex.testing.faults import history as events
+from shardex.testing.faults.checkers import MIN_COMPLETED_COUNT, run_checkers
+from shardex.testing.faults.history import FaultKind, History, MemberAccount, create_history, read_history
+from shardex.testing.faults.report import create_report
+from shardex.testing.faults.schedule import NODE_ROLES, ROLES_BY_KIND, create_schedule
+from shardex.testing.workloads import Arrival, create_prompt
+from shardex.trust.identity import Role
+
+ARRIVAL = Arrival(0.0, 0, prompt_tokens=3, output_tokens=2, seed=1)
+JOB = JobView("honest", 0, 4, JobState.PENDING)
+TOTAL_CREDIT = MIN_COMPLETED_COUNT * JOB.credit
+HONEST = MemberAccount("honest", "active", MIN_COMPLETED_COUNT, TOTAL_CREDIT, 0, 0)
+CHEATER = MemberAccount("cheater", "convicted", 2000, 0, 0, 8000)
+BIT_ROT = events.Fault(FaultKind.BIT_ROT, Role.MEMBER, "other", 10.0, 11.0, file_name="rotted")
+
+
+@pytest.fixture(scope="module")
+def correct_events(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("model") / "standin"
+    write_standin(directory, "tiny", 0)
+    token_ids = ReferenceModel(directory).generate_tokens(create_prompt(ARRIVAL, 1024), 2, Sampling())
+    named_events = {
+        "model": events.Model("model", "manifest", "signer", str(directory), 1024, 1),
+        "cheater": events.Misbehavior("cheater", "skip=0.05"),
+        "tamperer": events.Misbehavior("tamperer", "tamper=0.2"),
+        "first": events.LedgerSnapshot(0.0, [], 0, 0, 0.0, []),
+        "last": events.LedgerSnapshot(200.0, [HONEST, CHEATER], TOTAL_CREDIT, 0, 0.0, []),
+        "fault": BIT_ROT,
+        "scan": events.CacheScan("other", 50.0, 5.0, 1, ["rotted"]),
+        "stopped scan": events.CacheScan("other", 50.0, None, 1, ["rotted"]),
+        "download": events.Download("manifest", 20.0, True, [], ["tamperer"]),
+        "revoked": events.Revoked(["manifest"], 100.0),
+        "probe": events.BlockProbe("honest", "manifest", 129.0, True),
+        "late probe": events.BlockProbe("honest", "manifest", 131.0, False),
+    }
+    jobs = [events.PaidJob(JOB.member_id, JOB.block_index, JOB.credit)]
+    for index in range(MIN_COMPLETED_COUNT):
+        request = events.Request("model", ARRIVAL, 0.0, 1.0, "gateway", 200, str(index), token_ids, 2.0, 2.0, jobs)
+        named_events |= {f"request {index}": request, f"lookup {index}": events.RequestLookup(str(index), [JOB])}
+    return named_events
+
+
+def list_failed_checks(event_list):
+    return [result.name for result in run_checkers(History(event_list)) if result.violations]
+
+
+def test_correct_history_passes_after_a_round_trip(correct_events, tmp_path):
+    with create_history(tmp_path / "history") as record_event:
+        for event in correct_events.values():
+            record_event(event)
+    with (tmp_path / "history").open("a") as file:
+        file.write('{"event": "Requ')
+    report = create_report(read_history([tmp_path / "history"]))
+    assert report.is_passed and all(check.observation_count for check in report.checks)
+    assert report.last_use_after_revocation_s == 29.0
+
+
+@pytest.mark.parametrize(
+    ("check_name", "event_name", "changes"),
+    [
+        ("P1", "scan", {"invalid_names": ["downloaded"]}),
+        ("P1", "download", {"banned_ids": ["honest"]}),
+        ("P1", "download", {"invalid_names": ["downloaded"]}),
+        ("P2", "stopped scan", {"invalid_names": ["partial"]}),
+        ("P2", "scan", {"process_started_at_s": 15.0}),
+        ("P3", "late probe", {"is_served": True}),
+        ("P3", "request 0", {"last_token_at_s": 131.0}),
+        ("P4", "last", {"members": [HONEST, CHEATER, replace(CHEATER, id="another honest member")]}),
+        ("P4", "last", {"members": [HONEST, replace(CHEATER, job_count=2001)]}),
+        ("P5", "lookup 0", {"jobs": None}),
+        ("P5", "lookup 0", {"jobs": [JOB, JOB]}),
+        ("P5", "lookup 0", {"jobs": [replace(JOB, state=JobState.VOIDED)]}),
+        ("P5", "lookup 0", {"jobs": [replace(JOB, state=JobState.UNVERIFIABLE)]}),
+        ("P5", "last", {"members": [replace(HONEST, pending_credit=TOTAL_CREDIT - 1)]}),
+        ("P5", "last", {"members": [replace(HONEST, pending_credit=TOTAL_CREDIT + 1)]}),
+        ("P5", "last", {"members": [HONEST, replace(CHEATER, pending_credit=1)]}),
+        ("P5", "last", {"net_spent_credit": TOTAL_CREDIT + 1}),
+        ("P5", "last", {"conservation_violations": ["the totals sum to 1"]}),
+        ("P5", "last", {"oldest_unresolved_s": 31.0}),
+        ("answers", "request 0", {"token_ids": [0, 0]}),
+        ("answers", "request 0", {"arrival": replace(ARRIVAL, output_tokens=3)}),
+        ("recovery", "request 0", {"jobs": None}),
+    ],
+)
+def test_one_wrong_event_fails_its_check(correct_events, check_name, event_name, changes):
+    changed_events = correct_events | {event_name: replace(correct_events[event_name], **changes)}
+    assert list_failed_checks(changed_events.values()) == [check_name]
+
+
+def test_unfinished_history_and_incident_fail(correct_events):
+    assert list_failed_checks(event for name, event in correct_events.items() if name != "last") == ["P5"]
+    assert list_failed_checks([*correct_events.values(), events.Incident(1.0, "member-0 exited")]) == ["recovery"]
+
+
+@pytest.mark.parametrize("line", [b'{"event": "Header", "format_version": 2}', b"{}", b"\xff"])
+def test_malformed_history_is_refused(tmp_path, line):
+    (tmp_path / "history").write_bytes(line + b"\n")
+    with pytest.raises(InvalidInputError, match="line 1"):
+        read_history([tmp_path / "history"])
+
+
+def test_schedule_depends_only_on_its_seed_and_covers_every_fault():
+    pairs = {(kind, role) for kind, roles in ROLES_BY_KIND.items() for role in roles}
+    first, repeated, other = (create_schedule(seed, len(pairs), list(FaultKind), NODE_ROLES) for seed in (1, 1, 2))
+    assert first == repeated != other
+    assert {(fault.kind, fault.role) for fault in first} == pairs
