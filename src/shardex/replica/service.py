@@ -25,7 +25,7 @@ async def run_replica(node: Node) -> None:
         judge = Judge(node, queue)
         node.endpoint.on_request(ReplicateModel, seeder.answer_publisher, Role.PUBLISHER)
         node.endpoint.on_request(JudgeJobs, judge.answer_jobs, Role.GATEWAY)
-        node.endpoint.on_request(JudgeProbe, judge.answer_probe, Role.COORDINATOR, Role.GATEWAY)
+        node.endpoint.on_request(JudgeProbe, judge.answer_probe, Role.COORDINATOR)
         ChunkAuditor(node)
         serve_archive(node.endpoint, node.data_directory)
         node.metrics.add("judged_jobs_total", "Jobs and probes replayed.", lambda: queue.judged_count)

@@ -1,0 +1,149 @@
+"""Publishing and fetching, against a running co-op."""
+
+import json
+import os
+import signal
+from pathlib import Path
+
+import pytest
+from msgspec.structs import replace
+
+from shardex.cluster.client import open_client_node, open_publisher_node
+from shardex.errors import NotFoundError, OverloadedError, UnauthorizedError, UnavailableError, VerificationError
+from shardex.manifest.schema import CHUNK_SIZE_BYTES
+from shardex.manifest.signing import sign_manifest
+from shardex.model.packing import PackingOptions
+from shardex.model.standin import write_standin
+from shardex.node import publishing
+from shardex.node.config import update_config
+from shardex.node.export import export_model
+from shardex.node.loading import read_file
+from shardex.node.publishing import publish_model
+from shardex.node.replication import ListReplicas, ReplicateModel
+from shardex.trust.identity import Identity, Role
+from tests.support import run_shardex, wait_until
+
+
+@pytest.fixture
+def model_directory(tmp_path):
+    write_standin(tmp_path / "source", "small", 7)
+    return tmp_path / "source"
+
+
+@pytest.mark.parametrize(("dtype", "is_tied"), [("bfloat16", True), ("float16", False)])
+def test_fetched_model_equals_the_published_one_in_transformers(
+    shared_cluster, model_directory, tmp_path, dtype, is_tied
+):
+    torch = pytest.importorskip("torch")
+    transformers = pytest.importorskip("transformers")
+    config = transformers.AutoConfig.from_pretrained(
+        model_directory, tie_word_embeddings=is_tied, num_key_value_heads=2
+    )
+    (model_directory / "model.safetensors").unlink()
+    transformers.AutoModelForCausalLM.from_config(config, dtype=getattr(torch, dtype)).save_pretrained(
+        model_directory, max_shard_size="4MB"
+    )
+    assert len(list(model_directory.glob("*.safetensors"))) > 1
+    options = ["--cluster", shared_cluster.cluster_path, "--json"]
+
+    published = json.loads(run_shardex("publish", model_directory, "--name", dtype, "--blocks", 5, *options))
+    fetched = json.loads(run_shardex("fetch", dtype, "--output-dir", tmp_path / "copy", *options))
+
+    assert fetched == published
+    assert fetched["block_count"] == 5
+    assert sorted(os.listdir(tmp_path)) == ["copy", "source"]
+    expected, actual = (
+        transformers.AutoModelForCausalLM.from_pretrained(path).state_dict()
+        for path in (model_directory, tmp_path / "copy")
+    )
+    torch.testing.assert_close(actual, expected, rtol=0, atol=0)
+    assert transformers.AutoTokenizer.from_pretrained(tmp_path / "copy").chat_template
+    assert json.loads(run_shardex("publish", tmp_path / "copy", "--name", dtype, "--blocks", 5, *options)) == published
+
+
+def test_fetch_names_the_cause_and_changes_no_file(shared_cluster, tmp_path):
+    options = ["--output-dir", tmp_path, "--cluster", shared_cluster.cluster_path]
+    (tmp_path / "notes.txt").write_text("kept")
+    assert "not an empty directory" in run_shardex("fetch", "standin-0", *options, expected_status=1)
+    assert "'absent' is not published" in run_shardex("fetch", "absent", *options, expected_status=1)
+    assert os.listdir(tmp_path) == ["notes.txt"]
+
+
+async def test_shards_that_rot_before_a_load_are_fetched_again(shared_cluster, model_directory):
+    async with open_publisher_node(shared_cluster.cluster_path) as node:
+        manifest = await publish_model(
+            node, model_directory, "rot", PackingOptions(shard_size_bytes=2 * CHUNK_SIZE_BYTES)
+        )
+    file = manifest.content.blocks[0].file
+    async with open_client_node(shared_cluster.cluster_path) as node:
+        expected = bytes(await read_file(node, manifest, file))
+        paths = list((node.data_directory / "cache").iterdir())
+        assert len(paths) == 4
+        for path in paths:
+            path.write_bytes(bytes(path.stat().st_size))
+        assert await read_file(node, manifest, file) == expected
+
+
+async def test_source_edited_during_the_upload_is_not_published(shared_cluster, model_directory):
+    def edit_source(phase, completed_bytes, total_bytes):
+        if phase == "hashing" and completed_bytes == total_bytes:
+            with (model_directory / "model.safetensors").open("r+b") as file:
+                file.seek(-8, os.SEEK_END)
+                file.write(bytes(8))
+
+    async with open_publisher_node(shared_cluster.cluster_path) as node:
+        with pytest.raises(VerificationError, match="changed while"):
+            await publish_model(node, model_directory, "edited", on_progress=edit_source)
+        with pytest.raises(NotFoundError):
+            await node.resolve_model("edited")
+
+
+async def test_model_outlives_its_publisher_and_one_of_three_replicas(start_cluster, model_directory, tmp_path):
+    cluster = await start_cluster(standin_count=0, member_count=0, replica_count=3)
+    async with open_publisher_node(cluster.cluster_path) as node:
+        manifest = await publish_model(node, model_directory, "model")
+    replicas = cluster.list_nodes(Role.REPLICA)
+    cached_names = [path.name for replica in replicas for path in (Path(replica.data_dir) / "cache").iterdir()]
+    copy_counts = [sum(file.shards[0].root in name for name in cached_names) for file in manifest.content.files]
+    assert copy_counts == [2] * 6 + [3] * 3
+
+    os.kill(replicas[0].pid, signal.SIGKILL)
+    await cluster.restart_node(replicas[1])
+    async with open_client_node(cluster.cluster_path) as node:
+        await export_model(node, manifest, tmp_path / "copy")
+    assert (tmp_path / "copy/tokenizer.json").read_bytes() == (model_directory / "tokenizer.json").read_bytes()
+
+    # A publisher does not wait for a dead replica, which catches up when it returns.
+    write_standin(model_directory, "tiny", 4)
+    async with open_publisher_node(cluster.cluster_path) as node:
+        manifest = await publish_model(node, model_directory, "model")
+    await cluster.restart_node(replicas[0])
+    root = manifest.content.metadata_files[0].shards[0].root
+    await wait_until(lambda: list((Path(replicas[0].data_dir) / "cache").glob(f"{root}*")))
+
+
+async def test_name_is_not_registered_unless_a_replica_holds_the_model(start_cluster, model_directory, monkeypatch):
+    cluster = await start_cluster(standin_count=0, member_count=0)
+    (replica,) = cluster.list_nodes(Role.REPLICA)
+    update_config(Path(replica.data_dir), Role.REPLICA, {"max_disk_bytes": 10 << 20})
+    await cluster.restart_node(replica)
+    async with open_publisher_node(cluster.cluster_path) as node:
+        with pytest.raises(OverloadedError, match="quota_bytes"):
+            await publish_model(node, model_directory, "model")
+        await cluster.stop_node(replica)
+        monkeypatch.setattr(publishing, "STALL_TIMEOUT_S", 0.5)
+        with pytest.raises(UnavailableError, match="reachable_replica_count=0"):
+            await publish_model(node, model_directory, "model")
+    await cluster.registry.refresh()
+    assert not cluster.registry.models.rows
+
+
+async def test_replica_refuses_a_manifest_of_a_signer_that_is_not_enrolled(shared_cluster):
+    stranger = Identity.generate()
+    async with open_publisher_node(shared_cluster.cluster_path) as node:
+        content = (await node.resolve_model("standin-0")).content
+        signed = sign_manifest(replace(content, signer_id=stranger.node_id), stranger).signed
+        (address,) = await node.call_coordinator(ListReplicas())
+        connection = await node.endpoint.connect(address.host, address.port)
+        with pytest.raises(UnauthorizedError, match=stranger.node_id):
+            await connection.call(ReplicateModel(signed), 30)
