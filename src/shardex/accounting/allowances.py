@@ -166,7 +166,8 @@ class Allowances:
         self._low_account_ids[reservation.account_id] = None
         self._on_demand()
         try:
-            await asyncio.wait_for(waiter.future, RESERVATION_TIMEOUT_S)
+            async with asyncio.timeout(RESERVATION_TIMEOUT_S):
+                await waiter.future
         except (TimeoutError, asyncio.CancelledError) as error:
             self.release(reservation)  # It may have been admitted in the same iteration of the event loop.
             if isinstance(error, asyncio.CancelledError):

@@ -1,0 +1,157 @@
+import asyncio
+import collections
+import shutil
+
+import pytest
+
+from shardex.accounting import layout
+from shardex.accounting.archiver import HOST_REPLACEMENT_TIMEOUT_S
+from shardex.accounting.operations import grant_credit
+from shardex.accounting.revisions import pin_revisions
+from shardex.errors import NotFoundError, UnavailableError
+from shardex.ledger.accounts import SETTLEMENT_JOB_COUNT
+from shardex.ledger.records import Disposition, Outcome
+from shardex.store.interface import Selector
+from tests.accounting.simulation import MemoryStore, simulate
+from tests.ledger.builders import create_job, create_resolution
+
+
+async def archive_requests(cooperative, request_count=5, **options):
+    """Commit requests that each end up in their own segment."""
+    await grant_credit(cooperative.store, "requester", 10**6)
+    cooperative.start_coordinator(**options)
+    gateway = await cooperative.start_gateway("gateway")
+    request_ids = []
+    for _ in range(request_count):
+        request_ids.append(await gateway.commit_request([create_job("member"), create_job("other")]))
+        await asyncio.sleep(11)
+    return request_ids
+
+
+def count_copies(hosts):
+    return set(collections.Counter(path.name for host in hosts for path in host.directory.glob("*")).values())
+
+
+async def assert_requests_pending(cooperative, request_ids):
+    for request_id in request_ids:
+        assert await cooperative.get_job_states(request_id) == ["pending", "pending"]
+
+
+@simulate
+async def test_history_survives_the_loss_of_each_disk_in_turn(cooperative):
+    request_ids = await archive_requests(cooperative)
+    assert cooperative.memory.count_keys(layout.BATCH_PREFIX) == 0
+    for host in cooperative.hosts.values():
+        shutil.rmtree(host.directory, ignore_errors=True)
+        await assert_requests_pending(cooperative, request_ids)
+        await asyncio.sleep(20)
+        assert count_copies(cooperative.hosts.values()) == {2}
+
+
+@simulate
+async def test_corrupt_copies_are_found_and_replaced(cooperative):
+    request_ids = await archive_requests(cooperative)
+    for host in cooperative.hosts.values():
+        for path in host.directory.glob("*"):
+            path.write_bytes(path.read_bytes()[:-1] + b"?")
+        await asyncio.sleep(1500)
+        assert not any(path.read_bytes().endswith(b"?") for path in host.directory.glob("*"))
+    await assert_requests_pending(cooperative, request_ids)
+
+
+@simulate
+async def test_lost_host_is_replaced(cooperative):
+    await archive_requests(cooperative)
+    lost, *others = cooperative.hosts.values()
+    lost.is_down = True
+    assert count_copies(others) == {1, 2}
+    await asyncio.sleep(HOST_REPLACEMENT_TIMEOUT_S + 40)
+    assert count_copies(others) == {2}
+
+
+@simulate
+async def test_empty_disk_with_the_other_holder_down_is_not_reported_as_not_found(cooperative):
+    del cooperative.hosts["host-2"]
+    (request_id,) = await archive_requests(cooperative, 1)
+    shutil.rmtree(cooperative.hosts["host-0"].directory)
+    cooperative.hosts["host-1"].is_down = True
+    with pytest.raises(UnavailableError):
+        await cooperative.reader.get_request(request_id)
+    await cooperative.convictions.put("member", "reason")
+    await asyncio.sleep(30)
+    assert (await cooperative.reader.check_conservation()).totals["unrefunded"] == 10
+    cooperative.hosts["host-1"].is_down = False
+    await asyncio.sleep(3)
+    assert await cooperative.get_balance() == 10**6 - 10
+
+
+@simulate
+async def test_receipts_stay_in_the_store_while_only_one_host_is_up(cooperative):
+    cooperative.hosts["host-0"].is_down = cooperative.hosts["host-1"].is_down = True
+    request_ids = await archive_requests(cooperative)
+    cooperative.hosts["host-2"].is_down = True
+    await assert_requests_pending(cooperative, request_ids)
+    cooperative.hosts["host-0"].is_down = cooperative.hosts["host-1"].is_down = False
+    await asyncio.sleep(10)
+    assert cooperative.memory.count_keys(layout.BATCH_PREFIX) == 0
+
+
+@simulate
+async def test_tainted_requests_span_the_archive_and_the_log(cooperative):
+    request_ids = await archive_requests(cooperative)
+    gateway = await cooperative.start_gateway("second")
+    request_ids.append(await gateway.commit_request([create_job("member")]))
+    await gateway.commit_request([create_job("other")])
+    await gateway.commit_request([create_job("member")], "treasury", is_screen=True)
+    assert await cooperative.reader.list_tainted_requests("member") == []
+    await cooperative.convictions.put("member", "reason")
+    for limit in (3, 100):
+        tainted_requests = await cooperative.reader.list_tainted_requests("member", limit)
+        assert [request.request_id for request in tainted_requests] == request_ids[::-1][:limit]
+
+
+@simulate
+async def test_history_expires_but_credit_does_not(cooperative):
+    (request_id,) = await archive_requests(cooperative, 1, retention_s=100)
+    await asyncio.sleep(60)
+    await assert_requests_pending(cooperative, [request_id])
+    await asyncio.sleep(60)
+    with pytest.raises(NotFoundError):
+        await cooperative.reader.get_request(request_id)
+    assert count_copies(cooperative.hosts.values()) == set()
+    assert cooperative.memory.count_keys(layout.CATALOG_PREFIX) == 0
+    assert (await cooperative.reader.list_members())["member"].pending_credit == 10
+
+
+async def restore_store(cooperative):
+    """Stop every node, and copy a backup into a new store, whose revisions start again."""
+    for node in cooperative.nodes:
+        node.task.cancel()
+    values = pin_revisions(await cooperative.store.read(Selector("", is_prefix=True)))
+    cooperative.memory = MemoryStore()
+    cooperative.memory.apply_transaction({}, values, ())
+    cooperative.connect_operator()
+    return await cooperative.start_gateway("gateway")
+
+
+@simulate
+async def test_job_states_and_refunds_survive_repeated_restores(cooperative):
+    (archived_id,) = await archive_requests(cooperative, 1)
+    gateway = await restore_store(cooperative)
+    drawn_jobs = [create_job("member", disposition=Disposition.REPLICA) for _ in range(2)]
+    first_id = await gateway.commit_request([create_job("member") for _ in range(10)])
+    drawn_id = await gateway.commit_request([*drawn_jobs, *(create_job("member") for _ in range(2000))])
+    gateway.writer.resolve(create_resolution(drawn_jobs[0], Outcome.UNVERIFIABLE))
+    await asyncio.sleep(1)
+    gateway = await restore_store(cooperative)
+    cooperative.start_coordinator()
+    gateway.writer.resolve(create_resolution(drawn_jobs[1], Outcome.PASSED))
+    last_id = await gateway.commit_request([create_job("member") for _ in range(SETTLEMENT_JOB_COUNT)])
+    await asyncio.sleep(2)
+    await cooperative.convictions.put("member", "reason")
+    await asyncio.sleep(2)
+    assert await cooperative.get_job_states(archived_id) == ["settled", "pending"]
+    assert set(await cooperative.get_job_states(first_id)) == {"settled"}
+    assert (await cooperative.get_job_states(drawn_id))[:2] == ["unverifiable", "settled"]
+    assert set(await cooperative.get_job_states(last_id)) == {"voided"}
+    assert await cooperative.get_balance() == 10**6 - 10 * (2 + 10 + 2001)

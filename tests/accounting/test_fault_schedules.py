@@ -1,0 +1,236 @@
+"""Random traffic under random faults, compared with balances computed from the clients' own records."""
+
+import asyncio
+import collections
+import contextlib
+import os
+import shutil
+import time
+
+import pytest
+
+from shardex.accounting import layout
+from shardex.accounting.appender import LogAppender
+from shardex.accounting.checkpoint import CHECKPOINT_SELECTORS, decode_books
+from shardex.accounting.operations import grant_credit, lift_supervision
+from shardex.errors import InsufficientCreditError, NotFoundError, UnavailableError
+from shardex.ledger import accounts
+from shardex.ledger.batch import get_job_check_id
+from shardex.ledger.records import TREASURY_ACCOUNT_ID, Disposition, Outcome, RequestRecord
+from tests.accounting.simulation import StoreClient, run_simulation
+from tests.ledger.builders import create_job, create_resolution
+
+SEED_COUNT = int(os.environ.get("SHARDEX_LEDGER_SEED_COUNT", "5"))
+FAULT_COUNT = 30
+MEMBER_IDS = [f"member-{index}" for index in range(8)]
+GRANTS = {"large": 10**7, "medium": 20_000, "small": 300}
+DISPOSITION_WEIGHTS = {
+    Disposition.UNDRAWN: 800,
+    Disposition.REPLICA: 190,
+    Disposition.UNVERIFIABLE: 9,
+    Disposition.FAULTED: 1,
+}
+
+
+class Scenario:
+    def __init__(self, cooperative):
+        self.cooperative = cooperative
+        self.generator = cooperative.generator
+        self.records = []
+        self.acknowledged_ids = set()
+        self.outcomes = {}  # A check has the same outcome whichever gateway runs it.
+        self.gateways = []
+
+    async def run_schedule(self):
+        for account_id, credit in GRANTS.items():
+            await grant_credit(self.cooperative.store, account_id, credit)
+        self.gateways = [await self.cooperative.start_gateway(f"gateway-{index}", index // 2) for index in range(3)]
+        self.coordinators = [self.cooperative.start_coordinator(f"coordinator-{index}") for index in range(2)]
+        checker = asyncio.create_task(self.run_checks())
+        clients = [asyncio.create_task(self.run_client()) for _ in range(12)]
+        faults = [self.kill_gateway, self.kill_coordinator, self.partition_nodes, self.pause_node]
+        faults += [self.inject_timeouts, self.fail_host]
+        for index in range(FAULT_COUNT):
+            await self.generator.choice(faults)(self.generator.choice([0.5, 3.0, 7.0, 14.0]))
+            await lift_supervision(self.cooperative.store, self.generator.choice(MEMBER_IDS))
+            if index == FAULT_COUNT // 2:
+                await self.cooperative.convictions.put(MEMBER_IDS[1], "tampered with a chunk")
+            assert (await self.cooperative.reader.check_conservation()).violations == []
+        for task in clients:
+            assert task.cancel(), task.exception()
+        await asyncio.sleep(60)
+        assert checker.cancel(), checker.exception()
+        await self.check_history()
+
+    async def run_client(self):
+        while True:
+            await asyncio.sleep(self.generator.expovariate(1.0))
+            with contextlib.suppress(InsufficientCreditError, UnavailableError, TimeoutError):
+                async with asyncio.timeout(15):
+                    await self.run_request(self.generator.choice(self.gateways))
+
+    async def run_request(self, gateway):
+        account_id = self.generator.choice(["large", "large", *GRANTS, MEMBER_IDS[2], TREASURY_ACCOUNT_ID])
+        request_id = gateway.writer.create_request_id()
+        reservation = await gateway.writer.reserve(account_id, 40)
+        try:
+            await asyncio.sleep(self.generator.expovariate(5.0))
+            dispositions = self.generator.choices(list(DISPOSITION_WEIGHTS), DISPOSITION_WEIGHTS.values(), k=4)
+            jobs = [
+                create_job(self.generator.choice(MEMBER_IDS), self.generator.randrange(15), each)
+                for each in dispositions
+            ]
+            record = RequestRecord(request_id, account_id, time.time(), jobs, fee=self.generator.choice([0, 0, 3]))
+            self.records.append(record)
+            # The checks must start even if the client gives up, as they do in a gateway.
+            await asyncio.shield(asyncio.create_task(self.commit_record(gateway, record, reservation)))
+        finally:
+            gateway.writer.release(reservation)
+
+    async def commit_record(self, gateway, record, reservation):
+        with contextlib.suppress(UnavailableError):
+            await gateway.writer.commit(record, reservation)
+            self.acknowledged_ids.add(record.request_id)
+            gateway.open_jobs.extend(job for job in record.jobs if job.disposition.opens_check)
+
+    async def run_checks(self):
+        while True:
+            await asyncio.sleep(0.5)
+            for gateway in self.gateways:
+                for job in [job for job in gateway.open_jobs if self.generator.random() < 0.3]:
+                    outcome = self.outcomes.setdefault(get_job_check_id(job), self.draw_outcome(job))
+                    if outcome is Outcome.CONVICTED:
+                        await self.cooperative.convictions.insert(MEMBER_IDS[0], "skipped work")
+                    if job in gateway.open_jobs:
+                        gateway.open_jobs.remove(job)
+                        gateway.writer.resolve(create_resolution(job, outcome))
+
+    def draw_outcome(self, job):
+        is_cheating = job.signed_receipt.receipt.member_id == MEMBER_IDS[0] and len(self.outcomes) > 400
+        weights = [90, 30 * is_cheating, 2, 5]
+        return self.generator.choices(list(Outcome), weights)[0]
+
+    async def kill_gateway(self, duration_s):
+        index = self.generator.randrange(len(self.gateways))
+        self.gateways[index].task.cancel()
+        await asyncio.sleep(duration_s)
+        self.gateways[index] = await self.cooperative.start_gateway(f"gateway-{index}", index // 2)
+
+    async def kill_coordinator(self, duration_s):
+        index = self.generator.randrange(len(self.coordinators))
+        self.coordinators[index].task.cancel()
+        await asyncio.sleep(duration_s)
+        self.coordinators[index] = self.cooperative.start_coordinator(f"coordinator-{index}")
+
+    async def partition_nodes(self, duration_s):
+        nodes = self.generator.sample([*self.gateways, *self.coordinators], self.generator.choice([1, 1, 2, 5]))
+        for node in nodes:
+            node.store.is_partitioned = True
+        await asyncio.sleep(duration_s)
+        for node in nodes:
+            node.store.is_partitioned = False
+
+    async def pause_node(self, duration_s):
+        nodes = self.generator.choice([self.coordinators, [self.generator.choice(self.gateways)]])
+        for node in nodes:
+            node.store.write_delay_s = 2 * duration_s
+        await asyncio.sleep(1)
+        for node in nodes:
+            node.store.write_delay_s = 0.0
+        await asyncio.sleep(duration_s)
+
+    async def inject_timeouts(self, duration_s):
+        for node in (*self.gateways, *self.coordinators):
+            node.store.timeout_probability = self.generator.choice([0.05, 0.3, 0.6])
+        await asyncio.sleep(duration_s)
+        for node in (*self.gateways, *self.coordinators):
+            node.store.timeout_probability = 0.02
+
+    async def fail_host(self, duration_s):
+        host = self.generator.choice(list(self.cooperative.hosts.values()))
+        host.is_down = True
+        if host is self.cooperative.hosts["host-0"]:
+            shutil.rmtree(host.directory, ignore_errors=True)
+        await asyncio.sleep(duration_s)
+        host.is_down = False
+
+    async def check_history(self):
+        reader = self.cooperative.reader
+        balances, pending_credit = collections.Counter(GRANTS), collections.Counter()
+        state_counts = collections.Counter()
+        for record in self.records:
+            try:
+                states = await self.cooperative.get_job_states(record.request_id)
+            except NotFoundError:
+                assert record.request_id not in self.acknowledged_ids, "an acknowledged request is lost"
+                continue
+            state_counts.update(states)
+            balances[record.account_id] -= record.fee
+            for job_index, (job, state) in enumerate(zip(record.jobs, states, strict=True)):
+                self.check_job_state(job, state)
+                if state in ("pending", "settled"):
+                    balances[record.get_payer_id(job_index)] -= job.credit
+                    (balances if state == "settled" else pending_credit)[job.signed_receipt.receipt.member_id] += (
+                        job.credit
+                    )
+        for view in await reader.list_balances():
+            if view.account_id != TREASURY_ACCOUNT_ID:
+                assert (view.balance, view.pending_credit) == (
+                    balances[view.account_id],
+                    pending_credit[view.account_id],
+                )
+                assert view.balance >= 0
+        assert (await reader.get_audit_totals()).job_count == state_counts.total()
+        assert len(state_counts) == 4 and min(state_counts.values()) >= 10, "the run had too little traffic"
+        await self.check_nothing_remains_open()
+
+    def check_job_state(self, job, state):
+        outcome = self.outcomes[get_job_check_id(job)] if job.disposition.opens_check else None
+        assert (state == "unverifiable") == (not job.disposition.is_paid or outcome is Outcome.UNVERIFIABLE)
+        assert state == "voided" or outcome is not Outcome.CONVICTED
+        assert state != "voided" or job.signed_receipt.receipt.member_id in self.cooperative.convictions.rows
+
+    async def check_nothing_remains_open(self):
+        totals = (await self.cooperative.reader.check_conservation()).totals
+        assert totals["allowances"] == totals["unrefunded"] == 0
+        books = decode_books(await self.cooperative.store.read(*CHECKPOINT_SELECTORS))
+        assert not any(tranche.open_check_count for member in books.members.values() for tranche in member.tranches)
+        assert self.cooperative.memory.count_keys(layout.BATCH_PREFIX) == 0
+
+
+@pytest.fixture
+def run_scenario(tmp_path, monkeypatch, caplog):
+    caplog.set_level("ERROR")
+    monkeypatch.setattr(accounts, "SETTLEMENT_JOB_COUNT", 60)
+    monkeypatch.setattr(accounts, "SUPERVISION_JOB_COUNT", 30)
+    return lambda seed: run_simulation(lambda each: Scenario(each).run_schedule(), tmp_path, monkeypatch, seed, 600)
+
+
+@pytest.mark.parametrize("seed", range(SEED_COUNT))
+def test_credit_matches_the_clients_records_under_faults(run_scenario, seed):
+    run_scenario(seed)
+
+
+@pytest.mark.parametrize("ignored_prefix", [layout.HEAD_PREFIX, layout.FUNDING_PREFIX, layout.SUMMARY_KEY])
+def test_checker_detects_a_build_without_one_kind_of_condition(run_scenario, monkeypatch, ignored_prefix):
+    transact = StoreClient.transact
+
+    async def transact_unconditionally(client, conditions, puts, deletes=()):
+        conditions = {key: revision for key, revision in conditions.items() if not key.startswith(ignored_prefix)}
+        return await transact(client, conditions, puts, deletes)
+
+    monkeypatch.setattr(StoreClient, "transact", transact_unconditionally)
+    with pytest.raises((AssertionError, UnavailableError)):
+        run_scenario(0)
+
+
+def test_checker_detects_a_build_that_repeats_a_timed_out_write(run_scenario, monkeypatch):
+    interpret_conflict = LogAppender._interpret_conflict
+
+    def assume_not_applied(appender, entry, head):
+        if interpret_conflict(appender, entry, head):
+            appender.head, appender.head_revision = head, entry.revision
+
+    monkeypatch.setattr(LogAppender, "_interpret_conflict", assume_not_applied)
+    with pytest.raises(AssertionError):
+        run_scenario(0)

@@ -1,0 +1,231 @@
+import asyncio
+import functools
+import time
+
+import pytest
+
+from shardex.accounting import layout
+from shardex.accounting.adoption import ADOPTION_TIMEOUT_S, FOREIGN_ADOPTION_TIMEOUT_S, MAX_ADOPTED_CHECK_COUNT
+from shardex.accounting.operations import grant_credit, lift_supervision
+from shardex.errors import FencedError, InsufficientCreditError, InvalidInputError, NotFoundError, UnavailableError
+from shardex.ledger.accounts import SETTLEMENT_JOB_COUNT
+from shardex.ledger.records import TREASURY_ACCOUNT_ID, Disposition, Outcome, RequestRecord
+from shardex.tasks import retry_until_available
+from tests.accounting.simulation import simulate
+from tests.ledger.builders import create_job, create_resolution
+
+
+async def start_gateways(cooperative, gateway_count, credit=10**9):
+    await grant_credit(cooperative.store, "requester", credit)
+    cooperative.start_coordinator()
+    return [await cooperative.start_gateway(f"gateway-{index}") for index in range(gateway_count)]
+
+
+def create_drawn_job(member_id="member"):
+    return create_job(member_id, disposition=Disposition.REPLICA)
+
+
+@simulate
+async def test_commit_is_visible_at_once_without_a_settler(cooperative):
+    await grant_credit(cooperative.store, "requester", 100)
+    gateway = await cooperative.start_gateway("gateway")
+    jobs = [create_job("first"), create_job("second", disposition=Disposition.UNVERIFIABLE)]
+    request_id = await gateway.commit_request(jobs)
+    assert await cooperative.get_job_states(f"cmpl-{request_id}") == ["pending", "unverifiable"]
+    assert (await cooperative.reader.list_members())["first"].pending_credit == 10
+    assert await cooperative.get_balance() == 90
+    await cooperative.convictions.put("first", "reason")
+    assert await cooperative.get_job_states(request_id) == ["voided", "unverifiable"]
+    assert (await cooperative.reader.get_request(request_id)).tainted
+    assert (await cooperative.reader.list_members())["first"].pending_credit == 0
+    with pytest.raises(NotFoundError):
+        await cooperative.reader.get_request(gateway.writer.create_request_id())
+
+
+@simulate
+async def test_sequential_commits_do_not_wait_and_concurrent_ones_share_batches(cooperative):
+    (gateway,) = await start_gateways(cooperative, 1)
+    await gateway.commit_request([create_job("member")])
+    started_at_s = time.time()
+    for _ in range(100):
+        await gateway.commit_request([create_job("member")])
+    assert time.time() - started_at_s < 100 * 0.011  # Virtual time: one store call takes at most 0.01 s.
+
+    async def run_request(delay_s):
+        await asyncio.sleep(delay_s)
+        reservation = await gateway.writer.reserve("requester", 10)
+        await asyncio.sleep(0.1)
+        record = RequestRecord(gateway.writer.create_request_id(), "requester", time.time(), [create_job("member")])
+        await gateway.writer.commit(record, reservation)
+
+    batch_count = cooperative.memory.count_keys(layout.BATCH_PREFIX)
+    await asyncio.gather(*(run_request(index / 1000) for index in range(2000)))
+    assert 20 < cooperative.memory.count_keys(layout.BATCH_PREFIX) - batch_count <= 42
+
+
+@simulate
+async def test_concurrent_requests_on_several_gateways_cannot_overdraw(cooperative):
+    gateways = await start_gateways(cooperative, 4, credit=1005)
+    requests = [gateway.commit_request([create_job("member")]) for gateway in gateways for _ in range(50)]
+    results = await asyncio.gather(*requests, return_exceptions=True)
+    assert sum(isinstance(result, str) for result in results) == 100
+    assert sum(isinstance(result, InsufficientCreditError) for result in results) == 100
+    assert await cooperative.get_balance() == 5
+
+
+@simulate
+async def test_whole_balance_can_be_spent_while_another_gateway_holds_an_allowance(cooperative):
+    first, second = await start_gateways(cooperative, 2, credit=100_000)
+    await first.commit_request([create_job("member", 10)], max_credit=500)
+    await second.commit_request([create_job("member", 99_990)])
+    with pytest.raises(InsufficientCreditError, match="account_id=requester has 0"):
+        await first.writer.reserve("requester", 1)
+    await grant_credit(cooperative.store, "requester", 1)
+    await first.commit_request([create_job("member", 1)])
+
+
+@simulate
+async def test_treasury_pays_a_cost_above_the_balance_and_gets_its_refund(cooperative):
+    (gateway,) = await start_gateways(cooperative, 1, credit=15)
+    await gateway.commit_request([create_job("member"), create_job("member")], max_credit=15, fee=9)
+    assert (await cooperative.get_balance(), await cooperative.get_balance(TREASURY_ACCOUNT_ID)) == (0, -20)
+    await cooperative.convictions.put("member", "reason")
+    await asyncio.sleep(3)
+    assert (await cooperative.get_balance(), await cooperative.get_balance(TREASURY_ACCOUNT_ID)) == (10, -10)
+
+
+@simulate
+async def test_member_spends_settled_credit_but_not_pending_credit(cooperative):
+    (gateway,) = await start_gateways(cooperative, 1)
+    request_id = await gateway.commit_request([create_job("member") for _ in range(10)])
+    await asyncio.sleep(1)
+    with pytest.raises(InsufficientCreditError):
+        await gateway.writer.reserve("member", 1)
+    await gateway.commit_request([create_job("member") for _ in range(SETTLEMENT_JOB_COUNT)])
+    await asyncio.sleep(1)
+    assert set(await cooperative.get_job_states(request_id)) == {"settled"}
+    await gateway.commit_request([create_job("other", 100)], "member")
+    with pytest.raises(InsufficientCreditError):
+        await gateway.writer.reserve("member", 1)
+
+
+@simulate
+async def test_supervision_reaches_every_gateway_and_can_be_lifted(cooperative):
+    first, second = await start_gateways(cooperative, 2)
+    await first.commit_request([create_job("member", disposition=Disposition.FAULTED)])
+    assert first.writer.supervised_member_ids == {"member"}
+    await asyncio.sleep(1.1)
+    assert first.writer.supervised_member_ids == second.writer.supervised_member_ids == {"member"}
+    await lift_supervision(cooperative.store, "member")
+    await asyncio.sleep(1.1)
+    assert first.writer.supervised_member_ids == second.writer.supervised_member_ids == set()
+
+
+@simulate
+async def test_paused_gateway_is_adopted_once_and_fenced_when_it_wakes(cooperative):
+    paused, *others = await start_gateways(cooperative, 4, credit=10_000)
+    jobs = [create_drawn_job(), create_drawn_job()]
+    await paused.commit_request(jobs)
+    paused.writer.resolve(create_resolution(jobs[0], Outcome.PASSED))
+    reservation = await paused.writer.reserve("requester", 5000)
+    await asyncio.sleep(1)
+    paused.store.is_partitioned = True
+    await asyncio.sleep(ADOPTION_TIMEOUT_S + 2)
+    assert [job for gateway in others for job in gateway.open_jobs] == jobs[1:]
+    await others[0].commit_request([create_job("member", 9980)])  # The allowance has returned.
+
+    paused.writer.resolve(create_resolution(jobs[1], Outcome.UNVERIFIABLE))
+    record = RequestRecord(paused.writer.create_request_id(), "requester", time.time(), [create_job("member")])
+    paused.store.is_partitioned = False
+    with pytest.raises(FencedError):
+        await paused.writer.commit(record, reservation)
+    await paused.commit_request([create_job("member")], TREASURY_ACCOUNT_ID)
+    assert (paused.fenced_count, paused.open_jobs, await cooperative.get_balance()) == (1, [], 0)
+
+
+@simulate
+async def test_store_outage_fences_no_gateway(cooperative):
+    gateways = await start_gateways(cooperative, 4)
+    await gateways[0].commit_request([create_job("member")])
+    for gateway in gateways:
+        gateway.store.is_partitioned = True
+    commit = asyncio.create_task(gateways[0].commit_request([create_job("member")]))
+    with pytest.raises(UnavailableError):
+        await gateways[1].writer.reserve("requester", 1)
+    await asyncio.sleep(60)
+    for gateway in reversed(gateways):  # They reconnect over 3 s.
+        gateway.store.is_partitioned = False
+        await asyncio.sleep(1)
+    assert await cooperative.get_job_states(await commit) == ["pending"]
+    await asyncio.sleep(20)
+    assert [gateway.fenced_count for gateway in gateways] == [0] * 4
+
+
+@simulate
+async def test_restarted_gateway_recovers_its_open_checks_after_archiving(cooperative):
+    (gateway,) = await start_gateways(cooperative, 1)
+    job = create_drawn_job()
+    request_id = await gateway.commit_request([job])
+    await asyncio.sleep(100)
+    assert cooperative.memory.count_keys(layout.BATCH_PREFIX) <= 2  # An open check does not pin the log.
+    assert (await cooperative.reader.get_audit_totals()).oldest_unresolved_s == pytest.approx(100, abs=1)
+    gateway.task.cancel()
+    gateway = await cooperative.start_gateway(gateway.gateway_id)
+    assert gateway.open_jobs == [job]
+    for outcome in (Outcome.UNVERIFIABLE, Outcome.PASSED, Outcome.UNVERIFIABLE):
+        gateway.writer.resolve(create_resolution(job, outcome))
+        await asyncio.sleep(1)
+    assert await cooperative.get_job_states(request_id) == ["unverifiable"]
+    assert await cooperative.get_balance() == 10**9
+    assert (await cooperative.reader.get_audit_totals()).oldest_unresolved_s == 0
+
+
+@simulate
+async def test_another_cell_adopts_a_backlog_larger_than_one_transaction(cooperative):
+    (dead,) = await start_gateways(cooperative, 1)
+    adopters = [await cooperative.start_gateway(f"adopter-{index}", cell=1) for index in range(2)]
+    for _ in range(5):
+        await dead.commit_request([create_drawn_job() for _ in range(MAX_ADOPTED_CHECK_COUNT // 2 + 1)])
+    dead.task.cancel()
+    await asyncio.sleep(FOREIGN_ADOPTION_TIMEOUT_S - 1)
+    assert not any(adopter.open_jobs for adopter in adopters)
+    await asyncio.sleep(4 * FOREIGN_ADOPTION_TIMEOUT_S)
+    adopted_jobs = [job for adopter in adopters for job in adopter.open_jobs]
+    assert sorted(adopted_jobs, key=lambda job: job.signed_receipt.receipt.ticket_id) == dead.open_jobs
+
+
+@simulate
+async def test_closed_gateway_hands_over_at_once(cooperative):
+    closing, other = await start_gateways(cooperative, 2)
+    await closing.commit_request([create_drawn_job()])
+    closing.writer.count_checks(1, 2, 3)
+    await closing.writer.close()
+    await asyncio.sleep(1)
+    assert other.open_jobs == closing.open_jobs
+    totals = await cooperative.reader.get_audit_totals()
+    assert (totals.job_count, totals.replica_check_count, totals.escalation_count, totals.screen_count) == (1, 1, 2, 3)
+    assert (await cooperative.reader.check_conservation()).totals["allowances"] == 0
+
+
+@simulate
+async def test_cancelled_commit_is_still_recorded(cooperative):
+    (gateway,) = await start_gateways(cooperative, 1)
+    record = RequestRecord(gateway.writer.create_request_id(), "requester", time.time(), [create_job("member")])
+    commit = asyncio.create_task(gateway.writer.commit(record, await gateway.writer.reserve("requester", 10)))
+    await asyncio.sleep(0)
+    commit.cancel()
+    await asyncio.sleep(1)
+    assert await cooperative.get_job_states(record.request_id) == ["pending"]
+
+
+@simulate
+async def test_repeated_grant_is_applied_once_despite_timeouts(cooperative):
+    client = cooperative.create_client()
+    client.timeout_probability = 0.5
+    for index in range(100):
+        await retry_until_available(functools.partial(grant_credit, client, "a", 1, f"g{index}"))
+    await asyncio.sleep(10)
+    assert await cooperative.get_balance("a") == 100
+    for arguments in [("a", 2, "g0"), ("a", 0), ("a", 2**60), ("a/b", 1), ("", 1), (TREASURY_ACCOUNT_ID, 1)]:
+        with pytest.raises(InvalidInputError):
+            await grant_credit(cooperative.store, *arguments)
