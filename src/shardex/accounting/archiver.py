@@ -24,7 +24,6 @@ from shardex.store.interface import Selector, Store
 logger = logging.getLogger(__name__)
 
 COPY_COUNT = 2
-DEFAULT_RETENTION_S = 7 * 24 * 3600.0
 # A segment is full at either limit.
 SEGMENT_SIZE_BYTES = 8 << 20
 SEGMENT_BATCH_COUNT = 1000
@@ -37,7 +36,7 @@ MAX_DELETE_COUNT = 1000
 class Archiver:
     """Every change to the catalog is conditional on a revision, so two archivers only waste work."""
 
-    def __init__(self, store: Store, archive: ArchiveClient, retention_s: float = DEFAULT_RETENTION_S) -> None:
+    def __init__(self, store: Store, archive: ArchiveClient, retention_s: float) -> None:
         self._store = store
         self._archive = archive
         self._retention_s = retention_s

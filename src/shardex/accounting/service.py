@@ -6,7 +6,7 @@ from typing import Any
 
 from shardex.accounting.archive_client import ArchiveClient
 from shardex.accounting.archive_host import ArchiveHost
-from shardex.accounting.archiver import DEFAULT_RETENTION_S, Archiver
+from shardex.accounting.archiver import Archiver
 from shardex.accounting.history import History
 from shardex.accounting.reader import LedgerReader
 from shardex.accounting.settler import Settler
@@ -40,7 +40,7 @@ async def run_settlement(
     endpoint: Endpoint,
     node_id: str,
     data_directory: Path,
-    retention_s: float = DEFAULT_RETENTION_S,
+    retention_s: float,
 ) -> None:
     """Settle and archive whenever this coordinator is the leader, and hold archive segments, until cancelled."""
     archive = _create_archive_client(registry, endpoint, {node_id: serve_archive(endpoint, data_directory)})

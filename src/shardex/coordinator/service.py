@@ -49,11 +49,12 @@ async def run_coordinator(node: Node) -> None:
         "Blocks of a cell that have no online holder; reported by the placement leader.",
         lambda: planner.uncovered_slot_count if (planner := placement.planner) else 0,
     )
+    retention_s = node.config.receipt_retention_days * 24 * 3600
     try:
         await run_together(
             leases.run(list(node.trust.revocations.values())),
             placement.run(),
-            run_settlement(node.store, registry, endpoint, node.node_id, node.data_directory),
+            run_settlement(node.store, registry, endpoint, node.node_id, node.data_directory, retention_s),
         )
     finally:
         replicas.close()

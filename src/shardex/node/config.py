@@ -59,6 +59,9 @@ class NodeConfig(Struct, frozen=True, kw_only=True, omit_defaults=True):
     # Turn it on only where members cannot reach one another. See journal/direct-or-relayed.md.
     relay_all_edges: bool = False
 
+    # Coordinators only. Refunds need the receipts of pending credit, which settles within about a day.
+    receipt_retention_days: Annotated[float, Meta(ge=2)] = 7.0
+
     # Members only, for tests and demonstrations.
     drift: Annotated[float, Meta(ge=0.0, lt=1.0)] = 0.0
     behavior: str = ""
