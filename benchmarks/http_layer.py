@@ -5,6 +5,7 @@ Usage, from the repository's root: python -m benchmarks.http_layer [--workload N
 
 import argparse
 import asyncio
+import gc
 import os
 import tempfile
 from collections import deque
@@ -12,6 +13,7 @@ from pathlib import Path
 
 import uvloop
 
+from shardex.cli.node_main import GATEWAY_GC_THRESHOLD
 from shardex.cluster.description import ClusterDescription, NodeDescription
 from shardex.testing.load import fetch_target_models
 from shardex.testing.load_client import LoadTarget
@@ -46,8 +48,12 @@ def main() -> None:
     parser.add_argument("--rate", type=float, default=1500)
     parser.add_argument("--duration-s", type=float, default=10)
     parser.add_argument("--clients", type=int, default=1)
+    parser.add_argument("--gc-threshold", type=int, default=GATEWAY_GC_THRESHOLD)
+    arguments = parser.parse_args()
+    gc.freeze()
+    gc.set_threshold(arguments.gc_threshold)
     with tempfile.TemporaryDirectory() as directory:
-        uvloop.run(measure_cpu(Path(directory), parser.parse_args()))
+        uvloop.run(measure_cpu(Path(directory), arguments))
 
 
 if __name__ == "__main__":

@@ -29,6 +29,7 @@ if TYPE_CHECKING:
     from shardex.node.runtime import Node
 
 ORPHAN_STOP_TIMEOUT_S = 5.0
+GATEWAY_GC_THRESHOLD = 50_000  # At the default of 700, collections rescan open requests; see journal/http-layer.md.
 _THREAD_COUNT_VARIABLES = ("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_THREADS", "VECLIB_MAXIMUM_THREADS")
 
 
@@ -55,6 +56,8 @@ def run_node(
             await run_together(run_role(node), node.wait_for_failure())
 
     gc.freeze()  # Modules are never garbage, so collections need not scan them.
+    if config.role == Role.GATEWAY:
+        gc.set_threshold(GATEWAY_GC_THRESHOLD)
     run_until_signal(serve())
 
 

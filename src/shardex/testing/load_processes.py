@@ -18,6 +18,7 @@ from shardex.testing.load_client import LoadTarget, RequestResult, send_arrivals
 from shardex.testing.workloads import Arrival
 
 START_TIMEOUT_S = 300.0
+GC_THRESHOLD = 50_000  # At the default of 700, collections slow down a client that has many requests open.
 
 # Set in each client process. The clients and their parent meet at it before and after the timed interval.
 _barriers: list[Barrier] = []
@@ -83,6 +84,7 @@ def _initialize_client(barrier: Barrier) -> None:
 
 def _run_client(target: LoadTarget, arrivals: Sequence[Arrival]) -> tuple[list[RequestResult], float]:
     gc.freeze()
+    gc.set_threshold(GC_THRESHOLD)
     _barriers[0].wait()
     cpu_before_s = time.process_time()
     results = uvloop.run(send_arrivals(target, arrivals))

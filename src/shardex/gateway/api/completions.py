@@ -16,7 +16,7 @@ from shardex.gateway.api.model_routes import resolve_model
 from shardex.gateway.api.output import OutputBuffer
 from shardex.gateway.api.parameters import ChatParameters, CompletionParameters, Parameters, parse_body
 from shardex.gateway.api.prompts import PromptEncoder, check_token_ids, resolve_max_tokens
-from shardex.gateway.api.responses import STREAM_HEADERS, frame_event
+from shardex.gateway.api.responses import STREAM_HEADERS, EventStreamResponse, frame_event
 from shardex.gateway.api.tokenizer_cache import TokenizerCache
 from shardex.gateway.engine import Engine
 from shardex.gateway.request import GenerationRequest
@@ -121,7 +121,7 @@ class CompletionRoutes:
         has_changed = asyncio.Event()
         task = asyncio.create_task(self._generate(completion, output, has_changed.set))
         task.add_done_callback(lambda _: has_changed.set())
-        response = web.StreamResponse(headers=STREAM_HEADERS)
+        response = EventStreamResponse()
         try:
             await has_changed.wait()
             if not output.token_ids:

@@ -10,7 +10,7 @@ from aiohttp import web
 from shardex.errors import UnavailableError
 from shardex.gateway.api.coverage import Coverage
 from shardex.gateway.api.errors import encode_error
-from shardex.gateway.api.responses import STREAM_HEADERS, frame_event
+from shardex.gateway.api.responses import STREAM_HEADERS, EventStreamResponse, frame_event
 from shardex.manifest.schema import VerifiedManifest
 from shardex.node.runtime import Node
 from shardex.trust.identity import Role
@@ -72,7 +72,7 @@ async def _relay_response(request: web.Request, upstream: aiohttp.ClientResponse
     if upstream.content_type != STREAM_HEADERS["Content-Type"]:
         headers = {name: upstream.headers[name] for name in ("Content-Type", "Retry-After") if name in upstream.headers}
         return web.Response(status=upstream.status, body=await upstream.read(), headers=headers)
-    response = web.StreamResponse(headers=STREAM_HEADERS)
+    response = EventStreamResponse()
     await response.prepare(request)
     remainder = b""
     try:

@@ -15,6 +15,14 @@ END_EVENT = b"data: [DONE]\n\n"
 _encode_json = msgspec.json.Encoder().encode
 
 
+class EventStreamResponse(web.StreamResponse):
+    # As in web.Response, the headers leave with the first write, which saves a system call and a packet.
+    _send_headers_immediately = False
+
+    def __init__(self) -> None:
+        super().__init__(headers=STREAM_HEADERS)
+
+
 def create_json_response(value: object) -> web.Response:
     return web.Response(body=_encode_json(value), content_type="application/json")
 

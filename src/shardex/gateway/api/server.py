@@ -4,7 +4,7 @@ import contextlib
 import ssl
 from collections.abc import AsyncIterator, Awaitable, Callable
 from importlib import resources
-from typing import NoReturn
+from typing import NoReturn, cast
 
 from aiohttp import web
 from aiohttp.typedefs import Handler
@@ -29,10 +29,10 @@ from shardex.node.config import NodeConfig
 from shardex.node.runtime import Node
 from shardex.registry.records import ApiKeyRecord
 from shardex.tasks import run_periodically
+from shardex.transport.listener import Listener
 
 REFRESH_INTERVAL_S = 0.5
 REFRESHES_PER_HISTORY_POINT = 4
-LISTEN_BACKLOG = 4096
 KEEPALIVE_TIMEOUT_S = 120.0
 DRAIN_TIMEOUT_S = 5.0
 
@@ -187,17 +187,16 @@ async def serve_api(node: Node, engine: Engine, ledger_reader: LedgerReader) -> 
         keepalive_timeout=KEEPALIVE_TIMEOUT_S,
         shutdown_timeout=DRAIN_TIMEOUT_S,
     )
-    await runner.setup()
-    try:
-        site = web.TCPSite(runner, config.api_host, config.api_port, ssl_context=tls_context, backlog=LISTEN_BACKLOG)
+    async with contextlib.AsyncExitStack() as resources:
+        resources.push_async_callback(api.close)
+        await runner.setup()
+        resources.push_async_callback(runner.cleanup)
         try:
-            await site.start()
+            listener = Listener(config.api_host, config.api_port, cast(web.Server, runner.server), tls_context)
         except OSError as error:
             raise UnavailableError(f"cannot listen on api_port={config.api_port}: {error}") from None
+        resources.callback(listener.close)
         yield api
-    finally:
-        await runner.cleanup()
-        await api.close()
 
 
 async def run_api(node: Node, engine: Engine, ledger_reader: LedgerReader) -> NoReturn:
