@@ -8,6 +8,7 @@ import ssl
 from shardex.errors import OverloadedError, UnavailableError
 from shardex.transport.connection import Connection
 from shardex.transport.dispatcher import Dispatcher
+from shardex.transport.paced_listener import PacedListener
 from shardex.transport.tls import Credentials, create_context
 from shardex.trust.identity import Role
 
@@ -15,7 +16,6 @@ __all__ = ["Credentials", "Endpoint"]
 
 CONNECT_TIMEOUT_S = 5.0
 MAX_CONNECTIONS_PER_MEMBER = 16
-_LISTEN_BACKLOG = 4096
 
 
 class Endpoint(Dispatcher):
@@ -24,7 +24,7 @@ class Endpoint(Dispatcher):
         self.connections: set[Connection] = set()
         self._credentials = credentials
         self._contexts: dict[tuple[bool, bool], ssl.SSLContext] = {}
-        self._servers: list[asyncio.Server] = []
+        self._servers: list[PacedListener] = []
         self._connection_counts: collections.Counter[str] = collections.Counter()
         self.on_connect(self._add_connection)
 
@@ -37,12 +37,11 @@ class Endpoint(Dispatcher):
         """Accept connections, and return the port; `port` 0 selects a free one."""
         factory = functools.partial(self._create_connection, True, allow_anonymous)
         try:
-            server = await asyncio.get_running_loop().create_server(factory, host, port, backlog=_LISTEN_BACKLOG)
+            server = PacedListener(host, port, factory)
         except OSError as error:
             raise UnavailableError(f"cannot listen on {host}:{port}: {error}") from None
         self._servers.append(server)
-        bound_port: int = server.sockets[0].getsockname()[1]
-        return bound_port
+        return server.port
 
     async def connect(self, host: str, port: int, role: Role | None = None, node_id: str | None = None) -> Connection:
         """Dial a peer whose certificate must have `role` and `node_id`, where given."""
