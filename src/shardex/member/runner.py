@@ -131,7 +131,7 @@ class JobRunner:
         return ticket
 
     def _charge_memory(self, job: Job, size_bytes: int, limit_share: float) -> None:
-        limit_bytes = self._node.config.max_job_memory_bytes
+        limit_bytes = self._node.config.get_job_memory_limit_bytes()
         if self.charged_bytes + size_bytes > limit_share * limit_bytes:
             raise OverloadedError(f"jobs use {self.charged_bytes} bytes of max_job_memory_bytes={limit_bytes}")
         self.charged_bytes += size_bytes

@@ -19,6 +19,8 @@ from shardex.trust.identity import Role
 
 CONFIG_FILE_NAME = "config.toml"
 ENVIRONMENT_PREFIX = "SHARDEX_NODE_"
+# Loading holds a 16-bit file beside its float32 weights; later that third of the memory holds KV caches.
+WEIGHT_SHARE_OF_MEMORY = 2 / 3
 _WILDCARD_HOSTS = ("0.0.0.0", "::")
 _SIZE_PATTERN = re.compile(r"(\d+(?:\.\d+)?) ?(?:([KMGT])(i?))?B?")
 
@@ -73,6 +75,12 @@ class NodeConfig(Struct, frozen=True, kw_only=True, omit_defaults=True):
             raise InvalidInputError(
                 f"listen_host={self.listen_host} requires advertised_host, the host that peers dial"
             )
+
+    def get_job_memory_limit_bytes(self) -> int:
+        """Jobs may use the part of `max_memory_bytes` that placement does not fill with weights."""
+        if self.max_memory_bytes is None:
+            return self.max_job_memory_bytes
+        return min(self.max_job_memory_bytes, round(self.max_memory_bytes * (1 - WEIGHT_SHARE_OF_MEMORY)))
 
     def get_advertised_host(self) -> str:
         return self.advertised_host or self.listen_host

@@ -6,13 +6,12 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from shardex.manifest.schema import VerifiedManifest
+from shardex.node.config import WEIGHT_SHARE_OF_MEMORY
 from shardex.registry.records import BlockId, MemberRecord
 
 MIN_HOLDER_COUNT = 2
 # A member states its own core count, so a false one must not be able to keep other holders away.
 MAX_CREDITED_CORE_COUNT = 4
-# Loading holds a 16-bit file beside its float32 weights; later that third of the memory holds KV caches.
-_WEIGHT_SHARE_OF_MEMORY = 2 / 3
 _VALUE_SIZE_BYTES = 4
 
 
@@ -39,7 +38,7 @@ def estimate_block_costs(manifest: VerifiedManifest) -> tuple[BlockCost, ...]:
         embedding_count = (block.start_layer == 0) + (block.stop_layer == architecture.layer_count)
         weight_bytes = _VALUE_SIZE_BYTES * (parameter_count + embedding_count * embedding_parameter_count)
         disk_bytes = sum(shard.size_bytes for shard in block.file.shards)
-        costs.append(BlockCost(round(weight_bytes / _WEIGHT_SHARE_OF_MEMORY), disk_bytes, parameter_count))
+        costs.append(BlockCost(round(weight_bytes / WEIGHT_SHARE_OF_MEMORY), disk_bytes, parameter_count))
     return tuple(costs)
 
 
