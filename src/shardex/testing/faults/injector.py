@@ -56,7 +56,7 @@ class Injector:
     async def restart_exited_nodes(self) -> None:
         """Record each node that has exited without a fault, and start it again."""
         for node in self._cluster.description.nodes:
-            if node.id not in self._faulted_ids and not _list_processes(node):
+            if node.id not in self._faulted_ids and not _find_process(node):
                 self._record_incident(node, "exited")
                 await self._cluster.restart_node(node)
 
@@ -144,11 +144,19 @@ async def _wait_until(condition: Callable[[], Awaitable[bool]], timeout_s: float
     return False
 
 
+def _find_process(node: NodeDescription) -> psutil.Process | None:
+    """Return the node's running process. The ancestry check guards against a reused process ID."""
+    with contextlib.suppress(psutil.NoSuchProcess):
+        process = psutil.Process(node.pid)
+        if process.status() != psutil.STATUS_ZOMBIE and psutil.Process() in process.parents():
+            return process
+    return None
+
+
 def _list_processes(node: NodeDescription) -> list[psutil.Process]:
     """Return the node's process and, for a store node, its etcd."""
     with contextlib.suppress(psutil.NoSuchProcess):
-        process = psutil.Process(node.pid)
-        if process.status() != psutil.STATUS_ZOMBIE and process.ppid() == psutil.Process().pid:
+        if process := _find_process(node):
             return [process, *(process.children() if node.role == Role.STORE else [])]
     return []
 
