@@ -1,6 +1,5 @@
 """An in-process co-op of swarm nodes on real sockets and disks."""
 
-import asyncio
 import random
 from pathlib import Path
 
@@ -116,12 +115,6 @@ class Network:
     def close(self):
         for peer in self.peers:
             peer.close()
-
-
-async def wait_until(predicate):
-    async with asyncio.timeout(TIMEOUT_S):
-        while not predicate():
-            await asyncio.sleep(0.005)
 
 
 def flip_first_bit(content):

@@ -10,7 +10,8 @@ from shardex.errors import LeaseExpiredError, OverloadedError, RevokedError, Una
 from shardex.swarm import peers, scheduler
 from shardex.trust.identity import Role
 from shardex.trust.revocation import RevocationKind
-from tests.swarm.harness import CHUNK_SIZE_BYTES, Sample, corrupt_file, wait_until
+from tests.support import wait_until
+from tests.swarm.harness import CHUNK_SIZE_BYTES, Sample, corrupt_file
 
 SLOW_BYTES_PER_S = 10 * CHUNK_SIZE_BYTES
 

@@ -21,7 +21,7 @@ from shardex.trust.state import TrustState
 logger = logging.getLogger(__name__)
 
 TICK_INTERVAL_S = 0.25
-IDLE_TIMEOUT_S = 60.0
+IDLE_TIMEOUT_S = 180.0
 DISK_RETRY_DELAY_S = 5.0
 ORIGIN_RESET_DELAY_S = 1.0
 
@@ -174,5 +174,5 @@ class Exchange:
     def _maintain_link(self, link: Link, now_s: float) -> None:
         if now_s - link.active_at_s > IDLE_TIMEOUT_S:
             self.handle_faulty_link(link, UnavailableError(f"no chunk was exchanged for {IDLE_TIMEOUT_S:g} s"))
-        elif link.has_unreported_changes:
+        elif link.is_update_due(now_s):
             link.stream.send(Update(link.take_toggles()))

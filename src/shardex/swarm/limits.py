@@ -27,6 +27,9 @@ class RateLimiter:
         """Return how long the next operation must wait."""
         return max(0.0, self._available_at_s - get_monotonic_s())
 
+    def discard_allowance(self) -> None:
+        self._available_at_s = max(self._available_at_s, get_monotonic_s())
+
     def charge(self, amount: int) -> None:
         """Consume `amount` tokens. A negative `amount` is a refund."""
         earliest_s = get_monotonic_s() - self._burst_duration_s

@@ -32,6 +32,7 @@ DIALS_PER_SEARCH = 4
 MIN_SEARCH_INTERVAL_S = 0.05
 MAX_SEARCH_INTERVAL_S = 4.0
 REPLACEMENT_IDLE_TIME_S = 5.0
+REPLACEMENT_STALL_TIME_S = 30.0  # For a link on which a chunk was accepted.
 SUSPENSION_DURATION_S = 60.0
 
 
@@ -111,11 +112,16 @@ class PeerManager:
             self._start_dial(transfer, address)
 
     def _close_idlest_link(self, transfer: Transfer) -> bool:
-        link = min(transfer.links, key=lambda link: link.active_at_s, default=None)
-        if not link or link.accepted_at_s or get_monotonic_s() - link.active_at_s < REPLACEMENT_IDLE_TIME_S:
-            return False
-        link.stream.close("replaced by another peer")
-        return True
+        now_s = get_monotonic_s()
+        idle_links = [
+            link
+            for link in transfer.links
+            if not link.stream.is_receiving_chunk
+            and now_s - link.active_at_s > (REPLACEMENT_STALL_TIME_S if link.accepted_at_s else REPLACEMENT_IDLE_TIME_S)
+        ]
+        if idle_links:
+            min(idle_links, key=lambda link: link.active_at_s).stream.close("replaced by another peer")
+        return bool(idle_links)
 
     def _get_excluded_ids(self, transfer: Transfer) -> frozenset[str]:
         now_s = get_monotonic_s()

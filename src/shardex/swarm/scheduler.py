@@ -12,7 +12,7 @@ from shardex.swarm.bitmaps import iterate_indices, select_rarest
 from shardex.swarm.messages import MAX_CANDIDATE_COUNT
 from shardex.swarm.transfer import Link, Transfer
 
-STARVATION_TIMEOUT_S = 1.0
+STARVATION_TIMEOUT_S = 1.25  # Longer than the time between a peer's updates.
 
 
 def select_offer(

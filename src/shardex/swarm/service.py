@@ -2,7 +2,6 @@
 
 import asyncio
 import collections
-import contextlib
 import itertools
 from collections.abc import Callable, Iterable, Mapping
 
@@ -18,13 +17,14 @@ from shardex.swarm.messages import FileId
 from shardex.swarm.progress import Progress, ProgressMeter
 from shardex.swarm.resources import Resources
 from shardex.swarm.transfer import Transfer
-from shardex.tasks import start_task
+from shardex.tasks import start_task, wait_for_event
 from shardex.transport.endpoint import Endpoint
 from shardex.transport.messages import NodeAddress
 from shardex.trust.state import TrustState
 
 STALL_TIMEOUT_S = 120.0
 PROGRESS_INTERVAL_S = 0.25
+_STALL_CHECK_INTERVAL_S = 2.0
 _NO_LIMITS = TransferLimits()
 
 
@@ -53,6 +53,7 @@ class Swarm:
         self.alter_chunk = alter_chunk
         self._fetch_counts: collections.Counter[FileId] = collections.Counter()
         self._retained_ids: set[FileId] = set()  # Fetched and not released.
+        self._unpinning_tasks: set[asyncio.Task[None]] = set()
         self._has_settled = asyncio.Event()
         trust.add_listener(self._enforce_trust)
 
@@ -125,10 +126,12 @@ class Swarm:
         if transfer := self.exchange.transfers.get(file_id):
             self.exchange.refresh_transfer(transfer)
             return transfer
+        if self._unpinning_tasks:
+            await asyncio.wait(self._unpinning_tasks)  # Makes the space of released files available.
         shards = await self._resources.run_file_operation(self._cache.pin_shards, get_shard_keys(manifest, file))
         transfer = Transfer(file_id, manifest, shards)
         if file_id in self.exchange.transfers or file_id not in self._fetch_counts:
-            start_task(self._unpin_shards(transfer))
+            self._start_unpinning(transfer)
             return self.exchange.transfers.get(file_id, transfer)
         self.exchange.add_transfer(transfer)
         return transfer
@@ -158,9 +161,7 @@ class Swarm:
             if idle_s > stall_timeout_s and not all(transfer.is_complete for transfer in pending):
                 self._trust.require(manifest)
                 raise UnavailableError(f"no peer has supplied {pending[0].file_id.path} for {stall_timeout_s:g} s")
-            with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(PROGRESS_INTERVAL_S):
-                    await self._has_settled.wait()
+            await wait_for_event(self._has_settled, PROGRESS_INTERVAL_S if on_progress else _STALL_CHECK_INTERVAL_S)
 
     def _wake_fetches(self) -> None:
         self._has_settled.set()
@@ -181,7 +182,12 @@ class Swarm:
         self._retained_ids.discard(transfer.file_id)
         self.exchange.remove_transfer(transfer)
         if not isinstance(transfer.shards[0], SourceShard):
-            start_task(self._unpin_shards(transfer))
+            self._start_unpinning(transfer)
+
+    def _start_unpinning(self, transfer: Transfer) -> None:
+        task = start_task(self._unpin_shards(transfer))
+        self._unpinning_tasks.add(task)
+        task.add_done_callback(self._unpinning_tasks.remove)
 
     async def _unpin_shards(self, transfer: Transfer) -> None:
         await self._resources.run_file_operation(self._cache.unpin_shards, transfer.chunk_map.keys)

@@ -79,6 +79,10 @@ class FrameStream(asyncio.BufferedProtocol):
         self._is_flushed = asyncio.Event()
         self._is_flushed.set()
 
+    @property
+    def is_receiving_chunk(self) -> bool:
+        return self._chunk is not None
+
     def set_keys(self, send_key: bytes, receive_key: bytes) -> None:
         self._send_key, self._receive_key = send_key, receive_key
         self._max_message_size_bytes = MAX_MESSAGE_SIZE_BYTES

@@ -33,7 +33,7 @@ logger = logging.getLogger(__name__)
 MAX_FILES_PER_MEMBER = 1024
 MAX_HOST_LENGTH = 255
 MEMBER_SEARCHES_PER_S = 20
-REPORTS_PER_S = 0.2
+REPORTS_PER_S = 1 / 60  # Each may cost a replica a download of 256 chunks.
 ORIGIN_REFERRALS_PER_S = 4
 MAX_CONCURRENT_AUDIT_COUNT = 16
 AUDIT_TIMEOUT_S = 120.0
@@ -53,7 +53,7 @@ class _Client:
     def __init__(self, role: Role) -> None:
         self.holders: dict[FileId, _Holder] = {}
         self.search_limiter = RateLimiter(MEMBER_SEARCHES_PER_S if role == Role.MEMBER else None, burst_duration_s=10)
-        self.report_limiter = RateLimiter(REPORTS_PER_S, burst_duration_s=40)
+        self.report_limiter = RateLimiter(REPORTS_PER_S, burst_duration_s=300)
 
 
 class _HolderList:

@@ -6,6 +6,7 @@ import collections
 import itertools
 import random
 from collections.abc import Sequence
+from typing import NamedTuple
 
 from shardex.cache.layout import ShardKey
 from shardex.cache.stored_shard import StoredShard
@@ -15,6 +16,8 @@ from shardex.manifest.schema import VerifiedManifest
 from shardex.swarm.bitmaps import decode_mask, encode_mask, iterate_indices
 from shardex.swarm.messages import MAX_TOGGLE_COUNT, Bitmap, FileId, Offer
 from shardex.swarm.stream import FrameStream
+
+UPDATE_INTERVAL_S = 0.7
 
 
 class ChunkMap:
@@ -93,6 +96,11 @@ class Transfer:
             link.stream.close(reason)
 
 
+class SentOffer(NamedTuple):
+    candidates: tuple[int, ...]
+    due_at_s: float  # When the upload limit has paid for the chunk.
+
+
 class Link:
     """One peer's stream for one file. Both ends upload and download over it, whichever of them dialled."""
 
@@ -106,9 +114,10 @@ class Link:
         self.is_peer_complete = False
         self.active_at_s = get_monotonic_s()  # When a chunk last passed in either direction.
         self._reported_mask = 0
+        self._reported_at_s = self.active_at_s
 
         # Uploading.
-        self.sent_offers: collections.deque[tuple[int, ...]] = collections.deque()
+        self.sent_offers: collections.deque[SentOffer] = collections.deque()
         self.offered_mask = 0  # The first candidate of each unanswered offer.
         self.upload_count = 0  # Chunks offered and not yet written.
         self.supplied_at_s = self.active_at_s  # When the peer last reported a chunk from another source.
@@ -120,9 +129,11 @@ class Link:
         self.claimed_mask = 0  # This link's part of the transfer's `claimed_mask`.
         self.is_overdue = False
 
-    @property
-    def has_unreported_changes(self) -> bool:
-        return self._reported_mask != self.transfer.unneeded_mask
+    def is_update_due(self, now_s: float) -> bool:
+        """Offers and answers carry most changes. Only a chunk that is needed again cannot wait for one."""
+        changed_mask = self._reported_mask ^ self.transfer.unneeded_mask
+        is_stale = now_s - self._reported_at_s > UPDATE_INTERVAL_S
+        return bool(changed_mask if is_stale else changed_mask & self._reported_mask)
 
     def send_bitmap(self) -> None:
         self._reported_mask = self.transfer.unneeded_mask
@@ -130,6 +141,7 @@ class Link:
 
     def take_toggles(self) -> tuple[int, ...]:
         """Return the unreported changes, which the caller must send. If they are too many, send a bitmap instead."""
+        self._reported_at_s = get_monotonic_s()
         changed_mask = self._reported_mask ^ self.transfer.unneeded_mask
         if changed_mask.bit_count() > MAX_TOGGLE_COUNT:
             self.send_bitmap()

@@ -1,5 +1,6 @@
 """Offers chunks to peers, and sends the accepted ones."""
 
+import asyncio
 import random
 from collections.abc import Callable
 
@@ -10,7 +11,7 @@ from shardex.swarm.limits import RateLimiter
 from shardex.swarm.messages import Answer, Chunk, Offer
 from shardex.swarm.resources import Resources, Trigger, is_window_open
 from shardex.swarm.scheduler import select_offer
-from shardex.swarm.transfer import Link, Transfer
+from shardex.swarm.transfer import Link, SentOffer, Transfer
 from shardex.tasks import start_task
 from shardex.trust.state import TrustState
 
@@ -38,27 +39,29 @@ class Uploader:
 
     def reconsider(self, transfer: Transfer) -> None:
         """Look for offers to make, because the chunks or the links of `transfer` have changed."""
+        if not self._changed_transfers and not self._upload_count:
+            self._limiter.discard_allowance()  # Idle time earns no burst.
         self._changed_transfers.add(transfer)
         self._trigger.schedule(self._limiter.get_delay_s())
 
     def handle_answer(self, link: Link, answer: Answer) -> None:
-        if not link.sent_offers or answer.chunk_index not in (None, *link.sent_offers[0]):
+        if not link.sent_offers or answer.chunk_index not in (None, *link.sent_offers[0].candidates):
             raise ProtocolError(f"chunk_index={answer.chunk_index} was not offered")
-        first_index = link.sent_offers.popleft()[0]
+        (first_index, *_), due_at_s = link.sent_offers.popleft()
         link.offered_mask &= ~(1 << first_index)
         self._limiter.charge(-link.transfer.get_chunk_size(first_index))
         if answer.chunk_index is None:
             self._finish_upload(link)
         else:
             self._limiter.charge(link.transfer.get_chunk_size(answer.chunk_index))
-            start_task(self.upload_chunk(link, answer.chunk_index, answer.needs_leaves))
+            start_task(self.upload_chunk(link, answer.chunk_index, answer.needs_leaves, due_at_s))
 
     def remove_link(self, link: Link) -> None:
         self._upload_count -= len(link.sent_offers)
         link.sent_offers.clear()
 
     def _send_offers(self) -> None:
-        # Bandwidth is charged for the offer, so the round trip of its answer overlaps the previous chunk.
+        # An offer reserves its chunk's bandwidth, so the answer and the disk read overlap the wait for the limit.
         while self._changed_transfers:
             if delay_s := self._limiter.get_delay_s():
                 self._trigger.schedule(delay_s)
@@ -76,19 +79,21 @@ class Uploader:
         if not ready_links or not (offer := select_offer(transfer, ready_links, self._is_origin, get_monotonic_s())):
             return False
         link, candidates = offer
-        link.sent_offers.append(candidates)
         link.offered_mask |= 1 << candidates[0]
         link.upload_count += 1
         self._upload_count += 1
         self._limiter.charge(transfer.get_chunk_size(candidates[0]))
+        link.sent_offers.append(SentOffer(candidates, get_monotonic_s() + self._limiter.get_delay_s()))
         link.stream.send(Offer(link.take_toggles(), candidates))
         return True
 
-    async def upload_chunk(self, link: Link, chunk_index: int, needs_leaves: bool) -> None:
+    async def upload_chunk(self, link: Link, chunk_index: int, needs_leaves: bool, due_at_s: float) -> None:
         shard, index_in_shard = link.transfer.locate_chunk(chunk_index)
         content = self._resources.buffers.acquire(shard.key.get_chunk_size(index_in_shard))
         try:
             leaf = await self._resources.run_chunk_operation(shard.read_chunk, index_in_shard, content)
+            if (delay_s := due_at_s - get_monotonic_s()) > 0:
+                await asyncio.sleep(delay_s)
             self._trust.require(link.transfer.manifest)
             if self.alter_chunk:
                 content = memoryview(self.alter_chunk(bytes(content)))

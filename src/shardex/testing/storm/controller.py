@@ -52,6 +52,10 @@ class _Participant:
     finished_at_s: float | None = None
     commit_s: float = 0.0
 
+    def crash(self) -> None:
+        self.is_ready = False
+        self.connection.send(CrashProcess())
+
 
 class StormController:
     def __init__(
@@ -102,7 +106,7 @@ class StormController:
             union_mask = functools.reduce(operator.or_, (entry.held_mask for entry in honest))
             if union_mask.bit_count() == self._options.chunk_count:
                 self._origin_lost_at_s = self._get_elapsed_s()
-                self._list_participants(Role.PUBLISHER)[0].connection.send(CrashProcess())
+                self._list_participants(Role.PUBLISHER)[0].crash()
         return all(entry.finished_at_s for entry in honest)
 
     async def _wait_until(self, condition: Callable[[], bool], timeout_s: float) -> bool:
@@ -141,7 +145,7 @@ class StormController:
             options.shard_count,
             options.shard_size_bytes,
             options.chunk_size_bytes,
-            options.upload_bytes_per_s,
+            options.upload_bytes_per_s if is_joiner else options.origin_upload_bytes_per_s,
             behavior,
             is_outbound_only,
             serves_inference=is_joiner and options.serves_inference,
@@ -161,8 +165,7 @@ class StormController:
         is_crash_due = entry.crash_chunk_count is not None and entry.held_mask.bit_count() >= entry.crash_chunk_count
         if is_crash_due and not entry.finished_at_s:
             entry.crash_chunk_count = None
-            entry.is_ready = False
-            connection.send(CrashProcess())
+            entry.crash()
 
     def _handle_finish(self, connection: Connection, message: FetchFinished) -> None:
         entry = self._participants[connection.peer_id]
@@ -202,7 +205,7 @@ class StormController:
 
     async def _measure_restart(self, entry: _Participant) -> float | None:
         entry.finished_at_s, killed_at_s = None, get_monotonic_s()
-        entry.connection.send(CrashProcess())
+        entry.crash()
         await self._wait_until(lambda: bool(entry.finished_at_s), RESTART_TIMEOUT_S)
         return entry.finished_at_s and entry.finished_at_s - killed_at_s
 

@@ -1,5 +1,7 @@
 """A storm's parameters and results."""
 
+import math
+
 from msgspec import Struct
 
 from shardex.errors import InvalidInputError
@@ -13,7 +15,8 @@ class StormOptions(Struct, frozen=True, kw_only=True):
     joiner_count: int
     shard_count: int
     shard_size_bytes: int
-    upload_bytes_per_s: int | None = None  # Of every node, the origin included.
+    upload_bytes_per_s: int | None = None  # Of each joiner.
+    origin_upload_bytes_per_s: int | None = None
     tampering_count: int = 0
     stalling_count: int = 0
     crash_count: int = 0
@@ -51,8 +54,11 @@ class StormOptions(Struct, frozen=True, kw_only=True):
 
     @property
     def lower_bound_s(self) -> float | None:
-        """The time for the origin to send one copy. With equal limits, this exceeds the swarm's own bound."""
-        return self.file_size_bytes / self.upload_bytes_per_s if self.upload_bytes_per_s else None
+        """The time for the origin to send one copy, or for all uplinks together to send every copy, if longer."""
+        if not self.origin_upload_bytes_per_s:
+            return None
+        total_bytes_per_s = self.origin_upload_bytes_per_s + self.joiner_count * (self.upload_bytes_per_s or math.inf)
+        return self.file_size_bytes * max(1 / self.origin_upload_bytes_per_s, self.joiner_count / total_bytes_per_s)
 
 
 class StormReport(Struct, kw_only=True):

@@ -1,0 +1,131 @@
+import json
+import os
+
+import pytest
+
+from shardex.cache.shard_cache import ShardCache
+from shardex.cache.stored_shard import HashedChunk
+from shardex.cache.verification import verify_cache
+from shardex.errors import OverloadedError, VerificationError
+from tests.cache.filling import CHUNK_SIZE_BYTES, SHARD_SIZE_BYTES, create_sample, fill_cache, get_chunk, get_keys
+from tests.support import run_shardex
+from tests.swarm.harness import corrupt_file, flip_first_bit
+
+SAMPLE = create_sample()
+DAMAGES = {
+    "first byte": corrupt_file,
+    "last byte": lambda path: corrupt_file(path, SHARD_SIZE_BYTES - 1),
+    "truncated": lambda path: os.truncate(path, SHARD_SIZE_BYTES - 1),
+    "chunks swapped": lambda path: path.write_bytes(b"".join(get_chunk(SAMPLE, 0, index) for index in (1, 0, 2))),
+}
+
+
+@pytest.fixture
+def cache(tmp_path):
+    cache = ShardCache(tmp_path)
+    fill_cache(cache, SAMPLE)
+    return cache
+
+
+@pytest.fixture
+def shard_path(cache):
+    return cache.layout.cache_directory / get_keys(SAMPLE)[0].file_name
+
+
+@pytest.fixture
+def staged_shard(tmp_path):
+    shard = ShardCache(tmp_path).pin_shards(get_keys(SAMPLE))[0]
+    shard.set_leaves(b"".join(SAMPLE.leaves[shard.key.root]))
+    return shard
+
+
+def test_complete_shards_are_plain_files(cache, shard_path):
+    assert shard_path.read_bytes() == SAMPLE.content[:SHARD_SIZE_BYTES]
+    assert b"".join(cache.iterate_chunks(SAMPLE.manifest, SAMPLE.file)) == SAMPLE.content
+
+
+def test_editing_a_file_does_not_change_what_was_loaded(cache, shard_path):
+    content = cache.read_file(SAMPLE.manifest, SAMPLE.file)
+    with open(shard_path, "r+b") as file:
+        file.write(bytes(100))
+    assert content == SAMPLE.content
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize("damage", DAMAGES)
+def test_bit_rot_is_reported_refused_and_evicted(tmp_path, cache, shard_path, damage, is_restarted):
+    DAMAGES[damage](shard_path)
+    assert list(verify_cache(tmp_path).failures) == [str(shard_path)]
+    with pytest.raises(VerificationError):
+        (ShardCache(tmp_path) if is_restarted else cache).read_file(SAMPLE.manifest, SAMPLE.file)
+    report = verify_cache(tmp_path)
+    assert (report.verified_count, report.failures) == (1, {})
+
+
+def test_shard_and_leaves_forged_together_are_refused(tmp_path, cache, shard_path):
+    other = create_sample(9)
+    shard_path.write_bytes(other.content[:SHARD_SIZE_BYTES])
+    (cache.layout.leaves_directory / shard_path.name).write_bytes(b"".join(other.leaves[get_keys(other)[0].root]))
+    with pytest.raises(VerificationError):
+        ShardCache(tmp_path).read_file(SAMPLE.manifest, SAMPLE.file)
+
+
+def test_rotten_leaves_are_recomputed(tmp_path, cache, shard_path):
+    corrupt_file(cache.layout.leaves_directory / shard_path.name)
+    assert ShardCache(tmp_path).read_file(SAMPLE.manifest, SAMPLE.file) == SAMPLE.content
+
+
+@pytest.mark.parametrize(
+    "content",
+    [flip_first_bit(get_chunk(SAMPLE, 0, 0)), get_chunk(SAMPLE, 0, 1), get_chunk(SAMPLE, 0, 0)[:-1], b""],
+    ids=["altered", "valid at another index", "truncated", "empty"],
+)
+def test_wrong_chunk_is_never_written(tmp_path, staged_shard, content):
+    with pytest.raises(VerificationError):
+        staged_shard.write_chunk(0, HashedChunk(content))
+    assert not list((tmp_path / "staging").iterdir())
+
+
+def test_leaves_of_another_shard_are_refused(tmp_path):
+    first, second = ShardCache(tmp_path).pin_shards(get_keys(SAMPLE))
+    with pytest.raises(VerificationError):
+        first.set_leaves(b"".join(SAMPLE.leaves[second.key.root]))
+
+
+def test_staged_chunks_are_hashed_again_after_a_restart(tmp_path, staged_shard):
+    for chunk_index in (0, 1):
+        staged_shard.write_chunk(chunk_index, HashedChunk(get_chunk(SAMPLE, 0, chunk_index)))
+    corrupt_file(tmp_path / "staging" / staged_shard.key.file_name, CHUNK_SIZE_BYTES)
+    assert ShardCache(tmp_path).pin_shards(get_keys(SAMPLE))[0].chunk_mask == 0b001
+
+
+def test_staging_file_deleted_during_a_download_is_not_committed(tmp_path, staged_shard):
+    for chunk_index in range(3):
+        (tmp_path / "staging" / staged_shard.key.file_name).unlink(missing_ok=True)
+        staged_shard.write_chunk(chunk_index, HashedChunk(get_chunk(SAMPLE, 0, chunk_index)))
+    staged_shard.commit()
+    assert (staged_shard.is_complete, staged_shard.chunk_mask) == (False, 0b100)
+
+
+def test_quota_evicts_the_least_recently_used_shards(tmp_path):
+    samples = [create_sample(seed) for seed in range(3)]
+    cache = ShardCache(tmp_path, quota_bytes=2 * sum(key.disk_size_bytes for key in get_keys(SAMPLE)))
+    for index in (0, 1, 0, 2):
+        fill_cache(cache, samples[index])
+    expected_names = {key.file_name for index in (0, 2) for key in get_keys(samples[index])}
+    assert {path.name for path in cache.layout.cache_directory.iterdir()} == expected_names
+
+
+def test_quota_counts_staging_and_never_evicts_a_pinned_shard(tmp_path):
+    cache = ShardCache(tmp_path, quota_bytes=3 * SHARD_SIZE_BYTES)
+    cache.pin_shards(get_keys(SAMPLE))
+    with pytest.raises(OverloadedError, match="quota_bytes"):
+        fill_cache(cache, create_sample(1))
+    cache.unpin_shards(get_keys(SAMPLE))
+    fill_cache(cache, create_sample(1))
+
+
+def test_cache_verify_command_fails_on_a_corrupt_shard(tmp_path, shard_path):
+    assert json.loads(run_shardex("cache", "verify", "--data-dir", tmp_path, "--json"))["verified_count"] == 2
+    corrupt_file(shard_path)
+    assert shard_path.name in run_shardex("cache", "verify", "--data-dir", tmp_path, expected_status=1)

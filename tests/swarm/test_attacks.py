@@ -1,0 +1,263 @@
+import asyncio
+import contextlib
+import itertools
+import os
+
+import pytest
+
+from shardex.cache.verification import verify_cache
+from shardex.errors import OverloadedError, ProtocolError, UnavailableError, VerificationError
+from shardex.manifest.merkle import hash_leaf
+from shardex.swarm import peers, tracker
+from shardex.swarm.connector import Connector
+from shardex.swarm.messages import (
+    MAX_WINDOW_COUNT,
+    AnnounceFile,
+    Answer,
+    AuditSource,
+    Bitmap,
+    Chunk,
+    FindPeers,
+    GetLinkTicket,
+    LinkTicket,
+    Offer,
+    ReportTampering,
+    Update,
+    Welcome,
+)
+from shardex.swarm.sampling import sample_source
+from shardex.swarm.stream import BufferPool, FrameStream
+from shardex.testing.storm.faults import start_stalling, start_tampering
+from shardex.transport.endpoint import Endpoint
+from shardex.transport.messages import NodeAddress
+from shardex.trust.identity import Role
+from shardex.trust.revocation import RevocationKind
+from tests.support import wait_until
+from tests.swarm.harness import CHUNK_SIZE_BYTES, HOST, Sample, flip_first_bit
+
+
+def create_connector(network):
+    peer = network.create_peer(Role.MEMBER)
+    return peer, Connector(peer.node_id, peer.endpoint, BufferPool(), lambda *_: None)
+
+
+async def open_link(connector, address, sample):
+    """Open a link as a peer that holds nothing. Return it with the list that collects its messages."""
+    stream, messages = await connector.dial(address), []
+    stream.on_frame = lambda message, payload: messages.append(message)
+    stream.send(Bitmap(sample.file_id, b"", False))
+    await wait_until(lambda: messages or stream.is_closed)
+    return stream, messages
+
+
+def intercept_chunks(monkeypatch, alter):
+    """Pass each chunk of every node, with its payload, through `alter` just before it is framed."""
+    send = FrameStream.send
+
+    def send_altered(stream, message, payload=memoryview(b"")):  # noqa: B008
+        if isinstance(message, Chunk):
+            message, payload = alter(message, bytes(payload))
+        send(stream, message, memoryview(payload))
+
+    monkeypatch.setattr(FrameStream, "send", send_altered)
+
+
+def alter_payload_in_transit(message, payload):
+    return message, flip_first_bit(payload)
+
+
+async def run_sampling(network, source, sample):
+    _, connector = create_connector(network)
+    await sample_source(lambda: connector.dial(source.address), sample.manifest, sample.file, 0)
+
+
+async def add_auditing_replica(network):
+    """Return the list that collects the audit requests."""
+    replica, requests = await network.add_peer(Role.REPLICA), []
+
+    async def record_request(_, request):
+        requests.append(request)
+
+    replica.endpoint.on_request(AuditSource, record_request, Role.COORDINATOR)
+    return requests
+
+
+@pytest.mark.parametrize(
+    "alter_chunk",
+    [flip_first_bit, lambda chunk: chunk[:-1], lambda chunk: chunk + b"\0", lambda chunk: b""],
+    ids=["flipped bit", "truncated", "extended", "empty"],
+)
+async def test_tampering_source_is_banned_and_reported(network, sample, alter_chunk):
+    requests = await add_auditing_replica(network)
+    await network.add_source(sample, Role.REPLICA)
+    source, member = await network.add_source(sample), await network.add_peer()
+    source.swarm.alter_chunk = alter_chunk
+    progress = await member.fetch(sample)
+    assert progress.banned_ids == {source.node_id}
+    assert source.node_id not in progress.source_ids
+    assert not verify_cache(member.directory.path).failures
+    await wait_until(lambda: requests)
+    assert (requests[0].report.source_id, requests[0].address) == (source.node_id, source.address)
+
+
+async def test_valid_chunk_at_the_wrong_index(network, sample):
+    await network.add_source(sample, Role.REPLICA)
+    source = await network.add_source(sample)
+    source.swarm.alter_chunk = lambda _: bytes(sample.content[:CHUNK_SIZE_BYTES])
+    assert (await (await network.add_peer()).fetch(sample)).banned_ids == {source.node_id}
+
+
+@pytest.mark.parametrize("is_omitted", [False, True])
+async def test_forged_leaves_that_match_a_forged_chunk(network, monkeypatch, is_omitted):
+    sample, forgery = Sample(os.urandom(100)), bytes(100)
+    leaves = b"" if is_omitted else hash_leaf(forgery)
+    intercept_chunks(monkeypatch, lambda *_: (Chunk(0, hash_leaf(forgery), leaves), forgery))
+    source, member = await network.add_source(sample), await network.add_peer()
+    task = asyncio.create_task(member.fetch(sample))
+    await wait_until(lambda: member.swarm.banned_ids == {source.node_id})
+    assert not [path for directory in member.cache.layout.directories for path in directory.iterdir()]
+    task.cancel()
+    with pytest.raises(VerificationError, match="leaves"):
+        await run_sampling(network, source, sample)
+
+
+async def test_corruption_in_transit_bans_nobody(network, sample, monkeypatch):
+    indices = itertools.count()
+    intercept_chunks(monkeypatch, lambda *chunk: chunk if next(indices) else alter_payload_in_transit(*chunk))
+    await network.add_source(sample)
+    assert not (await (await network.add_peer()).fetch(sample)).banned_ids
+
+
+async def test_corruption_in_transit_is_no_proof_for_an_audit(network, sample, monkeypatch):
+    intercept_chunks(monkeypatch, alter_payload_in_transit)
+    with pytest.raises(ProtocolError, match="in transit"):
+        await run_sampling(network, await network.add_source(sample), sample)
+
+
+async def test_audit_catches_occasional_tampering_in_a_small_file(network, sample):
+    source = await network.add_source(sample)
+    start_tampering(source.swarm, 0.1)
+    with pytest.raises(VerificationError, match="does not match its leaf"):
+        await run_sampling(network, source, sample)
+
+
+async def test_false_report_about_an_honest_source(network, sample):
+    source = await network.add_source(sample)
+    await run_sampling(network, source, sample)
+    assert source.swarm.counters.uploaded_bytes > 10 * len(sample.content)
+
+
+async def test_stalling_source_cannot_hold_up_the_last_chunks(network, sample):
+    staller = await network.add_source(sample)
+    start_stalling(staller.swarm)
+    origin, member = await network.add_source(sample, Role.REPLICA), await network.add_peer()
+    assert (await member.fetch(sample, stall_timeout_s=30)).source_ids == {origin.node_id}
+    assert not member.swarm.banned_ids
+
+
+async def test_peer_that_never_answers_cannot_block_uploads(network, sample):
+    source = await network.add_source(sample, Role.REPLICA)
+    for _ in range(4):
+        await open_link(create_connector(network)[1], source.address, sample)
+    assert (await (await network.add_peer()).fetch(sample, stall_timeout_s=30)).source_ids == {source.node_id}
+
+
+@pytest.mark.parametrize(
+    "messages",
+    [
+        [Offer((), (21,))],
+        [Offer((), (1 << 62,))],
+        [Update((1 << 62,))],
+        [Answer((), None, False)],
+        [Chunk(0, bytes(32), b"")],
+        [Offer((), (index,)) for index in range(MAX_WINDOW_COUNT + 1)],
+        [Welcome(bytes(16))],
+    ],
+    ids=[
+        "index past the end",
+        "huge index",
+        "huge toggle",
+        "unprompted answer",
+        "unprompted chunk",
+        "flood",
+        "Welcome",
+    ],
+)
+async def test_protocol_violation_costs_only_the_link(network, sample, messages):
+    member = await network.add_peer()
+    task = asyncio.create_task(member.fetch(sample))
+    await wait_until(lambda: member.swarm.exchange.transfers)
+    stream, _ = await open_link(create_connector(network)[1], member.address, sample)
+    assert not stream.is_closed
+    for message in messages:
+        stream.send(message)
+    await wait_until(lambda: stream.is_closed, timeout_s=20)
+    await network.add_source(sample)
+    await task
+
+
+async def test_peer_without_a_certificate_gets_no_ticket(network, sample):
+    source = await network.add_source(sample)
+    endpoint = Endpoint(source.credentials._replace(certificate_path=None))
+    with contextlib.closing(endpoint), pytest.raises(UnavailableError):
+        await Connector("0" * 64, endpoint, BufferPool(), lambda *_: None).dial(source.address)
+    assert not source.swarm.exchange.peers.links
+
+
+@pytest.mark.parametrize("forgery", ["key", "expiry", "holder"])
+async def test_forged_ticket_is_not_served(network, sample, forgery):
+    source, (peer, connector) = await network.add_source(sample), create_connector(network)
+    holder = network.create_peer(Role.MEMBER) if forgery == "holder" else peer
+    ticket = await (await holder.endpoint.connect(HOST, source.address.port)).call(GetLinkTicket(), 60)
+    key = bytes(32) if forgery == "key" else ticket.key
+    connector._tickets[source.node_id] = LinkTicket(ticket.port, ticket.expiry_s + (forgery == "expiry"), key)
+    stream, messages = await open_link(connector, source.address, sample)
+    assert stream.is_closed
+    assert not messages
+
+
+async def test_convicted_peer_loses_its_link_and_gets_no_other(network, sample):
+    source, (peer, connector) = await network.add_source(sample), create_connector(network)
+    stream, _ = await open_link(connector, source.address, sample)
+    source.revoke(RevocationKind.MEMBER, peer.node_id)
+    await wait_until(lambda: stream.is_closed)
+    assert not (await open_link(connector, source.address, sample))[1]
+
+
+async def test_link_count_is_bounded(network, sample, monkeypatch):
+    monkeypatch.setattr(peers, "MAX_MEMBER_LINK_COUNT", 3)
+    source, (_, greedy_connector) = await network.add_source(sample), create_connector(network)
+    for _ in range(5):
+        await open_link(greedy_connector, source.address, sample)
+    assert len(source.swarm.exchange.peers.links) == 1
+    for _ in range(5):
+        await open_link(create_connector(network)[1], source.address, sample)
+    assert len(source.swarm.exchange.peers.links) == 3
+
+
+async def test_tracker_limits_a_flood_of_searches(network, sample):
+    connection = (await network.add_source(sample)).tracker_connection
+    calls = [connection.call(FindPeers(sample.file_id, 1, frozenset(), True), 60) for _ in range(1000)]
+    results = await asyncio.gather(*calls, return_exceptions=True)
+    assert any(isinstance(result, OverloadedError) for result in results)
+    await (await network.add_peer()).fetch(sample)
+
+
+async def test_tracker_limits_a_flood_of_reports(network, sample, monkeypatch):
+    monkeypatch.setattr(tracker, "REPORTS_PER_S", 0.001)
+    requests = await add_auditing_replica(network)
+    sources = [await network.add_source(sample) for _ in range(3)]
+    first, second = await network.add_peer(), await network.add_peer()
+    for source in sources[:2]:
+        first.tracker_connection.send(ReportTampering(sample.file_id, source.node_id, 0))
+    await wait_until(lambda: requests)
+    second.tracker_connection.send(ReportTampering(sample.file_id, sources[2].node_id, 0))
+    await wait_until(lambda: len(requests) >= 2)
+    assert [request.report.source_id for request in requests] == [sources[0].node_id, sources[2].node_id]
+
+
+async def test_announcing_another_nodes_address(network, sample):
+    member = await network.add_peer()
+    member.tracker_connection.send(AnnounceFile(sample.file_id, NodeAddress("0" * 64, HOST, member.address.port), True))
+    await wait_until(lambda: member.tracker_connection.is_closed)
+    assert member.tracker_connection.close_reason != "closed locally"
