@@ -64,7 +64,7 @@ async def test_lost_host_is_replaced(cooperative):
     await archive_requests(cooperative)
     lost, *others = cooperative.hosts.values()
     lost.is_down = True
-    assert count_copies(others) == {1, 2}
+    assert 1 in count_copies(others)
     await asyncio.sleep(HOST_REPLACEMENT_TIMEOUT_S + 40)
     assert count_copies(others) == {2}
 

@@ -37,6 +37,7 @@ class Scenario:
         self.cooperative = cooperative
         self.generator = cooperative.generator
         self.records = []
+        self.grants = collections.Counter(GRANTS)
         self.acknowledged_ids = set()
         self.outcomes = {}  # A check has the same outcome whichever gateway runs it.
         self.gateways = []
@@ -49,7 +50,7 @@ class Scenario:
         checker = asyncio.create_task(self.run_checks())
         clients = [asyncio.create_task(self.run_client()) for _ in range(12)]
         faults = [self.kill_gateway, self.kill_coordinator, self.partition_nodes, self.pause_node]
-        faults += [self.inject_timeouts, self.fail_host]
+        faults += [self.inject_timeouts, self.fail_host, self.race_for_last_credit]
         for index in range(FAULT_COUNT):
             await self.generator.choice(faults)(self.generator.choice([0.5, 3.0, 7.0, 14.0]))
             await lift_supervision(self.cooperative.store, self.generator.choice(MEMBER_IDS))
@@ -65,12 +66,20 @@ class Scenario:
     async def run_client(self):
         while True:
             await asyncio.sleep(self.generator.expovariate(1.0))
-            with contextlib.suppress(InsufficientCreditError, UnavailableError, TimeoutError):
-                async with asyncio.timeout(15):
-                    await self.run_request(self.generator.choice(self.gateways))
+            account_id = self.generator.choice(["large", "large", *GRANTS, MEMBER_IDS[2], TREASURY_ACCOUNT_ID])
+            await self.try_request(self.generator.choice(self.gateways), account_id)
 
-    async def run_request(self, gateway):
-        account_id = self.generator.choice(["large", "large", *GRANTS, MEMBER_IDS[2], TREASURY_ACCOUNT_ID])
+    async def race_for_last_credit(self, _):
+        await grant_credit(self.cooperative.store, "scarce", 100)
+        self.grants["scarce"] += 100
+        await asyncio.gather(*(self.try_request(gateway, "scarce") for gateway in 2 * self.gateways))
+
+    async def try_request(self, gateway, account_id):
+        with contextlib.suppress(InsufficientCreditError, UnavailableError, TimeoutError):
+            async with asyncio.timeout(15):
+                await self.run_request(gateway, account_id)
+
+    async def run_request(self, gateway, account_id):
         request_id = gateway.writer.create_request_id()
         reservation = await gateway.writer.reserve(account_id, 40)
         try:
@@ -156,7 +165,7 @@ class Scenario:
 
     async def check_history(self):
         reader = self.cooperative.reader
-        balances, pending_credit = collections.Counter(GRANTS), collections.Counter()
+        balances, pending_credit = self.grants.copy(), collections.Counter()
         state_counts = collections.Counter()
         for record in self.records:
             try:
@@ -211,7 +220,7 @@ def test_credit_matches_the_clients_records_under_faults(run_scenario, seed):
     run_scenario(seed)
 
 
-@pytest.mark.parametrize("ignored_prefix", [layout.HEAD_PREFIX, layout.FUNDING_PREFIX, layout.SUMMARY_KEY])
+@pytest.mark.parametrize("ignored_prefix", [layout.HEAD_PREFIX, layout.LANE_PREFIX, layout.SUMMARY_KEY])
 def test_checker_detects_a_build_without_one_kind_of_condition(run_scenario, monkeypatch, ignored_prefix):
     transact = StoreClient.transact
 

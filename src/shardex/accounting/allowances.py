@@ -3,17 +3,18 @@
 import asyncio
 import collections
 import itertools
+import random
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
-from shardex.accounting import layout
 from shardex.accounting.appender import Update
+from shardex.accounting.funding import read_funds
 from shardex.clock import get_monotonic_s
 from shardex.errors import FencedError, InsufficientCreditError, InvalidInputError, OverloadedError, UnavailableError
-from shardex.ledger.accounts import Account, Funding
+from shardex.ledger.lanes import LANE_COUNT
 from shardex.ledger.records import TREASURY_ACCOUNT_ID, RequestRecord
-from shardex.store.interface import Selector, Store
+from shardex.store.interface import Store
 
 # A withdrawal adds the cost of this many requests, but at most this share of what the account has left.
 PREFETCH_REQUEST_COUNT = 4096
@@ -22,7 +23,7 @@ IDLE_TIMEOUT_S = 2.0  # An allowance that is unused for this long returns to its
 WITHDRAWAL_RETRY_DELAY_S = 0.2
 RESERVATION_TIMEOUT_S = 8.0  # Long enough for another gateway's allowance to return, or for it to be fenced.
 MAX_WAITER_COUNT = 4096  # Per account.
-MAX_WITHDRAWAL_COUNT = 200  # Per batch.
+MAX_WITHDRAWAL_COUNT = 200  # Accounts, and lanes, per batch.
 
 
 @dataclass(slots=True, eq=False)
@@ -56,6 +57,7 @@ class Allowances:
         self.reservations: set[Reservation] = set()
         self._store = store
         self._on_demand = on_demand
+        self._lane_index = random.randrange(LANE_COUNT)
         self._allowances: dict[str, _Allowance] = collections.defaultdict(_Allowance)
         self._low_account_ids: dict[str, None] = {}  # An ordered set.
 
@@ -117,26 +119,21 @@ class Allowances:
         return returns
 
     async def plan_withdrawals(self) -> tuple[dict[str, int], dict[str, Update]]:
-        """Return the credit to withdraw by account, and the updates of the funding keys that withdraw it."""
+        """Return the credit to withdraw by account, and the updates of the lanes that withdraw it."""
         account_ids = self._list_due_account_ids()
         if not account_ids:
             return {}, {}
-        keys = {layout.FUNDING_PREFIX + account_id for account_id in account_ids}
-        keys |= {layout.get_partition_key(layout.ACCOUNTS_PREFIX, account_id) for account_id in account_ids}
         # Only a reservation that precedes the read may be refused by it: a grant may be more recent.
         earlier_waiters = {account_id: list(self._allowances[account_id].waiters) for account_id in account_ids}
-        snapshot = await self._store.read(*map(Selector, keys))
-        partitions = layout.decode_entries(snapshot, layout.ACCOUNTS_PREFIX, dict[str, Account])
-        accounts = {account_id: account for each in partitions.values() for account_id, account in each.items()}
-        withdrawals, updates = {}, {}
-        for account_id in account_ids:
-            key = layout.FUNDING_PREFIX + account_id
-            account, funding = accounts.get(account_id, Account()), layout.decode_entry(snapshot, key, Funding)
-            self._refuse_waiters(account_id, earlier_waiters[account_id], account.compute_balance(funding))
-            if credit := self._size_withdrawal(account_id, account.compute_withdrawable_credit(funding)):
+        withdrawals: dict[str, int] = {}
+        updates: dict[str, Update] = {}
+        for account_id, funds in (await read_funds(self._store, account_ids)).items():
+            self._refuse_waiters(account_id, earlier_waiters[account_id], funds.balance)
+            if credit := self._size_withdrawal(account_id, funds.lanes.free_credit):
                 withdrawals[account_id] = credit
-                new_funding = Funding(funding.granted_credit, funding.withdrawn_credit + credit)
-                updates[key] = Update(layout.get_revision(snapshot, key), new_funding)
+                updates.update(funds.create_updates(credit, self._lane_index))
+            if len(updates) >= MAX_WITHDRAWAL_COUNT:
+                break
         return withdrawals, updates
 
     def add_withdrawals(self, withdrawals: dict[str, int]) -> None:
@@ -146,6 +143,10 @@ class Allowances:
             allowance.free_credit += credit
             self._admit_waiters(account_id)
             allowance.refill_threshold = allowance.free_credit // 2
+
+    def change_lane(self) -> None:
+        """Call after a conflict, so that gateways end up spread over the lanes."""
+        self._lane_index = random.randrange(LANE_COUNT)
 
     def fail_waiters(self, error: FencedError) -> None:
         for allowance in self._allowances.values():

@@ -14,7 +14,8 @@ ValueT = TypeVar("ValueT")
 
 HEAD_PREFIX = "ledger/head/"  # + writer ID: Head. Never deleted, so a sequence is never reused.
 BATCH_PREFIX = "ledger/batch/"  # + writer ID and sequence: Batch, until it is archived.
-FUNDING_PREFIX = "ledger/funding/"  # + account ID: Funding.
+GRANTED_PREFIX = "ledger/granted/"  # + account ID: the sum of its grants.
+LANE_PREFIX = "ledger/lane/"  # + account ID and lane index: the sum of the lane's withdrawals.
 GRANT_PREFIX = "ledger/grant/"  # + grant ID: Grant.
 LIFT_PREFIX = "ledger/lift/"  # + member ID: an operator's order to lift supervision, until it is applied.
 UNVERIFIABLE_PREFIX = "ledger/unverifiable/"  # + member, ticket and block: a check that ended with a refund.

@@ -5,7 +5,6 @@ import secrets
 
 from shardex.accounting import layout
 from shardex.errors import InvalidInputError, TooLargeError, UnavailableError
-from shardex.ledger.accounts import Funding
 from shardex.ledger.encoding import decode_value, encode_value
 from shardex.ledger.records import TREASURY_ACCOUNT_ID
 from shardex.store.interface import Selector, Store
@@ -25,19 +24,20 @@ async def grant_credit(store: Store, account_id: str, credit: int, grant_id: str
     if account_id == TREASURY_ACCOUNT_ID:
         raise InvalidInputError(f"account_id={account_id} makes the grants and cannot receive one")
     grant = layout.Grant(account_id, credit)
-    grant_key, funding_key = layout.GRANT_PREFIX + grant_id, layout.FUNDING_PREFIX + account_id
+    grant_key, granted_key = layout.GRANT_PREFIX + grant_id, layout.GRANTED_PREFIX + account_id
     for _ in range(MAX_GRANT_ATTEMPT_COUNT):
-        snapshot = await store.read(Selector(grant_key), Selector(funding_key))
+        snapshot = await store.read(Selector(grant_key), Selector(granted_key))
         if entry := snapshot.entries.get(grant_key):
             if (previous := decode_value(entry.value, layout.Grant)) != grant:
                 raise InvalidInputError(f"grant_id={grant_id} was already used for {previous}")
             return
-        funding = layout.decode_entry(snapshot, funding_key, Funding)
-        funding = Funding(funding.granted_credit + credit, funding.withdrawn_credit)
-        if funding.granted_credit > MAX_GRANTED_CREDIT:
+        granted_credit = layout.decode_entry(snapshot, granted_key, int) + credit
+        if granted_credit > MAX_GRANTED_CREDIT:
             raise TooLargeError(f"credit={credit} takes account_id={account_id} past {MAX_GRANTED_CREDIT} in grants")
-        conditions = {grant_key: 0, funding_key: layout.get_revision(snapshot, funding_key)}
-        if await store.transact(conditions, {grant_key: encode_value(grant), funding_key: encode_value(funding)}):
+        conditions = {grant_key: 0, granted_key: layout.get_revision(snapshot, granted_key)}
+        if await store.transact(
+            conditions, {grant_key: encode_value(grant), granted_key: encode_value(granted_credit)}
+        ):
             return
     raise UnavailableError(f"account_id={account_id} had {MAX_GRANT_ATTEMPT_COUNT} conflicting updates")
 

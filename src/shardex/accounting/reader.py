@@ -6,6 +6,7 @@ from typing import Any, NamedTuple
 
 from shardex.accounting import layout
 from shardex.accounting.checkpoint import CHECKPOINT_SELECTORS, decode_books
+from shardex.accounting.funding import decode_fundings
 from shardex.accounting.history import History
 from shardex.accounting.log import HEADS_SELECTOR, decode_heads, get_last_sequences, iterate_logs, retry_on_truncation
 from shardex.clock import get_monotonic_s
@@ -119,7 +120,9 @@ class LedgerReader:
 
     async def check_conservation(self) -> views.ConservationReport:
         """Check one snapshot of the ledger, which need not be idle."""
-        state = await self._get_state()
+        lanes_selector = Selector(layout.LANE_PREFIX, is_prefix=True)
+        async with self._load_lock:
+            state = await retry_on_truncation(lambda: self._load_state(lanes_selector))
         return check_conservation(state.books, state.fundings, state.revision)
 
     async def _get_state(self) -> _LedgerState:
@@ -127,20 +130,20 @@ class LedgerReader:
         earlier_load_count = self._load_count
         async with self._load_lock:
             if self._state is None or self._state.load_index <= earlier_load_count:
-                await asyncio.sleep(self._next_load_at_s - get_monotonic_s())
-                self._load_count += 1
                 self._state = await retry_on_truncation(self._load_state)
             return self._state
 
-    async def _load_state(self) -> _LedgerState:
+    async def _load_state(self, *extra_selectors: Selector) -> _LedgerState:
         """Load the checkpoint, and apply the batches that the settler has not reached."""
+        await asyncio.sleep(self._next_load_at_s - get_monotonic_s())
+        self._load_count += 1
         await self._convictions.refresh()
         convicted_ids = list(self._convictions.rows)
-        fundings_selector = Selector(layout.FUNDING_PREFIX, is_prefix=True)
-        snapshot = await self._store.read(HEADS_SELECTOR, fundings_selector, *CHECKPOINT_SELECTORS)
+        granted_selector = Selector(layout.GRANTED_PREFIX, is_prefix=True)
+        snapshot = await self._store.read(HEADS_SELECTOR, granted_selector, *CHECKPOINT_SELECTORS, *extra_selectors)
         started_at_s = time.thread_time()
         books, last_sequences = decode_books(snapshot), get_last_sequences(snapshot)
-        fundings = layout.decode_entries(snapshot, layout.FUNDING_PREFIX, Funding)
+        fundings = decode_fundings(snapshot)
         busy_s = time.thread_time() - started_at_s
         batch_count = sum(last_sequences.values()) - sum(books.sequences.values())
         if batch_count > MAX_UNSETTLED_BATCH_COUNT:

@@ -197,6 +197,7 @@ class LedgerWriter:
         try:
             while not await self._appender.append_batch(batch, updates):
                 batch.withdrawals, updates = {}, {}  # Another gateway withdrew first; the next batch tries again.
+                self._allowances.change_lane()
         except asyncio.CancelledError:
             self._is_closed = True  # The outcome is unknown, so this incarnation must not write again.
             self._discard_state(FencedError(f"ledger writer_id={self.writer_id} was cancelled during a commit"))

@@ -13,7 +13,7 @@ PERMANENT_SUPERVISION_COUNT = 3
 TRANCHE_DURATION_S = 3600
 
 
-class Funding(Struct, frozen=True, array_like=True, gc=False):
+class Funding(Struct, gc=False):
     """The part of an account that operators and gateways change by compare-and-swap."""
 
     granted_credit: int = 0
@@ -32,10 +32,11 @@ class Account(Struct, array_like=True):
     def compute_balance(self, funding: Funding) -> int:
         return funding.granted_credit + self.settled_credit + self.refunded_credit - self.spent_credit
 
+    def compute_deposits(self, funding: Funding) -> int:
+        return funding.granted_credit + self.settled_credit + self.refunded_credit + self.returned_credit
+
     def compute_withdrawable_credit(self, funding: Funding) -> int:
-        """Return the credit that is in no allowance. Every term from `self` only grows, so stale is safe."""
-        deposited_credit = self.settled_credit + self.refunded_credit + self.returned_credit
-        return funding.granted_credit + deposited_credit - funding.withdrawn_credit
+        return self.compute_deposits(funding) - funding.withdrawn_credit
 
     def add_allowance(self, writer_id: str, credit: int) -> None:
         if allowance := self.allowances.pop(writer_id, 0) + credit:
