@@ -1,0 +1,92 @@
+"""A local co-op with default safety, measured through its HTTP API. Every answer is checked afterwards."""
+
+import asyncio
+import functools
+import random
+import statistics
+import tempfile
+import time
+from pathlib import Path
+from typing import NamedTuple
+
+from benchmarks.peers.workload import DECODE_TOKEN_COUNT, LOAD_DURATION_S, PROMPT_TOKEN_COUNT, STREAM_COUNT
+from shardex.cluster.api_client import ApiClient
+from shardex.cluster.local import LocalClusterOptions, start_local_cluster
+from shardex.model.job import Sampling
+from shardex.model.reference import ReferenceModel
+
+LOAD_CONCURRENCY = 32
+
+
+class Completion(NamedTuple):
+    prompt_ids: list[int]
+    output_ids: list[int]
+    sent_at_s: float
+    first_token_at_s: float
+    ended_at_s: float  # The receipts are durable by then.
+
+
+class Driver:
+    def __init__(self, client: ApiClient, model_name: str) -> None:
+        self._client = client
+        self._body = {"model": model_name, "temperature": 0, "ignore_eos": True, "return_token_ids": True}
+        self.completions: list[Completion] = []
+
+    async def request_completion(self, token_count: int) -> Completion:
+        prompt_ids = random.choices(range(1000), k=PROMPT_TOKEN_COUNT)
+        body = self._body | {"prompt": prompt_ids, "max_tokens": token_count}
+        output_ids, times_s = [], [time.perf_counter()]
+        async for event in self._client.stream_events("/v1/completions", body):
+            for choice in event["choices"]:
+                output_ids += choice.get("token_ids") or []
+            if output_ids:
+                times_s.append(time.perf_counter())
+        if len(output_ids) != token_count:
+            raise RuntimeError(f"received {len(output_ids)} tokens; expected {token_count}")
+        self.completions.append(Completion(prompt_ids, output_ids, *times_s[:2], time.perf_counter()))
+        return self.completions[-1]
+
+    async def measure_decode_rate(self, stream_count: int) -> float:
+        """Return tokens/s from the first token of any stream to the end of the last response."""
+        streams = await asyncio.gather(*(self.request_completion(1 + DECODE_TOKEN_COUNT) for _ in range(stream_count)))
+        duration_s = max(stream.ended_at_s for stream in streams) - min(stream.first_token_at_s for stream in streams)
+        return stream_count * DECODE_TOKEN_COUNT / duration_s
+
+    async def measure_request_rate(self) -> float:
+        started_at_s, initial_count = time.perf_counter(), len(self.completions)
+
+        async def send_requests() -> None:
+            while time.perf_counter() < started_at_s + LOAD_DURATION_S:
+                await self.request_completion(1)
+
+        await asyncio.gather(*(send_requests() for _ in range(LOAD_CONCURRENCY)))
+        return (len(self.completions) - initial_count) / (time.perf_counter() - started_at_s)
+
+    async def measure_all(self) -> dict[str, float]:
+        await self.measure_decode_rate(1)  # Warm-up.
+        singles = [await self.request_completion(1) for _ in range(21)]
+        return {
+            "latency_ms": 1000 * statistics.median(item.first_token_at_s - item.sent_at_s for item in singles),
+            "response_ms": 1000 * statistics.median(item.ended_at_s - item.sent_at_s for item in singles),
+            "one_stream_tokens_per_s": statistics.median([await self.measure_decode_rate(1) for _ in range(3)]),
+            "many_streams_tokens_per_s": statistics.median(
+                [await self.measure_decode_rate(STREAM_COUNT) for _ in range(3)]
+            ),
+            "requests_per_s": await self.measure_request_rate(),
+        }
+
+
+async def measure_coop(model_directory: Path, member_count: int, core_count: int) -> dict[str, float]:
+    with tempfile.TemporaryDirectory() as directory:
+        options = LocalClusterOptions(
+            Path(directory), (str(model_directory),), member_count=member_count, node_settings={"max_cores": core_count}
+        )
+        async with start_local_cluster(options) as cluster:
+            description = cluster.description
+            async with ApiClient(description.api_urls, description.api_key) as client:
+                driver = Driver(client, description.models[0].name)
+                figures = await driver.measure_all()
+    check_tokens = functools.partial(ReferenceModel(model_directory).check_tokens, sampling=Sampling())
+    if wrong_count := sum(not check_tokens(item.prompt_ids, item.output_ids) for item in driver.completions):
+        raise RuntimeError(f"{wrong_count} of {len(driver.completions)} answers are wrong")
+    return figures
