@@ -101,8 +101,16 @@ DEFECTS_BY_ROLE = {
     "gateway": [acknowledge_before_commit, commit_twice, alter_streamed_tokens],
 }
 
-if "shardex.cli.node_main" in sys.orig_argv:
-    directory = sys.orig_argv[sys.orig_argv.index("shardex.cli.node_main") + 1]
-    for defect in DEFECTS_BY_ROLE.get(os.path.basename(directory).partition("-")[0], []):
-        if defect.__name__ in os.environ["SHARDEX_TEST_DEFECTS"].split(","):
-            defect()
+
+def get_role():
+    match sys.orig_argv[1:]:
+        case ["-m", "shardex.cli.fork_server"]:
+            return "member"
+        case ["-m", "shardex.cli.node_main", directory, *_]:
+            return os.path.basename(directory).partition("-")[0]
+    return None
+
+
+for defect in DEFECTS_BY_ROLE.get(get_role(), []):
+    if defect.__name__ in os.environ["SHARDEX_TEST_DEFECTS"].split(","):
+        defect()

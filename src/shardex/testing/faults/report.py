@@ -26,6 +26,7 @@ class FaultCost(Struct):
     failed_count: int = 0
     failed_elsewhere_count: int = 0  # Of those, the requests that were not on the faulted gateway.
     longest_stall_s: float = 0.0  # The longest time with an open request and no completion.
+    slowest_request_s: float = 0.0  # Of those that completed.
 
 
 class HistoryReport(Struct):
@@ -63,6 +64,7 @@ def _add_fault_cost(cost: FaultCost, fault: Fault, requests: list[Request]) -> N
     cost.failed_count += len(failed)
     cost.failed_elsewhere_count += sum(not fault.api_url or request.api_url != fault.api_url for request in failed)
     completed = sorted((each for each in affected if each.jobs is not None), key=lambda each: each.ended_at_s)
+    cost.slowest_request_s = max([cost.slowest_request_s, *(each.ended_at_s - each.sent_at_s for each in completed)])
     for previous, request in itertools.pairwise(completed):
         stall_s = min(request.ended_at_s, end_s) - max(previous.ended_at_s, request.sent_at_s)
         cost.longest_stall_s = max(cost.longest_stall_s, stall_s)
@@ -73,10 +75,10 @@ def format_report(report: HistoryReport) -> str:
     if report.last_use_after_revocation_s is not None:
         lines.append(f"Latest use of a manifest after its revocation: {report.last_use_after_revocation_s:.1f} s.")
     if report.fault_costs:
-        lines.append(f"\n{'Fault':34}{'Count':>6}{'Requests':>10}{'Failed':>8}{'Elsewhere':>11}{'Stall, s':>10}")
+        lines.append(f"\n{'Fault':34} Count  Requests  Failed  Elsewhere  Stall, s  Slowest, s")
     for name, cost in report.fault_costs.items():
         counts = f"{cost.fault_count:6}{cost.request_count:10}{cost.failed_count:8}{cost.failed_elsewhere_count:11}"
-        lines.append(f"{name:34}{counts}{cost.longest_stall_s:10.1f}")
+        lines.append(f"{name:34}{counts}{cost.longest_stall_s:10.1f}{cost.slowest_request_s:12.1f}")
     lines.append("")
     for check in report.checks:
         verdict = f"{len(check.violations)} VIOLATIONS" if check.violations else "held"
