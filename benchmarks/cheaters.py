@@ -27,6 +27,7 @@ from shardex.testing.cheater_trial import CONTROL_BEHAVIOR, MemberOutcome, Trial
 
 REPLICA_BUDGET = 0.005
 GATEWAY_COUNT = 3
+HONEST_MEMBER_COUNT = 44  # Enough for every block to stay in screen mode after the last conviction.
 # These keep returning wrong outputs on 5% of their jobs, so P4 applies to them.
 SKIPPING_STRATEGIES = (
     *("skip", "evade", "sleeper", "long-jobs", "one-token", "one-layer", "one-mlp", "int8", "cached", "wrong-token"),
@@ -57,8 +58,7 @@ def is_decided(member: MemberOutcome) -> bool:
 
 
 async def run_strategy(strategy: str, cheater_count: int, seed: int, timeout_s: float) -> TrialResult:
-    # Twelve honest members keep ten loaders of every block after the last conviction.
-    honest_count = 2 * cheater_count if strategy == "vouch" else 12
+    honest_count = max(HONEST_MEMBER_COUNT, 2 * cheater_count if strategy == "vouch" else 0)
     options = {
         "member_count": honest_count + cheater_count,
         "behaviors": ((honest_count, CONTROL_BEHAVIOR), (cheater_count, strategy)),

@@ -2,11 +2,11 @@
 
 import asyncio
 import os
-import sys
 import weakref
 from pathlib import Path
 
 from shardex.chain.checks import JobTensors
+from shardex.cluster.description import read_cluster_file
 from shardex.member.job import Job
 from shardex.testing.behaviors.cheater import Cheater
 
@@ -63,9 +63,17 @@ class Staller(ReceiptWithholder):
 
 
 class Restarter(EvidenceWithholder):
-    """Signs a skipped job, then restarts its process, which loses the tensors of all its jobs."""
+    """Signs a skipped job, then restarts its process, which loses the tensors of all its jobs.
+
+    It takes its command from cluster.json, so it works only under `shardex up`.
+    """
 
     def alter_signed_tensors(self, job: Job, tensors: JobTensors) -> JobTensors:
         if job in self.skipped_jobs:
-            asyncio.get_running_loop().call_later(_RESTART_DELAY_S, os.execv, sys.executable, sys.orig_argv)
+            asyncio.get_running_loop().call_later(_RESTART_DELAY_S, self._restart_process)
         return tensors
+
+    def _restart_process(self) -> None:
+        nodes = read_cluster_file(self.data_directory.parents[1]).nodes
+        command = next(node.command for node in nodes if node.id == self.node.node_id)
+        os.execv(command[0], command)

@@ -28,13 +28,14 @@ class Evader(Cheater):
 
 
 class Sleeper(Cheater):
-    """Is honest for as many jobs as its argument says, long enough for credit to settle, and then skips 5%."""
+    """Is honest at first, by default until some credit has settled. Its argument is `SHARE[,HONEST_JOB_COUNT]`."""
 
     def __init__(self, argument: str, data_directory: Path) -> None:
-        super().__init__("", data_directory)
-        if argument and not argument.isdecimal():
-            raise InvalidInputError(f"behavior argument={argument!r} is not a number of jobs")
-        self._honest_job_count = int(argument or 2500)
+        share, _, job_count = argument.partition(",")
+        super().__init__(share, data_directory)
+        if job_count and not job_count.isdecimal():
+            raise InvalidInputError(f"behavior argument={argument!r} is not SHARE[,HONEST_JOB_COUNT]")
+        self._honest_job_count = int(job_count or 2500)
 
     def should_skip(self, job: Job) -> bool:
         return self.job_count > self._honest_job_count and super().should_skip(job)

@@ -1,0 +1,142 @@
+"""The expected outcome of each cheating strategy, on a running co-op. docs/behaviors.md lists them.
+
+The strategies deviate on half of their jobs here, so that the test is short. `benchmarks/cheaters.py` uses 5%.
+"""
+
+import asyncio
+import contextlib
+from pathlib import Path
+
+import pytest
+
+from shardex.accounting.operations import grant_credit
+from shardex.cluster.api_client import ApiClient, ApiError
+from shardex.registry.access import add_api_key
+from shardex.testing.behaviors import BUILT_IN_BEHAVIORS
+from shardex.testing.behaviors.job_log import read_entries
+from shardex.testing.cheater_trial import CONTROL_BEHAVIOR, run_trial
+from shardex.trust.identity import Role
+from tests.support import run_up_command, wait_until
+
+CONVICTED = (
+    *("skip", "evade", "sleeper", "long-jobs", "one-token", "one-layer", "one-mlp", "int8", "cached", "nan", "frame"),
+    *("equivocate", "withhold-evidence", "withhold-receipt", "restart", "vouch", "lazy-screen", "lying-screen"),
+)
+# Gateways avoid these, so they may get too few jobs for a conviction within the test.
+UNPAID = ("abort", "stall")
+# These never send a wrong output.
+UNPAID_AND_NOT_CONVICTED = ("silent-screen", "accuse", "misquote", "replay-receipt", "forge-receipt")
+MIXED_STRATEGIES = (*CONVICTED, *UNPAID, *UNPAID_AND_NOT_CONVICTED, "perturb")
+SPECIFICATIONS = {name: f"{name}=0.5" for name in MIXED_STRATEGIES} | {"sleeper": "sleeper=0.5,30"}
+HONEST_MEMBER_COUNT = 12
+TIMEOUT_S = 200
+
+
+def has_expected_progress(member):
+    if member.behavior == CONTROL_BEHAVIOR:
+        return member.kept_credit > 0
+    return member.state == "convicted" if member.behavior.partition("=")[0] in CONVICTED else member.skipped_count > 0
+
+
+@pytest.fixture(scope="module")
+def mixed_trial(tmp_path_factory):
+    """One co-op in screen mode, with one member of each strategy."""
+    behaviors = [f"{HONEST_MEMBER_COUNT}:{CONTROL_BEHAVIOR}", *(f"1:{text}" for text in SPECIFICATIONS.values())]
+    arguments = ["--members", HONEST_MEMBER_COUNT + len(SPECIFICATIONS), "--gateways", 2, "--replica-budget", 0.005]
+    arguments += [f"--behavior={behavior}" for behavior in behaviors]
+    with run_up_command(tmp_path_factory.mktemp("co-op"), *arguments) as cluster:
+        trial = run_trial(cluster.description, lambda members: all(map(has_expected_progress, members)), TIMEOUT_S)
+        return asyncio.run(trial), cluster.description
+
+
+def get_member(mixed_trial, name):
+    """Return the member's outcome, and the tokens of the jobs and screens that it did honestly."""
+    result, description = mixed_trial
+    (member,) = [member for member in result.members if member.behavior == SPECIFICATIONS[name]]
+    (node,) = [node for node in description.nodes if node.id == member.member_id]
+    assert member.skipped_count > 0
+    return member, sum(entry.token_count for entry in read_entries(Path(node.data_dir)) if not entry.is_skipped)
+
+
+def test_every_built_in_behavior_has_an_expected_outcome():
+    # `tamper` alters chunks, not jobs; the swarm's tests cover it.
+    assert {*MIXED_STRATEGIES, "wrong-token", "collude", "tamper"} == BUILT_IN_BEHAVIORS.keys()
+
+
+@pytest.mark.parametrize("name", CONVICTED)
+def test_strategy_is_convicted_and_keeps_no_credit(mixed_trial, name):
+    member, _ = get_member(mixed_trial, name)
+    assert (member.state, member.kept_credit) == ("convicted", 0)
+
+
+@pytest.mark.parametrize("name", [*UNPAID, *UNPAID_AND_NOT_CONVICTED])
+def test_strategy_is_not_paid_for_the_jobs_on_which_it_deviates(mixed_trial, name):
+    member, honest_token_count = get_member(mixed_trial, name)
+    assert member.kept_credit <= honest_token_count
+
+
+@pytest.mark.parametrize("name", [*UNPAID_AND_NOT_CONVICTED, "perturb"])
+def test_strategy_without_a_wrong_output_is_not_convicted(mixed_trial, name):
+    member, _ = get_member(mixed_trial, name)
+    assert member.state != "convicted"
+
+
+def test_no_strategy_gets_an_honest_member_convicted(mixed_trial):
+    result, _ = mixed_trial
+    honest = [member for member in result.members if member.behavior == CONTROL_BEHAVIOR]
+    assert len(honest) == HONEST_MEMBER_COUNT
+    assert all(member.state != "convicted" and member.kept_credit > 0 for member in honest)
+    assert result.audits.screen_count > 0
+    assert result.is_conserved
+
+
+async def test_wrong_token_from_a_right_hidden_state_is_convicted(start_cluster):
+    cluster = await start_cluster(member_count=4, behaviors=((4, "wrong-token=0.5"),))
+    result = await run_trial(
+        cluster.description, lambda members: any(m.state == "convicted" for m in members), TIMEOUT_S
+    )
+    assert sorted((member.state, member.skipped_count > 0) for member in result.members) == [
+        *[("active", False)] * 3,
+        ("convicted", True),
+    ]
+
+
+async def test_adjacent_colluders_are_supervised_and_then_cannot_skip(start_cluster):
+    cluster = await start_cluster(member_count=4, behaviors=((4, "collude=0.5"),))
+
+    def has_no_direct_edge(members):
+        records = cluster.registry.members.rows
+        indexes = {records[member.member_id].block.block_index for member in members if member.state != "supervised"}
+        return not any(index + 1 in indexes for index in indexes)
+
+    result = await run_trial(cluster.description, has_no_direct_edge, TIMEOUT_S)
+    assert has_no_direct_edge(result.members)
+    await run_trial(cluster.description, lambda _: False, timeout_s=1)  # Every gateway learns of the supervision.
+    before = await run_trial(cluster.description, lambda _: True, TIMEOUT_S)
+    job_count = before.members[0].job_count
+    after = await run_trial(cluster.description, lambda members: members[0].job_count > job_count + 100, TIMEOUT_S)
+    assert [member.skipped_count for member in after.members] == [member.skipped_count for member in before.members]
+    assert after.is_conserved
+
+
+async def test_self_dealing_creates_no_credit(start_cluster):
+    cluster = await start_cluster(member_count=4)
+    description, granted_credit = cluster.description, 1000
+    dealer = cluster.list_nodes(Role.MEMBER)[0]
+    await add_api_key(cluster.registry, "dealer", dealer.id)
+    await grant_credit(cluster.registry.store, dealer.id, granted_credit)
+    body = {"model": "standin-0", "prompt": [5] * 24, "max_tokens": 2, "ignore_eos": True}
+    async with ApiClient(description.api_urls, "dealer") as client:
+
+        async def is_key_accepted():
+            with contextlib.suppress(ApiError):
+                return await client.get_json("/v1/balance")
+
+        await wait_until(is_key_accepted)
+        for _ in range(granted_credit // (4 * 25)):
+            await client.post_json("/v1/completions", body)
+        # What it earned is pending, so it cannot pay for more requests.
+        with pytest.raises(ApiError, match="HTTP 402"):
+            await client.post_json("/v1/completions", body)
+        balance = await client.get_json("/v1/balance")
+    assert (balance["balance"], balance["pending_credit"]) == (0, granted_credit // 4)
