@@ -44,6 +44,14 @@ async def test_refused_failed_and_late_requests_are_misses(monkeypatch, gateway)
     assert report.error_counts == {"HTTP 429 overloaded": 1, "stream error revoked": 1}
 
 
+async def test_strict_rule_does_not_carry_over_first_token_allowance(monkeypatch, gateway):
+    monkeypatch.setattr(load_client, "FIRST_TOKEN_DEADLINE_S", 600)
+    monkeypatch.setattr(load_client, "TOKEN_DEADLINE_S", -60)  # Cancels the network time, so any gap is too long.
+    results = await send_arrivals(create_target(gateway.url), [ARRIVAL, Arrival(0, 0, 5, 1, 9)])
+    report = summarize_run(LoadRun(results, 0, {}, 0, 0), 1, 0, [], [])
+    assert (report.on_time_share, report.strict_on_time_share) == (1, 0.5)
+
+
 @pytest.mark.parametrize(("behavior", "expected_counts"), [("skip=0.05", (2, 0)), ("tamper=1", (0, 2))])
 async def test_wrong_answers_are_attributed(gateway, model_directory, behavior, expected_counts):
     correct = ReferenceModel(model_directory).generate_tokens(create_prompt(ARRIVAL, 1024), 2, Sampling())

@@ -36,9 +36,9 @@ def test_seed_determines_schedule_and_prompts_are_fresh():
     assert len({tuple(create_prompt(arrival, 1024)) for arrival in arrivals}) == len(arrivals)
 
 
-def test_trace_is_sorted_and_accepts_windows_text(tmp_path):
+def test_trace_is_sorted_and_accepts_windows_text_and_whole_floats(tmp_path):
     path = tmp_path / "trace.jsonl"
-    path.write_bytes(f"\ufeff{LINE}\r\n\r\n{LINE.replace('1.5', '0')}".encode())
+    path.write_bytes(f"\ufeff{LINE}\r\n\r\n{LINE.replace('1.5', '0').replace('3', '3.0')}".encode())
     assert read_trace(path, 2) == [Arrival(0, 1, 3, 2, 7), Arrival(1.5, 1, 3, 2, 7)]
 
 
@@ -47,7 +47,9 @@ def test_trace_is_sorted_and_accepts_windows_text(tmp_path):
     [
         ("1.5", "-1", "arrival_s"),
         ('x": 1', 'x": 2', "model_index=2"),
+        ("1.5", '"nan"', "arrival_s"),
         ("3", "0", "prompt_tokens"),
+        ("3", "3.5", "prompt_tokens"),
         ("output_tokens", "output", "output_tokens"),
         ("7", str(1 << 64), "seed"),
         ("}", "", "truncated"),

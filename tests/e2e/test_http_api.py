@@ -156,3 +156,15 @@ def test_status_and_balance_tables(shared_cluster):
     status = run_shardex("status", "--cluster", shared_cluster.cluster_path)
     assert all(text in status for text in ("standin-1", "10 active", "unconditional"))
     assert "treasury" in run_shardex("balance", "--all", "--cluster", shared_cluster.cluster_path)
+
+
+async def test_gateway_whose_cell_lost_its_members_forwards(start_cluster):
+    cluster = await start_cluster(cell_count=2)
+    await cluster.registry.refresh()
+    cells = {member_id: member.cell for member_id, member in cluster.registry.members.rows.items()}
+    await asyncio.gather(*(cluster.stop_node(node) for node in cluster.description.nodes if cells.get(node.id) == 0))
+    for url in cluster.description.api_urls:
+        async with ApiClient([url], cluster.description.api_key) as client:
+            *_, last_event = [event async for event in client.stream_events("/v1/completions", BODY)]
+            jobs = (await client.get_json(f"/v1/requests/{last_event['id']}"))["jobs"]
+            assert [cells[job["member_id"]] for job in jobs] == [1] * 4

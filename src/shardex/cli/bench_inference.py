@@ -37,7 +37,9 @@ def bench_inference(
     if trace and (workload, rate, duration_s, seed) != (None,) * 4:
         raise InvalidInputError("--trace cannot be combined with --workload, --rate, --duration-s or --seed")
     description = read_cluster_file(cluster)
-    models = run_async(fetch_target_models(description, model or ()))
+    # A trace refers to models by index, so skipping a revoked model would send its requests to another.
+    names = model or ([entry.name for entry in description.models] if trace else [])
+    models = run_async(fetch_target_models(description, names))
     if trace:
         arrivals = read_trace(trace, len(models))
         duration_s = max(1, math.ceil(arrivals[-1].arrival_s))
@@ -70,7 +72,8 @@ def _format_values(values: dict[str, float]) -> str:
 
 def _print_report(report: LoadReport) -> None:
     lines = {
-        "On time": f"{report.on_time_per_s:,.1f} of {report.offered_per_s:,.1f} requests/s, {report.on_time_share:.2%}",
+        "On time": f"{report.on_time_per_s:,.1f} of {report.offered_per_s:,.1f} requests/s, {report.on_time_share:.2%}"
+        f" ({report.strict_on_time_share:.2%} by the strict rule)",
         "Requests": f"{report.completed_count:,} completed ({report.late_count:,} late), "
         f"{report.refused_count:,} refused, {report.failed_count:,} failed",
         "Answers": f"{report.checked_count:,} checked; wrong: {report.wrong_cheating_chain_count:,} from chains with "

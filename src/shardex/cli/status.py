@@ -6,7 +6,7 @@ from urllib.parse import urlencode
 
 import typer
 from rich.console import Console
-from rich.table import Table
+from rich.table import Column, Table
 
 from shardex.cli.options import ApiKeyOption, ClusterOption, JsonOption, print_json, run_async
 from shardex.cluster.api_client import ApiClient
@@ -22,6 +22,9 @@ _BALANCE_COLUMNS = {
 }
 _MAX_PRINTED_COUNT = 10
 
+# The width keeps IDs and amounts from being truncated.
+_console = Console(markup=False, highlight=False, emoji=False, width=400)
+
 
 def show_status(cluster: ClusterOption, as_json: JsonOption = False) -> None:
     """Show the models, members, audits, convictions and revocations of a co-op."""
@@ -30,14 +33,13 @@ def show_status(cluster: ClusterOption, as_json: JsonOption = False) -> None:
     if as_json:
         print_json(status)
         return
-    console = Console(markup=False, highlight=False, emoji=False)
     table = Table("Model", "State", "Holders per block", "Manifest", box=None, pad_edge=False)
     for model in status["models"]:
         state = "servable" if model["is_servable"] else "unavailable"
         table.add_row(model["id"], state, " ".join(map(str, model["holder_counts"])), model["manifest_id"][:12])
-    console.print(table, "")
+    _console.print(table, "")
     for label, text in _describe_status(status):
-        console.print(f"{label:<12}{text}", soft_wrap=True)
+        _console.print(f"{label:<12}{text}", soft_wrap=True)
 
 
 def _describe_status(status: dict[str, Any]) -> list[tuple[str, str]]:
@@ -83,9 +85,11 @@ def show_balance(
     if as_json:
         print_json(report)
         return
-    print("".join(f"{heading:>18}" for heading in _BALANCE_COLUMNS.values()), " Account")
+    headings = (Column(heading, justify="right") for heading in _BALANCE_COLUMNS.values())
+    table = Table("Account", *headings, box=None, pad_edge=False)
     for balance in report["data"] if is_all else [report]:
-        print("".join(f"{balance[field]:>18,}" for field in _BALANCE_COLUMNS), "", balance["account_id"])
+        table.add_row(balance["account_id"], *(f"{balance[field]:,}" for field in _BALANCE_COLUMNS))
+    _console.print(table)
 
 
 async def _fetch_report(cluster: Path, path: str, api_key: str | None = None, is_admin: bool = False) -> Any:

@@ -52,6 +52,7 @@ class RequestResult(Struct, gc=False):
     outcome: Outcome = "failed"
     error: str = ""
     is_late: bool = False
+    is_slow: bool = False  # A token was late if the allowance per token starts at the actual first token.
     sent_s: float = 0.0
     first_token_s: float | None = None
     ended_s: float = 0.0
@@ -191,7 +192,9 @@ class _Exchange:
             elapsed_s = self._get_elapsed_s()
             if result.first_token_s is None:
                 result.first_token_s = elapsed_s
-            result.is_late |= elapsed_s > self._target.get_deadline_s(len(self._token_ids))
+            deadline_s = self._target.get_deadline_s(len(self._token_ids))
+            result.is_late |= elapsed_s > deadline_s
+            result.is_slow |= elapsed_s - result.first_token_s > deadline_s - self._target.get_deadline_s(0)
             self._token_ids += event.choices[0].token_ids
         if event.error:
             result.error = f"stream error {event.error.code}"

@@ -43,6 +43,7 @@ class LoadReport(Struct, kw_only=True):
     offered_per_s: float
     on_time_per_s: float
     on_time_share: float
+    strict_on_time_share: float
     mean_prompt_tokens: float
     mean_output_tokens: float
     first_token_ms: dict[str, float]
@@ -68,15 +69,16 @@ def summarize_run(
     # A member that tampers with chunks computes honestly, so it does not excuse a wrong answer.
     cheater_ids = {node.id for node in nodes if node.behavior and not node.behavior.startswith("tamper")}
     wrong_honest = [result for result in wrong_results if cheater_ids.isdisjoint(result.member_ids)]
-    series = _summarize_seconds(results, duration_s, {result.request_id for result in wrong_results})
-    on_time_count = sum(second.on_time_count for second in series)
+    wrong_request_ids = {result.request_id for result in wrong_results}
+    series = _summarize_seconds(results, duration_s, wrong_request_ids)
+    on_time = [result for result in completed if _is_on_time(result, wrong_request_ids)]
     cpu_s_by_role = {**run.cpu_s_by_role, "total": sum(run.cpu_s_by_role.values())}
     return LoadReport(
         started_at_s=run.started_at_s,
         duration_s=duration_s,
         offered_count=len(results),
         completed_count=len(completed),
-        on_time_count=on_time_count,
+        on_time_count=len(on_time),
         late_count=sum(result.is_late for result in completed),
         refused_count=sum(second.refused_count for second in series),
         failed_count=sum(second.failed_count for second in series),
@@ -85,8 +87,9 @@ def summarize_run(
         wrong_honest_chain_count=len(wrong_honest),
         wrong_honest_request_ids=[result.request_id for result in wrong_honest[:100]],
         offered_per_s=len(results) / duration_s,
-        on_time_per_s=on_time_count / duration_s,
-        on_time_share=on_time_count / len(results),
+        on_time_per_s=len(on_time) / duration_s,
+        on_time_share=len(on_time) / len(results),
+        strict_on_time_share=sum(not result.is_slow for result in on_time) / len(results),
         mean_prompt_tokens=sum(result.arrival.prompt_tokens for result in results) / len(results),
         mean_output_tokens=sum(result.arrival.output_tokens for result in results) / len(results),
         first_token_ms=_compute_percentiles_ms(_get_first_token_times(results)),
@@ -105,6 +108,10 @@ def summarize_run(
     )
 
 
+def _is_on_time(result: RequestResult, wrong_request_ids: set[str]) -> bool:
+    return result.outcome == "completed" and not result.is_late and result.request_id not in wrong_request_ids
+
+
 def _summarize_seconds(
     results: Sequence[RequestResult], duration_s: float, wrong_request_ids: set[str]
 ) -> list[SecondReport]:
@@ -115,10 +122,7 @@ def _summarize_seconds(
         SecondReport(
             second=second,
             offered_count=len(group),
-            on_time_count=sum(
-                result.outcome == "completed" and not result.is_late and result.request_id not in wrong_request_ids
-                for result in group
-            ),
+            on_time_count=sum(_is_on_time(result, wrong_request_ids) for result in group),
             refused_count=sum(result.outcome == "refused" for result in group),
             failed_count=sum(result.outcome == "failed" for result in group),
             first_token_p99_ms=_compute_percentiles_ms(_get_first_token_times(group)).get("p99"),

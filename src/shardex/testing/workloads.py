@@ -107,7 +107,7 @@ def _draw_model_indexes(
 
 def read_trace(path: Path, model_count: int) -> list[Arrival]:
     """Return the arrivals of a JSON Lines trace in time order. Blank lines and extra fields are skipped."""
-    decoder = msgspec.json.Decoder(Arrival)
+    decoder = msgspec.json.Decoder(Arrival, strict=False)  # Accepts 3.0 and "3", which data-frame libraries write.
     arrivals = []
     try:
         with path.open(encoding="utf-8-sig") as file:
@@ -127,7 +127,7 @@ def _parse_trace_line(decoder: msgspec.json.Decoder[Arrival], line: str, model_c
     try:
         arrival = decoder.decode(line)
     except msgspec.DecodeError as error:
-        raise InvalidInputError(f"{location}: {error}; expected one JSON object per line") from None
+        raise InvalidInputError(f"{location}: {error} (a trace has one JSON object per line)") from None
     if arrival.model_index >= model_count:
         raise InvalidInputError(f"{location}: model_index={arrival.model_index}, but there are {model_count} models")
     return arrival

@@ -32,7 +32,7 @@ class ModelRoutes:
         return create_json_response(self._describe_model(resolve_model(self._node, request.match_info["name"])))
 
     def describe_models(self) -> list[dict[str, Any]]:
-        manifests = self._node.registry.list_current_manifests()
+        manifests = sorted(self._node.registry.list_current_manifests(), key=lambda manifest: manifest.content.name)
         return [self._describe_model(manifest) for manifest in manifests if not self._node.trust.is_revoked(manifest)]
 
     def _describe_model(self, manifest: VerifiedManifest) -> dict[str, Any]:

@@ -3,6 +3,7 @@
 import { callApi, createElement, getApiKey, getElement } from "./common.js";
 
 const MAX_TOKENS = 128;
+const TEMPERATURE = 0.7;
 let messages = [];
 
 async function* readEvents(response) {
@@ -22,7 +23,7 @@ function appendToTranscript(parent, child) {
 
 async function streamReply(question, replyElement) {
   if (!getApiKey()) throw new Error("Enter an API key at the top of the page.");
-  const body = { model: getElement("chat-model").value, messages: [...messages, question], max_tokens: MAX_TOKENS, stream: true };
+  const body = { model: getElement("chat-model").value, messages: [...messages, question], max_tokens: MAX_TOKENS, temperature: TEMPERATURE, stream: true };
   const response = await callApi("v1/chat/completions", { method: "POST", body: JSON.stringify(body) });
   for await (const event of readEvents(response)) {
     if (event.error) throw new Error(event.error.message);

@@ -59,10 +59,10 @@ function showCharts({ history, audits, time_s: nowS }) {
 function showModels(models) {
   const createBlock = (count, index) =>
     createElement("span", { className: `block ${["bad", "warning"][count] ?? "good"}`, title: `block ${index}` }, count);
-  showContent("models", createTable(["Model", "State", "Blocks", "Credit per token"], models.map((model) => [
+  showContent("models", createTable(["Model", "State", "Blocks", "Credit/token"], models.map((model) => [
     model.id,
     model.is_servable ? createText("good", "servable") : createText("bad", "unavailable"),
-    createElement("span", {}, ...model.holder_counts.map(createBlock)),
+    createElement("span", { className: "blocks" }, ...model.holder_counts.map(createBlock)),
     model.credit_per_token,
   ]), "No model is published."));
   setChatModels(models.map((model) => model.id));
