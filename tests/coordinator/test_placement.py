@@ -12,7 +12,7 @@ from shardex.coordinator.placement.presence import LOST_AFTER_S, STALLED_AFTER_S
 from shardex.coordinator.placement.screeners import LOADED_COUNT_PER_BLOCK
 from shardex.registry.records import BlockId, Capacity, MemberRecord
 
-COST = BlockCost(memory_bytes=10, disk_bytes=10, work=1.0)
+COST = BlockCost(memory_bytes=10, disk_bytes=10, work=1e6)
 
 
 class Simulation:
@@ -173,6 +173,13 @@ def test_spare_members_follow_demand_and_then_stay():
     assert simulation.get_min_holder_count() == 2
     move_count = simulation.move_count
     assert simulation.run_for(400).move_count == move_count
+
+
+def test_large_idle_model_does_not_keep_spare_members_from_a_small_busy_one():
+    simulation = Simulation([4, 4], 28)
+    simulation.block_costs["model-0"] = (COST._replace(work=1e9),) * 4
+    simulation.demand = {"model-1": 2000.0}
+    assert [len(simulation.run_for(300).list_holders(name, 0)) for name in ("model-0", "model-1")] == [2, 5]
 
 
 def test_noisy_demand_moves_nobody():

@@ -44,12 +44,13 @@ class PortAllocator:
     def __init__(self) -> None:
         self._allocated_ports: set[int] = set()
 
-    def allocate_port(self, preferred_port: int = 0) -> int:
-        """Return a free loopback port: `preferred_port` if possible."""
-        for port in (preferred_port, *random.SystemRandom().sample(_PORT_RANGE, 100)):
-            if port and port not in self._allocated_ports and _is_port_free(port):
-                self._allocated_ports.add(port)
-                return port
+    def allocate_port(self, preferred_port: int = 0, count: int = 1) -> int:
+        """Return the first of `count` consecutive free loopback ports: `preferred_port` if possible."""
+        for first_port in filter(None, (preferred_port, *random.SystemRandom().sample(_PORT_RANGE, 100))):
+            ports = range(first_port, first_port + count)
+            if self._allocated_ports.isdisjoint(ports) and all(map(_is_port_free, ports)):
+                self._allocated_ports.update(ports)
+                return first_port
         raise UnavailableError(f"found no free port from {_PORT_RANGE.start} to {_PORT_RANGE.stop}")
 
 

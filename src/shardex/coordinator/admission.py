@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from shardex.audit.verdict import Verdict
 from shardex.chain.checks import JudgeProbe, RunProbe
 from shardex.clock import get_monotonic_s
+from shardex.coordinator.member_rows import MemberRowWriter
 from shardex.errors import ShardexError, UnavailableError
 from shardex.registry.records import BlockId, MemberRecord
 from shardex.registry.registry import Registry
@@ -30,11 +31,12 @@ MISMATCH_RETRY_DELAY_S = 300.0
 class AdmissionService:
     """Each member has at most one probe in progress. A failed probe convicts nobody."""
 
-    def __init__(self, registry: Registry, replicas: ConnectionPool) -> None:
+    def __init__(self, registry: Registry, writer: MemberRowWriter, replicas: ConnectionPool) -> None:
         self.admitted_count = 0
         self.mismatch_count = 0
         self.notices: dict[str, str] = {}  # Why a member's latest probe did not admit it.
         self._registry = registry
+        self._writer = writer
         self._replicas = replicas
         self._pending_blocks: dict[str, list[BlockId]] = {}
         self._next_probe_at_s: dict[str, float] = {}
@@ -75,13 +77,13 @@ class AdmissionService:
         output = await connection.call(RunProbe(block.manifest_id, block.block_index, seed), PROBE_TIMEOUT_S)
         async with self._judgement_slots:
             verdict = await self._judge_probe(JudgeProbe(block.manifest_id, block.block_index, seed, output))
-            if verdict.is_mismatch:
-                logger.warning("member %s failed the probe of %s: %s", member_id, block, verdict.reason)
-                self.mismatch_count += 1
-                self.notices[member_id] = f"the admission probe failed ({verdict.reason}); run `shardex selftest`"
-                self._next_probe_at_s[member_id] = get_monotonic_s() + MISMATCH_RETRY_DELAY_S
-                return False
-            await self._registry.members.update(member_id, lambda record: _add_admitted_block(record, block))
+        if verdict.is_mismatch:
+            logger.warning("member %s failed the probe of %s: %s", member_id, block, verdict.reason)
+            self.mismatch_count += 1
+            self.notices[member_id] = f"the admission probe failed ({verdict.reason}); run `shardex selftest`"
+            self._next_probe_at_s[member_id] = get_monotonic_s() + MISMATCH_RETRY_DELAY_S
+            return False
+        await self._writer.submit_update(member_id, "admission", lambda row: _add_admitted_block(row, block)).wait()
         self.admitted_count += 1
         self.notices.pop(member_id, None)
         return True

@@ -1,11 +1,13 @@
 """Records what members report, and tells them their assignments."""
 
 import collections
+import functools
 
 from msgspec.structs import replace
 
+from shardex.clock import get_monotonic_s
 from shardex.coordinator.admission import AdmissionService
-from shardex.errors import OverloadedError
+from shardex.coordinator.member_rows import MemberRowWriter
 from shardex.node.messages import Assignment, AssignmentChanged, ReportMember
 from shardex.registry.records import Capacity, MemberRecord, ServiceRecord
 from shardex.registry.registry import Registry
@@ -14,13 +16,19 @@ from shardex.transport.endpoint import Endpoint
 from shardex.transport.messages import NodeAddress
 from shardex.trust.identity import Role
 
+# Otherwise a member could change its row often enough to fail every placement batch that includes it.
+MIN_CAPACITY_CHANGE_INTERVAL_S = 10.0
+
 
 class MemberService:
-    def __init__(self, endpoint: Endpoint, registry: Registry, admission: AdmissionService) -> None:
+    def __init__(
+        self, endpoint: Endpoint, registry: Registry, writer: MemberRowWriter, admission: AdmissionService
+    ) -> None:
         self._connections: dict[str, Connection] = {}  # The connection on which each member last reported.
         self._registry = registry
         self._admission = admission
-        self._writing_member_ids: set[str] = set()
+        self._writer = writer
+        self._next_save_at_s: dict[str, float] = {}
         self._gateways_by_cell = self._group_gateways()
         endpoint.on_request(ReportMember, self._handle_report, Role.MEMBER)
         registry.members.add_listener(self._notify_member)
@@ -57,9 +65,11 @@ class MemberService:
         self._add_connection(connection)
         if conviction := self._registry.convictions.rows.get(member_id):
             return Assignment(notice=f"convicted: {conviction.reason}")
-        if member_id not in members.rows or members.rows[member_id].capacity != report.capacity:
-            await self._save_capacity(member_id, report.capacity)
-        record = members.rows[member_id]
+        record = members.rows.get(member_id)
+        if record is None or record.capacity != report.capacity:
+            self._save_capacity(member_id, report.capacity)  # The write then prompts another report.
+        if record is None:
+            return Assignment()
         unadmitted_blocks = [
             block
             for block in record.assigned_blocks
@@ -74,17 +84,10 @@ class MemberService:
             self._admission.notices.get(member_id, "") if record.block else self._explain_idleness(),
         )
 
-    async def _save_capacity(self, member_id: str, capacity: Capacity) -> None:
-        if member_id in self._writing_member_ids:
-            raise OverloadedError("this member's previous report is still being saved")
-        self._writing_member_ids.add(member_id)
-        try:
-            await self._registry.members.update(
-                member_id, lambda record: replace(record, capacity=capacity) if record else MemberRecord(capacity)
-            )
-            await self._registry.members.refresh()
-        finally:
-            self._writing_member_ids.discard(member_id)
+    def _save_capacity(self, member_id: str, capacity: Capacity) -> None:
+        if get_monotonic_s() >= self._next_save_at_s.get(member_id, 0.0):
+            self._next_save_at_s[member_id] = get_monotonic_s() + MIN_CAPACITY_CHANGE_INTERVAL_S
+            self._writer.submit_update(member_id, "capacity", functools.partial(_set_capacity, capacity))
 
     def _explain_idleness(self) -> str:
         if not self._registry.list_current_manifests():
@@ -92,3 +95,7 @@ class MemberService:
         if not self._registry.list_services(Role.GATEWAY):
             return "the co-op has no gateway"
         return "no block is assigned; if this lasts, none fits max_memory_bytes and max_disk_bytes"
+
+
+def _set_capacity(capacity: Capacity, record: MemberRecord | None) -> MemberRecord:
+    return replace(record, capacity=capacity) if record else MemberRecord(capacity)

@@ -6,6 +6,7 @@ from shardex.coordinator.admission import AdmissionService
 from shardex.coordinator.catalog import CatalogService
 from shardex.coordinator.enrolment import EnrolmentService
 from shardex.coordinator.leases import LeaseService
+from shardex.coordinator.member_rows import MemberRowWriter
 from shardex.coordinator.members import MemberService
 from shardex.coordinator.placement.service import PlacementService
 from shardex.node.directory import load_key
@@ -33,8 +34,9 @@ async def run_coordinator(node: Node) -> None:
     AccountService(endpoint, registry, create_reader(node.store, registry, endpoint))
     enrolment = EnrolmentService(endpoint, registry, authority)
     leases = LeaseService(endpoint, registry, authority.identity)
-    admission = AdmissionService(registry, replicas)
-    MemberService(endpoint, registry, admission)
+    writer = MemberRowWriter(registry.members)
+    admission = AdmissionService(registry, writer, replicas)
+    MemberService(endpoint, registry, writer, admission)
     placement = PlacementService(node, leases)
 
     add_metric = node.metrics.add
@@ -53,6 +55,7 @@ async def run_coordinator(node: Node) -> None:
     try:
         await run_together(
             leases.run(list(node.trust.revocations.values())),
+            writer.run(),
             placement.run(),
             run_settlement(node.store, registry, endpoint, node.node_id, node.data_directory, retention_s),
         )

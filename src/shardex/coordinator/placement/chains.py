@@ -30,7 +30,7 @@ def plan_chains(models: list[ModelLoad], cells: list[int], members: list[Member]
         block_counts[cell] += len(model.blocks)
 
     def get_demand_per_chain(model: ModelLoad) -> float:
-        return model.demand / len(hosting[model.manifest_id])
+        return (1 + model.demand) / len(hosting[model.manifest_id])
 
     for model in models:
         if not hosting[model.manifest_id]:

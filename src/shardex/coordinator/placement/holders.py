@@ -4,7 +4,7 @@ import heapq
 import math
 
 from shardex.coordinator.placement.chains import plan_chains
-from shardex.coordinator.placement.model import MIN_HOLDER_COUNT, BlockCost, Member, ModelLoad, Slot
+from shardex.coordinator.placement.model import BASE_LOAD, MIN_HOLDER_COUNT, BlockCost, Member, ModelLoad, Slot
 from shardex.registry.records import BlockId
 
 # A member follows demand only if the pressure that it leaves behind is this many times lower than the one it eases.
@@ -23,7 +23,7 @@ def create_slots(models: list[ModelLoad], cells: list[int], members: list[Member
             for cell in hosting_cells[copy_index : copy_index + 1]:
                 for block_index, cost in enumerate(model.blocks):
                     block = BlockId(model.manifest_id, block_index)
-                    load = model.demand * cost.work / len(hosting_cells)
+                    load = BASE_LOAD + model.demand * cost.work / len(hosting_cells)
                     slots[cell, block] = Slot(cell, block, cost, load, len(slots))
     for member in members:
         slot = slots.get((member.record.cell, member.record.block))

@@ -6,25 +6,30 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from shardex.manifest.schema import VerifiedManifest
+from shardex.model.job import VALUE_SIZE_BYTES
 from shardex.node.config import WEIGHT_SHARE_OF_MEMORY
 from shardex.registry.records import BlockId, MemberRecord
 
 MIN_HOLDER_COUNT = 2
 # A member states its own core count, so a false one must not be able to keep other holders away.
 MAX_CREDITED_CORE_COUNT = 4
-_VALUE_SIZE_BYTES = 4
+# The fixed cost of handling a token, as a number of multiply-adds.
+_TOKEN_OVERHEAD = 500_000
+# Added to every block's load, so that a few requests on an idle co-op move nobody. It does not grow with the block:
+# otherwise a large idle model would keep spare members from a small busy one.
+BASE_LOAD = 100 * _TOKEN_OVERHEAD
 
 
 class BlockCost(NamedTuple):
     memory_bytes: int
     disk_bytes: int
-    work: float  # Proportional to the arithmetic per token.
+    work: float  # Multiply-adds per token, or their equivalent in time.
 
 
 class ModelLoad(NamedTuple):
     manifest_id: str
     blocks: tuple[BlockCost, ...]
-    demand: float  # Tokens per second; positive.
+    demand: float  # Tokens per second.
 
 
 def estimate_block_costs(manifest: VerifiedManifest) -> tuple[BlockCost, ...]:
@@ -36,9 +41,11 @@ def estimate_block_costs(manifest: VerifiedManifest) -> tuple[BlockCost, ...]:
     for block in manifest.content.blocks:
         parameter_count = layer_parameter_count * (block.stop_layer - block.start_layer)
         embedding_count = (block.start_layer == 0) + (block.stop_layer == architecture.layer_count)
-        weight_bytes = _VALUE_SIZE_BYTES * (parameter_count + embedding_count * embedding_parameter_count)
+        weight_bytes = VALUE_SIZE_BYTES * (parameter_count + embedding_count * embedding_parameter_count)
         disk_bytes = sum(shard.size_bytes for shard in block.file.shards)
-        costs.append(BlockCost(round(weight_bytes / WEIGHT_SHARE_OF_MEMORY), disk_bytes, parameter_count))
+        costs.append(
+            BlockCost(round(weight_bytes / WEIGHT_SHARE_OF_MEMORY), disk_bytes, parameter_count + _TOKEN_OVERHEAD)
+        )
     return tuple(costs)
 
 

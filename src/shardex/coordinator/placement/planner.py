@@ -18,8 +18,6 @@ ARRIVAL_PAUSE_S = 1.0
 MAX_DEFERRAL_S = 30.0
 DEMAND_ROUND_INTERVAL_S = 5.0
 DEMAND_TIME_CONSTANT_S = 20.0
-# Added to every model's demand, so that a few requests on an idle co-op move nobody.
-BASE_DEMAND_TOKENS_PER_S = 100.0
 
 
 class PlacementInput(NamedTuple):
@@ -61,8 +59,7 @@ class Planner:
             for manifest_id in state.block_costs
         }
         return [
-            ModelLoad(manifest_id, costs, self._demand[manifest_id] + BASE_DEMAND_TOKENS_PER_S)
-            for manifest_id, costs in state.block_costs.items()
+            ModelLoad(manifest_id, costs, self._demand[manifest_id]) for manifest_id, costs in state.block_costs.items()
         ]
 
     def _create_member(self, member_id: str, record: MemberRecord, now_s: float) -> Member:

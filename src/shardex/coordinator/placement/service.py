@@ -2,6 +2,7 @@
 
 import asyncio
 import collections
+import itertools
 import logging
 import random
 import time
@@ -10,13 +11,14 @@ from typing import NoReturn
 from shardex.audit.rates import derive_rates
 from shardex.clock import get_monotonic_s
 from shardex.coordinator.leases import LeaseService
+from shardex.coordinator.member_rows import commit_member_rows
 from shardex.coordinator.placement.model import BlockCost, estimate_block_costs
 from shardex.coordinator.placement.planner import PlacementInput, Planner
 from shardex.errors import UnavailableError
 from shardex.node.link import RENEWAL_INTERVAL_S
 from shardex.node.runtime import Node
 from shardex.registry.records import MemberRecord
-from shardex.store.table import Table, Transaction
+from shardex.store.table import Table
 from shardex.transport.connection import Connection
 from shardex.transport.messages import Request
 from shardex.trust.identity import Role
@@ -31,8 +33,7 @@ HEARTBEAT_INTERVAL_S = 2.0
 TAKEOVER_AFTER_S = 8.0
 PRESENCE_TIMEOUT_S = 2.0
 MAX_DEMAND_AGE_S = 60.0
-# A batch fails if admission has changed any of its rows, so batches are small.
-BATCH_ROW_COUNT = 25
+MAX_CHANGE_COUNT_PER_ROUND = 2000
 _LEADER_KEY = "leader"
 
 
@@ -95,7 +96,8 @@ class PlacementService:
         started_at_s = get_monotonic_s()
         changes = planner.plan_round(self._create_input(present_ids), started_at_s)
         planning_s = get_monotonic_s() - started_at_s
-        await self._commit_changes(changes)
+        # A long commit would delay the heartbeat, so the remainder waits for later rounds.
+        await self._commit_changes(dict(itertools.islice(changes.items(), MAX_CHANGE_COUNT_PER_ROUND)))
         return planning_s
 
     def _create_input(self, present_ids: set[str]) -> PlacementInput:
@@ -120,15 +122,9 @@ class PlacementService:
         )
 
     async def _commit_changes(self, changes: dict[str, MemberRecord]) -> None:
-        members = self._registry.members
-        transactions: list[Transaction] = []
-        for index, (member_id, record) in enumerate(changes.items()):
-            if index % BATCH_ROW_COUNT == 0:
-                transactions.append(Transaction(self._node.store))
-                self._leader.add_condition(transactions[-1], _LEADER_KEY, self._leader_revision)
-            members.add_condition(transactions[-1], member_id, members.revisions[member_id])
-            members.add_put(transactions[-1], member_id, record)
-        await asyncio.gather(*(transaction.commit() for transaction in transactions))
+        """Rows that fail their conditions are planned again in the next round."""
+        fence = {self._leader.get_store_key(_LEADER_KEY): self._leader_revision}
+        await commit_member_rows(self._registry.members, changes, fence)
 
     async def _collect_present_members(self) -> set[str]:
         connections = list(self._node.link.pool.connections.values())

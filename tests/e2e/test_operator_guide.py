@@ -1,0 +1,123 @@
+"""The commands of docs/operator-guide.md and docs/volunteer-guide.md, with loopback ports in place of machines."""
+
+import contextlib
+import json
+import os
+import pty
+import select
+import signal
+import subprocess
+import time
+import urllib.request
+
+from shardex.cluster.processes import PortAllocator
+from shardex.model.standin import write_standin
+from tests.store.etcd_cluster import require_etcd
+from tests.support import COMMAND, run_shardex, start_shardex
+
+
+def read_url(url, api_key=""):
+    request = urllib.request.Request(url, headers={"Authorization": f"Bearer {api_key}"})
+    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=60) as response:
+        return response.read().decode()
+
+
+def poll_until(condition):
+    deadline_s = time.monotonic() + 120
+    while time.monotonic() < deadline_s:
+        with contextlib.suppress(OSError):
+            if condition():
+                return
+        time.sleep(0.2)
+    raise TimeoutError(f"condition={condition} did not become true")
+
+
+@contextlib.contextmanager
+def run_in_terminal(*arguments):
+    """Yield the process and a function that returns its output since the previous call."""
+    parent_descriptor, child_descriptor = pty.openpty()
+    environment = {**os.environ, "TERM": "xterm", "COLUMNS": "150"}
+    with subprocess.Popen([*COMMAND, *map(str, arguments)], stdout=child_descriptor, env=environment) as process:
+
+        def read_output():
+            is_readable = select.select([parent_descriptor], [], [], 0)[0]
+            return os.read(parent_descriptor, 1 << 16).decode(errors="replace") if is_readable else ""
+
+        try:
+            yield process, read_output
+        finally:
+            process.kill()
+            os.close(parent_descriptor)
+            os.close(child_descriptor)
+
+
+def start_trusted_nodes(processes, directory, allocator):
+    """Return the --cluster option, the API's URL and each role's metrics URL."""
+    operator = directory / "operator"
+    cluster = ("--cluster", operator / "cluster.json")
+
+    def allocate_address(port_count=1):
+        return f"127.0.0.1:{allocator.allocate_port(count=port_count)}"
+
+    run_shardex("store", "init", "--output-dir", operator, *(f"--node={allocate_address(3)}" for _ in range(3)))
+    coordinators = [allocate_address(), allocate_address()]
+    assert "etcd://" in run_shardex("init", "--data-dir", operator, *(f"--coordinator={each}" for each in coordinators))
+    for index in range(3):
+        arguments = ("--config-dir", operator / f"store-{index}", "--data-dir", directory / f"store-{index}")
+        processes.enter_context(start_shardex("store", "run", *arguments))
+    api_address = allocate_address()
+    services = [("coordinator", "--address", address) for address in coordinators]
+    services += [("replica", "--address", allocate_address(2))]
+    services += [("gateway", "--address", allocate_address(2), "--api-address", api_address)]
+    metrics_urls = []
+    for index, (role, *arguments) in enumerate(services):
+        run_shardex("provision", role, *cluster, *arguments, "--output-dir", directory / "staging")
+        data_directory = (directory / "staging").rename(directory / f"service-{index}")
+        port = allocator.allocate_port()
+        processes.enter_context(start_shardex(role, "--data-dir", data_directory, "--set", f"metrics_port={port}"))
+        metrics_urls.append(f"http://127.0.0.1:{port}/metrics")
+    poll_until(lambda: read_url(f"http://{api_address}/healthz"))
+    poll_until(lambda: len(json.loads(run_shardex("service", "list", *cluster, "--json"))["data"]) == len(services))
+    return cluster, f"http://{api_address}", metrics_urls
+
+
+def test_cooperative_is_built_by_commands_alone(tmp_path):
+    require_etcd()
+    allocator = PortAllocator()
+    with contextlib.ExitStack() as processes:
+        cluster, api_url, metrics_urls = start_trusted_nodes(processes, tmp_path, allocator)
+        run_shardex("api-key", "create", "operator", "--admin", "--save", *cluster)
+        api_key = run_shardex("api-key", "create", "alice", "--save", *cluster).strip()
+        run_shardex("grant", "alice", "1000000", *cluster)
+
+        volunteer_invitation, *invitations = run_shardex("invite", "--count", "4", *cluster).split()
+        volunteer = ("--data-dir", tmp_path / "volunteer")
+        metrics_port = allocator.allocate_port()
+        metrics_urls.append(f"http://127.0.0.1:{metrics_port}/metrics")
+        join = ("join", volunteer_invitation, "--memory", "1GiB", "--set", f"metrics_port={metrics_port}")
+        volunteer_process, read_display = processes.enter_context(run_in_terminal(*join, *volunteer))
+        poll_until(lambda: "idle: the co-op has no published model" in read_display())
+        assert "already been used" in run_shardex(*join[:2], "--data-dir", tmp_path / "second", expected_status=1)
+        (tmp_path / "invitations").write_text("\n".join(invitations))
+        processes.enter_context(start_shardex("join-many", tmp_path / "invitations", "--data-dir", tmp_path / "group"))
+
+        publisher_invitation = run_shardex("invite", "--role", "publisher", *cluster).strip()
+        run_shardex("publisher-key", "enrol", publisher_invitation, "--data-dir", tmp_path / "publisher")
+        write_standin(tmp_path / "model", "tiny", 0)
+        run_shardex("publish", tmp_path / "model", "--name", "example", "--cluster", tmp_path / "publisher")
+        poll_until(lambda: "of 4 of example" in read_display())
+        poll_until(lambda: json.loads(read_url(f"{api_url}/v1/models", api_key))["data"][0]["is_servable"])
+        run_shardex("chat", "Hello", "--max-tokens", "4", *cluster)
+        poll_until(lambda: "1 since start, 1 in total" in read_display())
+        assert all("shardex_lease_remaining_seconds" in read_url(url) for url in metrics_urls)
+
+        member_key = json.loads(run_shardex("api-key", "claim", *volunteer, "--json"))["api_key"]
+        poll_until(lambda: json.loads(read_url(f"{api_url}/v1/balance", member_key))["pending_credit"] > 0)
+        run_shardex("api-key", "delete", api_key, *cluster)
+        assert "alice" not in run_shardex("api-key", "list", *cluster)
+
+        (publisher,) = json.loads(run_shardex("publisher-key", "list", *cluster, "--json"))["data"]
+        run_shardex("revoke", "--signer", publisher["signer_id"], *cluster)
+        poll_until(lambda: "idle: the co-op has no published model" in read_display())
+        volunteer_process.send_signal(signal.SIGINT)
+        poll_until(lambda: read_display() == "" and volunteer_process.poll() == 0)
