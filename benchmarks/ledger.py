@@ -105,8 +105,11 @@ def run_load_process(options, connect_store):
 
 
 def run_settler_process(connect_store, directory):
-    store, archive = connect_store(), create_archive_client(directory)
-    uvloop.run(run_settler(store, Table(store, "convictions", str), archive, "settler", math.inf))
+    async def run_settlement():
+        store, archive = connect_store(), create_archive_client(directory)
+        await run_settler(store, Table(store, "convictions", str), archive, "settler", math.inf)
+
+    uvloop.run(run_settlement())
 
 
 def get_cpu_s(processes):

@@ -50,11 +50,11 @@ async def test_history_survives_the_loss_of_each_disk_in_turn(cooperative):
 
 @simulate
 async def test_corrupt_copies_are_found_and_replaced(cooperative):
-    request_ids = await archive_requests(cooperative)
+    request_ids = await archive_requests(cooperative, 2)
     for host in cooperative.hosts.values():
         for path in host.directory.glob("*"):
             path.write_bytes(path.read_bytes()[:-1] + b"?")
-        await asyncio.sleep(1500)
+        await asyncio.sleep(400)
         assert not any(path.read_bytes().endswith(b"?") for path in host.directory.glob("*"))
     await assert_requests_pending(cooperative, request_ids)
 
@@ -115,7 +115,7 @@ async def test_history_expires_but_credit_does_not(cooperative):
     (request_id,) = await archive_requests(cooperative, 1, retention_s=100)
     await asyncio.sleep(60)
     await assert_requests_pending(cooperative, [request_id])
-    await asyncio.sleep(60)
+    await asyncio.sleep(100)
     with pytest.raises(NotFoundError):
         await cooperative.reader.get_request(request_id)
     assert count_copies(cooperative.hosts.values()) == set()

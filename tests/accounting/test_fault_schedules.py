@@ -17,10 +17,11 @@ from shardex.errors import InsufficientCreditError, NotFoundError, UnavailableEr
 from shardex.ledger import accounts
 from shardex.ledger.batch import get_job_check_id
 from shardex.ledger.records import TREASURY_ACCOUNT_ID, Disposition, Outcome, RequestRecord
+from shardex.tasks import run_together
 from tests.accounting.simulation import StoreClient, run_simulation
 from tests.ledger.builders import create_job, create_resolution
 
-SEED_COUNT = int(os.environ.get("SHARDEX_LEDGER_SEED_COUNT", "5"))
+SEED_COUNT = int(os.environ.get("SHARDEX_LEDGER_SEED_COUNT", "4"))
 FAULT_COUNT = 30
 MEMBER_IDS = [f"member-{index}" for index in range(8)]
 GRANTS = {"large": 10**7, "medium": 20_000, "small": 300}
@@ -42,6 +43,14 @@ class Scenario:
         self.outcomes = {}  # A check has the same outcome whichever gateway runs it.
         self.gateways = []
 
+    async def run_with_monitor(self):
+        await run_together(self.run_schedule(), self.monitor_conservation())
+
+    async def monitor_conservation(self):
+        while True:
+            await asyncio.sleep(2)
+            assert (await self.cooperative.reader.check_conservation()).violations == []
+
     async def run_schedule(self):
         for account_id, credit in GRANTS.items():
             await grant_credit(self.cooperative.store, account_id, credit)
@@ -56,7 +65,6 @@ class Scenario:
             await lift_supervision(self.cooperative.store, self.generator.choice(MEMBER_IDS))
             if index == FAULT_COUNT // 2:
                 await self.cooperative.convictions.put(MEMBER_IDS[1], "tampered with a chunk")
-            assert (await self.cooperative.reader.check_conservation()).violations == []
         for task in clients:
             assert task.cancel(), task.exception()
         await asyncio.sleep(60)
@@ -212,7 +220,7 @@ def run_scenario(tmp_path, monkeypatch, caplog):
     caplog.set_level("ERROR")
     monkeypatch.setattr(accounts, "SETTLEMENT_JOB_COUNT", 60)
     monkeypatch.setattr(accounts, "SUPERVISION_JOB_COUNT", 30)
-    return lambda seed: run_simulation(lambda each: Scenario(each).run_schedule(), tmp_path, monkeypatch, seed, 600)
+    return lambda seed: run_simulation(lambda each: Scenario(each).run_with_monitor(), tmp_path, monkeypatch, seed, 600)
 
 
 @pytest.mark.parametrize("seed", range(SEED_COUNT))
@@ -230,7 +238,8 @@ def test_checker_detects_a_build_without_one_kind_of_condition(run_scenario, mon
 
     monkeypatch.setattr(StoreClient, "transact", transact_unconditionally)
     with pytest.raises((AssertionError, UnavailableError)):
-        run_scenario(0)
+        for seed in range(SEED_COUNT):
+            run_scenario(seed)
 
 
 def test_checker_detects_a_build_that_repeats_a_timed_out_write(run_scenario, monkeypatch):

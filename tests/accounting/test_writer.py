@@ -85,6 +85,16 @@ async def test_whole_balance_can_be_spent_while_another_gateway_holds_an_allowan
 
 
 @simulate
+async def test_last_request_is_admitted_when_two_gateways_each_hold_part_of_its_cost(cooperative):
+    gateways = await start_gateways(cooperative, 2, credit=12)
+    for gateway in gateways:
+        await gateway.commit_request([create_job("member", 1)], max_credit=6)
+    requests = [gateway.commit_request([create_job("member", 8)]) for gateway in gateways]
+    results = await asyncio.gather(*requests, return_exceptions=True)
+    assert {type(result) for result in results} == {str, InsufficientCreditError}
+
+
+@simulate
 async def test_treasury_pays_a_cost_above_the_balance_and_gets_its_refund(cooperative):
     (gateway,) = await start_gateways(cooperative, 1, credit=15)
     await gateway.commit_request([create_job("member"), create_job("member")], max_credit=15, fee=9)

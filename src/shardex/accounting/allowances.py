@@ -4,7 +4,7 @@ import asyncio
 import collections
 import itertools
 import random
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -19,7 +19,7 @@ from shardex.store.interface import Store
 # A withdrawal adds the cost of this many requests, but at most this share of what the account has left.
 PREFETCH_REQUEST_COUNT = 4096
 PREFETCH_DIVISOR = 64
-IDLE_TIMEOUT_S = 2.0  # An allowance that is unused for this long returns to its account.
+IDLE_TIMEOUT_S = 30.0  # An allowance that is unused for this long returns to its account.
 WITHDRAWAL_RETRY_DELAY_S = 0.2
 RESERVATION_TIMEOUT_S = 8.0  # Long enough for another gateway's allowance to return, or for it to be fenced.
 MAX_WAITER_COUNT = 4096  # Per account.
@@ -47,6 +47,7 @@ class _Allowance:
     request_credit: int = 0  # The size of the latest reservation.
     used_at_s: float = 0.0
     next_withdrawal_at_s: float = 0.0
+    is_starved: bool = False
     waiters: collections.deque[_Waiter] = field(default_factory=collections.deque)
 
 
@@ -55,6 +56,7 @@ class Allowances:
 
     def __init__(self, store: Store, on_demand: Callable[[], None]) -> None:
         self.reservations: set[Reservation] = set()
+        self.returns: dict[str, int] = {}  # By account ID; for the next batch.
         self._store = store
         self._on_demand = on_demand
         self._lane_index = random.randrange(LANE_COUNT)
@@ -66,8 +68,8 @@ class Allowances:
         return any(self._allowances[account_id].waiters for account_id in self._list_due_account_ids())
 
     @property
-    def needs_withdrawal(self) -> bool:
-        return bool(self._low_account_ids)
+    def has_changes(self) -> bool:
+        return bool(self._low_account_ids or self.returns)
 
     async def reserve(self, account_id: str, credit: int) -> Reservation:
         if credit < 0:
@@ -104,19 +106,21 @@ class Allowances:
         request.fee = min(request.fee, allowance.free_credit)
         allowance.free_credit -= request.fee
 
-    def take_idle_credit(self) -> dict[str, int]:
-        """Give up the unreserved credit of idle accounts, and return it by account."""
-        returns = {}
+    def list_starved_account_ids(self) -> tuple[str, ...]:
+        """Return the accounts whose waiters need credit that is in other writers' allowances."""
+        account_ids = (each for each in self._low_account_ids if self._allowances[each].is_starved)
+        return tuple(itertools.islice(account_ids, MAX_WITHDRAWAL_COUNT))
+
+    def select_returns(self, recalled_account_ids: Collection[str]) -> None:
+        """Give up the unreserved credit of the idle accounts, and of those that another writer has recalled."""
         idle_since_s = get_monotonic_s() - IDLE_TIMEOUT_S
         for account_id, allowance in list(self._allowances.items()):
-            if allowance.used_at_s <= idle_since_s and not allowance.waiters:
-                if allowance.free_credit:
-                    returns[account_id] = allowance.free_credit
+            is_idle = allowance.used_at_s <= idle_since_s
+            if allowance.free_credit and (is_idle or account_id in recalled_account_ids):
+                self.returns[account_id] = self.returns.get(account_id, 0) + allowance.free_credit
                 allowance.free_credit = allowance.refill_threshold = 0
-                self._low_account_ids.pop(account_id, None)
-                if not allowance.reserved_credit:
-                    del self._allowances[account_id]
-        return returns
+            if is_idle and not allowance.reserved_credit and account_id not in self._low_account_ids:
+                del self._allowances[account_id]
 
     async def plan_withdrawals(self) -> tuple[dict[str, int], dict[str, Update]]:
         """Return the credit to withdraw by account, and the updates of the lanes that withdraw it."""
@@ -194,14 +198,17 @@ class Allowances:
     def _size_withdrawal(self, account_id: str, withdrawable_credit: int) -> int:
         allowance = self._allowances[account_id]
         self._admit_waiters(account_id)
-        needed_credit = 0
+        needed_credit, allowance.is_starved = 0, False
         for waiter in allowance.waiters:
             # Taking less than a whole request would let two gateways each hold half of the last one.
             if needed_credit + waiter.reservation.credit <= allowance.free_credit + withdrawable_credit:
                 needed_credit += waiter.reservation.credit
+            else:
+                allowance.is_starved = True
         credit = max(needed_credit - allowance.free_credit, 0)
         prefetch_credit = (withdrawable_credit - credit) // PREFETCH_DIVISOR
-        if prefetch_credit >= allowance.request_credit and allowance.free_credit <= allowance.refill_threshold:
+        is_low = allowance.free_credit <= allowance.refill_threshold
+        if is_low and prefetch_credit >= allowance.request_credit and not allowance.is_starved:
             credit += min(prefetch_credit, PREFETCH_REQUEST_COUNT * allowance.request_credit)
         if not credit:
             allowance.refill_threshold = 0

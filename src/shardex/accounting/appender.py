@@ -36,6 +36,7 @@ class LogAppender:
         self.head = layout.Head(cell)
         self.head_revision = 0
         self.open_checks = OpenChecks()
+        self.recalled_account_ids: tuple[str, ...] = ()  # Published with the next head.
         self._store = store
         self._revision_offset = 0
         self._writer_id = writer_id
@@ -67,6 +68,7 @@ class LogAppender:
             replay_sequence=replay_sequence,
             oldest_check_opened_at_s=oldest_check_opened_at_s,
             is_active=not is_last,
+            recalled_account_ids=self.recalled_account_ids,
         )
         conditions = {key: update.expected_revision for key, update in updates.items()}
         conditions[self._head_key] = self.head_revision

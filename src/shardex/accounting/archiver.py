@@ -139,7 +139,7 @@ class Archiver:
     ) -> set[tuple[str, str]]:
         """Return the (segment name, host ID) pairs that are lost. Add the hosts that fail to `unreachable_ids`."""
         missing_copies: set[tuple[str, str]] = set()
-        for host_id in {host_id for segment in segments for host_id in segment.holder_ids}:
+        for host_id in sorted({host_id for segment in segments for host_id in segment.holder_ids}):
             names = [segment.name for segment in segments if host_id in segment.holder_ids]
             if host_id not in unreachable_ids:
                 try:

@@ -39,6 +39,7 @@ class Head(Struct, frozen=True, array_like=True):
     replay_sequence: int = 1  # Replaying the log from this batch yields all open checks.
     oldest_check_opened_at_s: float | None = None
     is_active: bool = False
+    recalled_account_ids: tuple[str, ...] = ()  # This writer needs the other writers' allowances of these.
 
 
 class Grant(Struct, frozen=True, array_like=True):

@@ -15,7 +15,7 @@ from shardex.accounting import layout
 from shardex.accounting.adoption import HEARTBEAT_INTERVAL_S, FailureDetector, Suspect, adopt_writer
 from shardex.accounting.allowances import Allowances, Reservation
 from shardex.accounting.appender import RETRY_DELAY_S, LogAppender
-from shardex.accounting.log import HEADS_SELECTOR
+from shardex.accounting.log import HEADS_SELECTOR, decode_heads
 from shardex.clock import get_monotonic_s
 from shardex.errors import FencedError, InvalidInputError, OverloadedError, TooLargeError, UnavailableError
 from shardex.ledger.batch import Batch, CheckCounts, CheckId, ClosedCheck, OpenCheck, get_check_id
@@ -75,7 +75,7 @@ class LedgerWriter:
         self._resolutions: dict[CheckId, Resolution] = {}
         self._check_counts = CheckCounts()
         self._fault_sequences: dict[str, int] = {}  # By member ID: own batches with a fault, until settled.
-        self._committed_at_s = self._returned_at_s = self._marked_at_s = 0.0
+        self._committed_at_s = self._marked_at_s = 0.0
         self._carry_sequence = self._marked_sequence = 0
         self._is_closed = False
 
@@ -169,7 +169,7 @@ class LedgerWriter:
             return 0.0
         if is_awaited or len(self._resolutions) >= MAX_RESOLUTION_COUNT:
             interval_s = GROUP_COMMIT_INTERVAL_S
-        elif self._resolutions or self._allowances.needs_withdrawal or self._check_counts != CheckCounts():
+        elif self._resolutions or self._allowances.has_changes or self._check_counts != CheckCounts():
             interval_s = BACKGROUND_COMMIT_INTERVAL_S
         else:
             interval_s = HEARTBEAT_INTERVAL_S
@@ -194,6 +194,7 @@ class LedgerWriter:
             withdrawals, updates = {}, {}
         batch = self._build_batch()
         batch.withdrawals = withdrawals
+        self._appender.recalled_account_ids = self._allowances.list_starved_account_ids()
         try:
             while not await self._appender.append_batch(batch, updates):
                 batch.withdrawals, updates = {}, {}  # Another gateway withdrew first; the next batch tries again.
@@ -225,9 +226,7 @@ class LedgerWriter:
             _, check = entries[check_id]
             batch.closed_checks.append(ClosedCheck(resolution, check.payer_id, check.job.credit, check.job_revision))
         batch.carried_checks = self._select_carried_checks()
-        if get_monotonic_s() >= self._returned_at_s + POLL_INTERVAL_S:
-            self._returned_at_s = get_monotonic_s()
-            batch.returns = self._allowances.take_idle_credit()
+        batch.returns, self._allowances.returns = self._allowances.returns, {}
         return batch
 
     def _select_carried_checks(self) -> list[OpenCheck]:
@@ -263,6 +262,10 @@ class LedgerWriter:
         }
         self.supervised_member_ids.clear()
         self.supervised_member_ids.update(summary.supervised_member_ids, self._fault_sequences)
+        heads = [head for writer_id, head in decode_heads(snapshot).items() if writer_id != self.writer_id]
+        self._allowances.select_returns(
+            {each for head in heads if head.is_active for each in head.recalled_account_ids}
+        )
         self._suspects = self._detector.find_suspects(snapshot, get_monotonic_s())
         if self._suspects:
             self._wakeup.set()
