@@ -59,7 +59,10 @@ class RequestResult(Struct, gc=False):
     request_id: str = ""
     token_ids: tuple[int, ...] = ()
     member_ids: tuple[str, ...] = ()  # One per job.
+    block_indexes: tuple[int, ...] = ()
+    job_credits: tuple[int, ...] = ()
     credit: int = 0
+    api_url: str = ""  # The gateway that was tried last.
 
 
 class _Choice(Struct, gc=False):
@@ -68,6 +71,7 @@ class _Choice(Struct, gc=False):
 
 class _Job(Struct, gc=False):
     member_id: str
+    block_index: int
     credit: int
 
 
@@ -147,10 +151,14 @@ class _Exchange:
         last_index = request_index + len(urls) - 1
         for index in range(request_index, last_index):
             try:
-                return await session.post(f"{urls[index % len(urls)]}/v1/completions", data=body)
+                return await self._post_body(session, urls[index % len(urls)], body)
             except aiohttp.ClientConnectorError:
                 continue
-        return await session.post(f"{urls[last_index % len(urls)]}/v1/completions", data=body)
+        return await self._post_body(session, urls[last_index % len(urls)], body)
+
+    async def _post_body(self, session: aiohttp.ClientSession, api_url: str, body: bytes) -> aiohttp.ClientResponse:
+        self._result.api_url = api_url
+        return await session.post(f"{api_url}/v1/completions", data=body)
 
     def _encode_body(self) -> bytes:
         arrival = self._result.arrival
@@ -201,4 +209,6 @@ class _Exchange:
         elif event.shardex:
             result.outcome, result.error = "completed", ""
             result.member_ids = tuple(sys.intern(job.member_id) for job in event.shardex.jobs)
-            result.credit = sum(job.credit for job in event.shardex.jobs)
+            result.block_indexes = tuple(job.block_index for job in event.shardex.jobs)
+            result.job_credits = tuple(job.credit for job in event.shardex.jobs)
+            result.credit = sum(result.job_credits)
