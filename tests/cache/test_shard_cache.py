@@ -3,13 +3,15 @@ import os
 
 import pytest
 
+from shardex.cache import stored_shard
 from shardex.cache.shard_cache import ShardCache
 from shardex.cache.stored_shard import HashedChunk
 from shardex.cache.verification import verify_cache
 from shardex.errors import OverloadedError, VerificationError
+from shardex.swarm.stream import BufferPool
 from tests.cache.filling import CHUNK_SIZE_BYTES, SHARD_SIZE_BYTES, create_sample, fill_cache, get_chunk, get_keys
 from tests.support import run_shardex
-from tests.swarm.harness import corrupt_file, flip_first_bit
+from tests.swarm.harness import Sample, corrupt_file, flip_first_bit
 
 SAMPLE = create_sample()
 DAMAGES = {
@@ -129,3 +131,19 @@ def test_cache_verify_command_fails_on_a_corrupt_shard(tmp_path, shard_path):
     assert json.loads(run_shardex("cache", "verify", "--data-dir", tmp_path, "--json"))["verified_count"] == 2
     corrupt_file(shard_path)
     assert shard_path.name in run_shardex("cache", "verify", "--data-dir", tmp_path, expected_status=1)
+
+
+def test_direct_and_buffered_writes_mix_in_one_shard(tmp_path, monkeypatch):
+    monkeypatch.setattr(stored_shard, "MIN_DIRECT_SHARD_SIZE_BYTES", 0)
+    sample, cache, buffers = Sample(), ShardCache(tmp_path), BufferPool()
+    offset = 0
+    for shard_index, shard in enumerate(cache.pin_shards(get_keys(sample))):
+        shard.set_leaves(b"".join(sample.leaves[shard.key.root]))
+        for chunk_index in range(shard.key.chunk_count):  # The file's last chunk has an unaligned size.
+            sample.read_into(chunk := buffers.acquire(shard.key.get_chunk_size(chunk_index)), offset)
+            shard.write_chunk(chunk_index, HashedChunk(chunk))
+            offset += len(chunk)
+            if (shard_index, chunk_index) == (0, 3):
+                shard.read_chunk(0, chunk)
+        shard.commit()
+    assert cache.read_file(sample.manifest, sample.file) == sample.content

@@ -18,6 +18,8 @@ from shardex.manifest.merkle import DIGEST_SIZE_BYTES, compute_root, hash_leaf
 
 logger = logging.getLogger(__name__)
 
+MIN_DIRECT_SHARD_SIZE_BYTES = 256 << 20
+
 
 @contextlib.contextmanager
 def translate_disk_errors(path: Path) -> Iterator[None]:
@@ -26,13 +28,6 @@ def translate_disk_errors(path: Path) -> Iterator[None]:
     except OSError as error:
         error_type = OverloadedError if error.errno in (errno.ENOSPC, errno.EDQUOT) else UnavailableError
         raise error_type(f"cannot access {path}: {error.strerror}") from error
-
-
-def _write_fully(descriptor: int, content: bytes | memoryview, offset: int) -> None:
-    view = memoryview(content)
-    while view:
-        written_bytes = os.pwrite(descriptor, view, offset)
-        view, offset = view[written_bytes:], offset + written_bytes
 
 
 def do_leaves_match(key: ShardKey, leaves: bytes) -> bool:
@@ -80,6 +75,8 @@ class StoredShard:
         self.is_complete = False  # Durable in cache/.
         self._layout = layout
         self._is_loaded = False
+        # A large shard bypasses the page cache until it is first read, which means that a peer needs it.
+        self._direct_flag = getattr(os, "O_DIRECT", 0) if key.size_bytes >= MIN_DIRECT_SHARD_SIZE_BYTES else 0
         self._lock = threading.Lock()
 
     @property
@@ -133,11 +130,14 @@ class StoredShard:
             verify_chunk(self.key, self.leaves, chunk_index, chunk)
             if self.chunk_mask >> chunk_index & 1:
                 return
-            descriptor = self._open_staged()
+            offset = chunk_index * self.key.chunk_size_bytes
             try:
-                _write_fully(descriptor, chunk.content, chunk_index * self.key.chunk_size_bytes)
-            finally:
-                os.close(descriptor)
+                self._write_staged(chunk.content, offset)
+            except OSError as error:
+                if error.errno != errno.EINVAL or not self._direct_flag:
+                    raise
+                self._direct_flag = 0  # The file system refuses direct I/O, or this chunk is not aligned.
+                self._write_staged(chunk.content, offset)
             self.chunk_mask |= 1 << chunk_index
 
     def commit(self) -> None:
@@ -151,6 +151,9 @@ class StoredShard:
 
         If the chunk is missing or corrupt, evict the shard and raise VerificationError.
         """
+        if self._direct_flag:
+            with self._lock:  # A buffered read must not overlap a direct write.
+                self._direct_flag = 0
         # The lock is held during fsync, so the usual path avoids it.
         if leaf := self._try_read_chunk(chunk_index, destination):
             return leaf
@@ -198,12 +201,20 @@ class StoredShard:
             if get_leaf(actual_leaves, index) == get_leaf(self.leaves, index):
                 self.chunk_mask |= 1 << index
 
-    def _open_staged(self) -> int:
+    def _write_staged(self, content: bytes | memoryview, offset: int) -> None:
+        flags = os.O_WRONLY | self._direct_flag
         try:
-            return os.open(self._staging_path, os.O_WRONLY)
+            descriptor = os.open(self._staging_path, flags)
         except FileNotFoundError:
             self.chunk_mask = 0
-            return os.open(self._staging_path, os.O_WRONLY | os.O_CREAT, 0o600)
+            descriptor = os.open(self._staging_path, flags | os.O_CREAT, 0o600)
+        try:
+            view = memoryview(content)
+            while view:
+                written_bytes = os.pwrite(descriptor, view, offset)
+                view, offset = view[written_bytes:], offset + written_bytes
+        finally:
+            os.close(descriptor)
 
     def _save_leaves(self, leaves: bytes) -> None:
         # No fsync: `load` detects a torn file, and recomputes or refetches the leaves.

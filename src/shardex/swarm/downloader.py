@@ -146,7 +146,7 @@ class Downloader:
         transfer = link.transfer
         shard, index_in_shard = transfer.locate_chunk(message.chunk_index)
         try:
-            await self._resources.run_chunk_operation(_store_chunk, shard, index_in_shard, message, payload)
+            await self._resources.chunk_workers.run(_store_chunk, shard, index_in_shard, message, payload)
         except VerificationError as error:
             self._observer.handle_tampering(link, message.chunk_index, error)
         except ProtocolError as error:

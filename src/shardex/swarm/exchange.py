@@ -169,7 +169,7 @@ class Exchange:
         if self._active_transfers:
             self._tick_trigger.schedule(TICK_INTERVAL_S)
         else:
-            self._resources.buffers.clear()
+            self._resources.release_idle_resources()
 
     def _maintain_link(self, link: Link, now_s: float) -> None:
         if now_s - link.active_at_s > IDLE_TIMEOUT_S:

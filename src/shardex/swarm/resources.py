@@ -8,6 +8,7 @@ from typing import TypeVar, TypeVarTuple
 
 from shardex.swarm.messages import MAX_WINDOW_COUNT
 from shardex.swarm.stream import BufferPool
+from shardex.swarm.workers import WorkerPool
 
 ResultT = TypeVar("ResultT")
 ArgumentTs = TypeVarTuple("ArgumentTs")
@@ -39,13 +40,12 @@ class Resources:
     def __init__(self) -> None:
         self.buffers = BufferPool()
         self.counters = TransferCounters()
-        self._chunk_executor = ThreadPoolExecutor(CHUNK_THREAD_COUNT, "swarm-chunk")
+        self.chunk_workers = WorkerPool(CHUNK_THREAD_COUNT)
         self._file_executor = ThreadPoolExecutor(FILE_THREAD_COUNT, "swarm-file")
 
-    def run_chunk_operation(
-        self, function: Callable[[*ArgumentTs], ResultT], *arguments: *ArgumentTs
-    ) -> asyncio.Future[ResultT]:
-        return asyncio.get_running_loop().run_in_executor(self._chunk_executor, function, *arguments)
+    def release_idle_resources(self) -> None:
+        self.buffers.clear()
+        self.chunk_workers.stop_threads()
 
     def run_file_operation(
         self, function: Callable[[*ArgumentTs], ResultT], *arguments: *ArgumentTs

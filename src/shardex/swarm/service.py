@@ -120,6 +120,7 @@ class Swarm:
         self.exchange.peers.connector.close()
         for transfer in list(self.exchange.transfers.values()):
             self.exchange.remove_transfer(transfer)
+        self._resources.release_idle_resources()
         self._wake_fetches()
 
     async def _open_transfer(self, manifest: VerifiedManifest, file_id: FileId, file: FileEntry) -> Transfer:

@@ -8,6 +8,7 @@ leaf hash, which both ends compute anyway, so authentication costs nothing per p
 import asyncio
 import hmac
 import logging
+import mmap
 import struct
 from collections.abc import Callable
 from typing import cast
@@ -35,19 +36,22 @@ _decoder: msgspec.msgpack.Decoder[LinkMessage] = msgspec.msgpack.Decoder(LinkMes
 
 
 class BufferPool:
-    """Reuses chunk buffers, because faulting in new pages costs more than hashing them."""
+    """Reuses chunk buffers, because faulting in new pages costs more than hashing them.
+
+    They are page-aligned, as direct I/O requires.
+    """
 
     def __init__(self) -> None:
-        self._free_buffers: list[bytearray] = []
+        self._free_buffers: list[mmap.mmap] = []
 
     def acquire(self, size_bytes: int) -> memoryview:
         while self._free_buffers:
             if len(buffer := self._free_buffers.pop()) >= size_bytes:
                 return memoryview(buffer)[:size_bytes]
-        return memoryview(bytearray(size_bytes))
+        return memoryview(mmap.mmap(-1, max(size_bytes, 1), flags=mmap.MAP_PRIVATE))[:size_bytes]
 
     def release(self, view: memoryview) -> None:
-        if isinstance(view.obj, bytearray) and len(self._free_buffers) < _MAX_FREE_BUFFER_COUNT:
+        if isinstance(view.obj, mmap.mmap) and len(self._free_buffers) < _MAX_FREE_BUFFER_COUNT:
             self._free_buffers.append(view.obj)
 
     def clear(self) -> None:

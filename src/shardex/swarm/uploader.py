@@ -91,7 +91,7 @@ class Uploader:
         shard, index_in_shard = link.transfer.locate_chunk(chunk_index)
         content = self._resources.buffers.acquire(shard.key.get_chunk_size(index_in_shard))
         try:
-            leaf = await self._resources.run_chunk_operation(shard.read_chunk, index_in_shard, content)
+            leaf = await self._resources.chunk_workers.run(shard.read_chunk, index_in_shard, content)
             if (delay_s := due_at_s - get_monotonic_s()) > 0:
                 await asyncio.sleep(delay_s)
             self._trust.require(link.transfer.manifest)

@@ -35,8 +35,11 @@ class RandomContent:
             os.fsync(file.fileno())  # Otherwise its writeback would compete with the measured transfer.
 
     def read_into(self, chunk: memoryview, offset: int) -> None:
-        with open(self._path, "rb", buffering=0) as file:
-            os.preadv(file.fileno(), [chunk], offset % self._shard_size_bytes)
+        descriptor = os.open(self._path, os.O_RDONLY)  # As the cache does for each chunk.
+        try:
+            os.preadv(descriptor, [chunk], offset % self._shard_size_bytes)
+        finally:
+            os.close(descriptor)
         stamp = offset.to_bytes(_STAMP_SIZE_BYTES, "little")[: len(chunk)]
         chunk[: len(stamp)] = stamp
 
