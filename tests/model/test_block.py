@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from shardex.errors import InvalidInputError, TooLargeError
+from shardex.model import matrix
 from shardex.model.admissibility import is_admissible, is_job_admissible
 from shardex.model.block import Block, BlockStep
 from shardex.model.job import JobInput, Sampling
@@ -160,6 +161,14 @@ def test_admissible_lengths_tokens_and_parameters(blocks):
     assert not is_job_admissible(manifest, FIRST, JobInput(payload, 0, SAMPLING))
     for sampling in (Sampling(-1), Sampling(np.nan), Sampling(np.inf), Sampling(1, 0), Sampling(1, 1, 1 << 64)):
         assert not is_job_admissible(manifest, FIRST, JobInput(payload, 1, sampling))
+
+
+def test_layout_for_several_blas_threads_gives_the_same_output(directory, blocks, monkeypatch):
+    monkeypatch.setattr(matrix, "_MIN_THREADED_HIDDEN_SIZE", 256)
+    manifest, tensors = open_model(directory, 4)
+    block = Block(manifest, LAST, tensors, thread_count=2)
+    jobs = [JobInput(create_payload(block, 9), 6, SAMPLING)]
+    assert_outputs_close(block, *block.replay(jobs), *blocks[LAST].replay(jobs))
 
 
 def test_threads_share_a_block(blocks):

@@ -32,18 +32,25 @@ class BlockStep(Struct, gc=False):
 class Block:
     """Immutable once constructed, so threads may share it. Inputs must have passed `is_admissible`.
 
-    `drift` is the relative error to inject into every product with a weight matrix. The block keeps no
-    reference to `tensors`.
+    `drift` is the relative error to inject into every product with a weight matrix. `thread_count` is the
+    number of threads that BLAS was started with. The block keeps no reference to `tensors`.
     """
 
-    def __init__(self, manifest: Manifest, block_index: int, tensors: Mapping[str, Array], drift: float = 0.0) -> None:
+    def __init__(
+        self,
+        manifest: Manifest,
+        block_index: int,
+        tensors: Mapping[str, Array],
+        drift: float = 0.0,
+        thread_count: int = 1,
+    ) -> None:
         self.manifest = manifest
         self.block_index = block_index
         self.drift = drift
         self.layout = BlockLayout(manifest, block_index)
         architecture, entry = manifest.architecture, manifest.blocks[block_index]
         layers = range(entry.start_layer, entry.stop_layer)
-        loader = WeightLoader(architecture, layers, tensors, drift)
+        loader = WeightLoader(architecture, layers, tensors, drift, thread_count)
         self._embedding = loader.load_embedding() if self.layout.is_first else None
         self.stack = LayerStack(architecture, layers, loader)
         self._head = Head(architecture, loader) if self.layout.is_last else None

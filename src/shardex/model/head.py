@@ -9,7 +9,6 @@ from shardex.manifest.schema import Architecture
 from shardex.model.arrays import FLOAT32_ROUNDOFF, Array
 from shardex.model.job import TOKEN_SIZE_BYTES, JobInput, Sampling
 from shardex.model.layer import normalize_rows
-from shardex.model.matrix import allocate_product
 from shardex.model.sampling import is_token_plausible, sample_token
 from shardex.model.weights import WeightLoader
 
@@ -22,13 +21,14 @@ class Head:
         self._hidden_size = architecture.hidden_size
         self._epsilon = architecture.rms_norm_epsilon * architecture.hidden_size
         self._vocabulary_size = architecture.vocabulary_size
+        self._panel_layout = loader.panel_layout
         self._panels, self._max_logit = loader.load_head()
 
     def iterate_logits(self, states: Array) -> Iterator[Array]:
         """Yield the logits of each row of `states`."""
         for start in range(0, len(states), _MAX_BATCH_ROW_COUNT):
             rows = normalize_rows(states[start : start + _MAX_BATCH_ROW_COUNT], self._epsilon)
-            logits, logit_panels = allocate_product(len(rows), self._vocabulary_size, rows.dtype)
+            logits, logit_panels = self._panel_layout.allocate_product(len(rows), self._vocabulary_size, rows.dtype)
             np.matmul(rows, self._panels, logit_panels)
             yield from logits
 

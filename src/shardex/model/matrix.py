@@ -1,23 +1,32 @@
-"""The memory layout of weight matrices: contiguous panels of columns.
+"""The memory layout of weight matrices: contiguous panels of columns (journal/model-kernels.md).
 
-BLAS repacks the whole matrix for a product with a few rows, which triples the memory traffic. A panel stays in
-the cache, and is small enough for OpenBLAS's kernel that does not repack (journal/model-kernels.md).
+BLAS repacks the whole matrix for a product with a few rows, which triples the memory traffic. A narrow panel
+stays in the cache, and is small enough for OpenBLAS's kernel that does not repack. But BLAS divides only large
+products among threads, so with several threads a large model's matrix is one panel.
 """
 
 import numpy as np
 
+from shardex.manifest.schema import Architecture
 from shardex.model.arrays import Array, FloatDtype
 
-PANEL_WIDTH = 64
+_NARROW_PANEL_WIDTH = 64
+_MIN_THREADED_HIDDEN_SIZE = 512
 
 
-def create_panels(weights: Array) -> Array:
-    """Convert weights of shape (output_size, input_size) to zero-padded panels of shape (panel, input_size, column)."""
-    padded = np.pad(weights, ((0, -len(weights) % PANEL_WIDTH), (0, 0)))
-    return np.ascontiguousarray(padded.reshape(-1, PANEL_WIDTH, weights.shape[1]).transpose(0, 2, 1))
+class PanelLayout:
+    def __init__(self, architecture: Architecture, thread_count: int) -> None:
+        is_threaded = thread_count > 1 and architecture.hidden_size >= _MIN_THREADED_HIDDEN_SIZE
+        self._width = None if is_threaded else _NARROW_PANEL_WIDTH
 
+    def create_panels(self, weights: Array) -> Array:
+        """Convert weights of shape (output_size, input_size) to zero-padded panels: (panel, input_size, column)."""
+        width = self._width or len(weights)
+        padded = np.pad(weights, ((0, -len(weights) % width), (0, 0)))
+        return np.ascontiguousarray(padded.reshape(-1, width, weights.shape[1]).transpose(0, 2, 1))
 
-def allocate_product(row_count: int, output_size: int, dtype: FloatDtype) -> tuple[Array, Array]:
-    """Return an array of shape (row_count, output_size), and its view to pass as `out` of `matmul(rows, panels)`."""
-    panels = np.empty((row_count, -(-output_size // PANEL_WIDTH), PANEL_WIDTH), dtype)
-    return panels.reshape(row_count, -1)[:, :output_size], panels.transpose(1, 0, 2)
+    def allocate_product(self, row_count: int, output_size: int, dtype: FloatDtype) -> tuple[Array, Array]:
+        """Return an array of shape (row_count, output_size), and its view for `out` of `matmul(rows, panels)`."""
+        width = self._width or output_size
+        panels = np.empty((row_count, -(-output_size // width), width), dtype)
+        return panels.reshape(row_count, -1)[:, :output_size], panels.transpose(1, 0, 2)

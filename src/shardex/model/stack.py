@@ -20,10 +20,11 @@ Segment = tuple[KvCache, int, int]
 class LayerStack:
     def __init__(self, architecture: Architecture, layer_indices: range, loader: WeightLoader) -> None:
         self._architecture = architecture
+        self._panel_layout = loader.panel_layout
         *self._inner_layers, self._last_layer = (
             Layer(architecture, loader, index, index - layer_indices.start) for index in layer_indices
         )
-        self._single_row = SingleRowWorkspace(architecture)
+        self._single_row = SingleRowWorkspace(architecture, loader.panel_layout)
         self._rotations = get_rotation_table(architecture, VALUE_DTYPE)
         self._reference_rotations = get_rotation_table(architecture, REFERENCE_DTYPE)
 
@@ -49,7 +50,7 @@ class LayerStack:
     def _get_workspace(self, row_count: int, dtype: FloatDtype) -> Workspace:
         if row_count == 1 and dtype == VALUE_DTYPE:
             return self._single_row.workspace
-        return Workspace(self._architecture, row_count, dtype)
+        return Workspace(self._architecture, self._panel_layout, row_count, dtype)
 
     def _split_workspace(
         self, workspace: Workspace, segments: Sequence[Segment], dtype: FloatDtype

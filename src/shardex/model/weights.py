@@ -14,7 +14,7 @@ from shardex.manifest.schema import Architecture
 from shardex.model.arrays import Array
 from shardex.model.drift import Drift
 from shardex.model.layout import EMBEDDING_NAME, OUTPUT_HEAD_NAME, get_tensor_shapes
-from shardex.model.matrix import create_panels
+from shardex.model.matrix import PanelLayout
 
 
 class WeightLoader:
@@ -24,7 +24,10 @@ class WeightLoader:
     gives every element of every product this relative error, at no cost per step.
     """
 
-    def __init__(self, architecture: Architecture, layers: range, tensors: Mapping[str, Array], drift: float) -> None:
+    def __init__(
+        self, architecture: Architecture, layers: range, tensors: Mapping[str, Array], drift: float, thread_count: int
+    ) -> None:
+        self.panel_layout = PanelLayout(architecture, thread_count)
         self._architecture = architecture
         self._shapes = get_tensor_shapes(architecture, layers)
         self._tensors = tensors
@@ -80,4 +83,4 @@ class WeightLoader:
     def _create_panels(self, weights: Array) -> Array:
         if self._drift.relative_error:
             weights *= self._drift.draw_factors((len(weights), 1))
-        return create_panels(weights)
+        return self.panel_layout.create_panels(weights)
