@@ -184,3 +184,17 @@ def test_probes_are_admissible_and_depend_on_the_seed(model, block_index):
 
 def test_probe_bytes_are_part_of_the_protocol(model):
     assert blake3(create_probe_input(model[0], MIDDLE, 0).payload).hexdigest(8) == "9159132dade78269"
+
+
+def test_overflow_at_a_later_position_does_not_convict_for_an_earlier_one(model):
+    """In a prefill, the zero weight of a masked position times its infinite value is NaN."""
+    manifest, tensors = model
+    name = "model.layers.1.self_attn.v_proj.weight"
+    weights = tensors[name].copy()
+    weights[0, :64] = 1e37
+    rows = np.ones((2, 128), np.float32)
+    rows[0, :64] = 0
+    with np.errstate(over="ignore"):
+        case = Case((manifest, {**tensors, name: weights}), MIDDLE, JobInput(rows.tobytes(), 2, Sampling()))
+    assert np.isnan(case.block.layout.view_output_states(case.output)[0]).all()
+    assert not case.judge(case.output).is_mismatch

@@ -55,6 +55,8 @@ def _judge_job(block: Block, job: JobInput, output: bytes, replayed: Array) -> V
     max_score = float(scores.max(initial=0))
     if max_score <= block.manifest.contract.tolerance_floor:
         verdict = Verdict(False, False, max_score, "")
+    elif not np.isfinite(replayed).all():
+        return Verdict(False, True, max_score, "the block's weights overflow float32 on this input")
     else:
         # One token convicts, and it depends only on earlier positions, so a short prefix is tried first.
         prefix_length = int(np.argmax(scores >= min(max_score, MAX_TOLERANCE))) + 1

@@ -1,0 +1,78 @@
+"""The share of jobs on which the production judge detects each cheat, for several tolerance floors.
+
+    OPENBLAS_NUM_THREADS=1 python -m benchmarks.tolerance.detection MODEL_DIRECTORY --job-count 16
+
+A cheat in the weights alters only the middle layer of a block. Half of the jobs have one token.
+"""
+
+import argparse
+import copy
+import functools
+import json
+from collections import Counter
+from collections.abc import Iterator
+from pathlib import Path
+
+import numpy as np
+from msgspec.structs import replace
+
+from benchmarks.tolerance.cheats import CHEATS, MLP_MATRICES, alter_matrices, quantize_matrix
+from benchmarks.tolerance.inputs import Model
+from shardex.audit.judge import judge_jobs
+from shardex.model.block import Block
+from shardex.model.job import JobInput
+
+FLOORS = (1e-3, 1e-4, 1e-5)
+RELATIVE_ERRORS = (3e-3, 1e-3, 3e-4, 1e-4, 3e-5)
+WEIGHT_CHEATS = CHEATS | {
+    "int16_mlp": functools.partial(alter_matrices, functools.partial(quantize_matrix, 16), MLP_MATRICES)
+}
+
+
+def iterate_cheats(model: Model, block: Block, jobs: list[JobInput]) -> Iterator[tuple[str, list[bytes]]]:
+    entry = model.manifest.blocks[block.block_index]
+    for name, cheat in WEIGHT_CHEATS.items():
+        tensors = cheat(model.tensors, (entry.start_layer + entry.stop_layer) // 2)
+        yield name, Block(model.manifest, block.block_index, tensors).replay(jobs)
+    for relative_error in RELATIVE_ERRORS:
+        outputs = []
+        for job, states in zip(jobs, block.compute_states(jobs), strict=True):
+            states[-1] += relative_error * (states[-1] - block.embed_input(job.payload)[-1])
+            outputs.append(block.encode_output(job, states))
+        yield f"last_update_scaled_by_{relative_error:g}", outputs
+
+
+def find_highest_detecting_floor(block: Block, job: JobInput, output: bytes) -> float:
+    """Return 0 if no floor detects the cheat. Every floor below a detecting one also detects it."""
+    judge = copy.copy(block)
+    for floor in FLOORS:
+        judge.manifest = replace(block.manifest, contract=replace(block.manifest.contract, tolerance_floor=floor))
+        if judge_jobs(judge, [(job, output)])[0].is_mismatch:
+            return floor
+    return 0
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("model_directory", type=Path)
+    parser.add_argument("--job-count", type=int, default=16, help="per block")
+    arguments = parser.parse_args()
+    model, generator = Model(arguments.model_directory), np.random.default_rng(0)
+    detection_counts: dict[str, Counter[float]] = {}
+    for block in model.blocks:
+        sources = [model.create_job_source(block.block_index, family, generator) for family in ("natural", "one_token")]
+        jobs = [job for create_jobs in sources for job in create_jobs(arguments.job_count // 2)]
+        for name, outputs in iterate_cheats(model, block, jobs):
+            floors = map(functools.partial(find_highest_detecting_floor, block), jobs, outputs)
+            detection_counts.setdefault(name, Counter()).update(floors)
+    for name, counts in detection_counts.items():
+        shares = np.cumsum([counts[floor] for floor in FLOORS]) / counts.total()
+        print(
+            json.dumps(
+                {"cheat": name} | {f"{floor:g}": round(share, 3) for floor, share in zip(FLOORS, shares, strict=True)}
+            )
+        )
+
+
+if __name__ == "__main__":
+    main()
