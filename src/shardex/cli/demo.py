@@ -135,7 +135,8 @@ class _Demo:
                 table.add_row(node.id[:8], node.behavior or "honest", member["state"], *counts, style=style)
         _console.print(table)
         _console.print(
-            "Honest members are paid despite rounding drift. The cheater's credit went back to the requester."
+            "Honest members are paid despite rounding drift; their credit is pending until later checks pass.\n"
+            "The cheater's credit went back to the requester."
         )
 
     async def revoke_model(self) -> None:
