@@ -159,7 +159,7 @@ def test_admissible_lengths_tokens_and_parameters(blocks):
     for invalid_payload in (b"", payload[:-1], encode_tokens([1024]), encode_tokens([1] * 8193)):
         assert not is_admissible(manifest, FIRST, invalid_payload)
     assert not is_job_admissible(manifest, FIRST, JobInput(payload, 0, SAMPLING))
-    for sampling in (Sampling(-1), Sampling(np.nan), Sampling(np.inf), Sampling(1, 0), Sampling(1, 1, 1 << 64)):
+    for sampling in (Sampling(-1), Sampling(np.nan), Sampling(1e308), Sampling(1, 0), Sampling(1, 1, 1 << 64)):
         assert not is_job_admissible(manifest, FIRST, JobInput(payload, 1, sampling))
 
 

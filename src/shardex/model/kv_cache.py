@@ -9,15 +9,14 @@ _MIN_ALLOCATED_LENGTH = 64
 
 
 class KvCache:
-    """Storage for up to `capacity` positions. It is allocated on demand; `size_bytes` is its size when full."""
+    """Storage for up to `capacity` positions, allocated on demand."""
 
-    __slots__ = ("_entries", "_keys", "_values", "capacity", "size_bytes", "token_count")
+    __slots__ = ("_entries", "_keys", "_values", "capacity", "token_count")
 
     def __init__(self, architecture: Architecture, layer_count: int, capacity: int, dtype: FloatDtype) -> None:
         entry_count, head_size = 2 * architecture.kv_head_count, architecture.head_size
         self._set_entries(np.empty((layer_count, entry_count, min(capacity, _MIN_ALLOCATED_LENGTH), head_size), dtype))
         self.capacity = capacity
-        self.size_bytes = layer_count * entry_count * capacity * head_size * dtype.itemsize
         self.token_count = 0  # Advanced after all the layers have run.
 
     def extend_layer(self, layer_index: int, entries: Array) -> tuple[Array, Array]:

@@ -13,12 +13,13 @@ from blake3 import blake3
 from shardex.model.arrays import Array
 from shardex.model.job import Sampling
 
+MAX_TEMPERATURE = 100.0
 _SEED_FORMAT = struct.Struct("<QQ")
 _MASS_ROUNDING_ERROR = 1e-9  # Of a float64 sum of probabilities.
 
 
 def is_valid_sampling(sampling: Sampling) -> bool:
-    return 0 <= sampling.temperature < math.inf and 0 < sampling.top_p <= 1 and 0 <= sampling.seed < 1 << 64
+    return 0 <= sampling.temperature <= MAX_TEMPERATURE and 0 < sampling.top_p <= 1 and 0 <= sampling.seed < 1 << 64
 
 
 def sample_token(logits: Array, sampling: Sampling, position: int) -> int:
