@@ -6,11 +6,12 @@ import pytest
 
 from shardex.chain.messages import MAX_LINK_COUNT
 from shardex.errors import OverloadedError, UnavailableError
-from shardex.gateway.directory import MemberState
+from shardex.gateway.directory import MemberState, get_ring_position
 from shardex.gateway.router import Router
 from shardex.transport.messages import NodeAddress
 
 BLOCK_COUNT = 4
+LAYOUT = types.SimpleNamespace(block_count=BLOCK_COUNT, parameter_counts=[200_000] * BLOCK_COUNT)
 
 
 class LinkingMember(MemberState):
@@ -36,14 +37,15 @@ def create_router(holder_count, outbound_share=0.0, supervised_ids=()):
             member.chain_block = key
             member.address = None if random.random() < outbound_share else NodeAddress(member.member_id, "host", 1)
             directory.members[member.member_id] = member
+        holders.sort(key=get_ring_position)
         directory.holders[key], directory.loaders[key] = holders, list(holders)
     router = Router(directory, lambda: supervised_ids)
     router.lag_share = 10
     return router, directory
 
 
-def select_route(router, previous_members=()):
-    return router.select_route("model", BLOCK_COUNT, previous_members, is_relayed=False)
+def select_route(router, previous_members=(), is_idle=True):
+    return router.select_route("model", LAYOUT, previous_members, is_relayed=False, is_idle=is_idle)
 
 
 @pytest.mark.parametrize("holder_count", [2, 20, 200])
@@ -55,7 +57,30 @@ def test_every_member_gets_jobs_over_a_bounded_number_of_links(holder_count):
     link_counts = [len(member.linked_ids) for member in directory.members.values()]
     assert max(link_counts) <= MAX_LINK_COUNT
     assert sum(link_counts) / len(link_counts) < 8
-    assert not any(any(route.relayed_edges[1:-1]) for route in routes[-20:])
+    inner_edges = [is_relayed for route in routes[len(routes) // 2 :] for is_relayed in route.relayed_edges[1:-1]]
+    assert sum(inner_edges) / len(inner_edges) < 0.1
+
+
+def test_busy_gateway_fills_one_chain_before_the_next(monkeypatch):
+    monkeypatch.setattr("time.time", lambda: 0.0)
+    router, _ = create_router(3)
+    router.set_gateways(0, 8)
+    chains = collections.Counter()
+    for _ in range(30):
+        members = select_route(router, is_idle=False).members
+        chains[tuple(members)] += 1
+        for member in members:
+            member.start_job()
+    assert list(chains.values()) == [24, 6]
+
+
+def test_holders_take_equal_turns(monkeypatch):
+    router, directory = create_router(3)
+    job_counts = collections.Counter()
+    for second in range(60):
+        monkeypatch.setattr("time.time", lambda second=second: second + 0.5)
+        job_counts.update(select_route(router, is_idle=False).members)
+    assert job_counts == dict.fromkeys(directory.members.values(), 20)
 
 
 def test_both_edges_of_a_supervised_member_are_relayed():

@@ -28,7 +28,7 @@ def fork_members() -> list[str] | None:
             print(pid, flush=True)
             continue
         signal.signal(signal.SIGCHLD, signal.SIG_DFL)
-        os.setsid()
+        os.setpgid(0, 0)
         with open(os.devnull) as null, NodeDirectory(Path(arguments[0])).log_path.open("a") as log:
             for source, target in ((null, sys.stdin), (log, sys.stdout), (log, sys.stderr)):
                 os.dup2(source.fileno(), target.fileno())

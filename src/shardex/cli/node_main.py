@@ -29,6 +29,7 @@ if TYPE_CHECKING:
     from shardex.node.runtime import Node
 
 ORPHAN_STOP_TIMEOUT_S = 5.0
+MEMBER_NICENESS = 5
 GATEWAY_GC_THRESHOLD = 50_000  # At the default of 700, collections rescan open requests; see journal/http-layer.md.
 _THREAD_COUNT_VARIABLES = ("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_THREADS", "VECLIB_MAXIMUM_THREADS")
 
@@ -44,6 +45,8 @@ def run_node(
     """Call this before NumPy is imported."""
     # A replica runs `max_cores` threads of its own.
     set_thread_count(config.max_cores if config.role == Role.MEMBER else 1)
+    if config.role == Role.MEMBER:
+        _lower_priority()
     node_id = NodeDirectory(data_directory).load_or_create_identity().node_id
     configure_logging(config.log_level, config.role, node_id, log_path)
     run_role = _import_role(config, data_directory, observer)
@@ -59,6 +62,13 @@ def run_node(
     if config.role == Role.GATEWAY:
         gc.set_threshold(GATEWAY_GC_THRESHOLD)
     run_until_signal(serve())
+
+
+def _lower_priority() -> None:
+    """Yield to the volunteer's own programs and, in a local co-op, to the gateways that every request needs."""
+    os.nice(MEMBER_NICENESS)
+    if sys.platform == "linux":
+        os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))  # Waking up then preempts nobody.
 
 
 def run_until_signal(coroutine: Coroutine[Any, Any, object]) -> None:

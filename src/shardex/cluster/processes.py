@@ -74,7 +74,7 @@ class NodeGroup:
         self._failed_directories: list[Path] = []
         self._stopping_directories: set[Path] = set()
         self._fork_server = subprocess.Popen(
-            [sys.executable, "-m", "shardex.cli.fork_server"], stdin=PIPE, stdout=PIPE, start_new_session=True
+            [sys.executable, "-m", "shardex.cli.fork_server"], stdin=PIPE, stdout=PIPE, process_group=0
         )
 
     def get_directory(self, role: Role, index: int) -> Path:
@@ -94,7 +94,7 @@ class NodeGroup:
         return node
 
     def spawn_process(self, node: NodeDescription) -> None:
-        """Start the node and update its `pid`. Its own session keeps Ctrl-C from reaching it directly."""
+        """Start the node and update its `pid`. Its own process group keeps Ctrl-C from reaching it directly."""
         directory = NodeDirectory(Path(node.data_dir))
         directory.create()
         # The fork server has already fixed the BLAS thread count at 1.
@@ -102,7 +102,7 @@ class NodeGroup:
             node.pid = self._fork_member(node.command[len(_NODE_COMMAND) :])
         else:
             with directory.log_path.open("ab") as log:
-                child = subprocess.Popen(node.command, stdin=DEVNULL, stdout=log, stderr=log, start_new_session=True)
+                child = subprocess.Popen(node.command, stdin=DEVNULL, stdout=log, stderr=log, process_group=0)
             node.pid = child.pid
             self._children[child.pid] = child
         self._pids[directory.path] = node.pid

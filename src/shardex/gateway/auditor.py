@@ -15,6 +15,7 @@ from shardex.gateway.directory import Directory
 from shardex.gateway.epochs import Epochs
 from shardex.gateway.evidence import collect_evidence
 from shardex.gateway.judges import Judges
+from shardex.gateway.releases import Releases
 from shardex.gateway.screens import Screen, run_screen
 from shardex.ledger.receipt import Receipt
 from shardex.ledger.records import TREASURY_ACCOUNT_ID, Disposition, JobRecord, Outcome, RequestRecord, Resolution
@@ -23,6 +24,8 @@ from shardex.tasks import start_task
 from shardex.trust.state import TrustState
 
 logger = logging.getLogger(__name__)
+
+CHECK_BATCH_INTERVAL_S = 0.125
 
 
 def get_check_id(receipt: Receipt) -> tuple[bytes, int]:
@@ -35,6 +38,7 @@ class Auditor:
     ) -> None:
         self.open_checks: set[asyncio.Task[Outcome]] = set()
         self.outcome_counts: collections.Counter[Outcome] = collections.Counter()
+        self.releases = Releases()
         self._directory = directory
         self._epochs = epochs
         self._judges = judges
@@ -47,7 +51,7 @@ class Auditor:
         if checks:
             start_task(self._release_after_checks(attempt, checks))
         else:
-            self._release_tensors(attempt)
+            self.releases.release_attempt(attempt)
         return checks
 
     def abandon_checks(self, jobs: list[JobRecord]) -> None:
@@ -75,11 +79,7 @@ class Auditor:
     async def _release_after_checks(self, attempt: Attempt, checks: list[asyncio.Task[Outcome]]) -> None:
         for check in checks:
             await check  # A dropped check cancels this task too: its adopter needs the tensors.
-        self._release_tensors(attempt)
-
-    def _release_tensors(self, attempt: Attempt) -> None:
-        for member in attempt.members:
-            self._directory.release_job(member, attempt.ticket.ticket_id)
+        self.releases.release_attempt(attempt)
 
     def _start_check(
         self, model: Model, job: JobRecord, attempt: Attempt | None, jobs: list[JobRecord]
@@ -108,6 +108,9 @@ class Auditor:
         member = self._directory.get_member(receipt.member_id)
         if member.is_convicted:
             return Outcome.CONVICTED
+        if attempt and attempt.ticket.batch_interval_s and job.disposition != Disposition.ESCALATION:
+            # Under load, all gateways start checks at the same instants, so members and replicas get them in batches.
+            await asyncio.sleep(-time.time() % CHECK_BATCH_INTERVAL_S)
         evidence = await collect_evidence(model, job.signed_receipt, member, attempt)
         if evidence is None:
             if attempt is None or self._trust.is_revoked(model.manifest):

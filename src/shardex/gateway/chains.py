@@ -1,6 +1,7 @@
 """Starts attempts, delivers their members' messages to them, and ends those whose member or model is lost."""
 
 import asyncio
+import collections
 from collections.abc import Callable, Sequence
 
 from shardex.chain.messages import JobFailed, Step
@@ -19,11 +20,17 @@ from shardex.trust.identity import Role
 NEW_REQUEST_ROUTE_TIMEOUT_S = 0.5
 FAILOVER_ROUTE_TIMEOUT_S = 10.0
 _ROUTE_RETRY_INTERVAL_S = 0.05
+# A few busy chains form batches by queueing. Load that is spread over many models does not, and costs one process
+# wake-up per step, so there the first members wait for steps. See journal/batching.md.
+MAX_BATCH_INTERVAL_S = 0.06
+_BATCH_INTERVAL_PER_MODEL_S = 0.008
+_UNPACED_MODEL_COUNT = 3
 
 
 class Chains:
     def __init__(self, node: Node, directory: Directory, router: Router, epochs: Epochs) -> None:
         self.attempts: dict[bytes, Attempt] = {}  # By ticket ID.
+        self._attempt_counts: collections.Counter[str] = collections.Counter()  # By manifest ID; never zero.
         self._node = node
         self._router = router
         self._epochs = epochs
@@ -46,15 +53,19 @@ class Chains:
         for member in route.members:
             member.start_job()
         token_ids = request.prompt_token_ids + generated_ids
+        manifest_id = model.manifest.manifest_id
+        self._attempt_counts[manifest_id] += 1
+        paced_model_count = max(0, len(self._attempt_counts) - _UNPACED_MODEL_COUNT)
         ticket = Ticket(
             ticket_id,
-            model.manifest.manifest_id,
+            manifest_id,
             len(token_ids),
             request.max_position_count,
             request.sampling,
             [member.member_id for member in route.members],
             [member.last_sequence for member in route.members],
             route.relayed_edges,
+            min(MAX_BATCH_INTERVAL_S, _BATCH_INTERVAL_PER_MODEL_S * paced_model_count),
         )
         self.attempts[ticket_id] = attempt = Attempt(model, ticket, epoch, route, handle_token)
         try:
@@ -62,6 +73,9 @@ class Chains:
             await attempt.ended
         finally:
             del self.attempts[ticket_id]
+            self._attempt_counts[manifest_id] -= 1
+            if not self._attempt_counts[manifest_id]:
+                del self._attempt_counts[manifest_id]
         return attempt
 
     async def _wait_for_route(
@@ -73,7 +87,7 @@ class Chains:
             self._node.trust.require(model.manifest)
             try:
                 return self._router.select_route(
-                    model.manifest.manifest_id, model.layout.block_count, previous_members, is_relayed
+                    model.manifest.manifest_id, model.layout, previous_members, is_relayed, not self.attempts
                 )
             except UnavailableError as error:
                 can_wait = previous_members or isinstance(error, OverloadedError)

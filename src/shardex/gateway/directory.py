@@ -1,12 +1,13 @@
 """The members that are connected to this gateway, and the blocks that each may be given."""
 
+import bisect
 import collections
 import os
 from collections.abc import Callable
 
 from shardex.audit.lag import LagWindow
 from shardex.chain.layout import BlockKey
-from shardex.chain.messages import MemberStatus, OpenSession, ReleaseJobs, RequestSession
+from shardex.chain.messages import MemberStatus, OpenSession, RequestSession
 from shardex.chain.ticket import SESSION_KEY_SIZE_BYTES
 from shardex.clock import get_monotonic_s
 from shardex.errors import ProtocolError, UnavailableError
@@ -70,6 +71,12 @@ class MemberState:
         self.watch_job_count = max(self.watch_job_count, job_count)
 
 
+def get_ring_position(member: MemberState) -> tuple[bool, str]:
+    """Put outbound-only members first in even blocks and last in odd ones, so that two are rarely adjacent."""
+    assert member.chain_block
+    return bool(member.address) != bool(member.chain_block[1] % 2), member.member_id
+
+
 class Directory:
     def __init__(self, endpoint: Endpoint, registry: Registry, trust: TrustState) -> None:
         self.members: dict[str, MemberState] = {}
@@ -78,7 +85,6 @@ class Directory:
         self.handle_loss: Callable[[MemberState], None] = lambda _: None  # On disconnection and conviction.
         self._registry = registry
         self._trust = trust
-        self._releases: dict[MemberState, list[bytes]] = collections.defaultdict(list)
         endpoint.on_message(MemberStatus, self._handle_status, Role.MEMBER)
         endpoint.on_message(RequestSession, self._open_session, Role.MEMBER)
         registry.members.add_listener(lambda member_id, _: self._index_member(self.get_member(member_id)))
@@ -96,15 +102,6 @@ class Directory:
         member.is_convicted = True
         self._index_member(member)
         self.handle_loss(member)
-
-    def release_job(self, member: MemberState, ticket_id: bytes) -> None:
-        """Let `member` discard a job's tensors at the next `send_releases`."""
-        self._releases[member].append(ticket_id)
-
-    async def send_releases(self) -> None:
-        for member, ticket_ids in self._releases.items():
-            member.send(ReleaseJobs(ticket_ids))
-        self._releases.clear()
 
     def _open_session(self, connection: Connection, _: RequestSession) -> None:
         member = self.get_member(connection.peer_id)
@@ -160,4 +157,4 @@ class Directory:
                 self.loaders[key].append(member)
                 if block == record.block:
                     member.chain_block = key
-                    self.holders[key].append(member)
+                    bisect.insort(self.holders[key], member, key=get_ring_position)

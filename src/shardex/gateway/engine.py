@@ -8,7 +8,6 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 from shardex.accounting.writer import LedgerWriter
-from shardex.audit.lag import compute_lag_share
 from shardex.chain.layout import ChainLayout
 from shardex.errors import LeaseExpiredError, RevokedError, ShardexError, TooLargeError, VerificationError
 from shardex.gateway.admission import AdmissionControl
@@ -31,7 +30,7 @@ from shardex.trust.identity import Role
 logger = logging.getLogger(__name__)
 
 MAX_ATTEMPT_COUNT_WITHOUT_PROGRESS = 8
-RELEASE_INTERVAL_S = 2.0
+RELEASE_INTERVAL_S = 0.5
 EPOCH_UPDATE_INTERVAL_S = 0.5
 DEMAND_REPORT_INTERVAL_S = 5.0
 
@@ -65,14 +64,14 @@ class Engine:
         self._chains = Chains(node, self.directory, self._router, self.epochs)
         self._models: dict[str, Model] = {}
         self._demand: collections.Counter[str] = collections.Counter()  # Tokens since the last report.
-        node.registry.services.add_listener(lambda *_: self._update_lag_share())
-        self._update_lag_share()
+        node.registry.services.add_listener(lambda *_: self._update_gateways())
+        self._update_gateways()
 
     async def run(self) -> None:
         await run_together(
             self.writer.run(),
-            Watchdog(self.directory, self._router, self._chains.attempts.values()).run(),
-            run_periodically(self.directory.send_releases, RELEASE_INTERVAL_S),
+            Watchdog(self.directory, self._router, self.admission, self._chains.attempts.values()).run(),
+            run_periodically(self.auditor.releases.send_due, RELEASE_INTERVAL_S),
             run_periodically(self.epochs.update, EPOCH_UPDATE_INTERVAL_S),
             run_periodically(self._report_demand, DEMAND_REPORT_INTERVAL_S),
         )
@@ -187,9 +186,13 @@ class Engine:
     def _drop_checks(self) -> None:
         self.auditor.drop_checks()
 
-    def _update_lag_share(self) -> None:
-        gateways = self._node.registry.list_services(Role.GATEWAY)
-        self._router.lag_share = compute_lag_share(max(1, sum(g.cell == self._node.config.cell for g in gateways)))
+    def _update_gateways(self) -> None:
+        node = self._node
+        gateways = node.registry.list_services(Role.GATEWAY)
+        ids = sorted(
+            {node.node_id, *(gateway.address.node_id for gateway in gateways if gateway.cell == node.config.cell)}
+        )
+        self._router.set_gateways(ids.index(node.node_id), len(ids))
 
     async def _report_demand(self) -> None:
         tokens_per_s = {manifest_id: count / DEMAND_REPORT_INTERVAL_S for manifest_id, count in self._demand.items()}

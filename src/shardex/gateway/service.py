@@ -12,7 +12,8 @@ from shardex.node.runtime import Node
 from shardex.tasks import retry_until_available, run_together, start_task
 
 DRAIN_TIMEOUT_S = 5.0
-_DRAIN_POLL_INTERVAL_S = 0.05
+MEMBER_REDIAL_TIMEOUT_S = 4.0
+_POLL_INTERVAL_S = 0.05
 
 
 async def run_gateway(node: Node) -> None:
@@ -23,17 +24,32 @@ async def run_gateway(node: Node) -> None:
     await retry_until_available(engine.writer.start)
     running = start_task(engine.run())
     try:
+        await _wait_for_members(node, engine)
         reader = create_reader(node.store, node.registry, node.endpoint)
         await run_together(run_api(node, engine, reader), _wait_for_task(running))
     finally:
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(DRAIN_TIMEOUT_S):
                 while engine.admission.running_count or engine.auditor.open_checks:
-                    await asyncio.sleep(_DRAIN_POLL_INTERVAL_S)
-                await engine.directory.send_releases()
+                    await asyncio.sleep(_POLL_INTERVAL_S)
+                engine.auditor.releases.send_all()
                 await engine.writer.close()
         running.cancel()
         engine.judges.close()
+
+
+async def _wait_for_members(node: Node, engine: Engine) -> None:
+    """Give the members time to redial a restarted gateway, which would otherwise refuse its first requests."""
+    expected_ids = [
+        member_id
+        for member_id, record in node.registry.members.rows.items()
+        if record.cell == node.config.cell and record.is_online and record.admitted_blocks
+    ]
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(MEMBER_REDIAL_TIMEOUT_S):
+            for member in map(engine.directory.get_member, expected_ids):
+                while not (member.loaded_blocks or member.is_convicted):
+                    await asyncio.sleep(_POLL_INTERVAL_S)
 
 
 async def _wait_for_task(task: asyncio.Task[None]) -> None:

@@ -7,13 +7,15 @@ from typing import NoReturn
 from shardex.chain.messages import Ping, QueryProgress
 from shardex.clock import get_monotonic_s
 from shardex.errors import ShardexError, UnavailableError
+from shardex.gateway.admission import AdmissionControl
 from shardex.gateway.attempt import Attempt
 from shardex.gateway.directory import Directory, MemberState
 from shardex.gateway.router import Router
 from shardex.tasks import start_task
 
 SWEEP_INTERVAL_S = 0.05
-PING_AFTER_S = 0.15  # A route is pinged once a step has taken this long.
+# A route is pinged once a step has taken this long, plus three times the mean, so that pings do not add to a queue.
+MIN_PING_AFTER_S = 0.15
 MIN_PING_TIMEOUT_S = 0.25
 DISCONNECT_AFTER_S = 30.0
 MIN_STEP_TIMEOUT_S = 2.0
@@ -25,9 +27,13 @@ _PROGRESS_TIMEOUT_S = 1.0
 
 
 class Watchdog:
-    def __init__(self, directory: Directory, router: Router, attempts: Collection[Attempt]) -> None:
+    def __init__(
+        self, directory: Directory, router: Router, admission: AdmissionControl, attempts: Collection[Attempt]
+    ) -> None:
         self._directory = directory
         self._router = router
+        self._admission = admission
+        self._ping_after_s = MIN_PING_AFTER_S
         self._attempts = attempts
         self._ping_deadlines_s: dict[MemberState, float] = {}
         self._answered_at_s: dict[MemberState, float] = {}
@@ -45,13 +51,14 @@ class Watchdog:
                 # This process was paused, so a missing answer says nothing about a member.
                 self._resumed_at_s = now_s
             elif now_s - self._resumed_at_s > MIN_PING_TIMEOUT_S:
+                self._ping_after_s = MIN_PING_AFTER_S + min(3 * self._admission.mean_latency_s, 1.0)
                 self._expire_pings(now_s)
                 for attempt in self._attempts:
                     self._inspect_attempt(attempt, now_s)
 
     def _inspect_attempt(self, attempt: Attempt, now_s: float) -> None:
         waited_s = now_s - max(attempt.issued_at_s, self._resumed_at_s)
-        if waited_s < PING_AFTER_S or attempt.ended.done():
+        if waited_s < self._ping_after_s or attempt.ended.done():
             return
         for block_index, member in enumerate(attempt.members):
             key = (attempt.ticket.manifest_id, block_index)
@@ -65,7 +72,7 @@ class Watchdog:
             start_task(self._diagnose_attempt(attempt))
 
     def _ping_member(self, member: MemberState, now_s: float) -> None:
-        is_due = now_s - self._answered_at_s.get(member, 0.0) > PING_AFTER_S + 4 * self._mean_round_trip_s
+        is_due = now_s - self._answered_at_s.get(member, 0.0) > self._ping_after_s
         if is_due and member.connection and member not in self._ping_deadlines_s:
             self._ping_deadlines_s[member] = now_s + MIN_PING_TIMEOUT_S + 4 * self._mean_round_trip_s
             start_task(self._await_ping(member, now_s))

@@ -1,12 +1,16 @@
 """Continuous batching: the steps that are waiting for one block run in one pass over its weights."""
 
 import asyncio
+import time
 from collections.abc import Callable
 
+from shardex.clock import get_monotonic_s
 from shardex.member.job import Job
 from shardex.model.block import BlockStep
 from shardex.tasks import start_task
 
+TARGET_BATCH_STEP_COUNT = 24  # A larger batch saves too little to wait for.
+_MAX_STEP_INTERVAL_S = 0.05
 MAX_BATCH_TOKEN_COUNT = 256
 # A larger computation runs in a thread, so that leases and pings are answered meanwhile.
 MAX_INLINE_MULTIPLICATION_COUNT = 200_000_000
@@ -17,6 +21,8 @@ class Batcher:
         self._handle_outputs = handle_outputs
         self._waiting_jobs: dict[Job, None] = {}  # An ordered set.
         self._is_scheduled = False
+        self._started_at_s = 0.0
+        self._step_interval_s = 0.0  # The recent mean time between steps.
         self._loop = asyncio.get_running_loop()
 
     def add_job(self, job: Job) -> None:
@@ -24,13 +30,33 @@ class Batcher:
         self._waiting_jobs[job] = None
         if not self._is_scheduled:
             self._is_scheduled = True
+            self._schedule_batch()
+
+    def _schedule_batch(self) -> None:
+        job = next(iter(self._waiting_jobs))
+        if job.ticket.batch_interval_s and job.loaded.block_index == 0:
+            self._loop.call_soon(self._wait_for_steps, job.ticket.batch_interval_s)
+        else:
             self._loop.call_soon(self._run_batch)
+
+    def _wait_for_steps(self, max_interval_s: float) -> None:
+        """Let steps accumulate at the head of the chain. They then cross every later edge in one frame."""
+        interval_s = min(max_interval_s, TARGET_BATCH_STEP_COUNT * self._step_interval_s)
+        delay_s = self._started_at_s + interval_s - get_monotonic_s()
+        if delay_s > 0 and len(self._waiting_jobs) < TARGET_BATCH_STEP_COUNT:
+            # Blocking leaves the arriving steps in the sockets; a timer would wake the process for each one.
+            time.sleep(delay_s)
+        self._loop.call_soon(self._run_batch)
 
     def _run_batch(self) -> None:
         jobs, steps, token_count = self._take_batch()
         if not jobs:
             self._is_scheduled = False
             return
+        now_s = get_monotonic_s()
+        step_interval_s = min(now_s - self._started_at_s, _MAX_STEP_INTERVAL_S) / len(jobs)
+        self._step_interval_s += 0.25 * (step_interval_s - self._step_interval_s)
+        self._started_at_s = now_s
         _, block_index, _, layout = jobs[0].loaded
         if token_count * layout.parameter_counts[block_index] > MAX_INLINE_MULTIPLICATION_COUNT:
             start_task(self._run_in_thread(jobs, steps))

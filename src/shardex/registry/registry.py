@@ -61,7 +61,9 @@ class Registry:
         self._verified_manifests: dict[str, VerifiedManifest] = {}
 
     async def refresh(self) -> None:
-        await asyncio.gather(*(table.refresh() for table in self.mirrored_tables))
+        """Bring every mirror up to date. This is one read if nothing changed."""
+        markers = await self.store.read(*(table.write_marker_selector for table in self.mirrored_tables))
+        await asyncio.gather(*(table.refresh() for table in self.mirrored_tables if not table.is_current(markers)))
 
     async def run(self) -> NoReturn:
         await run_periodically(self.refresh, REFRESH_INTERVAL_S)

@@ -45,6 +45,7 @@ class Table(Generic[RowT]):
         self._decoder = msgspec.msgpack.Decoder(row_type)
         self._row_prefix = f"{name}/rows/"
         self._write_marker_key = f"{name}/written"  # Rewritten by every write.
+        self.write_marker_selector = Selector(self._write_marker_key)
         self._delete_marker_key = f"{name}/deleted"  # Rewritten by every deletion.
         self._write_marker_revision = 0
         self._listeners: list[Callable[[str, RowT | None], None]] = []
@@ -142,6 +143,11 @@ class Table(Generic[RowT]):
             # Marks the exception as retrieved, in case every caller was cancelled.
             self._next_refresh.add_done_callback(lambda task: task.cancelled() or task.exception())
         await asyncio.shield(self._next_refresh)
+
+    def is_current(self, markers: Snapshot) -> bool:
+        """Return whether the mirror includes every write in `markers`, a read of `write_marker_selector`."""
+        marker = markers.entries.get(self._write_marker_key)
+        return 0 < self.revision <= markers.revision and (marker is None or marker.revision <= self.revision)
 
     async def _run_next_refresh(self) -> None:
         async with self._refresh_lock:

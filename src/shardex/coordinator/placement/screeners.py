@@ -8,7 +8,7 @@ from shardex.coordinator.placement.model import Member, Slot
 from shardex.node.messages import MAX_BLOCKS_PER_MEMBER
 
 # The screeners, the member under audit, and one more so that a single absence does not end screen mode.
-LOADED_COUNT_PER_BLOCK = MIN_SCREENER_COUNT + 2
+LOADED_COUNT_PER_BLOCK = MIN_SCREENER_COUNT + 4
 _CANDIDATE_COUNT = 4 * LOADED_COUNT_PER_BLOCK  # Per block and round; bounds the work when few members have room.
 
 
