@@ -14,12 +14,15 @@ _MAX_STEP_INTERVAL_S = 0.05
 MAX_BATCH_TOKEN_COUNT = 256
 # A larger computation runs in a thread, so that leases and pings are answered meanwhile.
 MAX_INLINE_MULTIPLICATION_COUNT = 200_000_000
+# A smaller block's pass costs little more than a hop, so dividing its batches would only add passes.
+MIN_PIPELINED_PARAMETER_COUNT = 1_000_000
 
 
 class Batcher:
     def __init__(self, handle_outputs: Callable[[list[Job], list[bytes]], None]) -> None:
         self._handle_outputs = handle_outputs
         self._waiting_jobs: dict[Job, None] = {}  # An ordered set.
+        self._pipelined_jobs: set[Job] = set()  # Includes ended jobs until the next batch.
         self._is_scheduled = False
         self._started_at_s = 0.0
         self._step_interval_s = 0.0  # The recent mean time between steps.
@@ -77,17 +80,30 @@ class Batcher:
         jobs: list[Job] = []
         steps: list[BlockStep] = []
         batch_token_count = 0
+        max_job_count = self._compute_max_job_count()
         for job in list(self._waiting_jobs):
             if job.cache is not None and job.pending_steps:
                 token_count = job.pending_steps[0].token_count
                 is_full = token_count > 1 and batch_token_count + token_count > MAX_BATCH_TOKEN_COUNT
-                if jobs and (is_full or job.block is not jobs[0].block):
+                if jobs and (is_full or len(jobs) >= max_job_count or job.block is not jobs[0].block):
                     continue
                 jobs.append(job)
                 steps.append(job.create_block_step(job.cache))
                 batch_token_count += token_count
             del self._waiting_jobs[job]
         return jobs, steps, batch_token_count
+
+    def _compute_max_job_count(self) -> int:
+        """Limit a batch to one block's share of the running jobs.
+
+        Otherwise they merge into one batch that travels down the chain, and all its members but one are idle.
+        See journal/peer-comparison.md.
+        """
+        _, block_index, _, layout = next(iter(self._waiting_jobs)).loaded
+        if layout.parameter_counts[block_index] < MIN_PIPELINED_PARAMETER_COUNT:
+            return len(self._waiting_jobs)
+        self._pipelined_jobs = {job for job in (*self._pipelined_jobs, *self._waiting_jobs) if job.cache is not None}
+        return -(-len(self._pipelined_jobs) // layout.block_count)
 
     def _finish_batch(self, jobs: list[Job]) -> None:
         for job in jobs:
