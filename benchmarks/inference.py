@@ -3,13 +3,16 @@
 Example: python benchmarks/inference.py short:2000:60 short:4000:30 -- --standin-count 40 --members 750 --gateways 8
 
 A phase is WORKLOAD:RATE:DURATION_S, optionally followed by :kill or :pause, which stops a tenth of the members
-halfway through it. Arguments after `--` go to `shardex up`.
+halfway through it. RATE and DURATION_S may list consecutive segments, as in short:2000+6000+2000:10+30+10.
+Arguments after `--` go to `shardex up`.
 """
 
 import argparse
 import json
 import os
 import random
+import re
+import secrets
 import signal
 import subprocess
 import sys
@@ -18,9 +21,15 @@ import time
 import urllib.request
 from pathlib import Path
 
+import msgspec
 import psutil
+from msgspec.structs import replace
+
+from shardex.testing.workloads import generate_arrivals
 
 SHARDEX = [sys.executable, "-m", "shardex"]
+CONTEXT_LENGTH = 8192
+REQUESTS_PER_S_PER_CLIENT = 700
 FAULT_SIGNALS = {"kill": signal.SIGKILL, "pause": signal.SIGSTOP}
 
 
@@ -28,6 +37,14 @@ def fetch_json(cluster, path):
     headers = {"Authorization": f"Bearer {cluster['admin_key']}"}
     with urllib.request.urlopen(urllib.request.Request(cluster["api_urls"][0] + path, headers=headers)) as response:
         return json.load(response)
+
+
+def count_failovers(cluster):
+    count = 0
+    for url in cluster["api_urls"]:
+        with urllib.request.urlopen(url + "/metrics") as response:
+            count += int(re.search(rb"^\w*failovers_total (\d+)", response.read(), re.MULTILINE)[1])
+    return count
 
 
 def measure_memory(cluster):
@@ -39,15 +56,33 @@ def measure_memory(cluster):
     return {role: round(sum(values) / len(values), 1) for role, values in sizes.items()}
 
 
+def write_trace(path, workload, rates, durations_s, model_count):
+    """Write consecutive segments, and return their total duration."""
+    seed, start_s = secrets.randbits(32), 0.0
+    with path.open("wb") as file:
+        for rate, duration_s in zip(map(float, rates), map(float, durations_s), strict=True):
+            for arrival in generate_arrivals(workload, rate, duration_s, model_count, CONTEXT_LENGTH, seed):
+                file.write(msgspec.json.encode(replace(arrival, arrival_s=start_s + arrival.arrival_s)) + b"\n")
+            seed, start_s = seed + 1, start_s + duration_s
+    return start_s
+
+
 def run_phase(cluster_path, cluster, phase, bench_arguments):
-    workload, rate, duration_s, *fault = phase.split(":")
+    workload, rates, durations_s, *fault = phase.split(":")
+    trace_path = cluster_path.with_name("trace.jsonl")
+    duration_s = write_trace(trace_path, workload, rates.split("+"), durations_s.split("+"), len(cluster["models"]))
     command = [*SHARDEX, "bench", "inference", "--cluster", cluster_path, "--json", *bench_arguments]
-    command += ["--workload", workload, "--rate", rate, "--duration-s", duration_s]
+    command += [
+        "--trace",
+        trace_path,
+        "--clients",
+        str(1 + max(map(int, rates.split("+"))) // REQUESTS_PER_S_PER_CLIENT),
+    ]
     member_pids = [node["pid"] for node in cluster["nodes"] if node["role"] == "member"]
     failed_pids = random.sample(member_pids, len(member_pids) // 10) if fault else []
     with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as process:
         if fault:
-            time.sleep(float(duration_s) / 2)
+            time.sleep(duration_s / 2)
             for pid in filter(psutil.pid_exists, failed_pids):
                 os.kill(pid, FAULT_SIGNALS[fault[0]])
         report = json.load(process.stdout)
@@ -59,7 +94,8 @@ def run_phase(cluster_path, cluster, phase, bench_arguments):
 def format_report(phase, report):
     cpu_ms = " ".join(f"{role} {value:.2f}" for role, value in report["cpu_ms_per_request"].items())
     return (
-        f"{phase}: on time {report['on_time_per_s']:.0f}/s ({report['on_time_share']:.2%}), "
+        f"{phase}: on time {report['on_time_per_s']:.0f}/s ({report['on_time_share']:.2%}, "
+        f"strict {report.get('strict_on_time_share', float('nan')):.2%}), "
         f"late {report['late_count']}, refused {report['refused_count']}, failed {report['failed_count']}, "
         f"wrong from honest chains {report['wrong_honest_chain_count']} of {report['checked_count']}; "
         f"first token p50 {report['first_token_ms'].get('p50')} p99 {report['first_token_ms'].get('p99')} ms; "
@@ -91,7 +127,9 @@ def main():
                     print(format_report(phase, report), report["error_counts"] or "", flush=True)
                     if arguments.series:
                         print(*(second["on_time_count"] for second in report["series"]))
-                print(f"PSS MiB {measure_memory(cluster)}; audits {fetch_json(cluster, '/v1/audits')}")
+                print(
+                    f"failovers {count_failovers(cluster)}; PSS MiB {measure_memory(cluster)}; audits {fetch_json(cluster, '/v1/audits')}"
+                )
                 convicted_ids = {
                     m["id"] for m in fetch_json(cluster, "/v1/members")["data"] if m["state"] == "convicted"
                 }
