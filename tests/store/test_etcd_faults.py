@@ -11,7 +11,7 @@ from aetcd import rpc
 from shardex.errors import UnavailableError
 from shardex.store.connect import open_store
 from shardex.store.credentials import StoreCredentials
-from shardex.store.etcd import EtcdStore
+from shardex.store.etcd import MAX_CONCURRENT_READ_COUNT, EtcdStore
 from shardex.store.interface import Selector
 from shardex.store.server.provisioning import create_store_cluster
 from shardex.store.server.wal import read_log_position
@@ -192,3 +192,19 @@ async def test_log_position_follows_writes_and_ignores_a_torn_record(cluster):
         file.write(bytes(1 << 20))
     assert position.term >= 2
     assert read_log_position(etcd_directory).entry_index <= position.entry_index - 2
+
+
+async def test_burst_of_calls_is_queued_instead_of_sent_at_once(etcd_store, monkeypatch):
+    send, running_calls, running_counts = EtcdStore._send, set(), []
+
+    async def count_running_calls(*arguments):
+        running_calls.add(asyncio.current_task())
+        running_counts.append(len(running_calls))
+        try:
+            return await send(*arguments)
+        finally:
+            running_calls.remove(asyncio.current_task())
+
+    monkeypatch.setattr(EtcdStore, "_send", count_running_calls)
+    await asyncio.gather(*(etcd_store.read() for _ in range(200)))
+    assert max(running_counts) == MAX_CONCURRENT_READ_COUNT

@@ -4,7 +4,7 @@ import pytest
 
 from shardex.errors import InvalidInputError, UnavailableError
 from shardex.store.connect import open_store
-from shardex.store.table import Table, Transaction
+from shardex.store.table import Table, Transaction, refresh_tables
 
 
 class RecordingStore:
@@ -121,3 +121,14 @@ async def test_mirror_condition_fails_after_any_write(store):
         assert await transaction.commit() is not None
         await write
         assert await transaction.commit() is None
+
+
+async def test_unchanged_tables_share_one_read(store):
+    recording_store = RecordingStore(store)
+    mirrors = [Table(recording_store, name, int) for name in ("first", "second")]
+    await Table(store, "second", int).put("key", 1)
+    await refresh_tables(recording_store, mirrors)
+    assert [mirror.rows for mirror in mirrors] == [{}, {"key": 1}]
+    recording_store.entry_counts.clear()
+    await refresh_tables(recording_store, mirrors)
+    assert recording_store.entry_counts == [0]

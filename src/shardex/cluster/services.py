@@ -10,7 +10,7 @@ from shardex.errors import InvalidInputError
 from shardex.node.config import CONFIG_FILE_NAME, format_address, read_config_file
 from shardex.node.runtime import create_service_record
 from shardex.registry.records import ServiceRecord
-from shardex.store.server.config import NODE_COUNT, StoreNodeAddress
+from shardex.store.server.config import CLUSTER_SIZE, StoreNodeAddress
 from shardex.store.server.process import find_etcd
 from shardex.store.server.provisioning import create_store_cluster, load_store_cluster
 from shardex.transport.messages import NodeAddress
@@ -31,7 +31,7 @@ def start_store(group: NodeGroup, options: LocalClusterOptions, ports: PortAlloc
     cluster = load_store_cluster(operator_directory)
     if cluster is None:
         allocate = ports.allocate_port
-        addresses = [StoreNodeAddress(LOOPBACK_HOST, allocate(), allocate(), allocate()) for _ in range(NODE_COUNT)]
+        addresses = [StoreNodeAddress(LOOPBACK_HOST, allocate(), allocate(), allocate()) for _ in range(CLUSTER_SIZE)]
         cluster = create_store_cluster(operator_directory, addresses)
     for index, config_directory in enumerate(cluster.config_directories):
         arguments = ["--store-config-dir", str(config_directory)]

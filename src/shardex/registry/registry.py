@@ -21,7 +21,7 @@ from shardex.registry.records import (
 )
 from shardex.store.blob import get_blob, put_blob
 from shardex.store.interface import Store
-from shardex.store.table import Table
+from shardex.store.table import Table, refresh_tables
 from shardex.tasks import run_periodically
 from shardex.trust.identity import Role
 from shardex.trust.revocation import Revocation, RevocationKind
@@ -66,7 +66,7 @@ class Registry:
         await asyncio.gather(*(table.refresh() for table in self.mirrored_tables if not table.is_current(markers)))
 
     async def run(self) -> NoReturn:
-        await run_periodically(self.refresh, REFRESH_INTERVAL_S)
+        await run_periodically(lambda: refresh_tables(self.store, self.mirrored_tables), REFRESH_INTERVAL_S)
 
     def get_settings(self) -> Settings:
         return self.settings.rows.get(_SETTINGS_KEY) or Settings()

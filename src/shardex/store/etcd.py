@@ -8,9 +8,9 @@ revision of a sequence key that only this client writes, and the copy that runs 
 import asyncio
 import os
 import random
-from collections.abc import Mapping, Sequence
+from collections.abc import Awaitable, Mapping, Sequence
 from dataclasses import dataclass
-from typing import Any
+from typing import Any, TypeVar
 
 import grpc
 from aetcd import rpc
@@ -19,6 +19,8 @@ from shardex.errors import UnavailableError
 from shardex.store.credentials import StoreCredentials
 from shardex.store.interface import Entry, Selector, Snapshot, get_key_range, validate_transaction
 
+# Further calls queue. Without a limit, the resends of slow calls slow the others, until all time out.
+MAX_CONCURRENT_READ_COUNT = 16
 MAX_CONCURRENT_TRANSACTION_COUNT = 16
 MAX_ATTEMPT_COUNT = 12
 # Sorts before every printable key, so no selector covers it.
@@ -27,6 +29,7 @@ _APPLIED, _REFUSED = b"+", b"-"
 _ERROR_DELAY_S = 0.05
 # A node without a leader refuses such a request at once.
 REQUIRE_LEADER = (("hasleader", "true"),)
+ResultT = TypeVar("ResultT")
 
 
 def open_channel(address: str, credentials: StoreCredentials) -> Any:
@@ -61,6 +64,7 @@ class EtcdStore:
         self._channels = [open_channel(address, credentials) for address in addresses]
         self._stubs = [rpc.KVStub(channel) for channel in self._channels]
         self._preferred_index = random.randrange(len(addresses))
+        self._read_slots = asyncio.Semaphore(MAX_CONCURRENT_READ_COUNT)
         self._idle_sequences: asyncio.LifoQueue[_Sequence] = asyncio.LifoQueue()
         for _ in range(MAX_CONCURRENT_TRANSACTION_COUNT):
             self._idle_sequences.put_nowait(_Sequence(SEQUENCE_KEY_PREFIX + os.urandom(16)))
@@ -68,7 +72,11 @@ class EtcdStore:
     async def read(self, *selectors: Selector) -> Snapshot:
         # etcd orders a transaction as a linearizable read only if it has a range.
         operations = [_create_range_operation(selector) for selector in selectors or [Selector("")]]
-        response = await self._send(rpc.TxnRequest(success=operations), self._get_deadline_s())
+        await self._wait_for_turn(self._read_slots.acquire())
+        try:
+            response = await self._send(rpc.TxnRequest(success=operations), self._get_deadline_s())
+        finally:
+            self._read_slots.release()
         entries = {
             pair.key.decode(): Entry(pair.value, pair.mod_revision)
             for result in response.responses
@@ -83,16 +91,23 @@ class EtcdStore:
         comparisons = [_create_comparison(key.encode(), revision) for key, revision in conditions.items()]
         operations = [_create_put_operation(key.encode(), value) for key, value in puts.items()]
         operations += [rpc.RequestOp(request_delete_range={"key": key.encode()}) for key in deletes]
-        deadline_s = self._get_deadline_s()
-        sequence = await self._idle_sequences.get()  # Each holder releases it by an earlier deadline.
+        sequence = await self._wait_for_turn(self._idle_sequences.get())
         try:
-            return await self._transact_once(sequence, comparisons, operations, deadline_s)
+            return await self._transact_once(sequence, comparisons, operations, self._get_deadline_s())
         finally:
             self._idle_sequences.put_nowait(sequence)
 
     async def close(self) -> None:
         for channel in self._channels:
             await channel.close()
+
+    async def _wait_for_turn(self, acquisition: Awaitable[ResultT]) -> ResultT:
+        """The call's own timeout starts afterwards, so a call that leaves the queue has time to finish."""
+        try:
+            async with asyncio.timeout(self._timeout_s):
+                return await acquisition
+        except TimeoutError:
+            raise UnavailableError(f"store call was queued for {self._timeout_s} s behind earlier calls") from None
 
     async def _transact_once(
         self, sequence: _Sequence, comparisons: list[Any], operations: list[Any], deadline_s: float

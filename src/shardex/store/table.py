@@ -1,8 +1,8 @@
 """Typed rows on a store, with a local mirror."""
 
 import asyncio
-from collections.abc import Callable, Iterable, Mapping
-from typing import Generic, TypeVar
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from typing import Any, Generic, TypeVar
 
 import msgspec
 
@@ -214,3 +214,17 @@ class Table(Generic[RowT]):
             return self._decoder.decode(memoryview(value)[1:])
         except msgspec.DecodeError as error:
             raise InvalidInputError(f"table={self.name} key={key} is malformed: {error}") from None
+
+
+async def refresh_tables(store: Store, tables: Sequence[Table[Any]]) -> None:
+    """Refresh `tables`, with a single read if none has changed. Their `revision` then stays as it is."""
+    revisions = [table.revision for table in tables]
+    snapshot = await store.read(
+        *(Selector(table._write_marker_key, min_revision=table.revision + 1) for table in tables)
+    )
+    changed_tables = [
+        table
+        for table, revision in zip(tables, revisions, strict=True)
+        if table._write_marker_key in snapshot.entries or snapshot.revision < revision
+    ]
+    await asyncio.gather(*(table.refresh() for table in changed_tables))

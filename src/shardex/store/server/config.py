@@ -8,7 +8,7 @@ from msgspec import Meta, Struct
 
 from shardex.errors import InvalidInputError
 
-NODE_COUNT = 3
+CLUSTER_SIZE = 3
 CONFIG_FILE_NAME = "store.json"
 AUTHORITY_FILE_NAME = "authority.pem"
 CERTIFICATE_FILE_NAME = "certificate.pem"
@@ -34,8 +34,8 @@ class StoreNodeAddress(Struct, frozen=True, forbid_unknown_fields=True):
 
 class StoreNodeConfig(Struct, frozen=True, forbid_unknown_fields=True):
     version: Literal[1]
-    index: Annotated[int, Meta(ge=0, lt=NODE_COUNT)]  # This node's position in `nodes`.
-    nodes: Annotated[list[StoreNodeAddress], Meta(min_length=NODE_COUNT, max_length=NODE_COUNT)]
+    index: Annotated[int, Meta(ge=0, lt=CLUSTER_SIZE)]  # This node's position in `nodes`.
+    nodes: Annotated[list[StoreNodeAddress], Meta(min_length=CLUSTER_SIZE, max_length=CLUSTER_SIZE)]
 
     @property
     def address(self) -> StoreNodeAddress:

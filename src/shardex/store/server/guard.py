@@ -9,7 +9,7 @@ from collections.abc import Mapping
 
 from msgspec import Struct
 
-from shardex.store.server.config import NODE_COUNT
+from shardex.store.server.config import CLUSTER_SIZE
 from shardex.store.server.wal import EMPTY_LOG, LogPosition
 
 # etcd writes its initial configuration in term 1; the first leader has term 2.
@@ -42,7 +42,7 @@ def choose_action(index: int, reports: Mapping[int, NodeReport]) -> Action:
         are_voters_current = all(voter in peers and peers[voter].voter_indexes for voter in voter_indexes)
         return Action.REJOIN if are_voters_current else Action.WAIT
     # A leader remembers what this node acknowledged. Without a quorum it steps down within two election timeouts.
-    if len(reports) < NODE_COUNT or any(report.is_leader for report in peers.values()):
+    if len(reports) < CLUSTER_SIZE or any(report.is_leader for report in peers.values()):
         return Action.WAIT
     if all(report.log_position.term <= _BOOTSTRAP_TERM for report in reports.values()):
         return Action.BOOTSTRAP

@@ -17,7 +17,7 @@ from shardex.errors import InvalidInputError
 from shardex.files import write_atomically
 from shardex.store.credentials import CREDENTIALS_FILE_NAME, StoreCredentials, load_store_credentials
 from shardex.store.server import config
-from shardex.store.server.config import NODE_COUNT, StoreNodeAddress, StoreNodeConfig
+from shardex.store.server.config import CLUSTER_SIZE, StoreNodeAddress, StoreNodeConfig
 from shardex.trust.identity import Role
 
 CERTIFICATE_LIFETIME = datetime.timedelta(days=3650)
@@ -36,8 +36,8 @@ class StoreCluster(NamedTuple):
 
 def create_store_cluster(directory: Path, addresses: Sequence[StoreNodeAddress]) -> StoreCluster:
     """Write `directory`/store-N for each node, and the clients' credentials. The authority's key is discarded."""
-    if len(set(addresses)) != NODE_COUNT or len(addresses) != NODE_COUNT:
-        raise InvalidInputError(f"a store cluster has {NODE_COUNT} distinct nodes; got {len(set(addresses))}")
+    if len(set(addresses)) != CLUSTER_SIZE or len(addresses) != CLUSTER_SIZE:
+        raise InvalidInputError(f"a store cluster has {CLUSTER_SIZE} distinct nodes; got {len(set(addresses))}")
     if (directory / CREDENTIALS_FILE_NAME).exists():
         raise InvalidInputError(f"directory={directory} already holds a store cluster")
     authority = _Authority()
@@ -61,7 +61,7 @@ def load_store_cluster(directory: Path) -> StoreCluster | None:
 
 
 def _describe_cluster(directory: Path, credentials: StoreCredentials) -> StoreCluster:
-    config_directories = [_get_config_directory(directory, index) for index in range(NODE_COUNT)]
+    config_directories = [_get_config_directory(directory, index) for index in range(CLUSTER_SIZE)]
     nodes = config.load_store_node_config(config_directories[0]).nodes
     return StoreCluster("etcd://" + ",".join(node.client_address for node in nodes), credentials, config_directories)
 

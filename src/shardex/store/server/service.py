@@ -141,7 +141,7 @@ class StoreNode:
         return {index for index, node in enumerate(self._config.nodes) if node.peer_url in peer_urls}
 
     async def _collect_reports(self) -> dict[int, NodeReport]:
-        reports = await asyncio.gather(*map(self._fetch_report, range(config.NODE_COUNT)))
+        reports = await asyncio.gather(*map(self._fetch_report, range(config.CLUSTER_SIZE)))
         return {index: report for index, report in enumerate(reports) if report}
 
     async def _fetch_report(self, index: int) -> NodeReport | None:
@@ -178,7 +178,7 @@ class StoreNode:
         await stub.Range(rpc.RangeRequest(key=b"\0"), timeout=ETCD_CALL_TIMEOUT_S, metadata=REQUIRE_LEADER)
 
     def _summarize_reports(self, reports: dict[int, NodeReport]) -> str:
-        states = dict.fromkeys(range(config.NODE_COUNT), "unreachable")
+        states = dict.fromkeys(range(config.CLUSTER_SIZE), "unreachable")
         for index, report in reports.items():
             stopped_state = "stopped(term={},index={})".format(*report.log_position)
             states[index] = "serving" if report.voter_indexes else "no-quorum" if report.is_running else stopped_state
