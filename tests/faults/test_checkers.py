@@ -38,7 +38,7 @@ def correct_events(tmp_path_factory):
         "fault": BIT_ROT,
         "scan": events.CacheScan("other", 50.0, 5.0, 1, ["rotted"]),
         "stopped scan": events.CacheScan("other", 50.0, None, 1, ["rotted"]),
-        "download": events.Download("manifest", 20.0, True, [], ["tamperer"]),
+        "download": events.Download(["manifest"], 20.0, True, [], ["tamperer"]),
         "revoked": events.Revoked(["manifest"], 100.0),
         "probe": events.BlockProbe("honest", "manifest", 129.0, True),
         "late probe": events.BlockProbe("honest", "manifest", 131.0, False),

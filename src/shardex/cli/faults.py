@@ -1,7 +1,6 @@
 """`shardex faults`: inject faults, record histories and check the promises against them."""
 
 import asyncio
-import functools
 import logging
 import time
 from pathlib import Path
@@ -14,9 +13,9 @@ from shardex.cli.options import ClusterOption, JsonOption, print_json, run_async
 from shardex.cluster.client import open_registry
 from shardex.cluster.description import read_cluster_file
 from shardex.errors import InvalidInputError, VerificationError
-from shardex.tasks import retry_until_available, run_periodically, run_together
+from shardex.tasks import retry_until_available, run_together
 from shardex.testing.faults.history import FaultKind, Misbehavior, RecordEvent, create_history, read_history
-from shardex.testing.faults.observer import DOWNLOAD_INTERVAL_S, observe_nodes, record_download
+from shardex.testing.faults.observer import observe_nodes, record_downloads
 from shardex.testing.faults.recorder import Recorder, open_recorder
 from shardex.testing.faults.report import create_report, format_report
 from shardex.testing.faults.run import RunOptions, run_schedule
@@ -88,11 +87,9 @@ def record_clients(
         async with open_recorder(description, record_event) as recorder:
             await recorder.add_models(directories)
             await recorder.record_ledger()
-            manifest_ids = [model.manifest_id for model in recorder.models]
             background = [recorder.send_load(rate, seed)]
             if description.operator_dir:
-                download = functools.partial(record_download, cluster_path, manifest_ids, record_event)
-                background.append(run_periodically(download, DOWNLOAD_INTERVAL_S))
+                background.append(record_downloads(cluster_path, lambda: recorder.models, record_event))
             await run_together(follow_timetable(recorder), *background)
             await recorder.record_final_state()
 

@@ -10,13 +10,13 @@ from unittest import mock
 
 
 def skip_verification_on_read():
-    from shardex.cache.stored_shard import StoredShard, get_leaf
+    from shardex.cache.stored_shard import StoredShard, hash_leaf
 
     read_chunk = StoredShard._try_read_chunk
 
     def read_without_verification(shard, chunk_index, destination):
         leaf = read_chunk(shard, chunk_index, destination)
-        return get_leaf(shard.leaves, chunk_index) if shard.is_complete else leaf
+        return hash_leaf(destination) if shard.is_complete else leaf
 
     mock.patch.object(StoredShard, "_try_read_chunk", read_without_verification).start()
 
@@ -32,7 +32,7 @@ def never_expire_lease():
 
 
 def convict_without_mismatch():
-    from shardex.replica.judge import Judge
+    from shardex.replica.judging import Judge
 
     answer_jobs = Judge.answer_jobs
 
@@ -46,7 +46,7 @@ def convict_without_mismatch():
 
 
 def never_convict():
-    from shardex.replica.judge import Judge
+    from shardex.replica.judging import Judge
 
     from shardex.audit.verdict import Verdict
 
@@ -62,12 +62,15 @@ def acknowledge_before_commit():
 
     commit = LedgerWriter.commit
 
-    async def commit_later(*arguments):
+    async def commit_later(writer, record):
         await asyncio.sleep(2)
-        await commit(*arguments)
+        await commit(writer, record, None)
 
-    async def return_at_once(*arguments):
-        start_task(commit_later(*arguments))
+    async def return_at_once(writer, record, reservation):
+        if any(job.disposition.opens_check for job in record.jobs):  # A resolution must follow its commit.
+            await commit(writer, record, reservation)
+        else:
+            start_task(commit_later(writer, record))
 
     mock.patch.object(LedgerWriter, "commit", return_at_once).start()
 
@@ -97,7 +100,7 @@ def alter_streamed_tokens():
 
 DEFECTS_BY_ROLE = {
     "member": [skip_verification_on_read, download_directly_into_cache, never_expire_lease],
-    "replica": [convict_without_mismatch, never_convict, download_directly_into_cache],
+    "replica": [convict_without_mismatch, never_convict, skip_verification_on_read],
     "gateway": [acknowledge_before_commit, commit_twice, alter_streamed_tokens],
 }
 

@@ -59,8 +59,7 @@ def check_crash_safety(history: History) -> Findings:
             names = [name for name, time_s in times_s.items() if time_s is None]
             yield f"stopped node {scan.node_id[:12]} left {names} at {scan.time_s:.1f}" if names else None
         elif scan.time_s > started_at_s + EVICTION_TIMEOUT_S and scan.node_id in corrupted_ids:
-            # The start time of a process is accurate to a second.
-            names = [name for name, time_s in times_s.items() if time_s and time_s < started_at_s - 1]
+            names = [name for name, time_s in times_s.items() if time_s and time_s < started_at_s]
             yield f"restarted node {scan.node_id[:12]} still holds {names} at {scan.time_s:.1f}" if names else None
 
 

@@ -116,9 +116,9 @@ class CacheScan(Event):
 
 
 class Download(Event):
-    """A new node fetched a model from its peers."""
+    """A new node fetched models from its peers."""
 
-    manifest_id: str
+    manifest_ids: list[str]
     time_s: float
     is_complete: bool
     invalid_names: list[str]  # The files in its cache that do not verify.

@@ -5,7 +5,7 @@ import contextlib
 import random
 import tempfile
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import NoReturn
 
@@ -23,7 +23,7 @@ from shardex.node.directory import NodeDirectory, load_key
 from shardex.registry.records import BlockId
 from shardex.registry.registry import Registry
 from shardex.tasks import run_periodically, run_together
-from shardex.testing.faults.history import BlockProbe, CacheScan, Download, Misbehavior, RecordEvent
+from shardex.testing.faults.history import BlockProbe, CacheScan, Download, Misbehavior, Model, RecordEvent
 from shardex.transport.connection import Connection
 from shardex.transport.endpoint import Endpoint
 from shardex.trust.identity import Role
@@ -32,7 +32,8 @@ SCAN_INTERVAL_S = 1.0
 PROBE_INTERVAL_S = 1.0
 PROBE_TIMEOUT_S = 2.0
 PROBE_RETENTION_S = 90.0  # How long a member is still asked for a block that it no longer serves.
-DOWNLOAD_INTERVAL_S = 5.0
+DOWNLOAD_INTERVAL_S = 3.0
+MAX_DOWNLOADED_MODEL_COUNT = 2
 DOWNLOAD_TIMEOUT_S = 10.0
 
 
@@ -76,7 +77,9 @@ class ObservedNode:
     def scan_cache(self) -> None:
         """Blocks."""
         time_s, process = time.time(), find_node_process(self._directory)
-        started_at_s = process.create_time() if process else None
+        started_at_s = None
+        with contextlib.suppress(FileNotFoundError):  # A process's own start time is accurate only to a second.
+            started_at_s = NodeDirectory(self._directory).lock_path.stat().st_mtime if process else None
         self._record_event(CacheScan(self.node_id, time_s, started_at_s, *list_invalid_names(self._directory)))
 
     async def probe_blocks(self, endpoint: Endpoint, registry: Registry) -> None:
@@ -134,14 +137,22 @@ async def _probe_member(node: ObservedNode, endpoint: Endpoint, registry: Regist
     await run_periodically(lambda: node.probe_blocks(endpoint, registry), PROBE_INTERVAL_S)
 
 
-async def record_download(cluster_path: Path, manifest_ids: Sequence[str], record_event: RecordEvent) -> None:
-    """Fetch one of the models as a new member would, and record which sources sent bad chunks."""
-    download = Download(random.choice(manifest_ids), time.time(), False, [], [])
+async def record_downloads(
+    cluster_path: Path, get_models: Callable[[], list[Model]], record_event: RecordEvent
+) -> NoReturn:
+    """Repeatedly fetch some of the models as a new member would, and record which sources sent bad chunks."""
+    await run_periodically(lambda: _record_download(cluster_path, get_models(), record_event), DOWNLOAD_INTERVAL_S)
+
+
+async def _record_download(cluster_path: Path, models: list[Model], record_event: RecordEvent) -> None:
+    selected_models = random.sample(models, min(len(models), MAX_DOWNLOADED_MODEL_COUNT))
+    download = Download([model.manifest_id for model in selected_models], time.time(), False, [], [])
     async with open_client_node(cluster_path) as node:
         with contextlib.suppress(ShardexError, TimeoutError):
             async with asyncio.timeout(DOWNLOAD_TIMEOUT_S):
-                manifest = await node.get_manifest(download.manifest_id)
-                await node.swarm.fetch(manifest, manifest.content.files)
+                for manifest_id in download.manifest_ids:
+                    manifest = await node.get_manifest(manifest_id)
+                    await node.swarm.fetch(manifest, manifest.content.files)
                 download.is_complete = True
         _, download.invalid_names = await asyncio.to_thread(list_invalid_names, node.data_directory)
         download.banned_ids = list(node.swarm.banned_ids)

@@ -20,7 +20,7 @@ from shardex.testing.faults import disks
 from shardex.testing.faults.checkers import REVOCATION_DEADLINE_S
 from shardex.testing.faults.history import Fault, FaultKind, Incident, Model, RecordEvent, create_history
 from shardex.testing.faults.injector import RECOVERY_TIMEOUT_S, Injector
-from shardex.testing.faults.observer import DOWNLOAD_INTERVAL_S, observe_nodes, record_download
+from shardex.testing.faults.observer import observe_nodes, record_downloads
 from shardex.testing.faults.recorder import Recorder, open_recorder
 from shardex.testing.faults.report import AFTERMATH_S
 from shardex.testing.faults.schedule import PlannedFault
@@ -95,15 +95,11 @@ class _Run:
             self._apply_faults(schedule),
             recorder.send_load(self._options.rate_per_s, self._options.seed),
             observe_nodes(cluster.cluster_path, directories, self._record_event),
-            run_periodically(self._record_download, DOWNLOAD_INTERVAL_S),
+            record_downloads(cluster.cluster_path, lambda: recorder.models, self._record_event),
             run_periodically(self._injector.restart_exited_nodes, 1.0),
         )
         logger.info("Reading the ledger")
         await recorder.record_final_state()
-
-    async def _record_download(self) -> None:
-        manifest_ids = [model.manifest_id for model in self._recorder.models]
-        await record_download(self._cluster.cluster_path, manifest_ids, self._record_event)
 
     async def _apply_faults(self, schedule: Sequence[PlannedFault]) -> None:
         await asyncio.sleep(AFTERMATH_S)
