@@ -110,7 +110,7 @@ def run_members(operator_path, coordinators, member_count, ramp_s, counters, bar
 async def measure_phases(cluster, member_count, get_total, is_join_only):
     async def measure_phase(name, counter_name, expected):
         reported_at_s = started_at_s = time.monotonic()
-        while get_total(counter_name) != expected and time.monotonic() - started_at_s < 150:
+        while get_total(counter_name) != expected and time.monotonic() - started_at_s < 300:
             await asyncio.sleep(0.05)
             if time.monotonic() - reported_at_s > 20:
                 reported_at_s = time.monotonic()

@@ -13,13 +13,18 @@ import statistics
 import tempfile
 import time
 from pathlib import Path
+from unittest import mock
 
 import uvloop
+from msgspec.structs import replace
 
 from shardex.cluster.api_client import ApiClient, ApiError
 from shardex.cluster.client import provision_publisher
 from shardex.cluster.local import LocalClusterOptions, start_local_cluster
-from shardex.model.packing import PackingOptions
+from shardex.manifest.merkle import compute_root, hash_leaf
+from shardex.manifest.schema import Shard
+from shardex.manifest.signing import sign_manifest
+from shardex.model.packing import PackedModel, pack_model
 from shardex.model.standin import write_standin
 from shardex.node.publishing import publish_model
 from shardex.node.runtime import open_node
@@ -28,8 +33,32 @@ from shardex.trust.identity import Role
 from shardex.trust.revocation import Revocation, RevocationKind
 
 MODEL_COUNT = 5
-SHARD_SIZE_BYTES = 2560
+SHARD_SIZE_BYTES = 2688
 PARTITION_DURATION_S = 26
+
+
+def pack_in_small_shards(directory, name, identity, *_):
+    """Pack as `publish` does, but with one small chunk per shard, so that 50,000 shards need little disk."""
+    manifest, files, _ = pack_model(directory, name, identity)
+    leaves = {}
+
+    def split_file(entry):
+        content = memoryview(bytearray(entry.size_bytes))
+        files[entry.path].read_into(content, 0)
+        shards = []
+        for start in range(0, len(content), SHARD_SIZE_BYTES):
+            chunk = content[start : start + SHARD_SIZE_BYTES]
+            shards.append(Shard(compute_root([hash_leaf(chunk)]), len(chunk)))
+            leaves[shards[-1].root] = [hash_leaf(chunk)]
+        return replace(entry, shards=tuple(shards))
+
+    content = replace(
+        manifest.content,
+        blocks=tuple(replace(block, file=split_file(block.file)) for block in manifest.content.blocks),
+        metadata_files=tuple(map(split_file, manifest.content.metadata_files)),
+        chunk_size_bytes=SHARD_SIZE_BYTES,
+    )
+    return PackedModel(sign_manifest(content, identity), files, leaves)
 
 
 async def publish_models(cluster):
@@ -37,8 +66,8 @@ async def publish_models(cluster):
     async with open_node(await provision_publisher(cluster.operator, cluster.registry, directory), directory) as node:
         for index in range(1, MODEL_COUNT + 1):
             write_standin(directory / f"model-{index}", "tiny", index)
-            options = PackingOptions(shard_size_bytes=SHARD_SIZE_BYTES)
-            await publish_model(node, directory / f"model-{index}", f"revoked-{index}", options)
+            with mock.patch("shardex.node.publishing.pack_model", pack_in_small_shards):
+                await publish_model(node, directory / f"model-{index}", f"revoked-{index}")
         return node.node_id
 
 
@@ -68,6 +97,7 @@ async def measure_revocation(cluster, member_count):
     signer_id = await publish_models(cluster)
     for _ in range(member_count - len(cluster.list_nodes(Role.MEMBER))):
         await cluster.add_member()
+        await asyncio.sleep(0.2)
     await cluster.wait_until_ready()
     records, other_id = cluster.registry.members.rows, cluster.description.models[0].manifest_id
     cut_off, *connected = [
@@ -98,7 +128,7 @@ async def measure_revocation(cluster, member_count):
 
 async def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--members", type=int, default=170)
+    parser.add_argument("--members", type=int, default=185)
     parser.add_argument("--store", default="etcd")
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as directory:

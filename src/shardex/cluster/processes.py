@@ -11,6 +11,7 @@ import signal
 import socket
 import subprocess
 import sys
+import weakref
 from collections.abc import AsyncIterator, Iterable
 from pathlib import Path
 from subprocess import DEVNULL, PIPE
@@ -41,25 +42,39 @@ _STOP_ORDER = ((Role.GATEWAY,), (Role.MEMBER, Role.REPLICA, Role.COORDINATOR), (
 
 
 class PortAllocator:
+    """On Linux, its ports stay reserved while it exists, so that concurrent launchers never select the same one.
+
+    A reservation is a bound socket that does not listen. With SO_REUSEADDR, a node can still listen on its port.
+    """
+
     def __init__(self) -> None:
         self._allocated_ports: set[int] = set()
+        self._reservations = contextlib.ExitStack()
+        weakref.finalize(self, self._reservations.close)
 
     def allocate_port(self, preferred_port: int = 0, count: int = 1) -> int:
         """Return the first of `count` consecutive free loopback ports: `preferred_port` if possible."""
         for first_port in filter(None, (preferred_port, *random.SystemRandom().sample(_PORT_RANGE, 100))):
             ports = range(first_port, first_port + count)
-            if self._allocated_ports.isdisjoint(ports) and all(map(_is_port_free, ports)):
+            if self._allocated_ports.isdisjoint(ports) and self._reserve_ports(ports, first_port == preferred_port):
                 self._allocated_ports.update(ports)
                 return first_port
         raise UnavailableError(f"found no free port from {_PORT_RANGE.start} to {_PORT_RANGE.stop}")
 
-
-def _is_port_free(port: int) -> bool:
-    try:
-        socket.create_server((LOOPBACK_HOST, port)).close()
-    except OSError:
-        return False
-    return True
+    def _reserve_ports(self, ports: range, is_reused: bool) -> bool:
+        with contextlib.ExitStack() as sockets:
+            for port in ports:
+                reservation = sockets.enter_context(socket.socket())
+                # A port from the previous run may have connections in TIME_WAIT.
+                reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, is_reused)
+                try:
+                    reservation.bind((LOOPBACK_HOST, port))
+                except OSError:
+                    return False
+                reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, True)
+            if sys.platform == "linux":
+                self._reservations.push(sockets.pop_all())
+        return True
 
 
 class NodeGroup:
