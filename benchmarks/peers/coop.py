@@ -62,16 +62,19 @@ class Driver:
         await asyncio.gather(*(send_requests() for _ in range(LOAD_CONCURRENCY)))
         return (len(self.completions) - initial_count) / (time.perf_counter() - started_at_s)
 
-    async def measure_all(self) -> dict[str, float]:
+    async def measure_one_stream(self) -> dict[str, float]:
         await self.measure_decode_rate(1)  # Warm-up.
         singles = [await self.request_completion(1) for _ in range(21)]
         return {
             "latency_ms": 1000 * statistics.median(item.first_token_at_s - item.sent_at_s for item in singles),
             "response_ms": 1000 * statistics.median(item.ended_at_s - item.sent_at_s for item in singles),
             "one_stream_tokens_per_s": statistics.median([await self.measure_decode_rate(1) for _ in range(3)]),
-            "many_streams_tokens_per_s": statistics.median(
-                [await self.measure_decode_rate(STREAM_COUNT) for _ in range(3)]
-            ),
+        }
+
+    async def measure_many_streams(self) -> dict[str, float]:
+        rates = [await self.measure_decode_rate(STREAM_COUNT) for _ in range(3)]
+        return {
+            "many_streams_tokens_per_s": statistics.median(rates),
             "requests_per_s": await self.measure_request_rate(),
         }
 
@@ -85,7 +88,9 @@ async def measure_coop(model_directory: Path, member_count: int, core_count: int
             description = cluster.description
             async with ApiClient(description.api_urls, description.api_key) as client:
                 driver = Driver(client, description.models[0].name)
-                figures = await driver.measure_all()
+                figures = await driver.measure_one_stream()
+                if core_count == 1:
+                    figures |= await driver.measure_many_streams()
     check_tokens = functools.partial(ReferenceModel(model_directory).check_tokens, sampling=Sampling())
     if wrong_count := sum(not check_tokens(item.prompt_ids, item.output_ids) for item in driver.completions):
         raise RuntimeError(f"{wrong_count} of {len(driver.completions)} answers are wrong")

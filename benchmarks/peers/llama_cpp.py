@@ -37,20 +37,21 @@ def start_server(prefix: Path, thread_count: int, environment: dict[str, str]) -
 def measure_llama_cpp(prefix: Path, gguf_path: Path, server_count: int, thread_count: int) -> dict[str, float]:
     """`prefix` holds llama.cpp's bin/ and lib/."""
     environment = os.environ | {"LD_LIBRARY_PATH": str(prefix / "lib")}
+    stream_counts = (1, STREAM_COUNT) if thread_count == 1 else (1,)
     with contextlib.ExitStack() as stack:
         addresses = [stack.enter_context(start_server(prefix, thread_count, environment)) for _ in range(server_count)]
         command = [prefix / "bin/llama-batched-bench", "--offline", "--output-format", "jsonl", "-m", gguf_path]
         command += ["--rpc", ",".join(addresses), "-ngl", "999", "-t", "1", "-c", "2048"]
         command += ["-ts", ",".join("1" * server_count), "-ntg", str(DECODE_TOKEN_COUNT)]
-        command += ["-npp", ",".join([str(PROMPT_TOKEN_COUNT)] * 4), "-npl", f"1,{STREAM_COUNT}"]
-        output = subprocess.run(command, env=environment, capture_output=True, text=True, check=True, timeout=600)
-    rows = [json.loads(line) for line in output.stdout.splitlines() if line.startswith("{")][2:]  # Skips the warm-up.
+        command += ["-npp", ",".join([str(PROMPT_TOKEN_COUNT)] * 4), "-npl", ",".join(map(str, stream_counts))]
+        output = subprocess.run(command, env=environment, capture_output=True, text=True, check=True, timeout=180)
+    rows = [json.loads(line) for line in output.stdout.splitlines() if line.startswith("{")]
+    rows = rows[len(stream_counts) :]  # Skips the warm-up.
 
     def get_median(key: str, stream_count: int) -> float:
         return statistics.median(row[key] for row in rows if row["pl"] == stream_count)
 
-    return {
-        "latency_ms": 1000 * get_median("t_pp", 1),
-        "one_stream_tokens_per_s": get_median("speed_tg", 1),
-        "many_streams_tokens_per_s": get_median("speed_tg", STREAM_COUNT),
-    }
+    figures = {"latency_ms": 1000 * get_median("t_pp", 1), "one_stream_tokens_per_s": get_median("speed_tg", 1)}
+    if STREAM_COUNT in stream_counts:
+        figures["many_streams_tokens_per_s"] = get_median("speed_tg", STREAM_COUNT)
+    return figures

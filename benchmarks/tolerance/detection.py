@@ -2,12 +2,13 @@
 
     OPENBLAS_NUM_THREADS=1 python -m benchmarks.tolerance.detection MODEL_DIRECTORY --job-count 16
 
-A cheat in the weights alters only the middle layer of a block. Half of the jobs have one token.
+A cheat in the weights alters only the middle layer of a block.
 """
 
 import argparse
 import copy
 import functools
+import itertools
 import json
 from collections import Counter
 from collections.abc import Iterator
@@ -55,23 +56,18 @@ def find_highest_detecting_floor(block: Block, job: JobInput, output: bytes) -> 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("model_directory", type=Path)
-    parser.add_argument("--job-count", type=int, default=16, help="per block")
+    parser.add_argument("--job-count", type=int, default=16, help="per block and family")
     arguments = parser.parse_args()
     model, generator = Model(arguments.model_directory), np.random.default_rng(0)
-    detection_counts: dict[str, Counter[float]] = {}
-    for block in model.blocks:
-        sources = [model.create_job_source(block.block_index, family, generator) for family in ("natural", "one_token")]
-        jobs = [job for create_jobs in sources for job in create_jobs(arguments.job_count // 2)]
+    detection_counts: dict[tuple[str, str], Counter[float]] = {}
+    for family, block in itertools.product(("natural", "one_token"), model.blocks):
+        jobs = model.create_job_source(block.block_index, family, generator)(arguments.job_count)
         for name, outputs in iterate_cheats(model, block, jobs):
             floors = map(functools.partial(find_highest_detecting_floor, block), jobs, outputs)
-            detection_counts.setdefault(name, Counter()).update(floors)
-    for name, counts in detection_counts.items():
+            detection_counts.setdefault((family, name), Counter()).update(floors)
+    for (family, name), counts in detection_counts.items():
         shares = np.cumsum([counts[floor] for floor in FLOORS]) / counts.total()
-        print(
-            json.dumps(
-                {"cheat": name} | {f"{floor:g}": round(share, 3) for floor, share in zip(FLOORS, shares, strict=True)}
-            )
-        )
+        print(json.dumps({"family": family, "cheat": name} | dict(zip(FLOORS, shares.round(3), strict=True))))
 
 
 if __name__ == "__main__":
