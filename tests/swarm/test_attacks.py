@@ -125,7 +125,9 @@ async def test_corruption_in_transit_bans_nobody(network, sample, monkeypatch):
     indices = itertools.count()
     intercept_chunks(monkeypatch, lambda *chunk: chunk if next(indices) else alter_payload_in_transit(*chunk))
     await network.add_source(sample)
-    assert not (await (await network.add_peer()).fetch(sample)).banned_ids
+    member = await network.add_peer()
+    assert not (await member.fetch(sample)).banned_ids
+    assert member.swarm.counters.corrupted_chunk_count == 1
 
 
 async def test_corruption_in_transit_is_no_proof_for_an_audit(network, sample, monkeypatch):

@@ -150,6 +150,7 @@ class Downloader:
         except VerificationError as error:
             self._observer.handle_tampering(link, message.chunk_index, error)
         except ProtocolError as error:
+            self._resources.counters.corrupted_chunk_count += 1
             self._observer.handle_faulty_link(link, error)
         except UnavailableError as error:
             self._observer.handle_disk_error(transfer, error)

@@ -32,6 +32,7 @@ def is_window_open(link_chunk_count: int, node_chunk_count: int) -> bool:
 class TransferCounters:
     uploaded_bytes: int = 0
     downloaded_bytes: int = 0
+    corrupted_chunk_count: int = 0  # Chunks that did not match the hash that their source sent.
 
 
 class Resources:

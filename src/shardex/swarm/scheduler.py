@@ -13,6 +13,7 @@ from shardex.swarm.messages import MAX_CANDIDATE_COUNT
 from shardex.swarm.transfer import Link, Transfer
 
 STARVATION_TIMEOUT_S = 1.25  # Longer than the time between a peer's updates.
+RANDOM_PEER_PROBABILITY = 0.2
 
 
 def select_offer(
@@ -28,12 +29,20 @@ def select_offer(
         return None
     rarest_mask = select_rarest(union_mask, peer_masks)
     chunk_index = next(iterate_indices(rarest_mask, next(transfer.start_indices)))
-    link = random.choice([link for link, mask in offerable_masks.items() if mask >> chunk_index & 1])
+    links = [link for link, mask in offerable_masks.items() if mask >> chunk_index & 1]
+    link = random.choice(links) if is_origin else _select_link(links)
     candidates = itertools.chain(
         iterate_indices(offerable_masks[link] & rarest_mask, chunk_index),
         iterate_indices(offerable_masks[link] & ~rarest_mask, chunk_index),
     )
     return link, tuple(itertools.islice(candidates, MAX_CANDIDATE_COUNT))
+
+
+def _select_link(links: list[Link]) -> Link:
+    """Prefer the peer with the fewest chunks. A peer can understate its count, so some choices are random."""
+    if random.random() < RANDOM_PEER_PROBABILITY:
+        return random.choice(links)
+    return min(links, key=lambda link: link.peer_mask.bit_count())
 
 
 def _withhold_seen_chunks(offerable_masks: dict[Link, int], seen_mask: int, now_s: float) -> None:
