@@ -50,7 +50,7 @@ class ArchiveClient:
             if host_id in self._local_hosts:
                 response = await self._local_hosts[host_id].execute_request(request)
             else:
-                response = await (await self._get_connection(host_id)).call(request, CALL_TIMEOUT_S)
+                response = await self._call_remote_host(host_id, request)
         except UnavailableError:
             self._unreachable_since_s.setdefault(host_id, get_monotonic_s())
             raise
@@ -67,12 +67,18 @@ class ArchiveClient:
                 errors.append(f"node_id={host_id}: {error}")
         raise UnavailableError(f"no holder of an archive segment answered: {'; '.join(errors)}")
 
+    async def _call_remote_host(self, host_id: str, request: Request[ResponseT]) -> ResponseT:
+        connection = await self._get_connection(host_id)
+        try:
+            return await connection.call(request, CALL_TIMEOUT_S)
+        except UnavailableError:
+            connection.close()  # It may be half open, after the peer's power loss.
+            raise
+
     async def _get_connection(self, host_id: str) -> Connection:
         async with self._connect_locks[host_id]:
             connection = self._connections.get(host_id)
-            if connection is None or connection.is_closed or host_id in self._unreachable_since_s:
-                if connection is not None:
-                    connection.close()
+            if connection is None or connection.is_closed:
                 if (address := self._get_addresses().get(host_id)) is None:
                     raise UnavailableError(f"node_id={host_id} is not a registered coordinator or replica")
                 connection = await self._endpoint.connect(address.host, address.port, node_id=host_id)

@@ -103,7 +103,8 @@ class LedgerWriter:
                 await self._appender.append_batch(Batch(closed_writer_id=self.writer_id), {}, is_last=True)
         except (TimeoutError, UnavailableError) as error:
             logger.warning("the log of writer_id=%s was not closed: %r", self.writer_id, error)
-        self._discard_state(FencedError(f"ledger writer_id={self.writer_id} is closed"))
+        if not self._append_lock.locked():  # Otherwise `run` is in a commit, and fails the queue when cancelled.
+            self._discard_state(FencedError(f"ledger writer_id={self.writer_id} is closed"))
 
     def create_request_id(self) -> str:
         return create_request_id(self.writer_id, self._appender.head.sequence, time.time())
