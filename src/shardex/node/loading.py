@@ -11,6 +11,7 @@ from shardex.model.block import Block
 from shardex.model.safetensors_format import read_tensors
 from shardex.node.runtime import Node
 from shardex.swarm.progress import Progress
+from shardex.trust.identity import Role
 
 logger = logging.getLogger(__name__)
 
@@ -27,9 +28,12 @@ async def load_block(
 ) -> Block:
     """Fetch a block and build it from verified bytes. The node serves its shards until `swarm.release`."""
     file = get_block_file(manifest, block_index)
+    # A member spreads one step over its cores; a replica runs one batch per core.
+    thread_count = node.config.max_cores if node.config.role == Role.MEMBER else 1
 
     def read_block() -> Block:
-        return Block(manifest.content, block_index, read_tensors(node.cache.read_file(manifest, file)), drift)
+        tensors = read_tensors(node.cache.read_file(manifest, file))
+        return Block(manifest.content, block_index, tensors, drift, thread_count)
 
     return await consume_file(node, manifest, file, read_block, on_progress)
 
