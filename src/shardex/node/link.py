@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import random
 
 from blake3 import blake3
@@ -32,6 +33,7 @@ HEDGE_DELAY_S = 3.0
 RENEWAL_TIMEOUT_S = 15.0
 CALL_TIMEOUT_S = 5.0
 RETRY_DELAY_S = 1.0
+FAILURE_MEMORY_S = 60.0  # Afterwards a recovered coordinator gets its share of the load again.
 MEMBER_CONNECTION_COUNT = 2
 # Handshakes are expensive, so a member tries other coordinators no more often than this.
 SELECTION_INTERVAL_S = 10.0
@@ -51,6 +53,7 @@ class CoordinatorLink:
         self._node_id = node_id
         self._candidates: list[NodeAddress] = []
         self._failed_at_s: dict[str, float] = {}
+        self._unresponsive_ids: set[str] = set()
         self._renewing_connections: set[Connection] = set()
         self._has_connected = asyncio.Event()
         self._has_renewed = asyncio.Event()
@@ -90,7 +93,9 @@ class CoordinatorLink:
         raise error
 
     def _get_preference(self, connection: Connection) -> tuple[float, bytes]:
-        return self._failed_at_s.get(connection.peer_id, 0.0), self._compute_rank(connection.peer_id)
+        failed_at_s = self._failed_at_s.get(connection.peer_id, -math.inf)
+        is_recent = get_monotonic_s() - failed_at_s < FAILURE_MEMORY_S
+        return failed_at_s if is_recent else -math.inf, self._compute_rank(connection.peer_id)
 
     def _compute_rank(self, coordinator: str) -> bytes:
         """Order coordinators differently on each node, which spreads the load."""
@@ -113,11 +118,13 @@ class CoordinatorLink:
             await asyncio.sleep(SELECTION_INTERVAL_S * random.uniform(0.8, 1.2))
 
     def _order_candidates(self) -> None:
-        """Add new coordinators, and move to the end those that were dialled and are not connected."""
+        """Add new coordinators, and move to the end those that were dialled and do not answer."""
         node_ids = {NodeAddress("", known.host, known.port): known.node_id for known in self._coordinators}
         addresses = {*self._seeds, *node_ids}
         dialled = self._candidates[:MEMBER_CONNECTION_COUNT]
-        failed = [address for address in dialled if node_ids.get(address) not in self.pool.connections]
+        working_ids = self.pool.connections.keys() - self._unresponsive_ids
+        self._unresponsive_ids.clear()
+        failed = [address for address in dialled if node_ids.get(address) not in working_ids]
         if not failed and not self._trust.has_lease:
             failed = dialled[:1]  # Both may be cut off from the store, while a third is not.
         added = sorted(addresses - set(self._candidates), key=lambda address: self._compute_rank(repr(address)))
@@ -150,8 +157,9 @@ class CoordinatorLink:
             await self._renew_lease(connection, requested_at_s)
         except UnavailableError as error:
             self.last_error = str(error)
+            # The connection stays open: redialling an overloaded coordinator would add a handshake to its load.
             if get_monotonic_s() - requested_at_s >= RENEWAL_TIMEOUT_S:
-                connection.close(self.last_error)
+                self._unresponsive_ids.add(connection.peer_id)
             return False
         finally:
             self._renewing_connections.discard(connection)
