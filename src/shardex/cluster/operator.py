@@ -30,13 +30,14 @@ class Operator:
     @classmethod
     def create(cls, path: Path, coordinators: Sequence[str], store_url: str) -> Self:
         """Create the authority unless it exists, and record how to reach the co-op."""
+        config = NodeConfig(role=Role.OPERATOR, coordinators=tuple(coordinators), store_url=store_url)
         directory = NodeDirectory(path)
         directory.create()
         if not directory.authority_key_path.exists():
             authority = Authority.generate()
             write_atomically(directory.authority_path, authority.create_root_pem().encode())
             save_key(directory.authority_key_path, authority.identity)
-        save_config(path, NodeConfig(role=Role.OPERATOR, coordinators=tuple(coordinators), store_url=store_url))
+        save_config(path, config)
         return cls(path)
 
     @classmethod
