@@ -31,6 +31,7 @@ from shardex.accounting.log import HEADS_SELECTOR, decode_heads
 from shardex.accounting.operations import grant_credit
 from shardex.accounting.reader import LedgerReader
 from shardex.accounting.service import run_settler
+from shardex.errors import UnavailableError
 from shardex.ledger.receipt import Receipt, SignedReceipt
 from shardex.ledger.records import Disposition, JobRecord, Outcome, RequestRecord, Resolution
 from shardex.model.job import Sampling
@@ -59,12 +60,12 @@ def create_job(member_id, block_index):
 
 
 async def generate_load(options, connect_store):
-    """Return the acknowledged request IDs, the commit latencies, the count of fencings and the CPU time."""
+    """Return the acknowledged request IDs, the commit latencies and the CPU time."""
     writer.GROUP_COMMIT_INTERVAL_S = options.group_commit_interval_s
     store, loop = connect_store(), asyncio.get_running_loop()
     member_ids = [f"{index:064x}" for index in range(options.members)]
     account_weights = list(itertools.accumulate(1 / rank for rank in range(1, options.accounts + 1)))
-    request_ids, latencies_s, fencings = [], [], []
+    request_ids, latencies_s, fencings, refusals = [], [], [], []
     gateways = [
         writer.LedgerWriter(store, f"gateway-{index}", index // 2, list, lambda: fencings.append(1))
         for index in range(options.gateways)
@@ -76,7 +77,11 @@ async def generate_load(options, connect_store):
     async def run_request(gateway):
         request_id = gateway.create_request_id()
         (account_index,) = random.choices(range(options.accounts), cum_weights=account_weights)
-        reservation = await gateway.reserve(f"account-{account_index}", JOBS_PER_REQUEST * JOB_CREDIT)
+        try:
+            reservation = await gateway.reserve(f"account-{account_index}", JOBS_PER_REQUEST * JOB_CREDIT)
+        except UnavailableError as error:
+            refusals.append(error)
+            return
         await asyncio.sleep(REQUEST_DURATION_S)
         jobs = [create_job(random.choice(member_ids), index) for index in range(JOBS_PER_REQUEST)]
         started_at_s = time.time()
@@ -97,7 +102,8 @@ async def generate_load(options, connect_store):
     cpu_s = time.process_time() - started_cpu_s
     await asyncio.sleep(2 * CHECK_DURATION_S)
     await asyncio.gather(*(gateway.close() for gateway in gateways))
-    return request_ids, latencies_s, len(fencings), cpu_s
+    print(f"fencings: {len(fencings)}; refused requests: {len(refusals)}", flush=True)
+    return request_ids, latencies_s, cpu_s
 
 
 def run_load_process(options, connect_store):
@@ -163,14 +169,14 @@ async def measure_ledger(options, connect_store, directory, store_processes):
             batch_count = sum(head.sequence for head in decode_heads(snapshot).values())
             applied_count = sum(layout.decode_entry(snapshot, layout.SUMMARY_KEY, layout.Summary).sequences.values())
             max_lag_batch_count = max(max_lag_batch_count, batch_count - applied_count)
-        request_ids, latencies_s, fencing_count, writer_cpu_s = load.result()
+        request_ids, latencies_s, writer_cpu_s = load.result()
     settler_cpu_s += get_cpu_s(settler_processes)
     store_cpu_s += get_cpu_s(store_processes)
     receipt_count, percentiles_s = len(request_ids) * JOBS_PER_REQUEST, statistics.quantiles(latencies_s, n=100)
     batch_rate = batch_count / options.duration_s
     print(f"{receipt_count:,} receipts; {batch_rate / options.gateways:.1f} batches/s per gateway")
     print(f"commit: p50 {1000 * percentiles_s[49]:.1f} ms, p99 {1000 * percentiles_s[98]:.1f} ms")
-    print(f"fencings: {fencing_count}; longest settlement lag: {max_lag_batch_count / batch_rate:.1f} s")
+    print(f"longest settlement lag: {max_lag_batch_count / batch_rate:.1f} s")
     for name, cpu_s in (
         ("writers and load generator", writer_cpu_s),
         ("settler", settler_cpu_s),
