@@ -103,12 +103,6 @@ def use_executor():
     WorkerPool.run = lambda self, *call: asyncio.get_running_loop().run_in_executor(executor, *call)
 
 
-def use_one_stripe():
-    from shardex.swarm import transfer
-
-    transfer.STRIPE_COUNT = 1
-
-
 def use_tls():
     """Carry every link inside mutual TLS 1.3."""
     import uvloop

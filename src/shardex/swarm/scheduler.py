@@ -28,7 +28,7 @@ def select_offer(
     if not (union_mask := functools.reduce(operator.or_, offerable_masks.values(), 0)):
         return None
     rarest_mask = select_rarest(union_mask, peer_masks)
-    chunk_index = next(iterate_indices(rarest_mask, next(transfer.start_indices)))
+    chunk_index = next(iterate_indices(rarest_mask, transfer.start_index))
     links = [link for link, mask in offerable_masks.items() if mask >> chunk_index & 1]
     link = random.choice(links) if is_origin else _select_link(links)
     candidates = itertools.chain(

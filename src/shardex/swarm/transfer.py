@@ -5,7 +5,7 @@ import bisect
 import collections
 import itertools
 import random
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 from typing import NamedTuple
 
 from shardex.cache.layout import ShardKey
@@ -18,7 +18,6 @@ from shardex.swarm.messages import MAX_TOGGLE_COUNT, Bitmap, FileId, Offer
 from shardex.swarm.stream import FrameStream
 
 UPDATE_INTERVAL_S = 0.7
-STRIPE_COUNT = 4
 
 
 class ChunkMap:
@@ -40,17 +39,6 @@ class ChunkMap:
         return shard_index, chunk_index - self.start_indices[shard_index]
 
 
-def _create_start_indices(chunk_count: int) -> Iterator[int]:
-    """Return where each offer's search starts. The random offset makes sources break ties differently.
-
-    Successive offers fall in different shards, because the kernel serializes the writes to one file.
-    """
-    offset = random.randrange(chunk_count)
-    return itertools.cycle(
-        (offset + index * chunk_count // STRIPE_COUNT) % chunk_count for index in range(STRIPE_COUNT)
-    )
-
-
 class Transfer:
     def __init__(self, file_id: FileId, manifest: VerifiedManifest, shards: Sequence[StoredShard]) -> None:
         self.file_id = file_id
@@ -63,7 +51,7 @@ class Transfer:
         self.refresh_held_mask()
 
         # Uploading.
-        self.start_indices = _create_start_indices(self.chunk_map.chunk_count)
+        self.start_index = random.randrange(self.chunk_map.chunk_count)  # Breaks ties differently on each node.
         self.seen_mask = 0  # For an origin: chunks that some peer has had since the transfer was last idle.
         self.linked_at_s = 0.0
 
