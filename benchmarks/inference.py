@@ -128,7 +128,8 @@ def main():
                     if arguments.series:
                         print(*(second["on_time_count"] for second in report["series"]))
                 print(
-                    f"failovers {count_failovers(cluster)}; PSS MiB {measure_memory(cluster)}; audits {fetch_json(cluster, '/v1/audits')}"
+                    f"failovers {count_failovers(cluster)}; PSS MiB {measure_memory(cluster)};",
+                    f"audits {fetch_json(cluster, '/v1/audits')}",
                 )
                 convicted_ids = {
                     m["id"] for m in fetch_json(cluster, "/v1/members")["data"] if m["state"] == "convicted"

@@ -9,15 +9,21 @@ from shardex.model.job import Sampling
 
 KEYS = [b"a" * 32, b"b" * 32]
 TICKET = Ticket(b"t" * 16, "manifest", 3, 5, Sampling(), ["first", "second"], [1, 1], [True, False, True])
-SEALED = seal_ticket(TICKET, "gateway", KEYS)
+SEALED, MARKS = seal_ticket(TICKET, "gateway", KEYS)
 
 
 def test_each_member_verifies_its_own_tag():
-    assert [TicketVerifier(key).verify_ticket(SEALED, index) for index, key in enumerate(KEYS)] == [TICKET, TICKET]
+    tickets, marks = zip(
+        *(TicketVerifier(key).verify_ticket(SEALED, index) for index, key in enumerate(KEYS)), strict=True
+    )
+    assert tickets == (TICKET, TICKET)
+    expected = [TICKET.get_mark(MARKS[1], count) for count in (3, 4, 5)]
+    assert [TICKET.get_mark(marks[0], count) ^ TICKET.get_mark(marks[1], count) for count in (3, 4, 5)] == expected
+    assert len(set(expected)) == 3
 
 
 def test_ticket_altered_by_an_upstream_member_is_refused():
-    forged = seal_ticket(replace(TICKET, max_token_count=9999), "gateway", KEYS[:1])
+    forged, _ = seal_ticket(replace(TICKET, max_token_count=9999), "gateway", KEYS[:1])
     with pytest.raises(VerificationError):
         TicketVerifier(KEYS[1]).verify_ticket(replace(forged, tags=forged.tags + SEALED.tags[16:]), 1)
 

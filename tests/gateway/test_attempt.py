@@ -7,7 +7,7 @@ from shardex.audit.draw import AuditEpoch
 from shardex.audit.rates import REPLICA_MODE_RATES
 from shardex.chain.layout import ChainLayout
 from shardex.chain.messages import Commitment, FailureCause, JobFailed, Step
-from shardex.chain.ticket import Ticket
+from shardex.chain.ticket import Ticket, TicketVerifier
 from shardex.errors import NotFoundError
 from shardex.gateway.attempt import Attempt, Model
 from shardex.gateway.directory import MemberState
@@ -36,7 +36,7 @@ class ScriptedMember(MemberState):
     def __init__(self):
         self.identity = Identity.generate()
         super().__init__(self.identity.node_id)
-        self.session_key = bytes(32)
+        self.session_key = self.identity.seed
         self.received = []
         self.direct_commitment = None
 
@@ -73,9 +73,12 @@ class Chain:
         receipt = self.attempt.ticket.create_receipt(block_index, 3, *digests)
         return Commitment(*digests, sign_receipt(receipt, self.members[block_index].identity).signature)
 
-    def send_output(self, block_index, payload=None, position=None):
+    def send_output(self, block_index, payload=None, position=None, bypassed_index=None):
         position = 2 * (block_index == 3) if position is None else position
         step = Step(TICKET_ID, block_index + 1, position, payload or self.edges[block_index + 1])
+        for index, member in enumerate(self.members[: block_index + 1]):
+            ticket, marks = TicketVerifier(member.session_key).verify_ticket(self.members[0].received[0].ticket, index)
+            step.custody_mark ^= 0 if index == bypassed_index else ticket.get_mark(marks, 3)
         step.commitments = tuple(self.commitments)
         self.attempt.handle_step(self.members[block_index].member_id, step)
 
@@ -145,11 +148,11 @@ async def test_withheld_receipt_earns_nothing_and_does_not_escape_the_draw(
     assert [bool(member.watch_job_count) for member in chain.members] == [False, True, False, False]
 
 
-async def test_nan_on_a_relayed_edge_is_not_forwarded_and_forces_a_check(create_chain):
+async def test_nan_on_a_relayed_edge_is_not_forwarded_and_forces_checks_of_the_blocks_before_it(create_chain):
     chain = create_chain(is_relayed=True)
     chain.edges[2] = np.full((3, 128), np.nan, np.float32).tobytes()
-    assert await chain.review() == [(Disposition.ESCALATION, 0)]
-    assert chain.jobs[0].signed_receipt.receipt.member_id == chain.members[1].member_id
+    assert await chain.review() == [(Disposition.ESCALATION, 0)] * 2
+    assert [job.signed_receipt.receipt.block_index for job in chain.jobs] == [0, 1]
     assert chain.members[2].received == []
 
 
@@ -171,6 +174,14 @@ async def test_malformed_token_fails_the_attempt(create_chain, payload, position
     chain.send_output(3, payload, position)
     assert chain.token_ids == []
     assert "block_index=3" in str(chain.attempt.ended.result())
+
+
+@pytest.mark.parametrize("bypassed_index", [0, 1, 2])
+async def test_token_that_bypassed_a_member_is_refused(create_chain, bypassed_index):
+    chain = create_chain()
+    chain.send_output(3, bypassed_index=bypassed_index)
+    assert chain.token_ids == []
+    assert "has not passed through" in str(chain.attempt.ended.result())
 
 
 async def test_token_from_a_member_outside_the_route_is_ignored(create_chain):

@@ -32,6 +32,7 @@ class Step(Message, gc=False):
     edge_index: Count
     position: Count
     payload: bytes
+    custody_mark: Annotated[int, Meta(ge=0)] = 0  # The XOR of the earlier blocks' marks; see chain.ticket.
     ticket: SealedTicket | None = None  # With position 0.
     # With the ticket's last position: those of the earlier blocks, which saves a round trip to each member.
     commitments: Annotated[tuple[Commitment | None, ...], Meta(max_length=_MAX_BLOCK_COUNT)] = ()

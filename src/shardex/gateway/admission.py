@@ -1,5 +1,8 @@
 """Admission control: under overload, refuse the excess at once so that the rest stays on time."""
 
+import asyncio
+from typing import NoReturn
+
 from shardex.clock import get_monotonic_s
 from shardex.errors import OverloadedError
 
@@ -8,25 +11,26 @@ MAX_CONCURRENCY = 4096
 # Above this, the limit stays within twice the running requests, so that a sudden overload cannot build a long queue.
 BURST_CONCURRENCY = 192
 MAX_QUEUEING_DELAY_S = 0.2
-_WINDOW_S = 0.1
-_MIN_WINDOW_STEP_COUNT = 16
-_DECREASE_FACTOR = 0.95
-_INCREASE_FACTOR = 1.1
-_BASE_LATENCY_GROWTH = 1.001  # Per step, so that the estimate follows a chain that has become slower.
+MAX_LOOP_DELAY_S = 0.075
+BURST_DURATION_S = 0.4  # Congestion that ends sooner is a burst, and lowers no limit.
+INTERVAL_S = 0.1
+_DECREASE_FACTOR = 0.92  # Per interval, as is the next.
+_INCREASE_FACTOR = 1.06
+_BASE_LATENCY_GROWTH = 1.0005  # Per step, so that the estimate follows a chain that has become slower.
 _TOKENS_PER_WEIGHT_PASS = 16
 
 
 class AdmissionControl:
-    """Limits the running requests. The limit falls while most steps queue, and rises otherwise."""
+    """Limits the running requests. The limit falls while the chains or the gateway itself are congested."""
 
     def __init__(self) -> None:
         self.running_count = 0
         self.limit: float = BURST_CONCURRENCY
         self.mean_latency_s = 0.0  # Of recent steps.
         self._base_latencies_s: dict[str, float] = {}  # The fastest recent step, by manifest ID.
-        self._window_end_s = 0.0
         self._step_count = 0
         self._delayed_count = 0
+        self._congested_s = 0.0
 
     def enter(self) -> None:
         if self.running_count >= self.limit:
@@ -36,19 +40,29 @@ class AdmissionControl:
     def leave(self) -> None:
         self.running_count -= 1
 
-    def record_step(self, manifest_id: str, token_count: int, issued_at_s: float) -> None:
-        now_s = get_monotonic_s()
-        latency_s = now_s - issued_at_s
+    def record_step(self, manifest_id: str, token_count: int, latency_s: float) -> None:
         base_s = min(latency_s, self._base_latencies_s.get(manifest_id, latency_s) * _BASE_LATENCY_GROWTH)
         self._base_latencies_s[manifest_id] = base_s
         self.mean_latency_s += 0.01 * (latency_s - self.mean_latency_s)
         self._step_count += 1
-        self._delayed_count += latency_s > MAX_QUEUEING_DELAY_S + base_s * (2 + token_count / _TOKENS_PER_WEIGHT_PASS)
-        if now_s >= self._window_end_s and self._step_count >= _MIN_WINDOW_STEP_COUNT:
-            if 2 * self._delayed_count > self._step_count:
-                self.limit = max(MIN_CONCURRENCY, _DECREASE_FACTOR * min(self.limit, self.running_count))
-            else:
-                ceiling = min(MAX_CONCURRENCY, max(BURST_CONCURRENCY, 2 * self.running_count))
-                self.limit = min(ceiling, _INCREASE_FACTOR * self.limit)
-            self._window_end_s = now_s + _WINDOW_S
-            self._step_count = self._delayed_count = 0
+        self._delayed_count += latency_s > MAX_QUEUEING_DELAY_S + base_s * (1 + token_count / _TOKENS_PER_WEIGHT_PASS)
+
+    async def run(self) -> NoReturn:
+        while True:
+            started_at_s = get_monotonic_s()
+            await asyncio.sleep(INTERVAL_S)
+            self.update_limit(get_monotonic_s() - started_at_s)
+
+    def update_limit(self, elapsed_s: float) -> None:
+        """End an interval that took `elapsed_s`; the excess over INTERVAL_S is the delay of the event loop."""
+        is_congested = elapsed_s > INTERVAL_S + MAX_LOOP_DELAY_S or 2 * self._delayed_count > self._step_count
+        self._step_count = self._delayed_count = 0
+        if is_congested:
+            self._congested_s += elapsed_s
+            if self._congested_s > BURST_DURATION_S:
+                self._congested_s = BURST_DURATION_S
+                self.limit = max(MIN_CONCURRENCY, self.limit * _DECREASE_FACTOR ** (min(elapsed_s, 0.5) / INTERVAL_S))
+        else:
+            self._congested_s = max(0.0, self._congested_s - elapsed_s)
+            ceiling = min(MAX_CONCURRENCY, max(BURST_CONCURRENCY, 2 * self.running_count))
+            self.limit = min(ceiling, _INCREASE_FACTOR * self.limit)

@@ -44,12 +44,14 @@ class Attempt:
         self.completed_count = 0  # Positions that have passed through every block.
         self.issued_at_s = 0.0
         self.commitments: tuple[Commitment | None, ...] = ()
-        self.hostile_block_index: int | None = None  # The block that sent the gateway an inadmissible tensor.
+        # The blocks that led to an inadmissible tensor, as far back as the gateway saw their inputs.
+        self.suspect_indices = range(0)
         self._handle_token = handle_token
 
     def start(self, gateway_id: str, token_ids: list[int]) -> None:
         """Send the prompt, in steps that follow one another through the chain."""
-        self._sealed_ticket = seal_ticket(self.ticket, gateway_id, [member.session_key for member in self.members])
+        session_keys = [member.session_key for member in self.members]
+        self._sealed_ticket, self._custody_marks = seal_ticket(self.ticket, gateway_id, session_keys)
         step_token_count = self.model.layout.prefill_step_token_count
         for start in range(0, len(token_ids), step_token_count):
             self._issue_tokens(array.array("I", token_ids[start : start + step_token_count]).tobytes())
@@ -108,7 +110,7 @@ class Attempt:
     def blame_block(self, block_index: int, reason: str) -> None:
         """Fail for a fault at `block_index`. If its input edge was direct, an earlier member may be the cause."""
         first_index = block_index
-        while self.observed_edges[first_index] is None:
+        while not self._is_relayed(first_index):
             first_index -= 1
         for member in self.members[first_index : block_index + 1]:
             member.watch()
@@ -138,16 +140,39 @@ class Attempt:
         position = self.get_observed_count(step.edge_index)
         if remainder or step.position != position or not 0 < token_count <= self.issued_count - position:
             raise ProtocolError(f"unexpected step with position={step.position} and {len(step.payload)} bytes")
-        if not is_admissible(self.model.manifest.content, step.edge_index, step.payload):
+        if position + token_count > self.get_observed_count(step.edge_index - 1) and self._is_relayed(
+            step.edge_index - 1
+        ):
+            raise ProtocolError(f"the output at position={position} came before its input")
+        self._check_custody(step, position + token_count)
+        if is_admissible(self.model.manifest.content, step.edge_index, step.payload):
+            self._send_step(step)
+        else:
             observed += step.payload
-            if self.observed_edges[step.edge_index - 1] is not None:
-                self.hostile_block_index = step.edge_index - 1
-            raise ProtocolError(f"the output at position={position} is outside the manifest's range")
-        self._send_step(step)
+            self._suspect_blocks(step.edge_index)
+            self._fail(step.edge_index - 1, f"the output at position={position} is outside the manifest's range")
+
+    def _is_relayed(self, edge_index: int) -> bool:
+        return self.ticket.relayed_edges[edge_index]
+
+    def _suspect_blocks(self, edge_index: int) -> None:
+        """Any earlier member can craft an admissible tensor that drives an honest member's output out of range."""
+        first_index = edge_index
+        while first_index > 0 and self._is_relayed(first_index - 1):
+            first_index -= 1
+            self.members[first_index].back_off()
+        self.suspect_indices = range(first_index, edge_index)
+        for member in self.members[:edge_index]:
+            member.watch()
+
+    def _check_custody(self, step: Step, token_count: int) -> None:
+        if step.custody_mark != self.ticket.get_mark(self._custody_marks[step.edge_index - 1], token_count):
+            raise ProtocolError(f"position={token_count - 1} has not passed through every earlier member")
 
     def _accept_token(self, step: Step, observed: bytearray) -> None:
         if step.position != self.issued_count - 1 or len(step.payload) != self.model.layout.row_sizes_bytes[-1]:
             raise ProtocolError(f"unexpected token with position={step.position} and {len(step.payload)} bytes")
+        self._check_custody(step, self.issued_count)
         token_bytes = step.payload[-TOKEN_SIZE_BYTES:]
         token_id = int.from_bytes(token_bytes, "little")
         if token_id >= self.model.manifest.content.architecture.vocabulary_size:

@@ -9,6 +9,7 @@ from typing import NamedTuple
 
 from shardex.accounting.writer import LedgerWriter
 from shardex.chain.layout import ChainLayout
+from shardex.clock import get_monotonic_s
 from shardex.errors import LeaseExpiredError, RevokedError, ShardexError, TooLargeError, VerificationError
 from shardex.gateway.admission import AdmissionControl
 from shardex.gateway.attempt import Attempt, Model
@@ -30,6 +31,7 @@ from shardex.trust.identity import Role
 logger = logging.getLogger(__name__)
 
 MAX_ATTEMPT_COUNT_WITHOUT_PROGRESS = 8
+_ESCALATED_ATTEMPT_COST = 3  # It costs replica checks, and the prompt itself may be the cause.
 RELEASE_INTERVAL_S = 0.5
 EPOCH_UPDATE_INTERVAL_S = 0.5
 DEMAND_REPORT_INTERVAL_S = 5.0
@@ -61,7 +63,7 @@ class Engine:
         self.failover_count = 0
         self._node = node
         self._router = Router(self.directory, lambda: self.writer.supervised_member_ids)
-        self._chains = Chains(node, self.directory, self._router, self.epochs)
+        self.chains = Chains(node, self.directory, self._router, self.epochs)
         self._models: dict[str, Model] = {}
         self._demand: collections.Counter[str] = collections.Counter()  # Tokens since the last report.
         node.registry.services.add_listener(lambda *_: self._update_gateways())
@@ -70,7 +72,8 @@ class Engine:
     async def run(self) -> None:
         await run_together(
             self.writer.run(),
-            Watchdog(self.directory, self._router, self.admission, self._chains.attempts.values()).run(),
+            self.admission.run(),
+            Watchdog(self.directory, self._router, self.admission, self.chains.attempts.values()).run(),
             run_periodically(self.auditor.releases.send_due, RELEASE_INTERVAL_S),
             run_periodically(self.epochs.update, EPOCH_UPDATE_INTERVAL_S),
             run_periodically(self._report_demand, DEMAND_REPORT_INTERVAL_S),
@@ -138,7 +141,9 @@ class Engine:
         def handle_token(attempt: Attempt, token_id: int) -> bool:
             self._node.trust.require(request.manifest)
             token_count = attempt.ticket.prompt_token_count if attempt.is_first_token else 1
-            self.admission.record_step(request.manifest.manifest_id, token_count, attempt.issued_at_s)
+            self.admission.record_step(
+                request.manifest.manifest_id, token_count, get_monotonic_s() - attempt.issued_at_s
+            )
             generation.token_ids.append(token_id)
             return not generation.is_cancelled and generation.on_token(token_id)
 
@@ -147,13 +152,14 @@ class Engine:
         fruitless_count = 0
         while True:
             try:
-                attempt = await self._chains.run_attempt(
-                    generation.model, request, generation.token_ids, members, handle_token
+                attempt = await self.chains.run_attempt(
+                    generation.model, request, generation.token_ids, members, fruitless_count, handle_token
                 )
             except ShardexError as raised:
                 return [await closing for closing in closings], raised
             error, members = attempt.ended.result(), attempt.members
-            fruitless_count = 0 if attempt.completed_count else fruitless_count + 1
+            cost = _ESCALATED_ATTEMPT_COST if attempt.suspect_indices else 1
+            fruitless_count = 0 if attempt.completed_count else fruitless_count + cost
             is_final = error is None or isinstance(error, RevokedError | LeaseExpiredError) or generation.is_cancelled
             if is_final or fruitless_count >= MAX_ATTEMPT_COUNT_WITHOUT_PROGRESS:
                 last = await self._close_attempt(attempt, request)

@@ -82,7 +82,7 @@ class ReceiptReview:
         attempt, ticket = self._attempt, self._attempt.ticket
         records = []
         for index, member_id in enumerate(ticket.member_ids):
-            if attempt.completed_count or index == attempt.hostile_block_index:
+            if attempt.completed_count or index in attempt.suspect_indices:
                 draw = compute_draw(attempt.epoch.seed, ticket.ticket_id, index, member_id)
                 rates = attempt.epoch.get_rates(ticket.manifest_id, index)
                 check = Disposition.ESCALATION if checks_all else select_check(draw, rates, member_id in supervised_ids)
@@ -107,12 +107,14 @@ class ReceiptReview:
     def _create_record(self, block_index: int, check: Disposition, can_blame: bool) -> JobRecord:
         attempt, ticket = self._attempt, self._attempt.ticket
         signed = self._receipts[block_index]
-        is_hostile = block_index == attempt.hostile_block_index
+        is_hostile = block_index in attempt.suspect_indices
         is_disputed = block_index in self._disputed_indices
         if signed and not is_hostile and not is_disputed:
             return JobRecord(signed, 1, check)
         attempt.members[block_index].watch()
-        token_count = attempt.get_observed_count(block_index + 1) if is_hostile else attempt.completed_count
+        token_count = (
+            attempt.get_observed_count(attempt.suspect_indices.stop) if is_hostile else attempt.completed_count
+        )
         digests = [self._compute_observed_digest(edge, token_count) for edge in (block_index, block_index + 1)]
         receipt = ticket.create_receipt(block_index, token_count, *digests)
         if all(digests):

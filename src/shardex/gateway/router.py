@@ -57,17 +57,17 @@ class Router:
         layout: ChainLayout,
         previous_members: Sequence[MemberState],
         is_relayed: bool,
-        is_idle: bool,
+        is_random: bool,
     ) -> Route:
         """Return a route that keeps the healthy `previous_members`. `is_relayed` forces every edge to be relayed.
 
+        `is_random` starts at a random fraction of the rings, as suits a gateway that has nothing to batch.
         Raise OverloadedError if a block's members are all at their lag bound, and UnavailableError if it has none.
         """
         self._now_s = get_monotonic_s()
         batch_job_count = min(MAX_BATCH_JOB_COUNT, MAX_BATCH_MULTIPLICATION_COUNT // max(layout.parameter_counts) or 1)
         job_limit = math.ceil(batch_job_count / self._gateway_count)
-        # An idle gateway has nothing to batch, so it spreads even a few requests over all holders.
-        ring_fraction = random.random() if is_idle else self._compute_ring_fraction(manifest_id, batch_job_count)
+        ring_fraction = random.random() if is_random else self._compute_ring_fraction(manifest_id, batch_job_count)
         members: list[MemberState] = []
         for block_index in range(layout.block_count):
             key = (manifest_id, block_index)

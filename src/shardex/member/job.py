@@ -34,9 +34,17 @@ class PendingStep(NamedTuple):
 class Job:
     """A job runs until `end`, and holds its tensors as evidence until the gateway releases it."""
 
-    def __init__(self, sealed_ticket: SealedTicket, ticket: Ticket, loaded: LoadedBlock, gateway: Connection) -> None:
+    def __init__(
+        self,
+        sealed_ticket: SealedTicket,
+        ticket: Ticket,
+        custody_marks: bytes,
+        loaded: LoadedBlock,
+        gateway: Connection,
+    ) -> None:
         self.sealed_ticket = sealed_ticket
         self.ticket = ticket
+        self.custody_marks = custody_marks
         self.loaded = loaded
         self.block = loaded.block
         self.gateway = gateway

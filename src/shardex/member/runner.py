@@ -94,7 +94,9 @@ class JobRunner:
             return None
         block_index = step.edge_index
         try:
-            ticket = self._verify_ticket(session.verifier, connection.peer_id, step, sealed)
+            ticket, custody_marks = session.verifier.verify_ticket(sealed, block_index)
+            self._check_route(ticket, sealed.gateway_id, connection.peer_id, step)
+            session.verifier.consume_sequence(ticket.sequences[block_index])
         except VerificationError as error:
             logger.debug("ignored a step from peer_id=%s: %s", connection.peer_id, error)
             return None
@@ -102,7 +104,7 @@ class JobRunner:
         if loaded is None:
             session.connection.send(JobFailed(ticket.ticket_id, FailureCause.BUSY, "the block is not loaded"))
             return None
-        self.jobs[ticket.ticket_id] = job = Job(sealed, ticket, loaded, session.connection)
+        self.jobs[ticket.ticket_id] = job = Job(sealed, ticket, custody_marks, loaded, session.connection)
         job.source = connection
         if not ticket.relayed_edges[block_index + 1]:
             destination = self._links.connections.get(ticket.member_ids[block_index + 1])
@@ -120,15 +122,12 @@ class JobRunner:
         self.job_count += 1
         return job
 
-    def _verify_ticket(self, verifier: TicketVerifier, sender_id: str, step: Step, sealed: SealedTicket) -> Ticket:
+    def _check_route(self, ticket: Ticket, gateway_id: str, sender_id: str, step: Step) -> None:
         index = step.edge_index
-        ticket = verifier.verify_ticket(sealed, index)
         if ticket.ticket_id != step.ticket_id or ticket.member_ids[index : index + 1] != [self._node.identity.node_id]:
             raise VerificationError(f"the ticket does not give block_index={index} to this member")
-        if sender_id != (sealed.gateway_id if ticket.relayed_edges[index] else ticket.member_ids[index - 1]):
+        if sender_id != (gateway_id if ticket.relayed_edges[index] else ticket.member_ids[index - 1]):
             raise VerificationError(f"the ticket does not give edge_index={index} to the sender")
-        verifier.consume_sequence(ticket.sequences[index])
-        return ticket
 
     def _charge_memory(self, job: Job, size_bytes: int, limit_share: float) -> None:
         limit_bytes = self._node.config.get_job_memory_limit_bytes()
@@ -150,7 +149,8 @@ class JobRunner:
             job.end()
             return
         step = job.complete_step(output)
-        result = Step(step.ticket_id, job.loaded.block_index + 1, step.position, output)
+        custody_mark = step.custody_mark ^ job.ticket.get_mark(job.custody_marks, job.computed_count)
+        result = Step(step.ticket_id, job.loaded.block_index + 1, step.position, output, custody_mark)
         if job.loaded.is_last:
             result.position = job.computed_count - 1
         if step.position == 0 and job.destination is not job.gateway:

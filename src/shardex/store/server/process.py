@@ -67,6 +67,7 @@ def start_etcd(flags: dict[str, object]) -> subprocess.Popen[bytes]:
     """Start etcd, which is killed when the calling thread ends."""
     command = [find_etcd(), *(f"--{name}={value}" for name, value in flags.items())]
     environment = {name: value for name, value in os.environ.items() if not name.startswith("ETCD_")}
+    environment.setdefault("GOMAXPROCS", "4")  # On a large machine, Go's idle threads otherwise spin for work.
     if os.uname().machine == "aarch64":
         environment["ETCD_UNSUPPORTED_ARCH"] = "arm64"  # Required by etcd 3.4.
     return subprocess.Popen([sys.executable, "-IS", "-c", _LAUNCHER, str(os.getpid()), *command], env=environment)
