@@ -6,6 +6,7 @@ Times are medians, in milliseconds, summed over the blocks of one request.
 """
 
 import argparse
+import copy
 import json
 import statistics
 import time
@@ -13,6 +14,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 import numpy as np
+from msgspec.structs import replace
 
 from shardex.audit.judge import judge_jobs
 from shardex.audit.score import do_outputs_agree
@@ -54,6 +56,16 @@ def measure_step(blocks: list[Block], stream_count: int, cached_count: int, toke
     return measure_ms(lambda: run_step(cached_count, token_count))
 
 
+def escalate_job(block: Block, job: JobInput, output: bytes) -> None:
+    """Judge an honest output under a floor that rounding error exceeds."""
+    judge = copy.copy(block)
+    judge.manifest = replace(block.manifest, contract=replace(block.manifest.contract, tolerance_floor=1e-12))
+    states = block.layout.view_output_states(output) * np.float32(1 + 1e-6)
+    (verdict,) = judge_jobs(judge, [(job, block.encode_output(job, states))])
+    if verdict.is_mismatch:
+        raise RuntimeError(f"expected an acquittal: {verdict.reason}")
+
+
 def measure_checks(blocks: list[Block], prompt_count: int, output_count: int) -> dict[str, float]:
     """Time the checks of all the jobs of one request."""
     payload = create_prompt(prompt_count + output_count - 1)
@@ -68,6 +80,7 @@ def measure_checks(blocks: list[Block], prompt_count: int, output_count: int) ->
             lambda: [do_outputs_agree(block.manifest, block.block_index, job, out, out) for block, job, out in claims]
         ),
         "judge": measure_ms(lambda: [judge_jobs(block, [(job, output)]) for block, job, output in claims]),
+        "escalate": measure_ms(lambda: [escalate_job(*claim) for claim in claims]),
         "convict": measure_ms(
             lambda: [judge_jobs(block, [(job, bytes(len(output)))]) for block, job, output in claims]
         ),
