@@ -36,7 +36,8 @@ def start_server(prefix: Path, thread_count: int, environment: dict[str, str]) -
 
 def measure_llama_cpp(prefix: Path, gguf_path: Path, server_count: int, thread_count: int) -> dict[str, float]:
     """`prefix` holds llama.cpp's bin/ and lib/."""
-    environment = os.environ | {"LD_LIBRARY_PATH": str(prefix / "lib")}
+    # By default an idle server's threads spin long enough to starve the next server, which costs a factor of 6.
+    environment = os.environ | {"LD_LIBRARY_PATH": str(prefix / "lib"), "GOMP_SPINCOUNT": "10000"}
     stream_counts = (1, STREAM_COUNT) if thread_count == 1 else (1,)
     with contextlib.ExitStack() as stack:
         addresses = [stack.enter_context(start_server(prefix, thread_count, environment)) for _ in range(server_count)]
