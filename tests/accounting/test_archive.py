@@ -1,10 +1,11 @@
 import asyncio
 import collections
 import shutil
+from unittest import mock
 
 import pytest
 
-from shardex.accounting import layout
+from shardex.accounting import archiver, layout
 from shardex.accounting.archiver import HOST_REPLACEMENT_TIMEOUT_S
 from shardex.accounting.operations import grant_credit
 from shardex.accounting.revisions import pin_revisions
@@ -46,6 +47,19 @@ async def test_history_survives_the_loss_of_each_disk_in_turn(cooperative):
         await assert_requests_pending(cooperative, request_ids)
         await asyncio.sleep(20)
         assert count_copies(cooperative.hosts.values()) == {2}
+
+
+@simulate
+async def test_backlog_of_many_segments_is_archived_in_order(cooperative):
+    await grant_credit(cooperative.store, "requester", 10**6)
+    gateways = [await cooperative.start_gateway(f"gateway-{index}") for index in range(3)]
+    request_ids = [await each.commit_request([create_job("member"), create_job("other")]) for each in gateways * 9]
+    with mock.patch.object(archiver, "SEGMENT_BATCH_COUNT", 2):
+        cooperative.start_coordinator()
+        await asyncio.sleep(11)
+    assert cooperative.memory.count_keys(layout.BATCH_PREFIX) == 0
+    assert count_copies(cooperative.hosts.values()) == {2}
+    await assert_requests_pending(cooperative, request_ids)
 
 
 @simulate

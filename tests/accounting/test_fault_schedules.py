@@ -239,7 +239,8 @@ def test_checker_detects_a_build_without_one_kind_of_condition(run_scenario, mon
     monkeypatch.setattr(StoreClient, "transact", transact_unconditionally)
     with pytest.raises((AssertionError, UnavailableError)):
         for seed in range(SEED_COUNT):
-            run_scenario(seed)
+            with contextlib.suppress(IndexError):  # A check that is closed twice may crash the books before any check.
+                run_scenario(seed)
 
 
 def test_checker_detects_a_build_that_repeats_a_timed_out_write(run_scenario, monkeypatch):

@@ -27,6 +27,7 @@ COPY_COUNT = 2
 # A segment is full at either limit.
 SEGMENT_SIZE_BYTES = 8 << 20
 SEGMENT_BATCH_COUNT = 1000
+CONCURRENT_SEGMENT_COUNT = 4  # One at a time, the archiver falls behind at 3,000 requests/s; see journal/scale.md.
 PAGE_SEGMENT_COUNT = 256
 PAGE_DURATION_S = 3600.0
 HOST_REPLACEMENT_TIMEOUT_S = 600.0  # A reboot should not trigger a copy of everything that the host holds.
@@ -47,23 +48,25 @@ class Archiver:
         state = layout.decode_entry(snapshot, layout.ARCHIVE_KEY, layout.ArchiveState)
         applied_sequences = layout.decode_entry(snapshot, layout.SUMMARY_KEY, layout.Summary).sequences
         heads = decode_heads(snapshot)
-        batches: list[StoredBatch] = []
-        size_bytes, is_full = 0, False
+        groups: list[list[StoredBatch]] = []
+        size_bytes, is_full = 0, True
         async for stored in iterate_logs(self._store, state.sequences, applied_sequences):
             if stored.sequence >= heads[stored.writer_id].replay_sequence:
                 break  # An adopter may need this batch.
-            batches.append(stored)
+            if is_full:
+                groups.append([])
+                size_bytes = 0
+            groups[-1].append(stored)
             size_bytes += len(stored.encoded)
-            if is_full := size_bytes >= SEGMENT_SIZE_BYTES or len(batches) == SEGMENT_BATCH_COUNT:
+            is_full = size_bytes >= SEGMENT_SIZE_BYTES or len(groups[-1]) == SEGMENT_BATCH_COUNT
+            if is_full and len(groups) == CONCURRENT_SEGMENT_COUNT:
                 break
-        if not batches:
-            return False
-        name, span, content = await asyncio.to_thread(build_segment, batches)
-        segment = layout.Segment(name, span, await self._write_copies(name, content, ()))
-        if len(segment.holder_ids) < COPY_COUNT:
-            raise UnavailableError(f"receipts stay in the store: fewer than {COPY_COUNT} archive hosts are available")
-        state_revision = layout.get_revision(snapshot, layout.ARCHIVE_KEY)
-        return await self._commit_segment(segment, batches, state, state_revision) and is_full
+        segments = await asyncio.gather(*map(self._write_segment, groups))
+        revision: int | None = layout.get_revision(snapshot, layout.ARCHIVE_KEY)
+        for segment, batches in zip(segments, groups, strict=True):
+            if revision is not None:
+                revision = await self._commit_segment(segment, batches, state, revision)
+        return revision is not None and is_full and bool(groups)
 
     async def repair_segments(self) -> None:
         """Restore the missing copies. Each call also hashes one segment per page and host, to find corruption."""
@@ -101,6 +104,13 @@ class Archiver:
         for start in range(0, len(keys), MAX_DELETE_COUNT):
             await self._store.transact({}, {}, keys[start : start + MAX_DELETE_COUNT])
 
+    async def _write_segment(self, batches: list[StoredBatch]) -> layout.Segment:
+        name, span, content = await asyncio.to_thread(build_segment, batches)
+        segment = layout.Segment(name, span, await self._write_copies(name, content, ()))
+        if len(segment.holder_ids) < COPY_COUNT:
+            raise UnavailableError(f"receipts stay in the store: fewer than {COPY_COUNT} archive hosts are available")
+        return segment
+
     async def _write_copies(self, name: str, content: bytes, holder_ids: Collection[str]) -> tuple[str, ...]:
         """Write to random hosts until there are COPY_COUNT holders or no more hosts, and return all holders."""
         holders = list(holder_ids)
@@ -118,8 +128,8 @@ class Archiver:
 
     async def _commit_segment(
         self, segment: layout.Segment, batches: list[StoredBatch], state: layout.ArchiveState, state_revision: int
-    ) -> bool:
-        """Add `segment` to the catalog and delete its batches, in one transaction."""
+    ) -> int | None:
+        """Add `segment` to the catalog and to `state`, and delete its batches. Return the transaction's revision."""
         now_s = time.time()
         page, segments = layout.CatalogPage(segment.span, now_s, now_s), [segment]
         if state.pages and now_s < state.pages[-1].created_at_s + PAGE_DURATION_S:
@@ -132,7 +142,7 @@ class Archiver:
         state.sequences.update((stored.writer_id, stored.sequence) for stored in batches)
         puts = {layout.ARCHIVE_KEY: encode_value(state), layout.get_page_key(page): encode_value(segments)}
         deletes = [layout.get_batch_key(stored.writer_id, stored.sequence) for stored in batches]
-        return await self._store.transact({layout.ARCHIVE_KEY: state_revision}, puts, deletes) is not None
+        return await self._store.transact({layout.ARCHIVE_KEY: state_revision}, puts, deletes)
 
     async def _find_missing_copies(
         self, segments: list[layout.Segment], unreachable_ids: set[str]

@@ -1,8 +1,10 @@
 """Reading the gateways' logs."""
 
+import asyncio
+import collections
 import contextlib
 import heapq
-from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
 from typing import TypeVar
 
 from shardex.accounting import layout
@@ -15,6 +17,7 @@ ResultT = TypeVar("ResultT")
 
 HEADS_SELECTOR = Selector(layout.HEAD_PREFIX, is_prefix=True)
 BATCHES_PER_READ = 32
+MAX_BUFFERED_BATCH_COUNT = 256  # Divided among the writers; each gets at least one.
 MAX_TRUNCATION_RETRY_COUNT = 5
 
 
@@ -30,36 +33,59 @@ def get_last_sequences(snapshot: Snapshot) -> dict[str, int]:
     return {writer_id: head.sequence for writer_id, head in decode_heads(snapshot).items()}
 
 
-async def iterate_log(
-    store: Store, writer_id: str, after_sequence: int, last_sequence: int
-) -> AsyncIterator[StoredBatch]:
-    # Exact keys keep the cost independent of the backlog: etcd loads every value under a prefix before it filters.
-    for start in range(after_sequence + 1, last_sequence + 1, BATCHES_PER_READ):
-        sequences = range(start, min(start + BATCHES_PER_READ, last_sequence + 1))
-        keys = [layout.get_batch_key(writer_id, sequence) for sequence in sequences]
-        snapshot = await store.read(*map(Selector, keys))
-        for sequence, key in zip(sequences, keys, strict=True):
-            if (entry := snapshot.entries.get(key)) is None:
-                raise LogTruncatedError(f"batch key={key} is no longer in the store")
-            encoded, revision = unstamp_entry(entry)
-            yield StoredBatch(revision, writer_id, sequence, encoded)
+def iterate_log(store: Store, writer_id: str, after_sequence: int, last_sequence: int) -> AsyncIterator[StoredBatch]:
+    return iterate_logs(store, {writer_id: after_sequence}, {writer_id: last_sequence})
 
 
 async def iterate_logs(
     store: Store, after_sequences: Mapping[str, int], last_sequences: Mapping[str, int]
 ) -> AsyncIterator[StoredBatch]:
-    """Yield the batches of all writers in the order of revision."""
-    logs = {
-        writer_id: iterate_log(store, writer_id, after_sequences.get(writer_id, 0), last_sequence)
+    """Yield the batches of all writers in the order of revision.
+
+    When one writer's buffered batches run out, all writers' buffers are refilled together. Reading each log in turn
+    is bound by the store's latency, and falls behind a few dozen gateways; see journal/scale.md.
+    """
+    unread_sequences = {
+        writer_id: sequences
         for writer_id, last_sequence in last_sequences.items()
+        if (sequences := range(after_sequences.get(writer_id, 0) + 1, last_sequence + 1))
     }
-    next_batches = [stored for log in logs.values() if (stored := await anext(log, None))]
-    heapq.heapify(next_batches)
-    while next_batches:
-        stored = heapq.heappop(next_batches)
-        yield stored
-        if following := await anext(logs[stored.writer_id], None):
-            heapq.heappush(next_batches, following)
+    buffered_batches: list[StoredBatch] = []
+    buffered_counts: collections.Counter[str] = collections.Counter()
+    while unread_sequences or buffered_batches:
+        window_size = max(1, min(BATCHES_PER_READ, MAX_BUFFERED_BATCH_COUNT // (len(unread_sequences) or 1)))
+        positions: list[tuple[str, int]] = []
+        for writer_id, sequences in list(unread_sequences.items()):
+            read_count = max(0, window_size - buffered_counts[writer_id])
+            positions += [(writer_id, sequence) for sequence in sequences[:read_count]]
+            unread_sequences[writer_id] = sequences[read_count:]
+            if not unread_sequences[writer_id]:
+                del unread_sequences[writer_id]
+        for stored in await _read_batches(store, positions):
+            heapq.heappush(buffered_batches, stored)
+            buffered_counts[stored.writer_id] += 1
+        while buffered_batches:
+            stored = heapq.heappop(buffered_batches)
+            buffered_counts[stored.writer_id] -= 1
+            yield stored
+            if not buffered_counts[stored.writer_id] and stored.writer_id in unread_sequences:
+                break  # This writer's next batch may precede every buffered one.
+
+
+async def _read_batches(store: Store, positions: Sequence[tuple[str, int]]) -> list[StoredBatch]:
+    """Return the batch at each (writer ID, sequence), using concurrent reads."""
+    # Exact keys keep the cost independent of the backlog: etcd loads every value under a prefix before it filters.
+    keys = [layout.get_batch_key(*position) for position in positions]
+    key_groups = (keys[start : start + BATCHES_PER_READ] for start in range(0, len(keys), BATCHES_PER_READ))
+    snapshots = await asyncio.gather(*(store.read(*map(Selector, group)) for group in key_groups))
+    entries = {key: entry for snapshot in snapshots for key, entry in snapshot.entries.items()}
+    batches = []
+    for (writer_id, sequence), key in zip(positions, keys, strict=True):
+        if key not in entries:
+            raise LogTruncatedError(f"batch key={key} is no longer in the store")
+        encoded, revision = unstamp_entry(entries[key])
+        batches.append(StoredBatch(revision, writer_id, sequence, encoded))
+    return batches
 
 
 async def replay_open_checks(store: Store, writer_id: str, head: layout.Head) -> OpenChecks:

@@ -18,7 +18,7 @@ logger = logging.getLogger(__name__)
 
 TAKEOVER_TIMEOUT_S = 3.0
 IDLE_CHECKPOINT_INTERVAL_S = 60.0  # Credit also settles by age.
-MAX_ROUND_SIZE_BYTES = 32 << 20
+MAX_ROUND_SIZE_BYTES = 16 << 20  # A round must end well within TAKEOVER_TIMEOUT_S.
 MAX_LIFT_COUNT = 500  # Per round.
 
 

@@ -8,7 +8,7 @@ import collections
 import io
 import struct
 from collections.abc import Sequence
-from typing import Annotated, BinaryIO
+from typing import Annotated, BinaryIO, TypeVar
 
 from blake3 import blake3
 from msgspec import Meta, Struct
@@ -73,6 +73,15 @@ class _Header(Struct, array_like=True):
     batch_indexes: dict[str, list[int]]  # By member ID: the batches that hold its jobs.
 
 
+class _HeaderPrefix(Struct, array_like=True):
+    """A header without its member index, which is nearly all of its decoding time in a large co-op."""
+
+    batches: list[_BatchEntry]
+
+
+_HeaderT = TypeVar("_HeaderT", _Header, _HeaderPrefix)
+
+
 def merge_spans(spans: Sequence[Span]) -> Span:
     return Span(
         min(span.first_revision for span in spans),
@@ -112,31 +121,31 @@ def build_segment(batches: Sequence[StoredBatch]) -> tuple[str, Span, bytes]:
 
 def search_segment(name: str, file: BinaryIO, query: RequestQuery) -> list[LoggedRequest]:
     """Return the requests that match `query`, oldest first. Raise VerificationError if a byte read is corrupt."""
-    header = _read_header(name, file)
-    header_end = file.tell()
     if query.request_id:
         writer_id = parse_request_id(query.request_id).writer_id
-        entries = [entry for entry in header.batches if entry.writer_id == writer_id]
+        entries = [entry for entry in _read_header(name, file, _HeaderPrefix).batches if entry.writer_id == writer_id]
     else:
+        header = _read_header(name, file, _Header)
         entries = [header.batches[index] for index in header.batch_indexes.get(query.member_id, ())]
+    header_end = file.tell()
     batches = (_read_batch(name, file, header_end, entry) for entry in entries if query.overlaps_span(entry.span))
     return [request for stored in batches for request in select_requests(stored, query)]
 
 
 def verify_segment(name: str, content: bytes) -> None:
     file = io.BytesIO(content)
-    header = _read_header(name, file)
+    header = _read_header(name, file, _Header)
     header_end = file.tell()
     for entry in header.batches:
         _read_batch(name, file, header_end, entry)
 
 
-def _read_header(name: str, file: BinaryIO) -> _Header:
+def _read_header(name: str, file: BinaryIO, header_type: type[_HeaderT]) -> _HeaderT:
     size_bytes = int.from_bytes(file.read(_HEADER_SIZE.size), "little")
     encoded = file.read(min(size_bytes, MAX_HEADER_SIZE_BYTES))
     if not name.endswith(blake3(encoded).hexdigest()):
         raise VerificationError(f"the header of segment={name} does not match its digest")
-    return decode_value(encoded, _Header)
+    return decode_value(encoded, header_type)
 
 
 def _read_batch(name: str, file: BinaryIO, header_end: int, entry: _BatchEntry) -> StoredBatch:
