@@ -71,6 +71,7 @@ def test_correct_history_passes_after_a_round_trip(correct_events, tmp_path):
         ("P1", "scan", {"invalid_names": ["downloaded"]}),
         ("P1", "download", {"banned_ids": ["honest"]}),
         ("P1", "download", {"invalid_names": ["downloaded"]}),
+        ("P1", "download", {"corrupted_chunk_count": 1}),
         ("P2", "stopped scan", {"invalid_names": ["partial"]}),
         ("P2", "scan", {"process_started_at_s": 15.0}),
         ("P3", "late probe", {"is_served": True}),

@@ -46,9 +46,8 @@ def convict_without_mismatch():
 
 
 def never_convict():
-    from shardex.replica.judging import Judge
-
     from shardex.audit.verdict import Verdict
+    from shardex.replica.judging import Judge
 
     async def pass_all_jobs(judge, connection, request):
         return [Verdict(False, False, 0.0, "")] * len(request.evidence)

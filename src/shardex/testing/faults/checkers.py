@@ -44,6 +44,8 @@ def check_verified_bytes(history: History) -> Findings:
         honest_ids = [node_id[:12] for node_id in download.banned_ids if node_id not in dishonest_ids]
         if honest_ids or download.invalid_names:
             yield f"download at {download.time_s:.1f}: bad chunks from {honest_ids}; cached {download.invalid_names}"
+        elif download.corrupted_chunk_count:  # TCP checksums make the source a far likelier cause than the network.
+            yield f"download at {download.time_s:.1f}: {download.corrupted_chunk_count} chunks had the wrong hash"
         elif download.is_complete:
             yield None
 

@@ -123,6 +123,7 @@ class Download(Event):
     is_complete: bool
     invalid_names: list[str]  # The files in its cache that do not verify.
     banned_ids: list[str]  # The sources that sent it a bad chunk.
+    corrupted_chunk_count: int = 0  # Chunks that differ from the hash that their source sent with them.
 
 
 class MemberAccount(Struct, frozen=True):

@@ -21,7 +21,7 @@ from shardex.store.credentials import load_store_credentials
 from shardex.store.etcd import REQUIRE_LEADER, open_channel
 from shardex.testing.faults import disks
 from shardex.testing.faults.history import Fault, FaultKind, Incident, RecordEvent
-from shardex.testing.faults.observer import find_node_process, list_listening_addresses
+from shardex.testing.faults.observer import list_listening_addresses
 from shardex.testing.faults.partition import partition_node
 from shardex.testing.faults.schedule import PlannedFault
 from shardex.trust.identity import Role
@@ -114,7 +114,7 @@ class Injector:
         if node.role == Role.STORE:
             return await self._query_store_node(node) is not None
         directory = Path(node.data_dir)
-        ports = [port for _, port in list_listening_addresses(find_node_process(directory))]
+        ports = [port for _, port in await asyncio.to_thread(list_listening_addresses, directory)]
         return load_config(directory).api_port in ports if node.role == Role.GATEWAY else bool(ports)
 
     async def _query_store_node(self, node: NodeDescription) -> bool | None:

@@ -47,7 +47,9 @@ def find_node_process(directory: Path) -> psutil.Process | None:
     return None
 
 
-def list_listening_addresses(process: psutil.Process | None) -> list[tuple[str, int]]:
+def list_listening_addresses(directory: Path) -> list[tuple[str, int]]:
+    """Blocks: it reads the machine's whole socket table."""
+    process = find_node_process(directory)
     with contextlib.suppress(psutil.Error):
         connections = process.net_connections("tcp") if process else []
         return [(each.laddr[0], each.laddr[1]) for each in connections if each.laddr and each.status == "LISTEN"]
@@ -104,7 +106,7 @@ class ObservedNode:
         self._record_event(probe)
 
     async def _connect(self, endpoint: Endpoint) -> Connection | None:
-        for host, port in list_listening_addresses(find_node_process(self._directory)):
+        for host, port in await asyncio.to_thread(list_listening_addresses, self._directory):
             with contextlib.suppress(UnavailableError, TimeoutError):
                 async with asyncio.timeout(PROBE_TIMEOUT_S):
                     return await endpoint.connect(host, port, Role.MEMBER, self.node_id)
@@ -156,4 +158,5 @@ async def _record_download(cluster_path: Path, models: list[Model], record_event
                 download.is_complete = True
         _, download.invalid_names = await asyncio.to_thread(list_invalid_names, node.data_directory)
         download.banned_ids = list(node.swarm.banned_ids)
+        download.corrupted_chunk_count = node.swarm.counters.corrupted_chunk_count
     record_event(download)

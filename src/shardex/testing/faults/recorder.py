@@ -25,6 +25,7 @@ QUERY_TIMEOUT_S = 60.0
 CHECK_DRAIN_TIMEOUT_S = 60.0
 MAX_OPEN_REQUEST_COUNT = 4096  # Further arrivals are recorded as failed, unsent.
 LOOKUP_CONCURRENCY = 16
+_MIN_LOOKUPS_PER_S = 200
 _ROUND_DURATION_S = 10.0
 _CONTEXT_LENGTH = 512
 _MEDIUM_SHARE = 0.05  # Longer requests, so that a fault finds generations in progress.
@@ -101,14 +102,16 @@ class Recorder:
             async with asyncio.timeout(CHECK_DRAIN_TIMEOUT_S):
                 while (await self._query("/v1/audits"))["oldest_unresolved_s"]:
                     await asyncio.sleep(0.5)
-        await asyncio.gather(*(self._record_lookups() for _ in range(LOOKUP_CONCURRENCY)))
+        retry_deadline_s = time.monotonic() + QUERY_TIMEOUT_S + len(self._request_ids) / _MIN_LOOKUPS_PER_S
+        await asyncio.gather(*(self._record_lookups(retry_deadline_s) for _ in range(LOOKUP_CONCURRENCY)))
         await self.record_ledger()
 
-    async def _record_lookups(self) -> None:
+    async def _record_lookups(self, retry_deadline_s: float) -> None:
+        """The deadline is shared, so that many lost requests do not each take a timeout."""
         while self._request_ids:
             request_id = self._request_ids.pop()
             try:
-                body = await self._query(f"/v1/requests/{request_id}")
+                body = await self._query(f"/v1/requests/{request_id}", deadline_s=retry_deadline_s)
                 lookup = history.RequestLookup(
                     request_id, msgspec.convert(body["jobs"], list[JobView]), body["tainted"]
                 )
@@ -116,9 +119,9 @@ class Recorder:
                 lookup = history.RequestLookup(request_id, None, error=str(error))
             self._record_event(lookup)
 
-    async def _query(self, path: str, client: ApiClient | None = None) -> Any:
-        """Get `path`, retrying temporary failures for QUERY_TIMEOUT_S."""
-        deadline_s = time.monotonic() + QUERY_TIMEOUT_S
+    async def _query(self, path: str, client: ApiClient | None = None, deadline_s: float | None = None) -> Any:
+        """Get `path`, retrying temporary failures until `deadline_s`; by default for QUERY_TIMEOUT_S."""
+        deadline_s = deadline_s or time.monotonic() + QUERY_TIMEOUT_S
         while True:
             try:
                 return await (client or self._admin_client).get_json(path)
