@@ -7,7 +7,7 @@ from shardex.cache import stored_shard
 from shardex.cache.shard_cache import ShardCache
 from shardex.cache.stored_shard import HashedChunk
 from shardex.cache.verification import verify_cache
-from shardex.errors import OverloadedError, VerificationError
+from shardex.errors import OverloadedError, UnavailableError, VerificationError
 from shardex.swarm.stream import BufferPool
 from tests.cache.filling import CHUNK_SIZE_BYTES, SHARD_SIZE_BYTES, create_sample, fill_cache, get_chunk, get_keys
 from tests.support import run_shardex
@@ -107,6 +107,13 @@ def test_staging_file_deleted_during_a_download_is_not_committed(tmp_path, stage
         staged_shard.write_chunk(chunk_index, HashedChunk(get_chunk(SAMPLE, 0, chunk_index)))
     staged_shard.commit()
     assert (staged_shard.is_complete, staged_shard.chunk_mask) == (False, 0b100)
+
+
+def test_write_that_follows_an_eviction_is_not_mistaken_for_tampering(tmp_path, staged_shard):
+    staged_shard.delete()
+    with pytest.raises(UnavailableError, match="deleted"):
+        staged_shard.write_chunk(0, HashedChunk(get_chunk(SAMPLE, 0, 0)))
+    assert not list((tmp_path / "staging").iterdir())
 
 
 def test_quota_evicts_the_least_recently_used_shards(tmp_path):

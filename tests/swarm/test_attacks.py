@@ -157,6 +157,26 @@ async def test_stalling_source_cannot_hold_up_the_last_chunks(network, sample):
     assert not member.swarm.banned_ids
 
 
+async def test_stalling_sources_cannot_renew_a_claim_by_reconnecting(network, sample):
+    member = await network.add_peer()
+    task = asyncio.create_task(member.fetch(sample, stall_timeout_s=30))
+    await wait_until(lambda: member.swarm.exchange.transfers)
+
+    async def claim_chunk():
+        stream, messages = await open_link(create_connector(network)[1], member.address, sample)
+        stream.send(Offer((), (0,)))
+        return stream, await wait_until(lambda: [message for message in messages if isinstance(message, Answer)])
+
+    stream, _ = await claim_chunk()
+    stream.close("reconnecting")
+    await wait_until(lambda: not member.swarm.exchange.peers.links)
+    for _ in range(2):
+        _, (answer,) = await claim_chunk()
+        assert answer.chunk_index == 0, "another source's offer of the chunk must be accepted at once"
+    await network.add_source(sample)
+    await task
+
+
 async def test_peer_that_never_answers_cannot_block_uploads(network, sample):
     source = await network.add_source(sample, Role.REPLICA)
     for _ in range(4):

@@ -75,6 +75,7 @@ class StoredShard:
         self.is_complete = False  # Durable in cache/.
         self._layout = layout
         self._is_loaded = False
+        self._is_deleted = False
         # A large shard bypasses the page cache until it is first read, which means that a peer needs it.
         self._direct_flag = getattr(os, "O_DIRECT", 0) if key.size_bytes >= MIN_DIRECT_SHARD_SIZE_BYTES else 0
         self._lock = threading.Lock()
@@ -114,19 +115,21 @@ class StoredShard:
             elif self.leaves and self._staging_path.exists():
                 self._load_staged()
             else:
-                self._delete_files()
+                self._delete_content()
             self._is_loaded = True
 
     def set_leaves(self, leaves: bytes) -> None:
         """Store `leaves`, or raise VerificationError if they do not hash to the root."""
         verify_leaves(self.key, leaves)
         with self._lock, translate_disk_errors(self._leaves_path):
+            self._require_not_deleted()
             if not self.leaves:
                 self._save_leaves(leaves)
 
     def write_chunk(self, chunk_index: int, chunk: HashedChunk) -> None:
         """Stage `chunk`, or raise VerificationError if it does not match its leaf. Call `set_leaves` first."""
         with self._lock, translate_disk_errors(self._staging_path):
+            self._require_not_deleted()
             verify_chunk(self.key, self.leaves, chunk_index, chunk)
             if self.chunk_mask >> chunk_index & 1:
                 return
@@ -166,8 +169,15 @@ class StoredShard:
         raise VerificationError(f"chunk_index={chunk_index} of root={self.key.root} is missing or corrupt on disk")
 
     def delete(self) -> None:
+        """Remove the shard's files for good. Writes that are still queued then fail, and leave no file behind."""
         with self._lock, translate_disk_errors(self.cache_path):
-            self._delete_files()
+            self._delete_content()
+            self._leaves_path.unlink(missing_ok=True)
+            self._is_deleted = True
+
+    def _require_not_deleted(self) -> None:
+        if self._is_deleted:
+            raise UnavailableError(f"root={self.key.root} has been deleted from the cache")
 
     def _try_read_chunk(self, chunk_index: int, destination: memoryview) -> bytes | None:
         try:
@@ -240,8 +250,3 @@ class StoredShard:
         self.chunk_mask, self.is_complete = 0, False
         self.cache_path.unlink(missing_ok=True)
         self._staging_path.unlink(missing_ok=True)
-
-    def _delete_files(self) -> None:
-        self._delete_content()
-        self.leaves = b""
-        self._leaves_path.unlink(missing_ok=True)

@@ -108,6 +108,7 @@ class Downloader:
 
     def _release_claims(self, link: Link) -> None:
         link.transfer.claimed_mask &= ~link.claimed_mask
+        link.transfer.contested_mask |= link.claimed_mask
         link.claimed_mask = 0
 
     def _answer_offers(self) -> None:
@@ -129,14 +130,14 @@ class Downloader:
 
     def _answer_offer(self, link: Link, offer: Offer) -> None:
         transfer = link.transfer
-        unneeded_mask = transfer.unneeded_mask
-        needed_indices = (index for index in offer.candidates if not unneeded_mask >> index & 1)
-        chunk_index = next((index for index in needed_indices if index not in link.accepted_at_s), None)
+        unneeded_mask = link.unneeded_mask
+        chunk_index = next((index for index in offer.candidates if not unneeded_mask >> index & 1), None)
         needs_leaves = False
         if chunk_index is not None:
             link.accepted_at_s[chunk_index] = get_monotonic_s()
-            link.claimed_mask |= 1 << chunk_index
-            transfer.claimed_mask |= 1 << chunk_index
+            link.accepted_mask |= 1 << chunk_index
+            link.claimed_mask |= 1 << chunk_index & ~transfer.contested_mask
+            transfer.claimed_mask |= link.claimed_mask
             self._accepted_count += 1
             self._limiter.charge(transfer.get_chunk_size(chunk_index))
             needs_leaves = not transfer.locate_chunk(chunk_index)[0].leaves
@@ -163,6 +164,7 @@ class Downloader:
             self._observer.handle_progress(transfer)
         finally:
             transfer.claimed_mask &= ~(1 << message.chunk_index)
+            link.accepted_mask &= ~(1 << message.chunk_index)
             self._storing_count -= 1
         self._resources.buffers.release(payload)
         self._answer_offers()

@@ -101,7 +101,7 @@ class Exchange:
         link.stream.close(error)
 
     def handle_disk_error(self, transfer: Transfer, error: ShardexError) -> None:
-        if not transfer.disk_error:
+        if not transfer.disk_error and not transfer.is_closed:
             logger.warning("cannot store path=%s: %s", transfer.file_id.path, error)
             transfer.disk_error = error
             transfer.close_links(error)

@@ -29,10 +29,7 @@ _NO_LIMITS = TransferLimits()
 
 
 class Swarm:
-    """An origin (a replica or publisher) sends each chunk about once, and leaves the rest to the members.
-
-    `alter_chunk` lets a test behavior change the chunks that this node uploads.
-    """
+    """An origin (a replica or publisher) sends each chunk about once, and leaves the rest to the members."""
 
     def __init__(
         self,
@@ -42,7 +39,6 @@ class Swarm:
         cache: ShardCache,
         limits: TransferLimits = _NO_LIMITS,
         is_origin: bool = False,
-        alter_chunk: Callable[[bytes], bytes] | None = None,
     ) -> None:
         self._trust = trust
         self._cache = cache
@@ -50,7 +46,6 @@ class Swarm:
         self.exchange = Exchange(node_id, endpoint, trust, self._resources, limits, is_origin, self._wake_fetches)
         self.counters = self._resources.counters
         self.banned_ids = self.exchange.peers.banned_ids
-        self.alter_chunk = alter_chunk
         self._fetch_counts: collections.Counter[FileId] = collections.Counter()
         self._retained_ids: set[FileId] = set()  # Fetched and not released.
         self._unpinning_tasks: set[asyncio.Task[None]] = set()
@@ -59,6 +54,7 @@ class Swarm:
 
     @property
     def alter_chunk(self) -> Callable[[bytes], bytes] | None:
+        """Lets a test behavior change the chunks that this node uploads."""
         return self.exchange.uploader.alter_chunk
 
     @alter_chunk.setter

@@ -57,6 +57,7 @@ class Transfer:
 
         # Downloading.
         self.claimed_mask = 0  # Accepted from some peer, and neither stored nor overdue.
+        self.contested_mask = 0  # Abandoned or overdue once, so never reserved for one source again.
         self.committing_shards: set[StoredShard] = set()
         self.received_at_s = get_monotonic_s()
         self.source_ids: set[str] = set()
@@ -70,10 +71,6 @@ class Transfer:
     @property
     def is_durable(self) -> bool:
         return all(shard.is_complete for shard in self.shards)
-
-    @property
-    def unneeded_mask(self) -> int:
-        return self.held_mask | self.claimed_mask
 
     def locate_chunk(self, chunk_index: int) -> tuple[StoredShard, int]:
         shard_index, index_in_shard = self.chunk_map.locate_chunk(chunk_index)
@@ -126,23 +123,28 @@ class Link:
         # Downloading.
         self.received_offers: collections.deque[Offer] = collections.deque()
         self.accepted_at_s: dict[int, float] = {}  # By chunk index, until the chunk arrives.
+        self.accepted_mask = 0  # Accepted on this link, until stored.
         self.claimed_mask = 0  # This link's part of the transfer's `claimed_mask`.
         self.is_overdue = False
 
+    @property
+    def unneeded_mask(self) -> int:
+        return self.transfer.held_mask | self.transfer.claimed_mask | self.accepted_mask
+
     def is_update_due(self, now_s: float) -> bool:
         """Offers and answers carry most changes. Only a chunk that is needed again cannot wait for one."""
-        changed_mask = self._reported_mask ^ self.transfer.unneeded_mask
+        changed_mask = self._reported_mask ^ self.unneeded_mask
         is_stale = now_s - self._reported_at_s > UPDATE_INTERVAL_S
         return bool(changed_mask if is_stale else changed_mask & self._reported_mask)
 
     def send_bitmap(self) -> None:
-        self._reported_mask = self.transfer.unneeded_mask
+        self._reported_mask = self.unneeded_mask
         self.stream.send(Bitmap(self.transfer.file_id, encode_mask(self._reported_mask), self.transfer.is_complete))
 
     def take_toggles(self) -> tuple[int, ...]:
         """Return the unreported changes, which the caller must send. If they are too many, send a bitmap instead."""
         self._reported_at_s = get_monotonic_s()
-        changed_mask = self._reported_mask ^ self.transfer.unneeded_mask
+        changed_mask = self._reported_mask ^ self.unneeded_mask
         if changed_mask.bit_count() > MAX_TOGGLE_COUNT:
             self.send_bitmap()
             return ()
