@@ -1,0 +1,60 @@
+"""Runs the scenarios, and exits with status 1 if a check fails."""
+
+import argparse
+import asyncio
+import functools
+import shutil
+import sys
+import tempfile
+import traceback
+from pathlib import Path
+
+from promise_check.attacks import ATTACK_NAMES, run_attack, run_full_verification
+from promise_check.faults import run_faults
+from promise_check.interface import run_interface
+from promise_check.report import Report
+
+SCENARIOS = {
+    "faults": functools.partial(run_faults, replica_budget=0.08),
+    "screened-faults": functools.partial(run_faults, replica_budget=0.005),
+    "interface": run_interface,
+    "full-verification": run_full_verification,
+    **{name: functools.partial(run_attack, name=name) for name in ATTACK_NAMES},
+}
+CONCURRENT_SCENARIO_COUNT = 3
+
+
+async def run_scenarios(names: list[str], output_directory: Path, seed: int) -> list[Report]:
+    slots = asyncio.Semaphore(CONCURRENT_SCENARIO_COUNT)
+
+    async def run_scenario(index: int, name: str) -> Report:
+        report, directory = Report(name), output_directory / name
+        directory.mkdir()
+        async with slots:
+            try:
+                await SCENARIOS[name](report, directory, seed + index)
+            except Exception:
+                report.check_condition("the scenario runs to its end", False, traceback.format_exc()[-900:])
+        return report
+
+    return await asyncio.gather(*(run_scenario(list(SCENARIOS).index(name), name) for name in names))
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(prog="python -m promise_check", description=__doc__)
+    parser.add_argument("--scenario", action="append", choices=SCENARIOS, help="Repeatable. Default: all.")
+    parser.add_argument("--seed", type=int, default=0, help="Selects the requests and the order of the faults.")
+    arguments = parser.parse_args()
+    output_directory = Path(tempfile.mkdtemp(prefix="promise-check-"))
+    reports = asyncio.run(run_scenarios(arguments.scenario or list(SCENARIOS), output_directory, arguments.seed))
+    for report in reports:
+        report.print_line(f"{report.check_count} checks, {report.failure_count} failed")
+    if any(report.failure_count for report in reports):
+        print(f"Logs and histories: {output_directory}")
+        return 1
+    shutil.rmtree(output_directory)
+    return 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

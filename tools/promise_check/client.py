@@ -1,0 +1,133 @@
+"""An HTTP client that records every completion request and what came back."""
+
+import asyncio
+import dataclasses
+import json
+import random
+import time
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any
+
+import aiohttp
+
+from promise_check.coop import Coop, Json
+
+REQUEST_TIMEOUT_S = 90
+VOCABULARY_SIZE = 1024
+
+
+@dataclasses.dataclass
+class Exchange:
+    body: Json
+    gateway_index: int
+    started_at_s: float
+    ended_at_s: float = 0.0
+    status: int = 0  # 0 if no status line arrived.
+    error: str = ""
+    request_id: str = ""
+    token_ids: list[int] = dataclasses.field(default_factory=list)
+    text: str = ""
+    finish_reason: str | None = None
+    usage: Json | None = None
+    jobs: list[Json] | None = None
+
+    @property
+    def is_complete(self) -> bool:
+        return self.status == 200 and not self.error
+
+    def add_event(self, event: Json) -> None:
+        if "error" in event:
+            self.error = event["error"]["message"]
+            return
+        self.request_id = event["id"]
+        self.usage = event.get("usage") or self.usage
+        self.jobs = event["shardex"]["jobs"] if "shardex" in event else self.jobs
+        for choice in event["choices"]:
+            self.token_ids += choice.get("token_ids", [])
+            self.text += choice.get("text") or (choice.get("delta") or choice.get("message") or {}).get("content") or ""
+            self.finish_reason = choice["finish_reason"] or self.finish_reason
+
+
+def create_body(generator: random.Random, model: str, prompt_length: int, max_tokens: int, **overrides: Any) -> Json:
+    """Return a greedy completion request with a random prompt."""
+    return {
+        "model": model,
+        "prompt": [generator.randrange(3, VOCABULARY_SIZE) for _ in range(prompt_length)],
+        "max_tokens": max_tokens,
+        "temperature": 0,
+        "ignore_eos": True,
+        "return_token_ids": True,
+        **overrides,
+    }
+
+
+class Client:
+    def __init__(self, coop: Coop) -> None:
+        self.coop = coop
+        self.exchanges: list[Exchange] = []
+
+    async def __aenter__(self) -> "Client":
+        # A fresh connection per request, so that a failure belongs to its request and not to a stale connection.
+        connector = aiohttp.TCPConnector(limit=0, force_close=True)
+        self.session = aiohttp.ClientSession(connector=connector, timeout=aiohttp.ClientTimeout(REQUEST_TIMEOUT_S))
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self.session.close()
+
+    def send_request(self, method: str, path: str, gateway_index: int = 0, key: str = "", **options: Any) -> Any:
+        headers = {"Authorization": f"Bearer {key or self.coop.description['api_key']}"}
+        url = self.coop.description["api_urls"][gateway_index] + path
+        return self.session.request(method, url, headers=headers, **options)
+
+    async def get_json(self, path: str, gateway_index: int = 0) -> Json:
+        async with self.send_request("GET", path, gateway_index) as response:
+            return await response.json()
+
+    async def get_members(self) -> dict[str, Json]:
+        return {member["id"]: member for member in (await self.get_json("/v1/members"))["data"]}
+
+    async def send_completion(self, body: Json, gateway_index: int = 0, disconnect_after: int = 0) -> Exchange:
+        """Record one exchange. A positive `disconnect_after` closes a stream after that many tokens."""
+        exchange = Exchange(body, gateway_index, time.monotonic())
+        self.exchanges.append(exchange)
+        path = "/v1/chat/completions" if "messages" in body else "/v1/completions"
+        try:
+            async with self.send_request("POST", path, gateway_index, json=body) as response:
+                exchange.status = response.status
+                if response.content_type == "text/event-stream":
+                    await _read_stream(response, exchange, disconnect_after)
+                else:
+                    exchange.add_event(await response.json())
+        except (aiohttp.ClientError, TimeoutError) as error:
+            exchange.error = repr(error)
+        exchange.ended_at_s = time.monotonic()
+        return exchange
+
+    async def send_load(
+        self, create_next_body: Callable[[], Json], rate_per_s: float, is_stopped: Callable[[], bool]
+    ) -> None:
+        """Send requests to every gateway in turn, in open loop, and wait for the last response."""
+        gateway_count = len(self.coop.description["api_urls"])
+        async with asyncio.TaskGroup() as group:
+            request_count = 0
+            while not is_stopped():
+                request_count += 1
+                group.create_task(self.send_completion(create_next_body(), request_count % gateway_count))
+                await asyncio.sleep(1 / rate_per_s)
+
+    def write_history(self, path: Path) -> None:
+        path.write_text("".join(json.dumps(dataclasses.asdict(exchange)) + "\n" for exchange in self.exchanges))
+
+
+async def _read_stream(response: aiohttp.ClientResponse, exchange: Exchange, disconnect_after: int) -> None:
+    async for line in response.content:
+        if line.strip() == b"data: [DONE]":
+            return
+        if line.startswith(b"data: "):
+            exchange.add_event(json.loads(line.removeprefix(b"data: ")))
+        if 0 < disconnect_after <= len(exchange.token_ids):
+            response.close()
+            break
+    exchange.error = exchange.error or "the stream ended without [DONE]"

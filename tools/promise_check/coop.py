@@ -1,0 +1,127 @@
+"""A co-op under test, controlled only through `shardex` commands, cluster.json and signals."""
+
+import asyncio
+import contextlib
+import json
+import os
+import signal
+import sys
+import time
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+from typing import Any
+
+import psutil
+
+SHARDEX_COMMAND = [sys.executable, "-m", "shardex"]
+START_TIMEOUT_S = 150
+STOP_TIMEOUT_S = 45
+COMMAND_TIMEOUT_S = 120
+Json = dict[str, Any]
+
+
+async def wait_until(condition: Callable[[], Awaitable[bool]], timeout_s: float) -> bool:
+    """Return whether `condition` became true within `timeout_s`."""
+    deadline_s = time.monotonic() + timeout_s
+    while not await condition():
+        if time.monotonic() > deadline_s:
+            return False
+        await asyncio.sleep(0.25)
+    return True
+
+
+async def run_shardex(*arguments: object) -> tuple[int, str, str]:
+    """Return the exit status, standard output and standard error of a command."""
+    pipe = asyncio.subprocess.PIPE
+    process = await asyncio.create_subprocess_exec(
+        *SHARDEX_COMMAND, *map(str, arguments), stdin=asyncio.subprocess.DEVNULL, stdout=pipe, stderr=pipe
+    )
+    try:
+        output, errors = await asyncio.wait_for(process.communicate(), COMMAND_TIMEOUT_S)
+    except TimeoutError:
+        process.kill()
+        return await process.wait(), "", f"the command exceeded timeout_s={COMMAND_TIMEOUT_S}"
+    return await process.wait(), output.decode(), errors.decode()
+
+
+def is_running(pid: int) -> bool:
+    try:
+        return psutil.Process(pid).status() != psutil.STATUS_ZOMBIE
+    except psutil.NoSuchProcess:
+        return False
+
+
+class Coop:
+    """Entering the context runs `shardex up`; entering it again resumes the same directory."""
+
+    def __init__(self, directory: Path, *options: object) -> None:
+        self.directory = directory
+        self.cluster_path = directory / "cluster.json"
+        self.options = [str(option) for option in options]
+        self.description: Json = {}
+        self.leaked_pids: list[int] = []  # Nodes that outlived `up`.
+        # A restarted node's plug-in is found in the same way as under `up`.
+        python_path = [str(Path(__file__).parent.parent), *filter(None, [os.environ.get("PYTHONPATH")])]
+        self._environment = {**os.environ, "PYTHONPATH": os.pathsep.join(python_path)}
+
+    async def __aenter__(self) -> "Coop":
+        self.cluster_path.unlink(missing_ok=True)
+        self._launcher = await self._start_process(*SHARDEX_COMMAND, "up", "--data-dir", self.directory, *self.options)
+
+        async def has_started() -> bool:
+            return self.cluster_path.exists() or self._launcher.returncode is not None
+
+        await wait_until(has_started, START_TIMEOUT_S)
+        if not self.cluster_path.exists():
+            await self.__aexit__()
+            raise RuntimeError(f"`shardex up` wrote no cluster.json; see {self.directory}.log")
+        self.description = json.loads(self.cluster_path.read_text())
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        pids = [node["pid"] for node in self.description.get("nodes", [])]
+        for pid in filter(is_running, pids):
+            send_signal(pid, signal.SIGCONT)
+        if self._launcher.returncode is None:
+            self._launcher.terminate()
+
+        async def has_stopped() -> bool:
+            return self._launcher.returncode is not None and not any(map(is_running, pids))
+
+        await wait_until(has_stopped, STOP_TIMEOUT_S)
+        self.leaked_pids = list(filter(is_running, [self._launcher.pid, *pids]))
+        for pid in self.leaked_pids:
+            send_signal(pid, signal.SIGKILL)
+
+    def list_nodes(self, role: str) -> list[Json]:
+        return [node for node in self.description["nodes"] if node["role"] == role]
+
+    def list_tracebacks(self) -> list[str]:
+        """Return the paths of the logs that contain an unhandled exception."""
+        paths = [self.directory.with_suffix(".log"), *self.directory.glob("nodes/*/node.log")]
+        return [str(path) for path in paths if "Traceback (most recent" in path.read_text(errors="replace")]
+
+    async def run_command(self, *arguments: object) -> tuple[int, str, str]:
+        return await run_shardex(*arguments, "--cluster", self.cluster_path)
+
+    async def kill_node(self, node: Json) -> None:
+        async def has_exited() -> bool:
+            return not is_running(node["pid"])
+
+        send_signal(node["pid"], signal.SIGKILL)
+        await wait_until(has_exited, STOP_TIMEOUT_S)
+
+    async def restart_node(self, node: Json) -> None:
+        node["pid"] = (await self._start_process(*node["command"])).pid
+
+    async def _start_process(self, *command: str | Path) -> asyncio.subprocess.Process:
+        with self.directory.with_suffix(".log").open("ab") as log:
+            return await asyncio.create_subprocess_exec(*command, stdout=log, stderr=log, env=self._environment)
+
+
+def send_signal(pid: int, signal_number: int) -> None:
+    """Signal a node and its children; a store node's child is etcd."""
+    with contextlib.suppress(psutil.NoSuchProcess):
+        process = psutil.Process(pid)
+        for each in [process, *process.children()]:
+            each.send_signal(signal_number)

@@ -1,0 +1,149 @@
+"""One checker per promise, over a client's whole history. The client must be the co-op's only one."""
+
+import asyncio
+import collections
+import json
+from collections.abc import Container
+
+from promise_check.client import Client, Exchange
+from promise_check.coop import Json, wait_until
+from promise_check.oracle import list_wrong_answers
+from promise_check.report import Report
+
+FULL_VERIFICATION_PRICE_FACTOR = 4
+MAX_CONVICTION_JOB_COUNT = 2000
+PAID_STATES = ("pending", "settled")
+_QUIESCENCE_TIMEOUT_S = 40
+_REFUND_DELAY_S = 4
+
+
+async def wait_for_checks(report: Report, client: Client) -> None:
+    async def are_checks_resolved() -> bool:
+        return (await client.get_json("/v1/audits")).get("oldest_unresolved_s") == 0
+
+    report.check_condition("every check is resolved", await wait_until(are_checks_resolved, _QUIESCENCE_TIMEOUT_S))
+    await asyncio.sleep(_REFUND_DELAY_S)
+
+
+async def fetch_records(client: Client) -> dict[str, Json]:
+    """Return the ledger's record of each request whose ID the client saw, if it has one."""
+    request_ids = [exchange.request_id for exchange in client.exchanges if exchange.request_id]
+    slots = asyncio.Semaphore(8)
+
+    async def fetch_record(request_id: str) -> Json:
+        async with slots:
+            return await client.get_json(f"/v1/requests/{request_id}")
+
+    records = await asyncio.gather(*map(fetch_record, request_ids))
+    return {request_id: record for request_id, record in zip(request_ids, records, strict=True) if "jobs" in record}
+
+
+async def check_history(report: Report, client: Client, cheater_ids: Container[str], has_screens: bool = False) -> None:
+    await wait_for_checks(report, client)
+    records, members = await fetch_records(client), await client.get_members()
+    await check_answers(report, client, records, cheater_ids)
+    await check_requests(report, client, records, members)
+    await check_balances(report, client, records, members, has_screens)
+    convicted_ids = [member["id"] for member in members.values() if member["state"] == "convicted"]
+    report.check_violations("P4: no honest member is convicted", [i for i in convicted_ids if i not in cheater_ids])
+    report.check_violations("no node logs an unhandled exception", client.coop.list_tracebacks())
+
+
+async def check_answers(report: Report, client: Client, records: dict[str, Json], cheater_ids: Container[str]) -> None:
+    def must_be_right(exchange: Exchange) -> bool:
+        record = records.get(exchange.request_id)
+        if record is None or exchange.body.get("verification") == "full":
+            return record is not None or not cheater_ids
+        return not any(job["member_id"] in cheater_ids for job in record["jobs"])
+
+    exchanges = [exchange for exchange in client.exchanges if isinstance(exchange.body.get("prompt"), list)]
+    honest = list(filter(must_be_right, exchanges))
+    wrong = await list_wrong_answers(client.coop, honest)
+    report.check_violations(
+        f"{len(honest)} honest or fully verified answers match transformers", [each.request_id for each in wrong]
+    )
+    outputs = collections.defaultdict(set)
+    for exchange in honest:
+        if exchange.is_complete and "seed" in exchange.body:
+            outputs[json.dumps(exchange.body | {"stream": None})].add(tuple(exchange.token_ids))
+    if outputs:
+        report.check_violations("equal seeds give equal tokens", [ids for ids in outputs.values() if len(ids) > 1])
+    unstopped = [each for each in exchanges if each.is_complete and each.body["ignore_eos"] and "stop" not in each.body]
+    report.check_violations(
+        "no output is repeated or missing",
+        [each.request_id for each in unstopped if len(each.token_ids) != each.body["max_tokens"]],
+    )
+
+
+async def check_requests(report: Report, client: Client, records: dict[str, Json], members: dict[str, Json]) -> None:
+    block_counts = await _fetch_block_counts(client)
+    lost, mispriced, misstated = [], [], []
+    for exchange in client.exchanges:
+        record = records.get(exchange.request_id, {"jobs": [], "tainted": False})
+        jobs = record["jobs"]
+        if exchange.is_complete:
+            if [{key: job[key] for key in ("member_id", "block_index", "credit")} for job in jobs] != exchange.jobs:
+                lost.append((exchange.request_id, exchange.jobs, jobs))
+            elif not _is_priced_once(exchange, jobs, block_counts[exchange.body["model"]]):
+                mispriced.append((exchange.request_id, len(exchange.token_ids), jobs))
+        convicted = [job for job in jobs if members[job["member_id"]]["state"] == "convicted"]
+        is_wrongly_voided = any(job["state"] == "voided" and job not in convicted for job in jobs)
+        if is_wrongly_voided or any(job["state"] == "pending" or not record["tainted"] for job in convicted):
+            misstated.append(record)
+    report.check_violations("P5: every acknowledged receipt is in the ledger", lost)
+    report.check_violations("P5: each position of each block is paid once", mispriced)
+    report.check_violations("P5: exactly the convicted members' jobs are voided, and taint their requests", misstated)
+
+
+def _is_priced_once(exchange: Exchange, jobs: list[Json], block_count: int) -> bool:
+    """A block earns one unit per position; less only if a job of it is unpaid."""
+    usage = exchange.usage or {"total_tokens": len(exchange.body["prompt"]) + len(exchange.token_ids)}
+    expected_credit = usage["total_tokens"] - 1
+    for block_index in range(block_count):
+        credits = [job["credit"] for job in jobs if job["block_index"] == block_index]
+        if sum(credits) > expected_credit or (sum(credits) < expected_credit and 0 not in credits):
+            return False
+    return True
+
+
+async def check_balances(
+    report: Report, client: Client, records: dict[str, Json], members: dict[str, Json], has_screens: bool
+) -> None:
+    """Compare totals exactly, but for the reserved cost of requests whose ID never reached the client."""
+    block_counts = await _fetch_block_counts(client)
+    earned: collections.Counter[str] = collections.Counter()
+    fees = unknown_credit = 0
+    for exchange in client.exchanges:
+        body = exchange.body
+        factor = FULL_VERIFICATION_PRICE_FACTOR if body.get("verification") == "full" else 1
+        if not exchange.request_id and (exchange.status == 0 or exchange.status >= 500):
+            unknown_credit += factor * (len(body["prompt"]) + body["max_tokens"]) * block_counts[body["model"]]
+        for job in records.get(exchange.request_id, {"jobs": []})["jobs"]:
+            earned[job["member_id"]] += job["credit"] * (job["state"] in PAID_STATES)
+            fees += (factor - 1) * job["credit"]
+    balance = await client.get_json("/v1/balance")
+    excess = balance["granted_credit"] - balance["balance"] - earned.total() - fees
+    report.check_condition(
+        f"P5: the requester paid what /v1/requests shows ({earned.total() + fees}, +{unknown_credit} unidentified)",
+        0 <= excess <= unknown_credit,
+        f"it paid {excess} more",
+    )
+    excesses = {i: member["pending_credit"] + member["settled_credit"] - earned[i] for i, member in members.items()}
+    report.check_condition(
+        "P5: members hold what /v1/requests shows",
+        min(excesses.values()) >= 0 and (has_screens or sum(excesses.values()) <= unknown_credit),
+        {member_id[:8]: credit for member_id, credit in excesses.items() if credit},
+    )
+
+
+async def _fetch_block_counts(client: Client) -> dict[str, int]:
+    return {model["id"]: len(model["holder_counts"]) for model in (await client.get_json("/v1/models"))["data"]}
+
+
+def check_convictions(report: Report, members: dict[str, Json], cheater_ids: Container[str]) -> None:
+    """A cheater that is still free after fewer than 2,000 jobs proves nothing, so that fails too."""
+    cheaters = [member for member in members.values() if member["id"] in cheater_ids]
+    report.check_violations(
+        f"P4: cheaters are convicted within 2,000 jobs (job counts {[each['job_count'] for each in cheaters]})",
+        [each for each in cheaters if each["state"] != "convicted" or each["job_count"] > MAX_CONVICTION_JOB_COUNT],
+    )

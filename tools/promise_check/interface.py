@@ -1,0 +1,157 @@
+"""The HTTP routes and commands of an honest co-op, with valid and invalid input."""
+
+import asyncio
+import io
+import json
+import random
+from pathlib import Path
+
+from promise_check.client import Client, create_body
+from promise_check.coop import Coop, Json, run_shardex
+from promise_check.history import check_history
+from promise_check.oracle import list_wrong_answers, load_tokenizer
+from promise_check.report import Report
+
+CONTEXT_LENGTH = 8192
+CONCURRENT_STREAM_COUNT = 120
+# Changes to a valid body, and the expected status.
+_INVALID_CHANGES: list[tuple[Json, int]] = [
+    ({"model": "missing"}, 404),
+    ({"model": "../../etc\0"}, 404),
+    ({"prompt": "x" * (2 << 20)}, 413),
+    *(({"prompt": prompt}, 400) for prompt in ([], "", [[]], [-1], [1024], [2**70], [1.5], [True], None, [1, "a"])),
+    *(({"prompt": prompt}, 400) for prompt in ("\ud800", [5] * CONTEXT_LENGTH, [[1], [2]])),
+    *(({"max_tokens": count}, 400) for count in (0, -1, CONTEXT_LENGTH, 2**63, "4")),
+    *(({"temperature": value}, 400) for value in (-1, 3, float("nan"), float("inf"))),
+    *(({"stop": stop}, 400) for stop in ("", ["a"] * 5, [1], "x" * 300)),
+    *(({key: value}, 400) for key, value in {"top_p": 0, "seed": 2**64, "n": 2, "logprobs": 0, "x": 1}.items()),
+    ({"verification": "none"}, 400),
+    ({"verification": "full", "max_tokens": 4000}, 400),
+]
+_EXTREME_CHANGES: list[Json] = [
+    {"temperature": 5e-324, "seed": -1},
+    {"temperature": 2, "top_p": 5e-324, "seed": 2**64 - 1},
+    {"temperature": 1e-30, "top_p": 0.999999999999, "seed": 0},
+]
+
+
+async def run_interface(report: Report, directory: Path, seed: int) -> None:
+    generator = random.Random(seed)
+    async with Coop(directory / "coop", "--standin-count", 2, "--gateways", 2) as coop, Client(coop) as client:
+        await _check_text(report, client, generator)
+        await _check_invalid_input(report, client, generator)
+        await _send_extreme_requests(report, client, generator)
+        await check_history(report, client, cheater_ids=())
+        await _check_commands(report, client, directory)
+
+
+async def _check_text(report: Report, client: Client, generator: random.Random) -> None:
+    tokenizer = await asyncio.to_thread(load_tokenizer, client.coop.description["models"][0]["directory"])
+    violations = []
+    for index in range(40):
+        body = create_body(generator, "standin-0", 0, 40, prompt=f"ba ke lo {index}")
+        whole = await client.send_completion(body)
+        start = generator.randrange(len(whole.text) - 4)
+        stop = whole.text[start : start + generator.randint(1, 4)]
+        if whole.text != tokenizer.decode(whole.token_ids, skip_special_tokens=True):
+            violations.append((whole.token_ids, whole.text))
+        for options in ({}, {"stream": True, "stream_options": {"include_usage": True}}):
+            stopped = await client.send_completion(body | options | {"stop": ["never occurs", stop]})
+            if (stopped.text, stopped.finish_reason) != (whole.text.partition(stop)[0], "stop"):
+                violations.append((stop, whole.text, stopped.text, stopped.finish_reason))
+    report.check_violations("text equals the tokenizer's, and ends before the first stop string", violations)
+    messages = [{"role": "system", "content": "Sé breve."}, {"role": "user", "content": "Hello 🌍"}]
+    prompt = tokenizer.apply_chat_template(messages, add_generation_prompt=True, return_dict=False)
+    completion = await client.send_completion(create_body(generator, "standin-0", 0, 16, prompt=prompt))
+    chat = await client.send_completion(
+        {k: v for k, v in completion.body.items() if k != "prompt"} | {"messages": messages}
+    )
+    report.check_condition("chat applies the model's template", chat.token_ids == completion.token_ids, chat.error)
+
+
+async def _check_invalid_input(report: Report, client: Client, generator: random.Random) -> None:
+    valid = create_body(generator, "standin-0", 4, 4)
+    bodies = [(json.dumps(valid | change).encode(), status) for change, status in _INVALID_CHANGES]
+    bodies += [(body, 400) for body in (b"", b"{", b"[]", b"\xff\xfe", b'{"tools":' + b"[" * 100_000)]
+    cases = [("POST", "/v1/completions", "", body, status) for body, status in bodies]
+    cases += [("GET", path, "wrong", b"", 401) for path in ("/v1/models", "/v1/members", "/v1/audits")]
+    cases += [("GET", f"/v1/requests/{name}", "", b"", 404) for name in ("x", "0" * 54, "f" * 54, "%00", "é" * 54)]
+    violations = []
+    for method, path, key, body, expected_status in cases:
+        async with client.send_request(method, path, key=key, data=io.BytesIO(body) if body else None) as response:
+            text = await response.text()
+            if response.status != expected_status or not json.loads(text)["error"]["message"]:
+                violations.append((path, body[-80:], response.status, text[:200]))
+    report.check_violations(f"{len(cases)} invalid requests get the documented error", violations)
+    for path in ("/", "/metrics", "/healthz"):
+        async with client.send_request("GET", path, key="none") as response:
+            report.check_condition(f"GET {path} needs no key", response.status == 200, response.status)
+
+
+async def _send_extreme_requests(report: Report, client: Client, generator: random.Random) -> None:
+    """`check_history` later checks these requests' tokens and credit."""
+    lengths = [(1, 1), (127, 2), (128, 1), (129, 3), (256, 2), (CONTEXT_LENGTH - 1, 1), (4000, 50)]
+    bodies = [create_body(generator, "standin-1", *each) for each in lengths]
+    for change in _EXTREME_CHANGES:
+        bodies += [create_body(generator, "standin-0", 8, 8, verification="full", **change)]
+    bodies += [create_body(generator, "standin-0", 1900, 100, verification="full", stream=True)]
+    exchanges = await asyncio.gather(*map(client.send_completion, bodies))
+    report.check_violations("extreme lengths and parameters are served", [e.error for e in exchanges if e.error])
+    bodies = [create_body(generator, f"standin-{index % 2}", 300, 200, stream=True) for index in range(10)]
+    exchanges = await asyncio.gather(
+        *(client.send_completion(bodies[index % 10], index // 10 % 2) for index in range(CONCURRENT_STREAM_COUNT))
+    )
+    errors = [exchange.error for exchange in exchanges if exchange.error]
+    report.check_violations(f"{CONCURRENT_STREAM_COUNT} concurrent long generations complete", errors)
+    body = create_body(generator, "standin-0", 8, 8000, stream=True)
+    exchange = await client.send_completion(body, disconnect_after=5)
+    await asyncio.sleep(3)
+    record = await client.get_json(f"/v1/requests/{exchange.request_id}")
+    credits = [job["credit"] for job in record.get("jobs", [])]
+    is_stopped = len(credits) >= 4 and 4 * 12 <= sum(credits) < 4 * 1000
+    report.check_condition("a disconnect stops the generation, and the tokens done are paid", is_stopped, record)
+
+
+async def _check_commands(report: Report, client: Client, directory: Path) -> None:
+    cluster = ("--cluster", client.coop.cluster_path)
+    trace_path, fetched_directory = directory / "trace.jsonl", directory / "fetched"
+    arrival = {"arrival_s": 0.1, "model_index": 1, "prompt_tokens": 9, "output_tokens": 3, "seed": 1}
+    trace_path.write_text(json.dumps(arrival) + "\n")
+    commands = [
+        ("status", "--json", *cluster),
+        ("balance", "--json", *cluster),
+        ("selftest", "--json", *cluster),
+        ("chat", "Hello", "--max-tokens", 8, *cluster),
+        ("invite", *cluster),
+        ("grant", "alice", 5, *cluster),
+        ("fetch", "standin-0", "--output-dir", fetched_directory, *cluster),
+        ("cache", "verify", "--json", "--data-dir", client.coop.list_nodes("member")[0]["data_dir"]),
+        ("bench", "inference", "--workload", "short", "--rate", 10, "--duration-s", 2, "--json", *cluster),
+        ("bench", "inference", "--trace", trace_path, "--json", *cluster),
+        ("bench", "storm", "--joiners", 3, "--shards", 2, "--shard-bytes", 1 << 20, "--upload-bytes-per-s", 4 << 20),
+    ]
+    for command in commands:
+        status, output, errors = await run_shardex(*command)
+        holds = status == 0 and ("--json" not in command or json.loads(output))
+        name = " ".join(command[:2]) if command[0] in ("bench", "cache") else command[0]
+        report.check_condition(f"`{name}` succeeds", holds, errors + output)
+    exchanges = [
+        each for each in client.exchanges if each.body["model"] == "standin-0" and each.body["max_tokens"] == 8
+    ]
+    wrong = await list_wrong_answers(client.coop, exchanges, str(fetched_directory))
+    report.check_violations("transformers gets the co-op's answers from the fetched directory", wrong)
+    invalid_commands = [
+        ("fetch", "missing", "--output-dir", directory / "missing", *cluster),
+        ("publish", directory, *cluster),
+        ("revoke", "--manifest", "xyz", *cluster),
+        ("status", "--cluster", trace_path.with_suffix(".missing")),
+        ("cache", "verify", "--data-dir", directory / "missing"),
+        ("audit", "verify", trace_path),
+        ("join", "invalid", "--data-dir", directory / "joiner"),
+        ("up", "--data-dir", client.coop.directory),
+    ]
+    for command in invalid_commands:
+        status, _, errors = await run_shardex(*command)
+        is_explained = status > 0 and errors.strip() and "Traceback" not in errors
+        report.check_condition(f"an invalid `{command[0]}` fails with a message", is_explained, errors)
+    report.check_condition("a second `up` leaves cluster.json in place", client.coop.cluster_path.exists())
