@@ -1,5 +1,6 @@
 import datetime
 import ipaddress
+import socket
 import ssl
 
 import aiohttp
@@ -61,6 +62,18 @@ async def test_disconnect_cancels_remote_generation(remote, client):
     await anext(events)
     await events.aclose()
     await wait_until(remote.engine.cancelled.is_set)
+
+
+async def test_paused_gateway_fails_its_open_request_and_gets_no_more(registry, packed_model, gateway, client):
+    with socket.create_server(("127.0.0.1", 0)) as paused:  # It never accepts, so connections wait in its backlog.
+        await register_cell(registry, packed_model.manifest, 1, [f"http://127.0.0.1:{paused.getsockname()[1]}"])
+        gateway.engine.has_chain = False
+        await gateway.api.refresh()
+        gateway.engine.scripts = [[UnavailableError("not forwarded")]]
+        with pytest.raises(ApiError, match="lost the gateway"):
+            await client.post_json(PATH, BODY)
+        with pytest.raises(ApiError, match="not forwarded"):
+            await client.post_json(PATH, BODY)
 
 
 async def test_request_is_forwarded_at_most_once(registry, packed_model, gateway, remote, client):

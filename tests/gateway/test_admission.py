@@ -14,9 +14,9 @@ def run_intervals(admission, count, latency_s, loop_delay_s=0.0):
 def test_lasting_congestion_lowers_the_limit_until_it_ends(latency_s, loop_delay_s):
     admission = AdmissionControl()
     run_intervals(admission, 1, 0.01)
-    run_intervals(admission, 30, latency_s, loop_delay_s)
     for _ in range(MIN_CONCURRENCY):
         admission.enter()
+    run_intervals(admission, 30, latency_s, loop_delay_s)
     with pytest.raises(OverloadedError):
         admission.enter()
     run_intervals(admission, 30, 0.01)
@@ -26,6 +26,7 @@ def test_lasting_congestion_lowers_the_limit_until_it_ends(latency_s, loop_delay
 def test_burst_lowers_no_limit():
     admission = AdmissionControl()
     run_intervals(admission, 1, 0.01)
+    admission.running_count = MIN_CONCURRENCY
     run_intervals(admission, 3, 0.5)
     assert admission.limit == BURST_CONCURRENCY
 

@@ -184,6 +184,14 @@ async def test_token_that_bypassed_a_member_is_refused(create_chain, bypassed_in
     assert "has not passed through" in str(chain.attempt.ended.result())
 
 
+async def test_colluders_that_bypass_their_relayed_edge_are_refused(create_chain):
+    chain = create_chain(is_relayed=True)
+    for block_index in (0, 1, 3):
+        chain.send_output(block_index)
+    assert chain.token_ids == []
+    assert "has not passed through" in str(chain.attempt.ended.result())
+
+
 async def test_token_from_a_member_outside_the_route_is_ignored(create_chain):
     chain = create_chain()
     chain.attempt.handle_step("stranger", Step(TICKET_ID, 4, 2, chain.edges[4]))

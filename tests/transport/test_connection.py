@@ -9,6 +9,7 @@ from hypothesis import strategies as st
 
 from shardex.errors import NotFoundError, ProtocolError, UnauthorizedError, UnavailableError
 from shardex.node.directory import NodeDirectory
+from shardex.transport.allowance import BURST_MESSAGE_COUNT
 from shardex.transport.connection import MAX_FRAME_SIZE_BYTES
 from shardex.transport.dispatcher import Dispatcher
 from shardex.transport.endpoint import MAX_CONNECTIONS_PER_MEMBER, Endpoint
@@ -191,6 +192,17 @@ async def test_member_posing_as_gateway_is_refused(server, client):
 async def test_connection_flood_from_one_member_is_refused(server, client):
     for _ in range(MAX_CONNECTIONS_PER_MEMBER):
         await (await client.connect("127.0.0.1", server.port)).call(Generate(0), TIMEOUT_S)
+    with pytest.raises(UnavailableError):
+        await (await client.connect("127.0.0.1", server.port)).call(Generate(0), TIMEOUT_S)
+
+
+async def test_message_flood_closes_the_connection_and_bans_the_peer(server, client):
+    connection = await client.connect("127.0.0.1", server.port)
+    while not connection.is_closed:
+        for _ in range(BURST_MESSAGE_COUNT):
+            connection.send(Note(b""))
+        await asyncio.sleep(0.01)
+    assert server.notes.qsize() >= BURST_MESSAGE_COUNT
     with pytest.raises(UnavailableError):
         await (await client.connect("127.0.0.1", server.port)).call(Generate(0), TIMEOUT_S)
 

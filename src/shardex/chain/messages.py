@@ -5,7 +5,6 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
-from shardex.chain.layout import BlockKey
 from shardex.chain.ticket import SealedTicket, TicketId
 from shardex.transport.messages import Message, NodeAddress, Request
 
@@ -14,6 +13,7 @@ MAX_LOADED_BLOCK_COUNT = 256
 _MAX_BLOCK_COUNT = 256
 
 Count = Annotated[int, Meta(ge=0, le=1 << 31)]
+HexId = Annotated[str, Meta(max_length=64)]
 Digest = Annotated[bytes, Meta(min_length=32, max_length=32)]
 
 
@@ -89,8 +89,8 @@ class MemberStatus(Message):
     """Member to gateway, after OpenSession and on every change."""
 
     address: NodeAddress | None  # None if the member accepts no inbound connection.
-    loaded_blocks: Annotated[list[BlockKey], Meta(max_length=MAX_LOADED_BLOCK_COUNT)]
-    linked_member_ids: Annotated[list[str], Meta(max_length=MAX_LINK_COUNT)]
+    loaded_blocks: Annotated[list[tuple[HexId, int]], Meta(max_length=MAX_LOADED_BLOCK_COUNT)]
+    linked_member_ids: Annotated[list[HexId], Meta(max_length=MAX_LINK_COUNT)]
 
 
 class OpenLink(Message):

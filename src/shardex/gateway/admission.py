@@ -58,9 +58,8 @@ class AdmissionControl:
         is_congested = elapsed_s > INTERVAL_S + MAX_LOOP_DELAY_S or 2 * self._delayed_count > self._step_count
         self._step_count = self._delayed_count = 0
         if is_congested:
-            self._congested_s += elapsed_s
-            if self._congested_s > BURST_DURATION_S:
-                self._congested_s = BURST_DURATION_S
+            self._congested_s = min(BURST_DURATION_S, self._congested_s + elapsed_s)
+            if self._congested_s == BURST_DURATION_S and self.running_count >= MIN_CONCURRENCY:
                 self.limit = max(MIN_CONCURRENCY, self.limit * _DECREASE_FACTOR ** (min(elapsed_s, 0.5) / INTERVAL_S))
         else:
             self._congested_s = max(0.0, self._congested_s - elapsed_s)

@@ -43,6 +43,7 @@ class Attempt:
         self.issued_count = 0  # Positions sent to the first block.
         self.completed_count = 0  # Positions that have passed through every block.
         self.issued_at_s = 0.0
+        self.is_reported_slow = False
         self.commitments: tuple[Commitment | None, ...] = ()
         # The blocks that led to an inadmissible tensor, as far back as the gateway saw their inputs.
         self.suspect_indices = range(0)
@@ -76,9 +77,10 @@ class Attempt:
         size_bytes = self.model.layout.get_edge_size_bytes(edge_index, token_count, self.ticket.prompt_token_count)
         return bytes(memoryview(observed)[:size_bytes])
 
-    def handle_step(self, member_id: str, step: Step) -> None:
+    def handle_step(self, member_id: str, step: Step) -> bool:
+        """Return whether the attempt was waiting for that member, as does `handle_failure`."""
         if self.ended.done() or member_id not in self.ticket.member_ids:
-            return
+            return False
         block_index = self.ticket.member_ids.index(member_id)
         observed = self.observed_edges[block_index + 1]
         try:
@@ -89,26 +91,28 @@ class Attempt:
             else:
                 self._relay_step(step, observed)
         except ProtocolError as error:
-            self.blame_block(block_index, str(error))
+            self.blame_block(block_index)
+            self.fail_block(block_index, str(error))
         except ShardexError as error:
             self.end(error)
+        return True
 
-    def handle_failure(self, member_id: str, failure: JobFailed) -> None:
+    def handle_failure(self, member_id: str, failure: JobFailed) -> bool:
         if self.ended.done() or member_id not in self.ticket.member_ids:
-            return
+            return False
         block_index = self.ticket.member_ids.index(member_id)
-        if failure.cause == FailureCause.INPUT:
-            self.blame_block(block_index, failure.reason)
-            return
         member = self.members[block_index]
-        if failure.cause == FailureCause.LINK and not all(self.ticket.relayed_edges[block_index : block_index + 2]):
+        if failure.cause == FailureCause.INPUT:
+            self.blame_block(block_index)
+        elif failure.cause == FailureCause.LINK and not all(self.ticket.relayed_edges[block_index : block_index + 2]):
             member.watch(1)  # The retry relays both of its edges.
         else:
             member.back_off()
-        self._fail(block_index, failure.reason)
+        self.fail_block(block_index, failure.reason)
+        return True
 
-    def blame_block(self, block_index: int, reason: str) -> None:
-        """Fail for a fault at `block_index`. If its input edge was direct, an earlier member may be the cause."""
+    def blame_block(self, block_index: int) -> None:
+        """Avoid the member at `block_index` or, if its input edge was direct, watch all that could be the cause."""
         first_index = block_index
         while not self._is_relayed(first_index):
             first_index -= 1
@@ -116,9 +120,8 @@ class Attempt:
             member.watch()
         if first_index == block_index:
             self.members[block_index].back_off()
-        self._fail(block_index, reason)
 
-    def _fail(self, block_index: int, reason: str) -> None:
+    def fail_block(self, block_index: int, reason: str) -> None:
         member_id = self.ticket.member_ids[block_index]
         self.end(UnavailableError(f"member_id={member_id} failed at block_index={block_index}: {reason}"))
 
@@ -140,17 +143,13 @@ class Attempt:
         position = self.get_observed_count(step.edge_index)
         if remainder or step.position != position or not 0 < token_count <= self.issued_count - position:
             raise ProtocolError(f"unexpected step with position={step.position} and {len(step.payload)} bytes")
-        if position + token_count > self.get_observed_count(step.edge_index - 1) and self._is_relayed(
-            step.edge_index - 1
-        ):
-            raise ProtocolError(f"the output at position={position} came before its input")
         self._check_custody(step, position + token_count)
         if is_admissible(self.model.manifest.content, step.edge_index, step.payload):
             self._send_step(step)
         else:
             observed += step.payload
             self._suspect_blocks(step.edge_index)
-            self._fail(step.edge_index - 1, f"the output at position={position} is outside the manifest's range")
+            self.fail_block(step.edge_index - 1, f"the output at position={position} is outside the manifest's range")
 
     def _is_relayed(self, edge_index: int) -> bool:
         return self.ticket.relayed_edges[edge_index]
@@ -166,7 +165,12 @@ class Attempt:
             member.watch()
 
     def _check_custody(self, step: Step, token_count: int) -> None:
-        if step.custody_mark != self.ticket.get_mark(self._custody_marks[step.edge_index - 1], token_count):
+        # Colluders can exchange their marks, but cannot bypass an edge that the gateway relays.
+        is_early = any(
+            observed is not None and self.get_observed_count(edge_index) < token_count
+            for edge_index, observed in enumerate(self.observed_edges[: step.edge_index])
+        )
+        if is_early or step.custody_mark != self.ticket.get_mark(self._custody_marks[step.edge_index - 1], token_count):
             raise ProtocolError(f"position={token_count - 1} has not passed through every earlier member")
 
     def _accept_token(self, step: Step, observed: bytearray) -> None:

@@ -113,7 +113,7 @@ class Auditor:
             await asyncio.sleep(-time.time() % CHECK_BATCH_INTERVAL_S)
         evidence = await collect_evidence(model, job.signed_receipt, member, attempt)
         if evidence is None:
-            if attempt is None or self._trust.is_revoked(model.manifest):
+            if attempt is None or self._trust.is_revoked(model.manifest) or not self._trust.has_lease:
                 return Outcome.EXCUSED
             member.watch()
             return Outcome.UNVERIFIABLE

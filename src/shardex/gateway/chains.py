@@ -103,13 +103,13 @@ class Chains:
                     raise
             await asyncio.sleep(_ROUTE_RETRY_INTERVAL_S)
 
-    def _handle_step(self, connection: Connection, step: Step) -> None:
-        if attempt := self.attempts.get(step.ticket_id):
-            attempt.handle_step(connection.peer_id, step)
+    def _handle_step(self, connection: Connection, step: Step) -> bool:
+        attempt = self.attempts.get(step.ticket_id)
+        return attempt is not None and attempt.handle_step(connection.peer_id, step)
 
-    def _handle_failure(self, connection: Connection, failure: JobFailed) -> None:
-        if attempt := self.attempts.get(failure.ticket_id):
-            attempt.handle_failure(connection.peer_id, failure)
+    def _handle_failure(self, connection: Connection, failure: JobFailed) -> bool:
+        attempt = self.attempts.get(failure.ticket_id)
+        return attempt is not None and attempt.handle_failure(connection.peer_id, failure)
 
     def _fail_member_attempts(self, member: MemberState) -> None:
         if member.lag.running_count:

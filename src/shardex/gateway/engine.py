@@ -10,7 +10,15 @@ from typing import NamedTuple
 from shardex.accounting.writer import LedgerWriter
 from shardex.chain.layout import ChainLayout
 from shardex.clock import get_monotonic_s
-from shardex.errors import LeaseExpiredError, RevokedError, ShardexError, TooLargeError, VerificationError
+from shardex.errors import (
+    LeaseExpiredError,
+    OverloadedError,
+    RevokedError,
+    ShardexError,
+    TooLargeError,
+    UnavailableError,
+    VerificationError,
+)
 from shardex.gateway.admission import AdmissionControl
 from shardex.gateway.attempt import Attempt, Model
 from shardex.gateway.auditor import Auditor, get_check_id
@@ -19,7 +27,13 @@ from shardex.gateway.directory import Directory, MemberState
 from shardex.gateway.epochs import Epochs
 from shardex.gateway.judges import Judges
 from shardex.gateway.receipts import ReceiptReview, collect_receipts
-from shardex.gateway.request import FULL_VERIFICATION_PRICE_FACTOR, MAX_FULLY_VERIFIED_TOKEN_COUNT, GenerationRequest
+from shardex.gateway.request import (
+    FULL_VERIFICATION_PRICE_FACTOR,
+    FULL_VERIFICATION_TIMEOUT_S,
+    MAX_FULLY_VERIFIED_REQUEST_COUNT,
+    MAX_FULLY_VERIFIED_TOKEN_COUNT,
+    GenerationRequest,
+)
 from shardex.gateway.router import Router
 from shardex.gateway.watchdog import Watchdog
 from shardex.ledger.records import Disposition, JobRecord, Outcome, RequestRecord
@@ -64,6 +78,7 @@ class Engine:
         self._node = node
         self._router = Router(self.directory, lambda: self.writer.supervised_member_ids)
         self.chains = Chains(node, self.directory, self._router, self.epochs)
+        self._fully_verified_tasks: set[asyncio.Task[RequestRecord | ShardexError]] = set()
         self._models: dict[str, Model] = {}
         self._demand: collections.Counter[str] = collections.Counter()  # Tokens since the last report.
         node.registry.services.add_listener(lambda *_: self._update_gateways())
@@ -92,18 +107,30 @@ class Engine:
         After a cancellation, the step in flight completes and the work done is paid in the background.
         """
         self._node.trust.require(request.manifest)
-        if request.is_fully_verified and request.max_position_count > MAX_FULLY_VERIFIED_TOKEN_COUNT:
-            raise TooLargeError(f"verification='full' allows {MAX_FULLY_VERIFIED_TOKEN_COUNT} prompt and output tokens")
+        if request.is_fully_verified:
+            self._check_full_verification_limits(request)
         self._demand[request.manifest.manifest_id] += len(request.prompt_token_ids)
         self.admission.enter()
         generation = _Generation(request, self._get_model(request.manifest), on_token)
+        task = start_task(self._run_generation(generation))
+        if request.is_fully_verified:
+            self._fully_verified_tasks.add(task)
+            task.add_done_callback(self._fully_verified_tasks.remove)
         try:
-            result = await asyncio.shield(start_task(self._run_generation(generation)))
+            result = await asyncio.shield(task)
         finally:
             generation.is_cancelled = True
         if isinstance(result, ShardexError):
             raise result
         return result
+
+    def _check_full_verification_limits(self, request: GenerationRequest) -> None:
+        if request.max_position_count > MAX_FULLY_VERIFIED_TOKEN_COUNT:
+            raise TooLargeError(f"verification='full' allows {MAX_FULLY_VERIFIED_TOKEN_COUNT} prompt and output tokens")
+        if len(self._fully_verified_tasks) >= MAX_FULLY_VERIFIED_REQUEST_COUNT:
+            raise OverloadedError(
+                f"the gateway has {MAX_FULLY_VERIFIED_REQUEST_COUNT} requests with verification='full'"
+            )
 
     async def _run_generation(self, generation: _Generation) -> RequestRecord | ShardexError:
         request, content = generation.request, generation.request.manifest.content
@@ -229,7 +256,10 @@ def _create_record(
 
 
 async def _require_passes(record: RequestRecord, checks: list[asyncio.Task[Outcome]]) -> None:
-    outcomes = await asyncio.gather(*checks, return_exceptions=True)
+    _, unfinished_checks = await asyncio.wait(checks, timeout=FULL_VERIFICATION_TIMEOUT_S) if checks else ((), ())
+    if unfinished_checks:
+        raise UnavailableError(f"the replicas gave no verdict in {FULL_VERIFICATION_TIMEOUT_S:g} s")
+    outcomes = [None if check.cancelled() else check.result() for check in checks]
     is_checked = all(job.disposition == Disposition.ESCALATION for job in record.jobs)
     if not is_checked or record.is_disputed or any(outcome != Outcome.PASSED for outcome in outcomes):
         raise VerificationError(f"a job of request_id={record.request_id} did not pass its check")

@@ -8,6 +8,8 @@ from shardex.model.job import Sampling
 # A fully verified request is computed twice, once on the scarce replicas.
 FULL_VERIFICATION_PRICE_FACTOR = 4
 MAX_FULLY_VERIFIED_TOKEN_COUNT = 2048
+MAX_FULLY_VERIFIED_REQUEST_COUNT = 32  # Per gateway.
+FULL_VERIFICATION_TIMEOUT_S = 120.0
 
 
 @dataclass(frozen=True, slots=True)
@@ -21,6 +23,7 @@ class GenerationRequest:
     max_tokens: int
     sampling: Sampling
     is_fully_verified: bool = False
+    discarded_request_ids: tuple[str, ...] = ()  # Earlier runs of this request that failed full verification.
 
     @property
     def max_position_count(self) -> int:

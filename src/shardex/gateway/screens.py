@@ -8,7 +8,7 @@ from shardex.audit.draw import compute_draw
 from shardex.audit.evidence import Evidence
 from shardex.audit.rates import MIN_SCREENER_COUNT
 from shardex.chain.checks import RunScreen
-from shardex.errors import OverloadedError, ProtocolError, ShardexError
+from shardex.errors import ProtocolError, ShardexError
 from shardex.gateway.attempt import Model
 from shardex.gateway.directory import Directory, MemberState
 from shardex.gateway.epochs import Epochs
@@ -44,8 +44,6 @@ async def run_screen(
         try:
             request = RunScreen(ticket_id, receipt.manifest_id, receipt.block_index, job)
             evidence = await _call_screener(screener, model, request, receipt)
-        except OverloadedError:
-            continue
         except ShardexError:
             screener.back_off()
             continue

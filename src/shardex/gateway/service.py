@@ -12,7 +12,7 @@ from shardex.node.runtime import Node
 from shardex.tasks import retry_until_available, run_together, start_task
 
 DRAIN_TIMEOUT_S = 5.0
-MEMBER_REDIAL_TIMEOUT_S = 4.0
+MEMBER_REDIAL_TIMEOUT_S = 6.0
 _POLL_INTERVAL_S = 0.05
 
 

@@ -18,7 +18,8 @@ SWEEP_INTERVAL_S = 0.05
 MIN_PING_AFTER_S = 0.15
 MIN_PING_TIMEOUT_S = 0.25
 DISCONNECT_AFTER_S = 30.0
-MIN_STEP_TIMEOUT_S = 2.0
+SLOW_STEP_S = 0.5  # New requests then avoid the member.
+MIN_STEP_TIMEOUT_S = 2.0  # The request then fails over.
 # The slowest member and link for which a step's timeout allows.
 MIN_MULTIPLICATIONS_PER_S = 5e8
 MIN_BYTES_PER_S = 1e6
@@ -66,10 +67,12 @@ class Watchdog:
                 attempt.end(UnavailableError(f"member_id={member.member_id} does not answer"))
                 return
             self._ping_member(member, now_s)
-        is_overdue = waited_s > MIN_STEP_TIMEOUT_S and waited_s > _compute_step_timeout_s(attempt)
-        if is_overdue and attempt not in self._diagnosed_attempts:
-            self._diagnosed_attempts.add(attempt)
-            start_task(self._diagnose_attempt(attempt))
+        if waited_s > SLOW_STEP_S and attempt not in self._diagnosed_attempts:
+            # Slow pings show congestion or a distant network, for which no single member is to blame.
+            excess_s = waited_s - _compute_work_time_s(attempt) - 8 * self._mean_round_trip_s
+            if excess_s > (MIN_STEP_TIMEOUT_S if attempt.is_reported_slow else SLOW_STEP_S):
+                self._diagnosed_attempts.add(attempt)
+                start_task(self._diagnose_attempt(attempt, should_fail=excess_s > MIN_STEP_TIMEOUT_S))
 
     def _ping_member(self, member: MemberState, now_s: float) -> None:
         is_due = now_s - self._answered_at_s.get(member, 0.0) > self._ping_after_s
@@ -104,13 +107,14 @@ class Watchdog:
             for member in self._directory.members.values():
                 self._ping_member(member, now_s)
 
-    async def _diagnose_attempt(self, attempt: Attempt) -> None:
+    async def _diagnose_attempt(self, attempt: Attempt, should_fail: bool) -> None:
         """Blame the first member that does not claim to have computed the overdue step."""
         issued_count = attempt.issued_count
         request = QueryProgress(attempt.ticket.ticket_id)
         calls = [member.call(request, _PROGRESS_TIMEOUT_S) for member in attempt.members]
         counts = await asyncio.gather(*calls, return_exceptions=True)
         self._diagnosed_attempts.remove(attempt)
+        attempt.is_reported_slow = True
         if attempt.issued_count != issued_count or attempt.ended.done():
             return
         for block_index, count in enumerate(counts):
@@ -119,12 +123,14 @@ class Watchdog:
             )
             observed = attempt.observed_edges[block_index + 1]
             if count != issued_count if observed is None else len(observed) < size_bytes:
-                attempt.blame_block(block_index, f"the step at position={issued_count - 1} timed out")
+                attempt.blame_block(block_index)
+                if should_fail:
+                    attempt.fail_block(block_index, f"the step at position={issued_count - 1} timed out")
                 return
 
 
-def _compute_step_timeout_s(attempt: Attempt) -> float:
-    """Scale the timeout with the step's computation and transfers, and with the jobs that share its members."""
+def _compute_work_time_s(attempt: Attempt) -> float:
+    """Return the time allowed for the step's computation and transfers, and for the jobs that share its members."""
     layout = attempt.model.layout
     token_count = attempt.issued_count - attempt.completed_count
     context_factor = 1 + attempt.issued_count / (6 * attempt.model.manifest.content.architecture.hidden_size)
@@ -132,4 +138,4 @@ def _compute_step_timeout_s(attempt: Attempt) -> float:
     transfer_s = sum(layout.row_sizes_bytes) / MIN_BYTES_PER_S
     other_job_count = max(member.lag.running_count for member in attempt.members) - 1
     shared_token_count = other_job_count * layout.prefill_step_token_count / 8
-    return MIN_STEP_TIMEOUT_S + (token_count + shared_token_count) * compute_s + token_count * transfer_s
+    return (token_count + shared_token_count) * compute_s + token_count * transfer_s

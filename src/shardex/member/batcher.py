@@ -1,13 +1,17 @@
 """Continuous batching: the steps that are waiting for one block run in one pass over its weights."""
 
 import asyncio
+import contextlib
+import logging
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
 from shardex.clock import get_monotonic_s
 from shardex.member.job import Job
 from shardex.model.block import BlockStep
 from shardex.tasks import start_task
+
+logger = logging.getLogger(__name__)
 
 TARGET_BATCH_STEP_COUNT = 24  # A larger batch saves too little to wait for.
 _MAX_STEP_INTERVAL_S = 0.05
@@ -19,8 +23,11 @@ MIN_PIPELINED_PARAMETER_COUNT = 1_000_000
 
 
 class Batcher:
-    def __init__(self, handle_outputs: Callable[[list[Job], list[bytes]], None]) -> None:
+    def __init__(
+        self, handle_outputs: Callable[[list[Job], list[bytes]], None], handle_error: Callable[[list[Job]], None]
+    ) -> None:
         self._handle_outputs = handle_outputs
+        self._handle_error = handle_error
         self._waiting_jobs: dict[Job, None] = {}  # An ordered set.
         self._pipelined_jobs: set[Job] = set()  # Includes ended jobs until the next batch.
         self._is_scheduled = False
@@ -64,16 +71,12 @@ class Batcher:
         if token_count * layout.parameter_counts[block_index] > MAX_INLINE_MULTIPLICATION_COUNT:
             start_task(self._run_in_thread(jobs, steps))
             return
-        try:
+        with self._complete_batch(jobs):
             self._handle_outputs(jobs, jobs[0].block.run_steps(steps))
-        finally:
-            self._finish_batch(jobs)
 
     async def _run_in_thread(self, jobs: list[Job], steps: list[BlockStep]) -> None:
-        try:
+        with self._complete_batch(jobs):
             self._handle_outputs(jobs, await asyncio.to_thread(jobs[0].block.run_steps, steps))
-        finally:
-            self._finish_batch(jobs)
 
     def _take_batch(self) -> tuple[list[Job], list[BlockStep], int]:
         """Take one step from each job of the oldest job's block. A decode step never waits for a prefill."""
@@ -105,7 +108,14 @@ class Batcher:
         self._pipelined_jobs = {job for job in (*self._pipelined_jobs, *self._waiting_jobs) if job.cache is not None}
         return -(-len(self._pipelined_jobs) // layout.block_count)
 
-    def _finish_batch(self, jobs: list[Job]) -> None:
+    @contextlib.contextmanager
+    def _complete_batch(self, jobs: list[Job]) -> Iterator[None]:
+        """Fail `jobs` if the body raises, as when memory runs out; then schedule the next batch."""
+        try:
+            yield
+        except Exception:
+            logger.exception("a batch of %d steps failed", len(jobs))
+            self._handle_error(jobs)
         for job in jobs:
             if job.pending_steps:
                 self._waiting_jobs[job] = None

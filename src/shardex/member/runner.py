@@ -1,5 +1,6 @@
 """Runs a member's jobs: accepts steps, computes them, forwards the outputs and signs receipts."""
 
+import collections
 import logging
 from typing import NamedTuple
 
@@ -25,6 +26,7 @@ JOB_RETENTION_S = 600.0
 # New jobs are refused earlier than the steps of running jobs, so that those can finish.
 _NEW_JOB_MEMORY_SHARE = 0.75
 _JOB_OVERHEAD_BYTES = 4096
+_MAX_CANCELLED_COUNT = 256
 
 
 class GatewaySession(NamedTuple):
@@ -49,7 +51,9 @@ class JobRunner:
         self._blocks = blocks
         self._sessions = sessions
         self._links = links
-        self._batcher = Batcher(self._forward_outputs)
+        self._batcher = Batcher(self._forward_outputs, self._fail_batch)
+        # Jobs that were released before their first step arrived.
+        self._cancelled_ids: collections.deque[bytes] = collections.deque(maxlen=_MAX_CANCELLED_COUNT)
         node.endpoint.on_message(Step, self._handle_step, Role.GATEWAY, Role.MEMBER)
         node.endpoint.on_message(ReleaseJobs, self._handle_release, Role.GATEWAY)
         node.endpoint.on_request(EndJob, self._handle_end, Role.GATEWAY)
@@ -67,12 +71,13 @@ class JobRunner:
         for ticket_id in [ticket_id for ticket_id, job in self.jobs.items() if job.active_at_s < deadline_s]:
             self._discard_job(ticket_id)
 
-    def _handle_step(self, connection: Connection, step: Step) -> None:
+    def _handle_step(self, connection: Connection, step: Step) -> bool:
+        """Return whether a running job expected the step."""
         job = self.jobs.get(step.ticket_id)
-        if job is None and step.ticket is not None:
+        if job is None and step.ticket is not None and step.ticket_id not in self._cancelled_ids:
             job = self._start_job(connection, step, step.ticket)
         if job is None or job.cache is None or connection is not job.source:
-            return
+            return False
         reason = None
         try:
             self._node.trust.require(job.loaded.manifest)
@@ -82,11 +87,12 @@ class JobRunner:
             reason = str(error)
         except ShardexError as error:
             self._fail_job(job, FailureCause.BUSY, str(error))
-            return
+            return True
         if reason := self._behavior.alter_refusal(job, reason):
             self._fail_job(job, FailureCause.INPUT, reason)
         else:
             self._batcher.add_job(job)
+        return True
 
     def _start_job(self, connection: Connection, step: Step, sealed: SealedTicket) -> Job | None:
         session = self._sessions.get(sealed.gateway_id)
@@ -174,6 +180,10 @@ class JobRunner:
         job.end()
         job.gateway.send(JobFailed(job.ticket.ticket_id, cause, reason))
 
+    def _fail_batch(self, jobs: list[Job]) -> None:
+        for job in jobs:
+            self._fail_job(job, FailureCause.BUSY, "the computation failed; see the member's log")
+
     def _discard_job(self, ticket_id: bytes) -> None:
         if job := self.jobs.pop(ticket_id, None):
             job.end()
@@ -186,6 +196,8 @@ class JobRunner:
 
     def _handle_release(self, _: Connection, message: ReleaseJobs) -> None:
         for ticket_id in message.ticket_ids:
+            if ticket_id not in self.jobs:
+                self._cancelled_ids.append(ticket_id)
             self._discard_job(ticket_id)
 
     async def _handle_end(self, _: Connection, request: EndJob) -> Commitment:

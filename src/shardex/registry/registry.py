@@ -19,7 +19,7 @@ from shardex.registry.records import (
     ServiceRecord,
     Settings,
 )
-from shardex.store.blob import get_blob, put_blob
+from shardex.store.blob import MAX_BLOB_SIZE_BYTES, get_blob, put_blob
 from shardex.store.interface import Store
 from shardex.store.table import Table, refresh_tables
 from shardex.tasks import run_periodically
@@ -132,9 +132,12 @@ class Registry:
         return revocation.key in self.revocations.rows
 
     async def convict(self, member_id: str, reason: str, evidence: bytes) -> None:
-        """Convict a member permanently. Return once that is durable. Only its first conviction is kept."""
+        """Convict a member permanently. Return once that is durable. Only its first conviction is kept.
+
+        Evidence larger than MAX_BLOB_SIZE_BYTES is not stored.
+        """
         if await self.convictions.get(member_id) is None:
-            blob_id = await put_blob(self.store, evidence) if evidence else ""
+            blob_id = await put_blob(self.store, evidence) if 0 < len(evidence) <= MAX_BLOB_SIZE_BYTES else ""
             await self.convictions.insert(member_id, ConvictionRecord(reason[:MAX_REASON_LENGTH], time.time(), blob_id))
 
     async def read_evidence(self, member_id: str) -> bytes:

@@ -14,7 +14,8 @@ from msgspec import Raw
 
 from shardex.errors import OverloadedError, ProtocolError, ShardexError, TooLargeError, UnavailableError
 from shardex.tasks import start_task
-from shardex.transport.dispatcher import Dispatcher
+from shardex.transport.allowance import MESSAGES_PER_S, MessageAllowance
+from shardex.transport.dispatcher import MAX_FRAME_MESSAGE_COUNT, Dispatcher
 from shardex.transport.messages import (
     Call,
     Failure,
@@ -51,6 +52,8 @@ class Connection(TlsStream):
     def __init__(self, context: ssl.SSLContext, dispatcher: Dispatcher) -> None:
         super().__init__(context)
         self.frame_count = 0  # Sent and received.
+        self.is_flooding = False
+        self._allowance: MessageAllowance | None = MessageAllowance()
         self._dispatcher = dispatcher
         self._max_frame_size_bytes = MAX_ANONYMOUS_FRAME_SIZE_BYTES
         self._received = bytearray()
@@ -72,8 +75,9 @@ class Connection(TlsStream):
     def flush(self) -> None:
         """Write the queued messages now instead of in the next event loop iteration."""
         messages, self._outbox = self._outbox, []
-        if messages:
-            self._write_frames(messages)
+        while messages:
+            self._write_frames(messages[:MAX_FRAME_MESSAGE_COUNT])
+            del messages[:MAX_FRAME_MESSAGE_COUNT]
 
     async def call(self, request: Request[ResponseT], timeout_s: float, max_response_size_bytes: int = 0) -> ResponseT:
         """Return the peer's response. `max_response_size_bytes` extends the frame limit for this call."""
@@ -148,6 +152,7 @@ class Connection(TlsStream):
     def _handle_open(self) -> None:
         if self.peer_role in _TRUSTED_ROLES:
             self._max_frame_size_bytes = MAX_TRUSTED_FRAME_SIZE_BYTES
+            self._allowance = None
         elif self.peer_role != Role.ANONYMOUS:
             self._max_frame_size_bytes = MAX_FRAME_SIZE_BYTES
         self._is_settled.set()
@@ -176,20 +181,28 @@ class Connection(TlsStream):
 
     def _handle_frame(self, frame: memoryview) -> None:
         self.frame_count += 1
-        for message in self._dispatcher.decode_frame(frame):
+        messages = self._dispatcher.decode_frame(frame)
+        for message in messages:
             if self.is_closed:
                 return
             if type(message) is Call:
+                is_solicited = False
                 self._accept_call(message)
             elif type(message) is Reply or type(message) is Failure:
-                self._complete_call(message.call_id, message)
+                is_solicited = self._complete_call(message.call_id, message)
             else:
-                self._dispatcher.dispatch_message(self, message)
+                is_solicited = self._dispatcher.dispatch_message(self, message)
+            if not is_solicited and self._allowance and not self._allowance.spend(len(frame) // len(messages)):
+                self.is_flooding = True
+                raise OverloadedError(f"the peer sent more than {MESSAGES_PER_S} unsolicited messages per second")
 
-    def _complete_call(self, call_id: int, reply: Reply | Failure | None) -> None:
+    def _complete_call(self, call_id: int, reply: Reply | Failure | None) -> bool:
+        """Return whether the call was waiting for its reply."""
         pending = self._pending_calls.get(call_id)
-        if pending and not pending.reply.done():
-            pending.reply.set_result(reply)
+        if pending is None or pending.reply.done():
+            return False
+        pending.reply.set_result(reply)
+        return True
 
     def _accept_call(self, call: Call) -> None:
         if self._answering_count >= MAX_CONCURRENT_CALL_COUNT:

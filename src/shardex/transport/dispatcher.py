@@ -3,7 +3,7 @@
 import functools
 import operator
 from collections.abc import Awaitable, Callable, Iterable
-from typing import TYPE_CHECKING, Any, NamedTuple, TypeVar
+from typing import TYPE_CHECKING, Annotated, Any, NamedTuple, TypeVar
 
 import msgspec
 
@@ -16,6 +16,9 @@ if TYPE_CHECKING:
 
 MessageT = TypeVar("MessageT", bound=Message)
 RequestT = TypeVar("RequestT", bound=Request[Any])
+
+MAX_FRAME_MESSAGE_COUNT = 1024
+_FRAME_LIMITS = msgspec.Meta(min_length=1, max_length=MAX_FRAME_MESSAGE_COUNT)
 
 
 class _Route(NamedTuple):
@@ -39,9 +42,12 @@ class Dispatcher:
         self._build_frame_decoder()
 
     def on_message(
-        self, message_type: type[MessageT], handler: Callable[["Connection", MessageT], None], *roles: Role
+        self, message_type: type[MessageT], handler: Callable[["Connection", MessageT], bool | None], *roles: Role
     ) -> None:
-        """Handle `message_type` from `roles`. A ShardexError from `handler` closes the connection."""
+        """Handle `message_type` from `roles`. A ShardexError from `handler` closes the connection.
+
+        `handler` returns True for a message that this node asked for, which exempts it from the rate limit.
+        """
         self._message_routes[message_type] = _Route(handler, frozenset(roles))
         self._build_frame_decoder()
 
@@ -65,11 +71,11 @@ class Dispatcher:
         except (msgspec.DecodeError, RecursionError, UnicodeDecodeError) as error:
             raise ProtocolError(f"malformed frame: {error}") from None
 
-    def dispatch_message(self, connection: "Connection", message: Message) -> None:
+    def dispatch_message(self, connection: "Connection", message: Message) -> bool:
         handler, roles = self._message_routes[type(message)]
         if connection.peer_role not in roles:
             raise UnauthorizedError(f"role={connection.peer_role} may not send {type(message).__name__}")
-        handler(connection, message)
+        return handler(connection, message) is True
 
     async def dispatch_request(self, connection: "Connection", body: msgspec.Raw) -> object:
         try:
@@ -86,4 +92,5 @@ class Dispatcher:
 
     def _build_frame_decoder(self) -> None:
         union = _create_union([Call, Reply, Failure, *self._message_routes])
-        self._frame_decoder: msgspec.msgpack.Decoder[list[Message]] = msgspec.msgpack.Decoder(list[union])  # type: ignore[valid-type]
+        frame_type: Any = Annotated[list[union], _FRAME_LIMITS]  # type: ignore[valid-type]
+        self._frame_decoder: msgspec.msgpack.Decoder[list[Message]] = msgspec.msgpack.Decoder(frame_type)

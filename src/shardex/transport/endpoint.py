@@ -3,6 +3,7 @@
 import asyncio
 import collections
 import functools
+import logging
 import ssl
 
 from shardex.errors import OverloadedError, UnavailableError
@@ -14,7 +15,10 @@ from shardex.trust.identity import Role
 
 __all__ = ["Credentials", "Endpoint"]
 
+logger = logging.getLogger(__name__)
+
 CONNECT_TIMEOUT_S = 5.0
+FLOOD_BAN_S = 60.0
 MAX_CONNECTIONS_PER_MEMBER = 16
 
 
@@ -26,6 +30,7 @@ class Endpoint(Dispatcher):
         self._contexts: dict[tuple[bool, bool], ssl.SSLContext] = {}
         self._servers: list[PacedListener] = []
         self._connection_counts: collections.Counter[str] = collections.Counter()
+        self._flooder_ids: set[str] = set()
         self.on_connect(self._add_connection)
 
     def set_credentials(self, credentials: Credentials) -> None:
@@ -79,12 +84,18 @@ class Endpoint(Dispatcher):
         self.connections.add(connection)
         self._connection_counts[connection.peer_id] += 1
         connection.on_close(self._remove_connection)
+        if connection.peer_id in self._flooder_ids:
+            raise OverloadedError(f"peer_id={connection.peer_id} flooded this node in the last {FLOOD_BAN_S:g} s")
         is_member = connection.peer_role == Role.MEMBER
         if is_member and self._connection_counts[connection.peer_id] > MAX_CONNECTIONS_PER_MEMBER:
             raise OverloadedError(f"member has more than {MAX_CONNECTIONS_PER_MEMBER} connections")
 
     def _remove_connection(self, connection: Connection) -> None:
         self.connections.discard(connection)
+        if connection.is_flooding and connection.peer_id:
+            logger.warning("refusing peer_id=%s for %g s: %s", connection.peer_id, FLOOD_BAN_S, connection.close_reason)
+            self._flooder_ids.add(connection.peer_id)
+            asyncio.get_running_loop().call_later(FLOOD_BAN_S, self._flooder_ids.discard, connection.peer_id)
         self._connection_counts[connection.peer_id] -= 1
         if not self._connection_counts[connection.peer_id]:
             del self._connection_counts[connection.peer_id]

@@ -3,10 +3,10 @@
 import functools
 import types
 import typing
-from typing import Any, Generic, TypeVar
+from typing import Annotated, Any, Generic, TypeVar
 
 import msgspec
-from msgspec import Raw, Struct
+from msgspec import Meta, Raw, Struct
 
 from shardex import errors
 
@@ -17,9 +17,9 @@ _ERROR_TYPES = {name: value for name, value in vars(errors).items() if isinstanc
 
 
 class NodeAddress(Struct, frozen=True, array_like=True):
-    node_id: str
-    host: str
-    port: int
+    node_id: Annotated[str, Meta(max_length=64)]
+    host: Annotated[str, Meta(max_length=253)]
+    port: Annotated[int, Meta(ge=0, le=65535)]
 
 
 class Message(Struct, array_like=True, tag=True):

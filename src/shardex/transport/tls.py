@@ -40,9 +40,12 @@ def create_context(credentials: Credentials, is_server: bool, allow_anonymous: b
 
 
 def _configure_socket(peer_socket: socket.socket) -> None:
-    """Make the kernel close a connection whose peer has been unreachable for DEAD_PEER_TIMEOUT_S."""
+    """Make the kernel close a connection whose peer has been unreachable for DEAD_PEER_TIMEOUT_S.
+
+    The frequent probes also draw a reset from a peer that has rebooted, so that it is redialled within seconds.
+    """
     peer_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-    options = {"TCP_KEEPIDLE": 15, "TCP_KEEPINTVL": 3, "TCP_USER_TIMEOUT": DEAD_PEER_TIMEOUT_S * 1000}
+    options = {"TCP_KEEPIDLE": 4, "TCP_KEEPINTVL": 1, "TCP_USER_TIMEOUT": DEAD_PEER_TIMEOUT_S * 1000}
     for name, value in options.items():
         if hasattr(socket, name):
             peer_socket.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)

@@ -111,8 +111,12 @@ class CompletionRoutes:
             try:
                 return await self._generate(completion, completion.create_output())
             except VerificationError:
-                request_id = self._engine.create_request_id()
-                completion.request = dataclasses.replace(completion.request, request_id=request_id)
+                failed = completion.request
+                completion.request = dataclasses.replace(
+                    failed,
+                    request_id=self._engine.create_request_id(),
+                    discarded_request_ids=(*failed.discarded_request_ids, failed.request_id),
+                )
         return await self._generate(completion, completion.create_output())
 
     async def _stream_tokens(self, request: web.Request, completion: _Completion) -> web.StreamResponse:

@@ -11,6 +11,7 @@ from shardex.errors import UnavailableError
 from shardex.gateway.api.coverage import Coverage
 from shardex.gateway.api.errors import encode_error
 from shardex.gateway.api.responses import STREAM_HEADERS, EventStreamResponse, frame_event
+from shardex.gateway.api.target_health import TargetHealth
 from shardex.manifest.schema import VerifiedManifest
 from shardex.node.runtime import Node
 from shardex.trust.identity import Role
@@ -28,6 +29,7 @@ class Forwarder:
         self.forwarded_count = 0
         self._node = node
         self._coverage = coverage
+        self._healths: dict[str, TargetHealth] = {}  # By URL.
         tls_context = ssl.create_default_context()
         if node.config.api_certificate_file:  # Lets gateways share a self-signed certificate or a private authority.
             tls_context.load_verify_locations(node.config.api_certificate_file)
@@ -47,39 +49,48 @@ class Forwarder:
         """Return the other gateway's response, or None if none could be reached."""
         if FORWARDED_HEADER in request.headers:
             return None
-        urls = self.list_target_urls(manifest)
+        urls = [url for url in self.list_target_urls(manifest) if self._get_health(url).check_health()]
         headers = {"Authorization": request.headers["Authorization"], FORWARDED_HEADER: self._node.node_id}
         for url in random.sample(urls, min(len(urls), MAX_ATTEMPT_COUNT)):
+            stream = EventStreamResponse()
             try:
-                async with self._session.post(url + request.path, data=body, headers=headers) as upstream:
+                async with (
+                    self._get_health(url).guard_request(),
+                    self._session.post(url + request.path, data=body, headers=headers) as upstream,
+                ):
                     self.forwarded_count += 1
-                    return await _relay_response(request, upstream)
+                    return await _relay_response(request, upstream, stream)
             except (aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError) as error:
                 logger.debug("cannot forward to %s: %s", url, error)  # Nothing was sent, so a retry cannot pay twice.
-            except aiohttp.ClientError as error:
-                raise _create_lost_gateway_error(error) from None
+            except (aiohttp.ClientError, TimeoutError) as cause:
+                failure = UnavailableError(f"lost the gateway that serves the model: {type(cause).__name__}")
+                if not stream.prepared:
+                    raise failure from None
+                await stream.write(frame_event(encode_error(failure)))
+                return stream
         return None
 
     async def close(self) -> None:
+        for health in self._healths.values():
+            health.close()
         await self._session.close()
 
+    def _get_health(self, url: str) -> TargetHealth:
+        if url not in self._healths:
+            self._healths[url] = TargetHealth(self._session, url)
+        return self._healths[url]
 
-def _create_lost_gateway_error(cause: aiohttp.ClientError) -> UnavailableError:
-    return UnavailableError(f"lost the gateway that serves the model: {type(cause).__name__}")
 
-
-async def _relay_response(request: web.Request, upstream: aiohttp.ClientResponse) -> web.StreamResponse:
+async def _relay_response(
+    request: web.Request, upstream: aiohttp.ClientResponse, stream: web.StreamResponse
+) -> web.StreamResponse:
     if upstream.content_type != STREAM_HEADERS["Content-Type"]:
         headers = {name: upstream.headers[name] for name in ("Content-Type", "Retry-After") if name in upstream.headers}
         return web.Response(status=upstream.status, body=await upstream.read(), headers=headers)
-    response = EventStreamResponse()
-    await response.prepare(request)
+    await stream.prepare(request)
     remainder = b""
-    try:
-        async for received in upstream.content.iter_any():
-            # Only whole events are relayed, so that an error event can follow at any time.
-            events, separator, remainder = (remainder + received).rpartition(b"\n\n")
-            await response.write(events + separator)
-    except aiohttp.ClientError as error:
-        await response.write(frame_event(encode_error(_create_lost_gateway_error(error))))
-    return response
+    async for received in upstream.content.iter_any():
+        # Only whole events are relayed, so that an error event can follow at any time.
+        events, separator, remainder = (remainder + received).rpartition(b"\n\n")
+        await stream.write(events + separator)
+    return stream

@@ -96,4 +96,7 @@ class ResponseEncoder:
             }
             for job in record.jobs
         ]
-        return {"manifest_id": self._request.manifest.manifest_id, "jobs": jobs}
+        provenance: dict[str, Any] = {"manifest_id": self._request.manifest.manifest_id, "jobs": jobs}
+        if self._request.is_fully_verified:
+            provenance.update(fee=record.fee, discarded_request_ids=self._request.discarded_request_ids)
+        return provenance

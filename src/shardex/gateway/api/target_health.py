@@ -1,0 +1,64 @@
+"""Detects a paused or unreachable gateway among those that requests are forwarded to."""
+
+import asyncio
+import contextlib
+from collections.abc import AsyncIterator
+
+import aiohttp
+
+from shardex.clock import get_monotonic_s
+from shardex.tasks import start_task
+
+PROBE_INTERVAL_S = 0.5
+PROBE_TIMEOUT_S = 1.5
+_IDLE_TIMEOUT_S = 10.0
+
+
+class TargetHealth:
+    """Probes `url` while requests go to it, or would if it were healthy."""
+
+    def __init__(self, session: aiohttp.ClientSession, url: str) -> None:
+        self._session = session
+        self._url = url
+        self._is_healthy = True
+        self._used_at_s = 0.0
+        self._timeouts: set[asyncio.Timeout] = set()
+        self._prober: asyncio.Task[None] | None = None
+
+    def check_health(self) -> bool:
+        """Return the latest probe's result, and keep probing."""
+        self._used_at_s = get_monotonic_s()
+        if self._prober is None or self._prober.done():
+            self._prober = start_task(self._probe_until_idle())
+        return self._is_healthy
+
+    @contextlib.asynccontextmanager
+    async def guard_request(self) -> AsyncIterator[None]:
+        """Raise TimeoutError if a probe fails before the body ends."""
+        async with asyncio.timeout(None) as timeout:
+            self._timeouts.add(timeout)
+            try:
+                yield
+            finally:
+                self._timeouts.discard(timeout)
+
+    def close(self) -> None:
+        if self._prober:
+            self._prober.cancel()
+
+    async def _probe_until_idle(self) -> None:
+        while self._timeouts or get_monotonic_s() < self._used_at_s + _IDLE_TIMEOUT_S:
+            await asyncio.sleep(PROBE_INTERVAL_S)
+            was_healthy, self._is_healthy = self._is_healthy, await self._probe()
+            # One failure may be a delay of this process, so open requests are aborted on the second.
+            while not (was_healthy or self._is_healthy) and self._timeouts:
+                self._timeouts.pop().reschedule(0)
+
+    async def _probe(self) -> bool:
+        try:
+            async with asyncio.timeout(PROBE_TIMEOUT_S), self._session.get(f"{self._url}/healthz") as response:
+                return response.ok and bool((await response.json())["has_lease"])
+        except aiohttp.ClientConnectorError:
+            return True  # A draining gateway still finishes its requests, and `forward_request` skips a closed port.
+        except (aiohttp.ClientError, TimeoutError):
+            return False
