@@ -78,13 +78,14 @@ def get_ring_position(member: MemberState) -> tuple[bool, str]:
 
 
 class Directory:
-    def __init__(self, endpoint: Endpoint, registry: Registry, trust: TrustState) -> None:
+    def __init__(self, endpoint: Endpoint, registry: Registry, trust: TrustState, cell: int) -> None:
         self.members: dict[str, MemberState] = {}
         self.holders: dict[BlockKey, list[MemberState]] = collections.defaultdict(list)  # By `chain_block`.
         self.loaders: dict[BlockKey, list[MemberState]] = collections.defaultdict(list)  # By `usable_blocks`.
         self.handle_loss: Callable[[MemberState], None] = lambda _: None  # On disconnection and conviction.
         self._registry = registry
         self._trust = trust
+        self._cell = cell
         endpoint.on_message(MemberStatus, self._handle_status, Role.MEMBER)
         endpoint.on_message(RequestSession, self._open_session, Role.MEMBER)
         registry.members.add_listener(lambda member_id, _: self._index_member(self.get_member(member_id)))
@@ -148,7 +149,8 @@ class Directory:
             self.holders[member.chain_block].remove(member)
         member.usable_blocks, member.chain_block = set(), None
         record = self._registry.members.rows.get(member.member_id)
-        if record is None or member.is_convicted:
+        # A member that moved to another cell stays connected only to finish its jobs, so it must get no more.
+        if record is None or record.cell != self._cell or member.is_convicted:
             return
         for block in record.admitted_blocks:
             key = (block.manifest_id, block.block_index)

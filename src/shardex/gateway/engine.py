@@ -68,7 +68,7 @@ class _Generation:
 
 class Engine:
     def __init__(self, node: Node) -> None:
-        self.directory = Directory(node.endpoint, node.registry, node.trust)
+        self.directory = Directory(node.endpoint, node.registry, node.trust, node.config.cell)
         self.epochs = Epochs(node.registry, self.directory, node.node_id)
         self.admission = AdmissionControl()
         self.writer = LedgerWriter(node.store, node.node_id, node.config.cell, self._adopt_checks, self._drop_checks)

@@ -17,6 +17,7 @@ from shardex.registry.records import BlockId, Capacity
 from shardex.swarm.progress import Progress
 from shardex.tasks import start_task, wait_for_event
 from shardex.transport.connection import Connection
+from shardex.transport.messages import NodeAddress
 from shardex.trust.identity import Role
 
 logger = logging.getLogger(__name__)
@@ -26,7 +27,7 @@ REPORT_INTERVAL_S = 30.0
 UNADMITTED_REPORT_INTERVAL_S = 5.0
 RETRY_DELAY_S = 1.0
 MAX_RETRY_DELAY_S = 60.0
-# Running jobs have this long to finish before a member that changed cell leaves its former gateways.
+# The gateways of a member's former cell have this long to learn of the change, and to stop routing to it.
 CELL_CHANGE_DELAY_S = 10.0
 
 
@@ -42,7 +43,8 @@ class AssignmentFollower:
         self._capacity = measure_capacity(node)
         self._load_tasks: dict[BlockId, asyncio.Task[None]] = {}
         self._load_lock = asyncio.Lock()  # One block at a time, in order of assignment.
-        self._gateway_timer: asyncio.TimerHandle | None = None
+        self._dialled_gateways: set[NodeAddress] = set()
+        self._leave_task: asyncio.Task[None] | None = None
         self._must_report = asyncio.Event()
         node.endpoint.on_message(AssignmentChanged, lambda *_: self._must_report.set(), Role.COORDINATOR)
         node.endpoint.on_connect(self._handle_connect)
@@ -86,12 +88,20 @@ class AssignmentFollower:
             if block not in self._load_tasks:
                 self._load_tasks[block] = start_task(self._load_until_success(block))
         if assignment.gateways != previous.gateways:
-            if self._gateway_timer:
-                self._gateway_timer.cancel()
-            self._worker.set_gateways({*previous.gateways, *assignment.gateways})
-            self._gateway_timer = asyncio.get_running_loop().call_later(
-                CELL_CHANGE_DELAY_S, self._worker.set_gateways, assignment.gateways
-            )
+            if self._leave_task:
+                self._leave_task.cancel()
+            self._dialled_gateways.update(assignment.gateways)
+            self._worker.set_gateways(self._dialled_gateways)
+            self._leave_task = start_task(self._leave_former_gateways())
+
+    async def _leave_former_gateways(self) -> None:
+        """Leaving before the jobs are released would forfeit their credit, and get the member supervised."""
+        former_gateways = self._dialled_gateways.difference(self.assignment.gateways)
+        await asyncio.sleep(CELL_CHANGE_DELAY_S)
+        current_ids = {address.node_id for address in self.assignment.gateways}
+        await self._worker.wait_for_release({address.node_id for address in former_gateways} - current_ids)
+        self._dialled_gateways -= former_gateways
+        self._worker.set_gateways(self._dialled_gateways)
 
     def _remove_revoked_blocks(self) -> None:
         for block, manifest in list(self.manifests.items()):

@@ -1,7 +1,7 @@
 """The part of a member that gateways see: its sessions, its loaded blocks and its jobs."""
 
 import asyncio
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 from typing import NoReturn
 
 from shardex.chain.layout import BlockKey, ChainLayout
@@ -56,6 +56,12 @@ class Worker:
 
     def set_gateways(self, addresses: Iterable[NodeAddress]) -> None:
         self._gateways.set_addresses(addresses)
+
+    async def wait_for_release(self, gateway_ids: Container[str]) -> None:
+        """Wait until these gateways have released every job, or disconnected."""
+        jobs = self._runner.jobs.values()
+        while any(job.gateway.peer_id in gateway_ids and not job.gateway.is_closed for job in jobs):
+            await asyncio.sleep(_DRAIN_POLL_INTERVAL_S)
 
     async def drain(self) -> None:
         """Ask for no more jobs, and wait until the connected gateways have released every job."""
