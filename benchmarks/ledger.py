@@ -113,7 +113,7 @@ def run_load_process(options, connect_store):
 def run_settler_process(connect_store, directory):
     async def run_settlement():
         store, archive = connect_store(), create_archive_client(directory)
-        await run_settler(store, Table(store, "convictions", str), archive, "settler", math.inf)
+        await run_settler(store, Table(store, "convictions", str), archive, "settler", math.inf, lambda *_: None)
 
     uvloop.run(run_settlement())
 

@@ -4,6 +4,7 @@ import asyncio
 import functools
 import random
 import selectors
+import shutil
 import time
 
 from shardex.accounting.archive_client import ArchiveClient
@@ -140,6 +141,10 @@ class FaultyHost(ArchiveHost):
         self.directory = data_directory / "archive"
         self.is_down = False
 
+    def restart_with_empty_disk(self):
+        shutil.rmtree(self.directory, ignore_errors=True)
+        self.__init__(self.directory.parent)
+
     async def execute_request(self, request):
         await asyncio.sleep(0.002)
         if self.is_down:
@@ -172,7 +177,13 @@ class Coordinator:
     def __init__(self, cooperative, node_id, retention_s):
         self.store = cooperative.create_client()
         convictions, archive = Table(self.store, "convictions", str), cooperative.create_archive_client()
-        self.task = asyncio.create_task(run_settler(self.store, convictions, archive, node_id, retention_s))
+        self.metrics = {}
+        self.task = asyncio.create_task(
+            run_settler(self.store, convictions, archive, node_id, retention_s, self._add_metric)
+        )
+
+    def _add_metric(self, name, _, get_value):
+        self.metrics[name] = get_value
 
 
 class Cooperative:
@@ -180,7 +191,7 @@ class Cooperative:
         self.generator = random.Random(seed)
         self.memory = MemoryStore()
         self.nodes = []
-        self.hosts = {f"host-{index}": FaultyHost(directory / f"host-{index}") for index in range(3)}
+        self.hosts = {f"host-{index}": FaultyHost(directory / f"host-{index}") for index in range(4)}
         self.connect_operator()
 
     def connect_operator(self):

@@ -6,8 +6,8 @@ from unittest import mock
 import pytest
 
 from shardex.accounting import archiver, layout
-from shardex.accounting.archiver import HOST_REPLACEMENT_TIMEOUT_S
 from shardex.accounting.operations import grant_credit
+from shardex.accounting.repair import HOST_REPLACEMENT_TIMEOUT_S
 from shardex.accounting.revisions import pin_revisions
 from shardex.errors import NotFoundError, UnavailableError
 from shardex.ledger.accounts import SETTLEMENT_JOB_COUNT
@@ -46,7 +46,7 @@ async def test_history_survives_the_loss_of_each_disk_in_turn(cooperative):
         shutil.rmtree(host.directory, ignore_errors=True)
         await assert_requests_pending(cooperative, request_ids)
         await asyncio.sleep(20)
-        assert count_copies(cooperative.hosts.values()) == {2}
+        assert count_copies(cooperative.hosts.values()) == {3}
 
 
 @simulate
@@ -58,7 +58,7 @@ async def test_backlog_of_many_segments_is_archived_in_order(cooperative):
         cooperative.start_coordinator()
         await asyncio.sleep(11)
     assert cooperative.memory.count_keys(layout.BATCH_PREFIX) == 0
-    assert count_copies(cooperative.hosts.values()) == {2}
+    assert count_copies(cooperative.hosts.values()) == {3}
     await assert_requests_pending(cooperative, request_ids)
 
 
@@ -74,18 +74,49 @@ async def test_corrupt_copies_are_found_and_replaced(cooperative):
 
 
 @simulate
-async def test_lost_host_is_replaced(cooperative):
+async def test_disks_lost_two_at_a_time_every_two_seconds_lose_no_request(cooperative):
+    request_ids = await archive_requests(cooperative)
+    for _ in range(10):
+        for host in cooperative.generator.sample(list(cooperative.hosts.values()), 2):
+            host.restart_with_empty_disk()
+        await asyncio.sleep(2)
+    await assert_requests_pending(cooperative, request_ids)
+
+
+@simulate
+async def test_unreachable_host_is_replaced_at_once_only_below_two_copies(cooperative):
     await archive_requests(cooperative)
-    lost, *others = cooperative.hosts.values()
-    lost.is_down = True
-    assert 1 in count_copies(others)
-    await asyncio.sleep(HOST_REPLACEMENT_TIMEOUT_S + 40)
+    first, second, *others = cooperative.hosts.values()
+    get_degraded_count = cooperative.nodes[0].metrics["degraded_segments"]
+    first.is_down = True
+    await asyncio.sleep(2)
+    assert get_degraded_count() == len(list(first.directory.glob("*"))) > 0
+    second.is_down = True
+    await asyncio.sleep(2)
     assert count_copies(others) == {2}
+    second.is_down = False
+    await asyncio.sleep(HOST_REPLACEMENT_TIMEOUT_S + 20)
+    assert (count_copies([second, *others]), get_degraded_count()) == ({3}, 0)
+
+
+@simulate
+async def test_lost_segment_does_not_block_the_other_refunds(cooperative):
+    lost_id, *_ = await archive_requests(cooperative)
+    paths = [path for host in cooperative.hosts.values() for path in host.directory.glob("*")]
+    for path in [path for path in paths if lost_id.encode() in path.read_bytes()]:
+        path.unlink()
+    await cooperative.convictions.put("member", "reason")
+    await asyncio.sleep(20)
+    assert await cooperative.get_balance() == 10**6 - 100 + 40
+    assert (await cooperative.reader.get_balance("treasury")).refunded_credit == 10
+    assert cooperative.nodes[0].metrics["unreachable_segments"]() == 1
+    with pytest.raises(UnavailableError, match="is lost"):
+        await cooperative.reader.get_request(lost_id)
 
 
 @simulate
 async def test_empty_disk_with_the_other_holder_down_is_not_reported_as_not_found(cooperative):
-    del cooperative.hosts["host-2"]
+    del cooperative.hosts["host-2"], cooperative.hosts["host-3"]
     (request_id,) = await archive_requests(cooperative, 1)
     shutil.rmtree(cooperative.hosts["host-0"].directory)
     cooperative.hosts["host-1"].is_down = True
@@ -101,6 +132,7 @@ async def test_empty_disk_with_the_other_holder_down_is_not_reported_as_not_foun
 
 @simulate
 async def test_receipts_stay_in_the_store_while_only_one_host_is_up(cooperative):
+    del cooperative.hosts["host-3"]
     cooperative.hosts["host-0"].is_down = cooperative.hosts["host-1"].is_down = True
     request_ids = await archive_requests(cooperative)
     cooperative.hosts["host-2"].is_down = True

@@ -2,19 +2,29 @@
 
 import asyncio
 import collections
-from collections.abc import Callable, Iterable, Mapping
+import logging
+import math
+import random
+from collections.abc import Callable, Collection, Mapping, Sequence
 from typing import TypeVar
 
-from shardex.accounting.archive_host import ArchiveHost
+from shardex.accounting.archive_host import ArchiveHost, WriteSegment
 from shardex.clock import get_monotonic_s
 from shardex.errors import NotFoundError, UnavailableError
 from shardex.transport.connection import Connection
 from shardex.transport.endpoint import Endpoint
 from shardex.transport.messages import NodeAddress, Request
 
+logger = logging.getLogger(__name__)
 ResponseT = TypeVar("ResponseT")
 
 CALL_TIMEOUT_S = 10.0
+MIN_COPY_COUNT = 2  # Before batches leave the store.
+TARGET_COPY_COUNT = 3  # A second disk may be lost before the first one's segments are copied.
+
+
+class SegmentLostError(UnavailableError):
+    """No host has the segment; only an operator's copy can bring it back."""
 
 
 class ArchiveClient:
@@ -36,43 +46,82 @@ class ArchiveClient:
     def list_host_ids(self) -> list[str]:
         return sorted({*self._local_hosts, *self._get_addresses()})
 
-    def sort_host_ids(self, host_ids: Iterable[str]) -> list[str]:
-        """Move the hosts whose last call failed to the end."""
-        return sorted(host_ids, key=lambda host_id: host_id in self._unreachable_since_s)
+    def is_reachable(self, host_id: str) -> bool:
+        """Return False if the last call to the host failed."""
+        return host_id not in self._unreachable_since_s
 
     def get_outage_s(self, host_id: str) -> float:
+        if host_id not in self.list_host_ids():
+            return math.inf
         now_s = get_monotonic_s()
         return now_s - self._unreachable_since_s.get(host_id, now_s)
 
-    async def call_host(self, host_id: str, request: Request[ResponseT]) -> ResponseT:
+    async def call_host(
+        self, host_id: str, request: Request[ResponseT], timeout_s: float = CALL_TIMEOUT_S
+    ) -> ResponseT:
         response: ResponseT
         try:
             if host_id in self._local_hosts:
                 response = await self._local_hosts[host_id].execute_request(request)
             else:
-                response = await self._call_remote_host(host_id, request)
+                response = await self._call_remote_host(host_id, request, timeout_s)
         except UnavailableError:
             self._unreachable_since_s.setdefault(host_id, get_monotonic_s())
             raise
         self._unreachable_since_s.pop(host_id, None)
         return response
 
-    async def call_any_host(self, host_ids: Iterable[str], request: Request[ResponseT]) -> ResponseT:
-        """Return the first response. A host that lacks the segment is no evidence that it does not exist."""
-        errors = []
-        for host_id in self.sort_host_ids(host_ids):
+    async def call_any_host(self, holder_ids: Collection[str], request: Request[ResponseT]) -> ResponseT:
+        """Return the first response of a segment's holders or, since a repair may have moved it, of another host.
+
+        Raise SegmentLostError only if every holder that is still registered answers that it lacks the segment.
+        """
+        host_ids, errors = self.list_host_ids(), []
+        host_ids = [each for each in host_ids if each in holder_ids or self.is_reachable(each)]
+        random.shuffle(host_ids)
+        for host_id in sorted(host_ids, key=lambda each: (each not in holder_ids, not self.is_reachable(each))):
             try:
                 return await self.call_host(host_id, request)
-            except (UnavailableError, NotFoundError) as error:
-                errors.append(f"node_id={host_id}: {error}")
-        raise UnavailableError(f"no holder of an archive segment answered: {'; '.join(errors)}")
+            except NotFoundError:
+                continue
+            except UnavailableError as error:
+                if host_id in holder_ids:
+                    errors.append(f"node_id={host_id}: {error}")
+        if errors:
+            raise UnavailableError(f"no holder of an archive segment answered: {'; '.join(errors)}")
+        raise SegmentLostError("every copy of an archive segment is lost")
 
-    async def _call_remote_host(self, host_id: str, request: Request[ResponseT]) -> ResponseT:
-        connection = await self._get_connection(host_id)
+    async def write_copies(self, name: str, content: bytes, host_ids: Sequence[str], copy_count: int) -> list[str]:
+        """Write a segment to `copy_count` random hosts of `host_ids`, if possible, and return those that have it."""
+        candidate_ids = sorted(random.sample(host_ids, len(host_ids)), key=self.is_reachable)
+        holder_ids: list[str] = []
+
+        async def write_copy() -> None:
+            while candidate_ids:
+                host_id = candidate_ids.pop()
+                try:
+                    await self.call_host(host_id, WriteSegment(name, content))
+                except UnavailableError as error:
+                    logger.warning("node_id=%s did not store segment=%s: %s", host_id, name, error)
+                else:
+                    holder_ids.append(host_id)
+                    return
+
+        await asyncio.gather(*(write_copy() for _ in range(copy_count)))
+        return holder_ids
+
+    async def _call_remote_host(self, host_id: str, request: Request[ResponseT], timeout_s: float) -> ResponseT:
         try:
-            return await connection.call(request, CALL_TIMEOUT_S)
+            async with asyncio.timeout(timeout_s):
+                connection = await self._get_connection(host_id)
+        except TimeoutError:
+            raise UnavailableError(f"node_id={host_id} accepted no connection within {timeout_s} s") from None
+        try:
+            return await connection.call(request, timeout_s)
         except UnavailableError:
-            connection.close()  # It may be half open, after the peer's power loss.
+            # The connection may be half open. A shorter timeout may only mean that a segment was ahead of this call.
+            if timeout_s >= CALL_TIMEOUT_S or self.get_outage_s(host_id) >= CALL_TIMEOUT_S:
+                connection.close()
             raise
 
     async def _get_connection(self, host_id: str) -> Connection:

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import os
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
@@ -34,6 +35,10 @@ class SearchSegment(Request[list[LoggedRequest]]):
     query: RequestQuery
 
 
+class GetDiskEpoch(Request[bytes]):
+    """Returns a value that changes whenever the host may have lost a file: on a restart, or on corruption."""
+
+
 class FindMissingSegments(Request[list[str]]):
     names: list[SegmentName]
     verified_name: SegmentName | None = None  # Hash this one in full first.
@@ -46,17 +51,20 @@ class DeleteSegments(Request[None]):
 
 
 class ArchiveHost:
-    """Its methods block. A corrupt file is deleted when it is found, and the archiver then restores it."""
+    """Its methods block. A corrupt file is deleted when it is found, and a repair then restores it."""
 
     def __init__(self, data_directory: Path) -> None:
         self._directory = data_directory / "archive"
+        self._disk_epoch = os.urandom(16)
 
     def register_handlers(self, endpoint: Endpoint) -> None:
         endpoint.on_request(SearchSegment, self._handle_call, Role.COORDINATOR, Role.GATEWAY)
-        for request_type in (WriteSegment, ReadSegment, FindMissingSegments, DeleteSegments):
+        for request_type in (WriteSegment, ReadSegment, GetDiskEpoch, FindMissingSegments, DeleteSegments):
             endpoint.on_request(request_type, self._handle_call, Role.COORDINATOR)
 
     async def execute_request(self, request: Request[Any]) -> Any:
+        if isinstance(request, GetDiskEpoch):
+            return self._disk_epoch
         try:
             return await asyncio.to_thread(self._dispatch_request, request)
         except OSError as error:
@@ -109,4 +117,5 @@ class ArchiveHost:
         except VerificationError as error:
             logger.error("deleting a corrupt segment: %s", error)
             path.unlink(missing_ok=True)
+            self._disk_epoch = os.urandom(16)
             raise NotFoundError(f"segment={name} was corrupt on this node") from None

@@ -1,17 +1,14 @@
-"""Moves settled batches from the store into segments, keeps two copies of each, and expires them."""
+"""Moves settled batches from the store into segments, and expires the segments."""
 
 import asyncio
 import contextlib
-import logging
-import random
 import time
-from collections.abc import Collection
 
 from msgspec.structs import replace
 
 from shardex.accounting import layout
-from shardex.accounting.archive_client import ArchiveClient
-from shardex.accounting.archive_host import DeleteSegments, FindMissingSegments, ReadSegment, WriteSegment
+from shardex.accounting.archive_client import MIN_COPY_COUNT, TARGET_COPY_COUNT, ArchiveClient
+from shardex.accounting.archive_host import DeleteSegments
 from shardex.accounting.history import read_page
 from shardex.accounting.log import HEADS_SELECTOR, decode_heads, iterate_logs
 from shardex.accounting.revisions import unstamp_entry
@@ -21,16 +18,12 @@ from shardex.ledger.encoding import encode_value
 from shardex.ledger.segment import build_segment, merge_spans
 from shardex.store.interface import Selector, Store
 
-logger = logging.getLogger(__name__)
-
-COPY_COUNT = 2
 # A segment is full at either limit.
 SEGMENT_SIZE_BYTES = 8 << 20
 SEGMENT_BATCH_COUNT = 1000
 CONCURRENT_SEGMENT_COUNT = 4  # One at a time, the archiver falls behind at 3,000 requests/s; see journal/scale.md.
 PAGE_SEGMENT_COUNT = 256
 PAGE_DURATION_S = 3600.0
-HOST_REPLACEMENT_TIMEOUT_S = 600.0  # A reboot should not trigger a copy of everything that the host holds.
 MAX_DELETE_COUNT = 1000
 
 
@@ -68,18 +61,6 @@ class Archiver:
                 revision = await self._commit_segment(segment, batches, state, revision)
         return revision is not None and is_full and bool(groups)
 
-    async def repair_segments(self) -> None:
-        """Restore the missing copies. Each call also hashes one segment per page and host, to find corruption."""
-        snapshot = await self._store.read(Selector(layout.ARCHIVE_KEY))
-        unreachable_ids: set[str] = set()
-        for page in layout.decode_entry(snapshot, layout.ARCHIVE_KEY, layout.ArchiveState).pages:
-            segments = await read_page(self._store, page)
-            missing_copies = await self._find_missing_copies(segments, unreachable_ids)
-            for segment in segments:
-                holder_ids = [each for each in segment.holder_ids if (segment.name, each) not in missing_copies]
-                if len(holder_ids) < COPY_COUNT:
-                    await self._repair_segment(page, segment, holder_ids)
-
     async def expire_segments(self) -> None:
         """Delete the catalog pages whose newest segment is older than the retention time, then their data."""
         snapshot = await self._store.read(Selector(layout.ARCHIVE_KEY))
@@ -106,25 +87,13 @@ class Archiver:
 
     async def _write_segment(self, batches: list[StoredBatch]) -> layout.Segment:
         name, span, content = await asyncio.to_thread(build_segment, batches)
-        segment = layout.Segment(name, span, await self._write_copies(name, content, ()))
-        if len(segment.holder_ids) < COPY_COUNT:
-            raise UnavailableError(f"receipts stay in the store: fewer than {COPY_COUNT} archive hosts are available")
-        return segment
-
-    async def _write_copies(self, name: str, content: bytes, holder_ids: Collection[str]) -> tuple[str, ...]:
-        """Write to random hosts until there are COPY_COUNT holders or no more hosts, and return all holders."""
-        holders = list(holder_ids)
-        candidate_ids = [host_id for host_id in self._archive.list_host_ids() if host_id not in holders]
-        random.shuffle(candidate_ids)
-        for host_id in self._archive.sort_host_ids(candidate_ids):
-            if len(holders) == COPY_COUNT:
-                break
-            try:
-                await self._archive.call_host(host_id, WriteSegment(name, content))
-                holders.append(host_id)
-            except UnavailableError as error:
-                logger.warning("node_id=%s did not store segment=%s: %s", host_id, name, error)
-        return tuple(holders)
+        host_ids = self._archive.list_host_ids()
+        reachable_count = sum(map(self._archive.is_reachable, host_ids))
+        copy_count = min(max(reachable_count, MIN_COPY_COUNT), TARGET_COPY_COUNT)
+        holder_ids = await self._archive.write_copies(name, content, host_ids, copy_count)
+        if len(holder_ids) < MIN_COPY_COUNT:
+            raise UnavailableError(f"receipts stay in the store: fewer than {MIN_COPY_COUNT} archive hosts accept them")
+        return layout.Segment(name, span, tuple(holder_ids))
 
     async def _commit_segment(
         self, segment: layout.Segment, batches: list[StoredBatch], state: layout.ArchiveState, state_revision: int
@@ -143,40 +112,3 @@ class Archiver:
         puts = {layout.ARCHIVE_KEY: encode_value(state), layout.get_page_key(page): encode_value(segments)}
         deletes = [layout.get_batch_key(stored.writer_id, stored.sequence) for stored in batches]
         return await self._store.transact({layout.ARCHIVE_KEY: state_revision}, puts, deletes)
-
-    async def _find_missing_copies(
-        self, segments: list[layout.Segment], unreachable_ids: set[str]
-    ) -> set[tuple[str, str]]:
-        """Return the (segment name, host ID) pairs that are lost. Add the hosts that fail to `unreachable_ids`."""
-        missing_copies: set[tuple[str, str]] = set()
-        for host_id in sorted({host_id for segment in segments for host_id in segment.holder_ids}):
-            names = [segment.name for segment in segments if host_id in segment.holder_ids]
-            if host_id not in unreachable_ids:
-                try:
-                    names = await self._archive.call_host(host_id, FindMissingSegments(names, random.choice(names)))
-                except UnavailableError:
-                    unreachable_ids.add(host_id)
-            if host_id not in unreachable_ids or self._archive.get_outage_s(host_id) >= HOST_REPLACEMENT_TIMEOUT_S:
-                missing_copies.update((name, host_id) for name in names)
-        return missing_copies
-
-    async def _repair_segment(self, page: layout.CatalogPage, segment: layout.Segment, holder_ids: list[str]) -> None:
-        try:
-            content = await self._archive.call_any_host(holder_ids or segment.holder_ids, ReadSegment(segment.name))
-        except UnavailableError as error:
-            logger.error("segment=%s cannot be repaired: %s", segment.name, error)
-            return
-        new_holder_ids = await self._write_copies(segment.name, content, holder_ids)
-        if len(new_holder_ids) < COPY_COUNT or set(new_holder_ids) == set(segment.holder_ids):
-            return
-        # Rewriting the archive key makes a concurrent append to this page fail instead of undoing the repair.
-        key = layout.get_page_key(page)
-        while key in (snapshot := await self._store.read(Selector(layout.ARCHIVE_KEY), Selector(key))).entries:
-            segments = [
-                replace(each, holder_ids=new_holder_ids) if each.name == segment.name else each
-                for each in layout.decode_entry(snapshot, key, list[layout.Segment])
-            ]
-            state_value, state_revision = snapshot.entries[layout.ARCHIVE_KEY]
-            puts = {layout.ARCHIVE_KEY: state_value, key: encode_value(segments)}
-            if await self._store.transact({layout.ARCHIVE_KEY: state_revision}, puts):
-                return

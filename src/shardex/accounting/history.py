@@ -1,11 +1,12 @@
 """Searching the committed requests, which are in the gateways' logs or in the archive."""
 
 import collections
+import logging
 from collections.abc import AsyncIterator
 from typing import NamedTuple
 
 from shardex.accounting import layout
-from shardex.accounting.archive_client import ArchiveClient
+from shardex.accounting.archive_client import ArchiveClient, SegmentLostError
 from shardex.accounting.archive_host import SearchSegment
 from shardex.accounting.log import HEADS_SELECTOR, get_last_sequences, iterate_log, iterate_logs, retry_on_truncation
 from shardex.accounting.revisions import unstamp_entry
@@ -14,6 +15,8 @@ from shardex.ledger.batch import get_job_check_id
 from shardex.ledger.request_id import ParsedRequestId, parse_request_id
 from shardex.ledger.segment import LoggedRequest, RequestQuery, select_requests
 from shardex.store.interface import Selector, Store
+
+logger = logging.getLogger(__name__)
 
 
 class VoidedRange(NamedTuple):
@@ -43,8 +46,14 @@ class History:
         state, requests = await retry_on_truncation(lambda: self._search_logs(query))
         for request in reversed(requests):
             yield request
-        async for request in self._iterate_archive(state, query):
-            yield request
+        async for segment in self._iterate_segments(state, query):
+            try:
+                requests = await self._search_segment(segment, query)
+            except SegmentLostError:
+                logger.error("the jobs of member_id=%s omit segment=%s, which is lost", query.member_id, segment.name)
+                continue
+            for request in reversed(requests):
+                yield request
 
     async def compute_refunds(self, voided: VoidedRange) -> dict[str, int]:
         """Return what each account paid for the voided jobs, except those already refunded as unverifiable."""
@@ -67,11 +76,12 @@ class History:
         archived_sequence = state.sequences.get(writer_id, 0)
         error: Exception = NotFoundError(f"request_id={request_id.text} is unknown, still running or expired")
         if request_id.sequence < archived_sequence:
-            try:
-                async for request in self._iterate_archive(state, query):
-                    return request
-            except UnavailableError as archive_error:
-                error = archive_error
+            async for segment in self._iterate_segments(state, query):
+                try:
+                    for request in await self._search_segment(segment, query):
+                        return request
+                except UnavailableError as archive_error:
+                    error = archive_error
         last_sequence = get_last_sequences(snapshot).get(writer_id, 0)
         async for stored in iterate_log(
             self._store, writer_id, max(request_id.sequence, archived_sequence), last_sequence
@@ -90,13 +100,14 @@ class History:
             requests += select_requests(stored, query)
         return state, requests
 
-    async def _iterate_archive(self, state: layout.ArchiveState, query: RequestQuery) -> AsyncIterator[LoggedRequest]:
+    async def _iterate_segments(self, state: layout.ArchiveState, query: RequestQuery) -> AsyncIterator[layout.Segment]:
         for page in reversed(state.pages):
             if not query.overlaps_span(page.span):
                 continue
             for segment in reversed(await read_page(self._store, page)):
                 # A segment that was added after `state` was read holds batches that the caller reads from the logs.
                 if segment.span.last_revision <= page.span.last_revision and query.overlaps_span(segment.span):
-                    requests = await self._archive.call_any_host(segment.holder_ids, SearchSegment(segment.name, query))
-                    for request in reversed(requests):
-                        yield request
+                    yield segment
+
+    async def _search_segment(self, segment: layout.Segment, query: RequestQuery) -> list[LoggedRequest]:
+        return await self._archive.call_any_host(segment.holder_ids, SearchSegment(segment.name, query))

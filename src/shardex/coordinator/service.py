@@ -57,7 +57,7 @@ async def run_coordinator(node: Node) -> None:
             leases.run(list(node.trust.revocations.values())),
             writer.run(),
             placement.run(),
-            run_settlement(node.store, registry, endpoint, node.node_id, node.data_directory, retention_s),
+            run_settlement(node.store, registry, endpoint, node.node_id, node.data_directory, retention_s, add_metric),
         )
     finally:
         replicas.close()
