@@ -169,8 +169,8 @@ def test_spare_members_follow_demand_and_then_stay():
     simulation = Simulation([4, 4, 4], 60).run_for(10)
     simulation.demand = {"model-2": 50_000.0}
     simulation.run_for(400)
-    assert min(len(simulation.list_holders("model-2", index)) for index in range(4)) >= 10
-    assert simulation.get_min_holder_count() == 2
+    assert min(len(simulation.list_holders("model-2", index)) for index in range(4)) >= 8
+    assert simulation.get_min_holder_count() == 3
     move_count = simulation.move_count
     assert simulation.run_for(400).move_count == move_count
 
@@ -179,7 +179,18 @@ def test_large_idle_model_does_not_keep_spare_members_from_a_small_busy_one():
     simulation = Simulation([4, 4], 28)
     simulation.block_costs["model-0"] = (COST._replace(work=1e9),) * 4
     simulation.demand = {"model-1": 2000.0}
-    assert [len(simulation.run_for(300).list_holders(name, 0)) for name in ("model-0", "model-1")] == [2, 5]
+    assert [len(simulation.run_for(300).list_holders(name, 0)) for name in ("model-0", "model-1")] == [3, 4]
+
+
+@pytest.mark.parametrize(("member_count", "expected_holder_count"), [(35, 2), (36, 3)])
+def test_third_holder_comes_before_demand_once_every_block_can_have_one(member_count, expected_holder_count):
+    simulation = Simulation([4, 4, 4], 0)
+    simulation.demand = {"model-2": 50_000.0}
+    simulation.add_members(35)
+    simulation.run_for(100).add_members(member_count - 35)
+    move_count = simulation.run_for(300).move_count
+    assert simulation.get_min_holder_count() == expected_holder_count
+    assert simulation.run_for(300).move_count == move_count
 
 
 def test_noisy_demand_moves_nobody():

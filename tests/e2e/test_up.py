@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import signal
 import stat
 import subprocess
@@ -40,7 +41,7 @@ async def test_resumes_with_the_same_identities_ports_caches_and_credit(tmp_path
         async with create_client(first.description) as client:
             completion = await client.post_json("/v1/completions", BODY)
         cache_inodes = get_cache_inodes()
-    assert first.process.returncode == 0
+    assert first.process.returncode == 0 and not first.cluster_path.exists()
     assert not any(is_running(node.pid) for node in first.description.nodes)
     with run_up_command(tmp_path) as second:
         assert [node.id for node in second.description.nodes] == [node.id for node in first.description.nodes]
@@ -55,22 +56,25 @@ async def test_resumes_with_the_same_identities_ports_caches_and_credit(tmp_path
             await wait_until(has_credit)
             assert (await client.post_json("/v1/completions", BODY))["choices"] == completion["choices"]
         assert "in use by process" in run_shardex("up", "--data-dir", tmp_path, expected_status=1)
-        assert second.cluster_path.exists()
-    secret_paths = [second.cluster_path, *tmp_path.rglob("*.key"), *tmp_path.rglob("certificate.pem")]
+        assert stat.S_IMODE(second.cluster_path.stat().st_mode) == 0o600
+    secret_paths = [*tmp_path.rglob("*.key"), *tmp_path.rglob("certificate.pem")]
     assert {stat.S_IMODE(path.stat().st_mode) for path in secret_paths} == {0o600}
     logs = "".join(path.read_text() for path in tmp_path.glob("nodes/*/node.log"))
     assert all(json.loads(line)["level"] in ("info", "warning") for line in logs.splitlines())
     assert first.description.admin_key not in logs and "shardex1-" not in logs
 
 
-@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGKILL])
-async def test_node_restarted_by_its_command_serves_and_ends_with_the_launcher(tmp_path, signal_number):
+@pytest.mark.parametrize(("signal_number", "is_disk_lost"), [(signal.SIGINT, False), (signal.SIGKILL, True)])
+async def test_node_restarted_by_its_command_serves_and_ends_with_the_launcher(tmp_path, signal_number, is_disk_lost):
     with run_up_command(tmp_path, "--members", "4") as cluster:
         nodes = cluster.description.nodes
         killed_nodes = [next(node for node in nodes if node.role == role) for role in (Role.COORDINATOR, Role.MEMBER)]
         for node in killed_nodes:
             os.kill(node.pid, signal.SIGKILL)
         await wait_until(lambda: not any(psutil.pid_exists(node.pid) for node in killed_nodes))
+        if is_disk_lost:
+            for node in killed_nodes:
+                shutil.rmtree(node.data_dir)
         restarted = [subprocess.Popen(node.command) for node in killed_nodes]
         async with create_client(cluster.description) as client:
 
@@ -87,13 +91,15 @@ async def test_node_restarted_by_its_command_serves_and_ends_with_the_launcher(t
         await wait_until(lambda: all(process.poll() is not None for process in restarted))
 
 
-def test_resumes_without_a_revoked_model(tmp_path):
+def test_resumes_without_a_revoked_model_and_with_a_deleted_member_directory(tmp_path):
     with run_up_command(tmp_path, "--standin-count", "2", "--members", "9") as cluster:
         revoke = ("revoke", "--cluster", cluster.cluster_path, "--manifest")
         assert "--force" in run_shardex(*revoke, "0" * 64, expected_status=1)
         run_shardex(*revoke, cluster.description.models[1].manifest_id)
-    with run_up_command(tmp_path) as cluster:
-        assert [model.name for model in cluster.description.models] == ["standin-0"]
+    shutil.rmtree(tmp_path / "nodes" / "member-0")
+    with run_up_command(tmp_path) as resumed:
+        assert [model.name for model in resumed.description.models] == ["standin-0"]
+        assert [node.id for node in resumed.description.nodes] == [node.id for node in cluster.description.nodes]
 
 
 @pytest.mark.parametrize(

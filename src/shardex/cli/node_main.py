@@ -17,6 +17,7 @@ from typing import TYPE_CHECKING, Any
 
 import uvloop
 
+from shardex.cluster.identities import restore_identity
 from shardex.errors import ShardexError
 from shardex.node.config import NodeConfig, load_config
 from shardex.node.directory import NodeDirectory, hold_lock
@@ -29,7 +30,6 @@ if TYPE_CHECKING:
     from shardex.node.runtime import Node
 
 ORPHAN_STOP_TIMEOUT_S = 5.0
-MEMBER_NICENESS = 5
 GATEWAY_GC_THRESHOLD = 50_000  # At the default of 700, collections rescan open requests; see journal/http-layer.md.
 _THREAD_COUNT_VARIABLES = ("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_THREADS", "VECLIB_MAXIMUM_THREADS")
 
@@ -37,6 +37,8 @@ _THREAD_COUNT_VARIABLES = ("OPENBLAS_NUM_THREADS", "OMP_NUM_THREADS", "MKL_NUM_T
 def set_thread_count(thread_count: int) -> None:
     """BLAS reads these variables when NumPy is first imported."""
     os.environ.update(dict.fromkeys(_THREAD_COUNT_VARIABLES, str(thread_count)))
+    # Idle threads then spin for 2**20 cycles after a step, instead of for tens of milliseconds.
+    os.environ.setdefault("OPENBLAS_THREAD_TIMEOUT", "20")
 
 
 def run_node(
@@ -45,8 +47,9 @@ def run_node(
     """Call this before NumPy is imported."""
     # A replica runs `max_cores` threads of its own.
     set_thread_count(config.max_cores if config.role == Role.MEMBER else 1)
-    if config.role == Role.MEMBER:
-        _lower_priority()
+    if config.role == Role.MEMBER and sys.platform == "linux":
+        # A member that wakes up then preempts neither the volunteer's programs nor another member's batch.
+        os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
     node_id = NodeDirectory(data_directory).load_or_create_identity().node_id
     configure_logging(config.log_level, config.role, node_id, log_path)
     run_role = _import_role(config, data_directory, observer)
@@ -62,13 +65,6 @@ def run_node(
     if config.role == Role.GATEWAY:
         gc.set_threshold(GATEWAY_GC_THRESHOLD)
     run_until_signal(serve())
-
-
-def _lower_priority() -> None:
-    """Yield to the volunteer's own programs and, in a local co-op, to the gateways that every request needs."""
-    os.nice(MEMBER_NICENESS)
-    if sys.platform == "linux":
-        os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))  # Waking up then preempts nobody.
 
 
 def run_until_signal(coroutine: Coroutine[Any, Any, object]) -> None:
@@ -145,7 +141,7 @@ def main(argument_list: list[str]) -> None:
     arguments = parser.parse_args(argument_list)
     threading.Thread(target=_stop_with_launcher, args=[arguments.launcher_lock], daemon=True).start()
     directory = NodeDirectory(arguments.data_directory)
-    directory.create()
+    restore_identity(arguments.launcher_lock.parent, directory.path)
     try:
         if arguments.store_config_dir:
             _run_store_node(arguments.store_config_dir, directory.path, directory.log_path)

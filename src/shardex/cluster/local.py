@@ -182,6 +182,7 @@ async def start_local_cluster(options: LocalClusterOptions) -> AsyncIterator[Loc
     async with contextlib.AsyncExitStack() as resources:
         group = await resources.enter_async_context(open_node_group(options.data_directory))
         cluster_path.unlink(missing_ok=True)  # Its presence means that this run is ready.
+        resources.callback(cluster_path.unlink, missing_ok=True)
         ports = PortAllocator()
         operator, services = provision_services(group, options, ports, start_store(group, options, ports))
         model_directories = await _prepare_model_directories(options)

@@ -21,6 +21,7 @@ import psutil
 
 from shardex.clock import get_monotonic_s
 from shardex.cluster.description import NodeDescription
+from shardex.cluster.identities import get_identities_directory, restore_identity, save_identity
 from shardex.errors import ShardexError, UnavailableError
 from shardex.node.config import load_config
 from shardex.node.directory import NodeDirectory, get_lock_holder_pid, hold_lock
@@ -99,11 +100,17 @@ class NodeGroup:
         """Return the directories of `role`, from this run and earlier ones."""
         return list(self._nodes_directory.glob(f"{role}-*"))
 
+    def restore_identities(self) -> None:
+        """Give each node of an earlier run its keys and configuration, if it has lost them."""
+        for saved_directory in get_identities_directory(self.lock_path.parent).glob("*"):
+            restore_identity(self.lock_path.parent, self._nodes_directory / saved_directory.name)
+
     def start_node(
         self, node_id: str, role: Role, directory: Path, behavior: str = "", arguments: Iterable[str] = ()
     ) -> NodeDescription:
         command = [*_NODE_COMMAND, str(directory), "--launcher-lock", str(self.lock_path), *arguments]
         node = NodeDescription(node_id, role, 0, str(directory), command, behavior or None)
+        save_identity(self.lock_path.parent, directory)
         self.spawn_process(node)
         self.nodes.append(node)
         return node
@@ -111,7 +118,7 @@ class NodeGroup:
     def spawn_process(self, node: NodeDescription) -> None:
         """Start the node and update its `pid`. Its own process group keeps Ctrl-C from reaching it directly."""
         directory = NodeDirectory(Path(node.data_dir))
-        directory.create()
+        restore_identity(self.lock_path.parent, directory.path)
         # The fork server has already fixed the BLAS thread count at 1.
         if node.role == Role.MEMBER and load_config(directory.path).max_cores == 1:
             node.pid = self._fork_member(node.command[len(_NODE_COMMAND) :])
@@ -196,6 +203,7 @@ async def open_node_group(data_directory: Path) -> AsyncIterator[NodeGroup]:
     NodeDirectory(data_directory).create()
     with contextlib.closing(NodeGroup(data_directory)) as group, hold_lock(group.lock_path):
         await group.stop_all_nodes()  # Those of a launcher that was killed may still be stopping, or paused.
+        group.restore_identities()
         reaper = start_task(run_periodically(group.reap_processes, _REAP_INTERVAL_S))
         try:
             yield group

@@ -5,8 +5,8 @@ import collections
 from shardex.coordinator.placement.model import MIN_HOLDER_COUNT, Member, ModelLoad
 
 # Members per hosted block. The gap between the two keeps a chain from being added and dropped in turn,
-# and the margin over MIN_HOLDER_COUNT leaves members that can follow demand.
-ADD_CHAIN_RATIO = 3.0
+# and the margin over PREFERRED_HOLDER_COUNT leaves members that can follow demand.
+ADD_CHAIN_RATIO = 4.0
 DROP_CHAIN_RATIO = 1.5
 
 

@@ -4,7 +4,15 @@ import heapq
 import math
 
 from shardex.coordinator.placement.chains import plan_chains
-from shardex.coordinator.placement.model import BASE_LOAD, MIN_HOLDER_COUNT, BlockCost, Member, ModelLoad, Slot
+from shardex.coordinator.placement.model import (
+    BASE_LOAD,
+    MIN_HOLDER_COUNT,
+    PREFERRED_HOLDER_COUNT,
+    BlockCost,
+    Member,
+    ModelLoad,
+    Slot,
+)
 from shardex.registry.records import BlockId
 
 # A member follows demand only if the pressure that it leaves behind is this many times lower than the one it eases.
@@ -25,6 +33,9 @@ def create_slots(models: list[ModelLoad], cells: list[int], members: list[Member
                     block = BlockId(model.manifest_id, block_index)
                     load = BASE_LOAD + model.demand * cost.work / len(hosting_cells)
                     slots[cell, block] = Slot(cell, block, cost, load, len(slots))
+    if len(members) >= PREFERRED_HOLDER_COUNT * len(slots):
+        for new_slot in slots.values():
+            new_slot.required_holder_count = PREFERRED_HOLDER_COUNT
     for member in members:
         slot = slots.get((member.record.cell, member.record.block))
         if slot and member.can_hold(slot.cost):
@@ -56,13 +67,14 @@ def assign_free_members(slots: list[Slot], members: list[Member]) -> None:
 
 def repair_coverage(slots: list[Slot]) -> None:
     """Move spare members to the slots that have too few holders."""
-    receivers = [slot for coverage in range(MIN_HOLDER_COUNT) for slot in slots if slot.coverage <= coverage]
-    unmet_costs: set[BlockCost] = set()  # No spare member can hold these.
+    missing_holders = [(count, slot) for slot in slots for count in range(slot.coverage, slot.required_holder_count)]
+    unmet_needs: set[tuple[BlockCost, int]] = set()  # No spare member can meet these.
     move_count = 0
-    for slot in receivers:
-        if slot.cost not in unmet_costs:
-            if not _move_spare_member(slots, slot, MIN_HOLDER_COUNT):
-                unmet_costs.add(slot.cost)
+    for holder_count, slot in sorted(missing_holders, key=lambda missing: missing[0]):
+        kept_count = max(holder_count + 1, MIN_HOLDER_COUNT)
+        if (slot.cost, kept_count) not in unmet_needs:
+            if not _move_spare_member(slots, slot, kept_count):
+                unmet_needs.add((slot.cost, kept_count))
             elif (move_count := move_count + 1) >= MAX_REPAIR_COUNT_PER_ROUND:
                 return
     _cover_unservable_models(slots)
@@ -92,7 +104,8 @@ def follow_demand(slots: list[Slot], member_count: int) -> None:
     receivers = heapq.nlargest(math.ceil(MAX_MOVED_SHARE_PER_ROUND * member_count), slots, key=Slot.compute_pressure)
     for _ in range(len(receivers)):
         receiver = max(receivers, key=Slot.compute_pressure)
-        if not _move_spare_member(slots, receiver, MIN_HOLDER_COUNT, receiver.compute_pressure() / MIN_PRESSURE_RATIO):
+        max_pressure = receiver.compute_pressure() / MIN_PRESSURE_RATIO
+        if not _move_spare_member(slots, receiver, receiver.required_holder_count, max_pressure):
             return
 
 

@@ -11,6 +11,8 @@ from shardex.node.config import WEIGHT_SHARE_OF_MEMORY
 from shardex.registry.records import BlockId, MemberRecord
 
 MIN_HOLDER_COUNT = 2
+# Where members suffice, this comes before demand. Losing a tenth of them takes 1 in 100 blocks that have two holders.
+PREFERRED_HOLDER_COUNT = 3
 # A member states its own core count, so a false one must not be able to keep other holders away.
 MAX_CREDITED_CORE_COUNT = 4
 # The fixed cost of handling a token, as a number of multiply-adds.
@@ -88,14 +90,15 @@ class Slot:
     cost: BlockCost
     load: float
     order: int  # Breaks ties, so that one chain is completed before the next is begun.
+    required_holder_count: int = MIN_HOLDER_COUNT
     holders: list[Member] = dataclasses.field(default_factory=list)
 
     @property
     def coverage(self) -> int:
-        """The number of holders, up to MIN_HOLDER_COUNT. A brief absence counts only while another is online."""
+        """The number of holders, up to those required. A brief absence counts only while another is online."""
         if not any(holder.record.is_online for holder in self.holders):
             return 0
-        return min(len(self.holders), MIN_HOLDER_COUNT)
+        return min(len(self.holders), self.required_holder_count)
 
     def compute_pressure(self, added_core_count: int = 0) -> float:
         """Return the load per core if the slot gained `added_core_count` cores, which may be negative."""
@@ -104,7 +107,7 @@ class Slot:
     def compute_priority(self) -> tuple[int, float, int]:
         """The slot with the least priority value receives the next member."""
         coverage = self.coverage
-        return coverage, -self.compute_pressure() if coverage == MIN_HOLDER_COUNT else 0.0, self.order
+        return coverage, -self.compute_pressure() if coverage >= MIN_HOLDER_COUNT else 0.0, self.order
 
     def add_holder(self, member: Member) -> None:
         member.set_blocks(self.cell, self.block)
