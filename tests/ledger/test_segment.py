@@ -59,7 +59,7 @@ def test_request_id_may_have_a_prefix():
     assert parse_request_id(f"chatcmpl-{request_id}") == (request_id, WRITER_ID, 7, 1500)
 
 
-@pytest.mark.parametrize("request_id", ["", "cmpl-1", "../" * 18, RECORDS[0].request_id + "\n", "f" * 10_000])
+@pytest.mark.parametrize("request_id", ["", "cmpl-1", "../" * 18, "0" * 54 + "\n", "f" * 10_000])
 def test_malformed_request_id_is_not_found(request_id):
     with pytest.raises(NotFoundError):
         parse_request_id(request_id)
