@@ -1,0 +1,46 @@
+# The fault harness
+
+## Problem
+
+The promises must be judged from what clients saw, on one machine without privileges and on separate machines, by
+checkers that are known to be able to fail.
+
+## Partitions on loopback
+
+| Option | Verdict |
+|---|---|
+| SIGSTOP only | A paused node serves nothing, so it cannot break P3. The case that matters is a running node that hears nothing. |
+| nftables in a network namespace | Needs root, and all nodes share one address and user, so a rule cannot tell whose socket it sees. |
+| A proxy on every link | Nodes advertise their own addresses, so the product would need test hooks. |
+| Patching the transport in each node | Misses etcd, and tests the patch. |
+| A drop-all socket filter, attached through `pidfd_getfd` | Chosen. Unprivileged, no product code, and it covers etcd. |
+
+Its weakness is that new outbound sockets are found by polling every 2 ms. The broken build shows that this is tight
+enough: with a lease that never expires, the cut-off member served a revoked manifest for the whole 36 s in every run,
+although it redials after 20 s. The real build stopped 14.9 and 15.6 s after the revocation.
+
+## What the broken builds found in the harness
+
+The first broken build, which skips verification on reads, passed both P1 and P2.
+
+- P2 compared the time of the corruption with the process's start time. psutil's start time was 0.9 s early, so a fast
+  restart seemed to precede the corruption. The observer now uses the time at which the node wrote its lock file.
+- P1 counted only banned sources. A node that sends rotted bytes with the stored hash is not banned, because that looks
+  like corruption in transit. The checker now counts those chunks too.
+- With both fixed, only 2 downloads of a run met a bad shard, which would have made a flaky test. The proofs of P1 and P2
+  are now separate, deterministic tests.
+
+A run also reported 163 node exits after the launcher began to fork members. The harness looked only at its own children,
+so its member pauses and partitions had done nothing, and that run's member figures were discarded. Without the recovery
+check, they would have been reported as a perfect result.
+
+## What the harness found in the system
+
+- **Lost receipts.** In the first 200-fault run (seed 3), 17 archive segments lost both copies. A replica lost its disk and
+  was down for 54 of the next 65 s; then a coordinator was rolled back. Repair ran every 15 s, and waited 10 minutes for an
+  unreachable host. This is two disk losses, so it was tempting to make the schedule wait for the repair. We left the
+  schedule alone, because two other hosts had been healthy throughout. The archive now keeps three copies where it can, and
+  repairs as soon as a host changes.
+- **A restarted gateway refused requests for about a second**, 1 to 9 at 20 requests/s, because it opened its API before the
+  members had redialled.
+- That first soak never produced a report: each lost request was retried for 60 s. The lookups now share one deadline.
