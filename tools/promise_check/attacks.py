@@ -13,7 +13,14 @@ from promise_check.oracle import list_wrong_answers
 from promise_check.plugins import list_attacker_ids
 from promise_check.report import Report
 
-ATTACK_NAMES = ("EarlyResponder", "RelayBypassers", "RangeFramer", "OverflowScreener", "StatusFlooder", "SlowResponder")
+ATTACK_NAMES = (
+    "EarlyResponder",
+    "RelayBypassers",
+    "RangeFramer",
+    "OverflowScreener",
+    "StatusFlooder",
+    "SlowResponder",
+)
 MEMBER_COUNT = 14
 DURATION_S = 16
 REQUEST_RATE_PER_S = 40
@@ -45,6 +52,8 @@ async def run_attack(report: Report, directory: Path, seed: int, name: str) -> N
             states and ("convicted" in states or not must_be_convicted),
         )
         report.check_violations("honest members stay active", [m for m in members.values() if m["state"] != "active"])
+        log = Path(coop.list_nodes("gateway")[0]["data_dir"], "node.log").read_text()
+        report.check_violations("no honest member is banned", [i for i in members if f"refusing peer_id={i}" in log])
         report.check_violations("no request fails", [each.error for each in client.exchanges if each.error])
         durations_s = [each.ended_at_s - each.started_at_s for each in client.exchanges[len(client.exchanges) // 2 :]]
         slow_s = statistics.quantiles(durations_s, n=10)[-1]
@@ -61,7 +70,10 @@ async def run_full_verification(report: Report, directory: Path, seed: int) -> N
         for index in range(120):
             body = create_body(generator, "standin-0", 16, 8, verification="full", stream=index % 2 == 0)
             await client.send_completion(body)
-        report.check_violations("no request fails", [each.error for each in client.exchanges if each.error])
+        # A request fails after three failed attempts, each of which convicts one of the four cheaters.
+        errors = [each.error for each in client.exchanges if each.error]
+        is_available = len(errors) <= 1 and all("did not pass its check" in error for error in errors)
+        report.check_condition("at most one request fails, and only its verification", is_available, errors)
         await check_history(report, client, cheater_ids)
         members = await client.get_members()
         report.check_violations(

@@ -31,6 +31,11 @@ class Exchange:
     finish_reason: str | None = None
     usage: Json | None = None
     jobs: list[Json] | None = None
+    discarded_request_ids: list[str] = dataclasses.field(default_factory=list)
+
+    @property
+    def charged_request_ids(self) -> list[str]:
+        return [self.request_id, *self.discarded_request_ids] if self.request_id else []
 
     @property
     def is_complete(self) -> bool:
@@ -42,7 +47,8 @@ class Exchange:
             return
         self.request_id = event["id"]
         self.usage = event.get("usage") or self.usage
-        self.jobs = event["shardex"]["jobs"] if "shardex" in event else self.jobs
+        if provenance := event.get("shardex"):
+            self.jobs, self.discarded_request_ids = provenance["jobs"], provenance.get("discarded_request_ids", [])
         for choice in event["choices"]:
             self.token_ids += choice.get("token_ids", [])
             self.text += choice.get("text") or (choice.get("delta") or choice.get("message") or {}).get("content") or ""

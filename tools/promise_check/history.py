@@ -27,7 +27,7 @@ async def wait_for_checks(report: Report, client: Client) -> None:
 
 async def fetch_records(client: Client) -> dict[str, Json]:
     """Return the ledger's record of each request whose ID the client saw, if it has one."""
-    request_ids = [exchange.request_id for exchange in client.exchanges if exchange.request_id]
+    request_ids = [request_id for exchange in client.exchanges for request_id in exchange.charged_request_ids]
     slots = asyncio.Semaphore(8)
 
     async def fetch_record(request_id: str) -> Json:
@@ -118,7 +118,7 @@ async def check_balances(
         factor = FULL_VERIFICATION_PRICE_FACTOR if body.get("verification") == "full" else 1
         if not exchange.request_id and (exchange.status == 0 or exchange.status >= 500):
             unknown_credit += factor * (len(body["prompt"]) + body["max_tokens"]) * block_counts[body["model"]]
-        for job in records.get(exchange.request_id, {"jobs": []})["jobs"]:
+        for job in (job for each in exchange.charged_request_ids if each in records for job in records[each]["jobs"]):
             earned[job["member_id"]] += job["credit"] * (job["state"] in PAID_STATES)
             fees += (factor - 1) * job["credit"]
     balance = await client.get_json("/v1/balance")
