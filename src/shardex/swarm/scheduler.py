@@ -13,6 +13,7 @@ from shardex.swarm.messages import MAX_CANDIDATE_COUNT
 from shardex.swarm.transfer import Link, Transfer
 
 STARVATION_TIMEOUT_S = 1.25  # Longer than the time between a peer's updates.
+REPEAT_DOUBLING_TIME_S = 0.4
 RANDOM_PEER_PROBABILITY = 0.2
 
 
@@ -31,6 +32,9 @@ def select_offer(
     chunk_index = next(iterate_indices(rarest_mask, transfer.start_index))
     links = [link for link, mask in offerable_masks.items() if mask >> chunk_index & 1]
     link = random.choice(links) if is_origin else _select_link(links)
+    if transfer.seen_mask >> chunk_index & 1:
+        link.has_repeat_allowance = False
+        link.repeat_count += 1
     candidates = itertools.chain(
         iterate_indices(offerable_masks[link] & rarest_mask, chunk_index),
         iterate_indices(offerable_masks[link] & ~rarest_mask, chunk_index),
@@ -46,10 +50,14 @@ def _select_link(links: list[Link]) -> Link:
 
 
 def _withhold_seen_chunks(offerable_masks: dict[Link, int], seen_mask: int, now_s: float) -> None:
-    """Leave chunks that are already in the swarm to the members, except for peers that no member supplies."""
+    """Leave chunks that are already in the swarm to the members, except for peers that no member supplies.
+
+    Such a peer's allowance grows exponentially, so a short gap in its supply costs the origin only a few chunks.
+    """
     has_unseen_chunks = any(mask & ~seen_mask for mask in offerable_masks.values())
     for link in offerable_masks:
-        if not has_unseen_chunks and now_s - link.supplied_at_s > STARVATION_TIMEOUT_S:
-            link.is_starved = True
-        if not link.is_starved:
+        doubling_count = (now_s - link.supplied_at_s - STARVATION_TIMEOUT_S) / REPEAT_DOUBLING_TIME_S
+        if not has_unseen_chunks and doubling_count > 0:
+            link.has_repeat_allowance = link.repeat_count < 2 ** min(int(doubling_count), 32)
+        if not link.has_repeat_allowance:
             offerable_masks[link] &= ~seen_mask

@@ -118,7 +118,8 @@ class Link:
         self.offered_mask = 0  # The first candidate of each unanswered offer.
         self.upload_count = 0  # Chunks offered and not yet written.
         self.supplied_at_s = self.active_at_s  # When the peer last reported a chunk from another source.
-        self.is_starved = False
+        self.has_repeat_allowance = False  # For an origin: the peer may be offered one seen chunk.
+        self.repeat_count = 0  # Seen chunks offered since `supplied_at_s`.
 
         # Downloading.
         self.received_offers: collections.deque[Offer] = collections.deque()
@@ -163,4 +164,4 @@ class Link:
             self.transfer.chunk_map.check_index(chunk_index)
             self.peer_mask ^= 1 << chunk_index
         if toggles and toggles != (accepted_index,):
-            self.supplied_at_s = get_monotonic_s()
+            self.supplied_at_s, self.repeat_count = get_monotonic_s(), 0
