@@ -61,3 +61,15 @@ survived the first fault schedule, because a stale checkpoint heals itself unles
 archived; a fault that pauses a process just before its write exposes it. The lane mutant survived once lanes had made
 conflicts rare, so the schedule now has gateways race for an account's last credit. The simulation also hung once, which
 was a real bug: `asyncio.wait_for` in Python 3.11 swallows a cancellation that arrives together with the result.
+
+## Wrong guess: two copies and a periodic repair are enough
+
+The first archive kept two copies, repaired every 15 s, and waited 10 minutes for an unreachable holder. My tests lost
+one disk at a time and waited for the repair. Two independent fault runs, with only one node down at a time, lost
+segments for good: a node came back empty and looked healthy, and 3 to 65 s later another lost its disk. Between 261 and
+549 acknowledged requests no longer resolved. Balances were unaffected, but one lost segment also blocked every refund of
+a conviction, because "all holders lack it" was treated like "a holder is unreachable".
+
+Now there are three copies where there are three hosts, the leader polls each host twice a second and repairs as soon as
+one restarts or fails, an unreachable host never counts toward the minimum of two, and refunds skip a lost segment. The
+price is half as much disk and archive traffic again.

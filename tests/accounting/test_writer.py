@@ -7,7 +7,15 @@ import pytest
 from shardex.accounting import layout
 from shardex.accounting.adoption import ADOPTION_TIMEOUT_S, FOREIGN_ADOPTION_TIMEOUT_S, MAX_ADOPTED_CHECK_COUNT
 from shardex.accounting.operations import grant_credit, lift_supervision
-from shardex.errors import FencedError, InsufficientCreditError, InvalidInputError, NotFoundError, UnavailableError
+from shardex.accounting.reader import MAX_WAITING_LOOKUP_COUNT
+from shardex.errors import (
+    FencedError,
+    InsufficientCreditError,
+    InvalidInputError,
+    NotFoundError,
+    OverloadedError,
+    UnavailableError,
+)
 from shardex.ledger.accounts import SETTLEMENT_JOB_COUNT
 from shardex.ledger.records import TREASURY_ACCOUNT_ID, Disposition, Outcome, RequestRecord
 from shardex.tasks import retry_until_available
@@ -40,6 +48,26 @@ async def test_commit_is_visible_at_once_without_a_settler(cooperative):
     assert (await cooperative.reader.list_members())["first"].pending_credit == 0
     with pytest.raises(NotFoundError):
         await cooperative.reader.get_request(gateway.writer.create_request_id())
+
+
+@simulate
+async def test_request_is_found_however_many_batches_it_lasts(cooperative):
+    gateway = await cooperative.start_gateway("gateway")
+    request_ids = [gateway.writer.create_request_id() for _ in range(50)]
+    for request_id in request_ids:
+        await gateway.writer.commit(RequestRecord(request_id, TREASURY_ACCOUNT_ID, 0.0, [create_job("member")]), None)
+    for request_id in request_ids:
+        assert await cooperative.get_job_states(request_id) == ["pending"]
+
+
+@simulate
+async def test_lookup_flood_is_refused_beyond_its_limit(cooperative):
+    gateway = await cooperative.start_gateway("gateway")
+    request_id = await gateway.commit_request([create_job("member")], TREASURY_ACCOUNT_ID)
+    lookups = [cooperative.get_job_states(request_id) for _ in range(MAX_WAITING_LOOKUP_COUNT + 5)]
+    results = await asyncio.gather(*lookups, return_exceptions=True)
+    assert sum(isinstance(result, OverloadedError) for result in results) == 5
+    assert results.count(["pending"]) == MAX_WAITING_LOOKUP_COUNT
 
 
 @simulate

@@ -88,8 +88,9 @@ async def test_archived_request_survives_its_gateway_and_one_disk(start_cluster)
     async with ApiClient(description.api_urls, description.admin_key) as client:
 
         async def is_adopted_and_archived():
-            batches = await cluster.registry.store.read(Selector(layout.BATCH_PREFIX, is_prefix=True))
-            return not batches.entries and (await client.get_json("/v1/ledger"))["totals"]["allowances"] == 0
+            if (await client.get_json("/v1/ledger"))["totals"]["allowances"]:
+                return False  # The adoption writes the last batch, so it must precede the read below.
+            return not (await cluster.registry.store.read(Selector(layout.BATCH_PREFIX, is_prefix=True))).entries
 
         await wait_until(is_adopted_and_archived)
         directory = Path(cluster.list_nodes(Role.REPLICA)[0].data_dir) / "archive"

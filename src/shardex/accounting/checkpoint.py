@@ -1,6 +1,9 @@
 """The books in the store: a summary, and partitions of accounts and members."""
 
 import collections
+from collections.abc import Iterable
+
+import msgspec
 
 from shardex.accounting import layout
 from shardex.ledger.accounts import Account, Member
@@ -16,7 +19,6 @@ CHECKPOINT_SELECTORS = (
 
 
 def decode_books(snapshot: Snapshot) -> Books:
-    """Return the books, restricted to the partitions in `snapshot`."""
     books = Books()
     summary = layout.decode_entry(snapshot, layout.SUMMARY_KEY, layout.Summary)
     books.revision, books.sequences, books.check_counts = summary.revision, summary.sequences, summary.check_counts
@@ -25,6 +27,16 @@ def decode_books(snapshot: Snapshot) -> Books:
     for members in layout.decode_entries(snapshot, layout.MEMBERS_PREFIX, dict[str, Member]).values():
         books.members.update(members)
     return books
+
+
+def decode_members(snapshot: Snapshot, member_ids: Iterable[str]) -> dict[str, Member]:
+    """Decode only `member_ids`, whose partitions must be in `snapshot`."""
+    members = {}
+    for member_id in member_ids:
+        key = layout.get_partition_key(layout.MEMBERS_PREFIX, member_id)
+        encoded = layout.decode_entry(snapshot, key, dict[str, msgspec.Raw]).get(member_id)
+        members[member_id] = Member() if encoded is None else msgspec.msgpack.decode(encoded, type=Member)
+    return members
 
 
 def encode_books(books: Books, settler_id: str, conviction_count: int) -> dict[str, bytes]:

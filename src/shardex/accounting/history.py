@@ -18,6 +18,8 @@ from shardex.store.interface import Selector, Store
 
 logger = logging.getLogger(__name__)
 
+NEARBY_BATCH_COUNT = 6  # Read first: a short request ends within this many batches of its start.
+
 
 class VoidedRange(NamedTuple):
     """The revisions of the jobs that were pending when a member was convicted."""
@@ -83,11 +85,12 @@ class History:
                 except UnavailableError as archive_error:
                     error = archive_error
         last_sequence = get_last_sequences(snapshot).get(writer_id, 0)
-        async for stored in iterate_log(
-            self._store, writer_id, max(request_id.sequence, archived_sequence), last_sequence
-        ):
-            for request in select_requests(stored, query):
-                return request
+        after_sequence = max(request_id.sequence, archived_sequence)
+        nearby_sequence = min(after_sequence + NEARBY_BATCH_COUNT, last_sequence)
+        for sequences in ((after_sequence, nearby_sequence), (after_sequence + NEARBY_BATCH_COUNT, last_sequence)):
+            async for stored in iterate_log(self._store, writer_id, *sequences):
+                for request in select_requests(stored, query):
+                    return request
         raise error
 
     async def _search_logs(self, query: RequestQuery) -> tuple[layout.ArchiveState, list[LoggedRequest]]:

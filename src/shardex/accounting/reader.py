@@ -5,12 +5,12 @@ import time
 from typing import Any, NamedTuple
 
 from shardex.accounting import layout
-from shardex.accounting.checkpoint import CHECKPOINT_SELECTORS, decode_books
+from shardex.accounting.checkpoint import CHECKPOINT_SELECTORS, decode_books, decode_members
 from shardex.accounting.funding import decode_fundings
 from shardex.accounting.history import History
 from shardex.accounting.log import HEADS_SELECTOR, decode_heads, get_last_sequences, iterate_logs, retry_on_truncation
 from shardex.clock import get_monotonic_s
-from shardex.errors import UnavailableError
+from shardex.errors import OverloadedError, UnavailableError
 from shardex.ledger import views
 from shardex.ledger.accounts import Account, Funding, Member, compute_treasury_funding
 from shardex.ledger.batch import get_job_check_id
@@ -24,6 +24,9 @@ from shardex.store.table import Table
 MAX_UNSETTLED_BATCH_COUNT = 20_000
 IDLE_TIME_RATIO = 3.0  # Loading the books takes at most a quarter of the process's time.
 BATCHES_PER_YIELD = 16
+# Lookups search segments on the coordinators, where too many would starve settlement.
+CONCURRENT_LOOKUP_COUNT = 4
+MAX_WAITING_LOOKUP_COUNT = 1024
 
 
 class _LedgerState(NamedTuple):
@@ -40,12 +43,23 @@ class LedgerReader:
         self._convictions = convictions
         self._history = history
         self._load_lock = asyncio.Lock()
-        self._load_count = 0
+        self._load_count = self._lookup_count = 0
+        self._lookup_slots = asyncio.Semaphore(CONCURRENT_LOOKUP_COUNT)
         self._next_load_at_s = 0.0
         self._state: _LedgerState | None = None
 
     async def get_request(self, request_id: str) -> views.RequestView:
         """Raise NotFoundError if the request has not ended, or has expired."""
+        if self._lookup_count >= MAX_WAITING_LOOKUP_COUNT:
+            raise OverloadedError(f"{MAX_WAITING_LOOKUP_COUNT} request lookups are waiting")
+        self._lookup_count += 1
+        try:
+            async with self._lookup_slots:
+                return await self._look_up_request(request_id)
+        finally:
+            self._lookup_count -= 1
+
+    async def _look_up_request(self, request_id: str) -> views.RequestView:
         logged = await self._history.find_request(request_id)
         record = logged.record
         await self._convictions.refresh()
@@ -53,8 +67,8 @@ class LedgerReader:
         convicted_ids = member_ids & self._convictions.rows.keys()
         keys = {layout.get_partition_key(layout.MEMBERS_PREFIX, member_id) for member_id in member_ids}
         keys |= {layout.get_unverifiable_key(get_job_check_id(job)) for job in record.jobs if job.disposition}
-        snapshot = await self._store.read(Selector(layout.SUMMARY_KEY), *map(Selector, keys))
-        members = decode_books(snapshot).members
+        snapshot = await self._store.read(*map(Selector, keys))
+        members = decode_members(snapshot, member_ids)
         convicted_ids |= {member_id for member_id in member_ids if members[member_id].voided_revision is not None}
 
         def create_job_view(job: JobRecord) -> views.JobView:
