@@ -198,3 +198,11 @@ def test_overflow_at_a_later_position_does_not_convict_for_an_earlier_one(model)
         case = Case((manifest, {**tensors, name: weights}), MIDDLE, JobInput(rows.tobytes(), 2, Sampling()))
     assert np.isnan(case.block.layout.view_output_states(case.output)[0]).all()
     assert not case.judge(case.output).is_mismatch
+
+
+@for_each_block
+@pytest.mark.parametrize("value", [1e20, 1.6e38, 2e38, 3e38, -3e38])
+def test_screener_that_overflows_the_scale_to_agree_with_anything(model, block_index, value):
+    case = Case(model, block_index)
+    screen_output = case.alter_state(slice(None), lambda _: value)
+    assert not do_outputs_agree(case.manifest, block_index, case.job, case.output, screen_output)

@@ -18,7 +18,7 @@ def compute_token_scores(claimed: Array, reference: Array, inputs: Array) -> Arr
     """Return, per row, the RMS error of `claimed` relative to the update `reference - inputs`.
 
     Each channel has its own scale, so that one massive channel cannot hide the others. A row with a
-    non-finite value scores infinity.
+    non-finite value, or one that overflows, scores infinity.
     """
     channel_count = reference.shape[1]
     allowance = np.maximum(np.abs(inputs), np.abs(reference))
@@ -29,7 +29,9 @@ def compute_token_scores(claimed: Array, reference: Array, inputs: Array) -> Arr
     scale = np.abs(reference - inputs)
     scale += np.sort(scale)[:, channel_count // 2, None] + _MIN_SCALE
     excess /= scale
-    scores: Array = np.fmin(np.sqrt(np.vecdot(excess, excess) / channel_count), np.inf)
+    scores: Array = np.sqrt(np.vecdot(excess, excess) / channel_count)
+    # An untrusted reference can make the scale overflow, which would turn every error into 0.
+    scores[np.isnan(scores) | np.isinf(scale.max(1))] = np.inf
     return scores
 
 
