@@ -7,16 +7,18 @@ import random
 import statistics
 import tempfile
 import time
+from http import HTTPStatus
 from pathlib import Path
 from typing import NamedTuple
 
 from benchmarks.peers.workload import DECODE_TOKEN_COUNT, LOAD_DURATION_S, PROMPT_TOKEN_COUNT, STREAM_COUNT
-from shardex.cluster.api_client import ApiClient
+from shardex.cluster.api_client import ApiClient, ApiError
 from shardex.cluster.local import LocalClusterOptions, start_local_cluster
 from shardex.model.job import Sampling
 from shardex.model.reference import ReferenceModel
 
-LOAD_CONCURRENCY = 32
+LOAD_CONCURRENCIES = (32, 192)  # The better rate is reported.
+RETRY_DELAY_S = 0.1
 
 
 class Completion(NamedTuple):
@@ -53,14 +55,19 @@ class Driver:
         duration_s = max(stream.ended_at_s for stream in streams) - min(stream.first_token_at_s for stream in streams)
         return stream_count * DECODE_TOKEN_COUNT / duration_s
 
-    async def measure_request_rate(self) -> float:
+    async def measure_request_rate(self, concurrency: int) -> float:
         started_at_s, initial_count = time.perf_counter(), len(self.completions)
 
         async def send_requests() -> None:
             while time.perf_counter() < started_at_s + LOAD_DURATION_S:
-                await self.request_completion(1)
+                try:
+                    await self.request_completion(1)
+                except ApiError as error:
+                    if error.status != HTTPStatus.TOO_MANY_REQUESTS:
+                        raise
+                    await asyncio.sleep(RETRY_DELAY_S)
 
-        await asyncio.gather(*(send_requests() for _ in range(LOAD_CONCURRENCY)))
+        await asyncio.gather(*(send_requests() for _ in range(concurrency)))
         return (len(self.completions) - initial_count) / (time.perf_counter() - started_at_s)
 
     async def measure_one_stream(self) -> dict[str, float]:
@@ -76,7 +83,7 @@ class Driver:
         rates = [await self.measure_decode_rate(STREAM_COUNT) for _ in range(3)]
         return {
             "many_streams_tokens_per_s": statistics.median(rates),
-            "requests_per_s": await self.measure_request_rate(),
+            "requests_per_s": max([await self.measure_request_rate(count) for count in LOAD_CONCURRENCIES]),
         }
 
 
