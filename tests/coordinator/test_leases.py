@@ -107,6 +107,7 @@ async def test_member_keeps_two_connections_and_finds_a_third_coordinator(short_
 @pytest.mark.parametrize("damage", ["rollback", "corruption"])
 async def test_node_with_an_old_or_damaged_disk_has_the_revocation_by_its_first_lease(plane, damage):
     node = await plane.start_node("member")
+    await wait_until(lambda: node.directory.load_trust().coordinators)  # No write is in progress during the copy.
     await plane.stop_node("member")
     shutil.copytree(node.data_directory, plane.directory / "snapshot")
     node = await plane.run_node("member")
