@@ -1,11 +1,13 @@
 import asyncio
 import collections
 import shutil
+import time
+import types
 from unittest import mock
 
 import pytest
 
-from shardex.accounting import archiver, layout
+from shardex.accounting import appender, archiver, layout, log
 from shardex.accounting.operations import grant_credit
 from shardex.accounting.repair import HOST_REPLACEMENT_TIMEOUT_S
 from shardex.accounting.revisions import pin_revisions
@@ -167,6 +169,18 @@ async def test_history_expires_but_credit_does_not(cooperative):
     assert count_copies(cooperative.hosts.values()) == set()
     assert cooperative.memory.count_keys(layout.CATALOG_PREFIX) == 0
     assert (await cooperative.reader.list_members())["member"].pending_credit == 10
+
+
+@simulate
+async def test_coordinator_clock_ahead_neither_settles_nor_expires(cooperative):
+    request_ids = await archive_requests(cooperative, 1)
+    skewed_time = types.SimpleNamespace(time=lambda: time.time() + 10**7)
+    with mock.patch.object(log, "time", skewed_time), mock.patch.object(archiver, "time", skewed_time):
+        await asyncio.sleep(130)
+        await assert_requests_pending(cooperative, request_ids)
+        with mock.patch.object(appender, "time", skewed_time):  # The gateway agrees.
+            await asyncio.sleep(70)
+            assert (await cooperative.reader.list_members())["member"].settled_credit == 10
 
 
 async def restore_store(cooperative):

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import os
+import time
 from collections.abc import Mapping
 from typing import NamedTuple
 
@@ -68,6 +69,7 @@ class LogAppender:
             replay_sequence=replay_sequence,
             oldest_check_opened_at_s=oldest_check_opened_at_s,
             is_active=not is_last,
+            written_at_s=time.time(),
             recalled_account_ids=self.recalled_account_ids,
         )
         conditions = {key: update.expected_revision for key, update in updates.items()}

@@ -10,7 +10,7 @@ from shardex.accounting import layout
 from shardex.accounting.archive_client import MIN_COPY_COUNT, TARGET_COPY_COUNT, ArchiveClient
 from shardex.accounting.archive_host import DeleteSegments
 from shardex.accounting.history import read_page
-from shardex.accounting.log import HEADS_SELECTOR, decode_heads, iterate_logs
+from shardex.accounting.log import HEADS_SELECTOR, decode_heads, get_agreed_time_s, iterate_logs
 from shardex.accounting.revisions import unstamp_entry
 from shardex.errors import UnavailableError
 from shardex.ledger.batch import StoredBatch
@@ -63,10 +63,11 @@ class Archiver:
 
     async def expire_segments(self) -> None:
         """Delete the catalog pages whose newest segment is older than the retention time, then their data."""
-        snapshot = await self._store.read(Selector(layout.ARCHIVE_KEY))
+        snapshot = await self._store.read(HEADS_SELECTOR, Selector(layout.ARCHIVE_KEY))
         state = layout.decode_entry(snapshot, layout.ARCHIVE_KEY, layout.ArchiveState)
+        expired_at_s = get_agreed_time_s(snapshot) - self._retention_s
         keys: list[str] = []
-        while state.pages and state.pages[0].updated_at_s + self._retention_s <= time.time():
+        while state.pages and state.pages[0].updated_at_s <= expired_at_s:
             page = state.pages.pop(0)
             state.expired_revision = page.span.last_revision
             keys.append(layout.get_page_key(page))

@@ -40,6 +40,7 @@ class Head(Struct, frozen=True, array_like=True):
     oldest_check_opened_at_s: float | None = None
     is_active: bool = False
     recalled_account_ids: tuple[str, ...] = ()  # This writer needs the other writers' allowances of these.
+    written_at_s: float = 0.0  # Unix time, by the writer's clock.
 
 
 class Grant(Struct, frozen=True, array_like=True):

@@ -4,6 +4,7 @@ import asyncio
 import collections
 import contextlib
 import heapq
+import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
 from typing import TypeVar
 
@@ -31,6 +32,15 @@ def decode_heads(snapshot: Snapshot) -> dict[str, layout.Head]:
 
 def get_last_sequences(snapshot: Snapshot) -> dict[str, int]:
     return {writer_id: head.sequence for writer_id, head in decode_heads(snapshot).items()}
+
+
+def get_agreed_time_s(snapshot: Snapshot) -> float:
+    """Return a Unix time that this node and every running gateway have reached; 0 if no gateway runs.
+
+    Settlement by age and expiry are irreversible, so one clock that runs ahead must not trigger them.
+    """
+    times_s = [head.written_at_s for head in decode_heads(snapshot).values() if head.is_active]
+    return min(time.time(), min(times_s, default=0.0))
 
 
 def iterate_log(store: Store, writer_id: str, after_sequence: int, last_sequence: int) -> AsyncIterator[StoredBatch]:

@@ -1,13 +1,12 @@
 """Settlement: applies the gateways' logs to the books, and checkpoints the result."""
 
 import logging
-import time
 from typing import Any
 
 from shardex.accounting import layout
 from shardex.accounting.checkpoint import CHECKPOINT_SELECTORS, decode_books, encode_books
 from shardex.accounting.history import History, VoidedRange
-from shardex.accounting.log import HEADS_SELECTOR, get_last_sequences, iterate_logs
+from shardex.accounting.log import HEADS_SELECTOR, get_agreed_time_s, get_last_sequences, iterate_logs
 from shardex.clock import get_monotonic_s
 from shardex.errors import UnavailableError
 from shardex.ledger.books import Books
@@ -64,7 +63,7 @@ class Settler:
         books.convict_members(self._convictions.rows)
         for member_id, refunds in self._refunds.items():
             books.refund_voided_credit(member_id, refunds)
-        books.settle_members(time.time())
+        books.settle_members(get_agreed_time_s(snapshot))
         await self._write_checkpoint(books, transaction)
 
     async def compute_refunds(self) -> None:
