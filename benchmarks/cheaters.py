@@ -201,7 +201,7 @@ def save_plot(path: Path, cheaters_by_strategy: dict[str, list[MemberOutcome]]) 
             if (member.state == "convicted") == is_convicted
         ]
         if points:
-            axes.scatter(*zip(*points, strict=True), 18, color, marker, alpha=0.5, label=label)
+            axes.scatter(*zip(*points, strict=True), s=18, c=color, marker=marker, alpha=0.5, label=label)
     axes.axvline(JOB_HORIZON, color="black", linestyle="--", label=f"P4: {JOB_HORIZON:,} jobs")
     axes.set_yticks(range(len(cheaters_by_strategy)), list(cheaters_by_strategy))
     axes.set(xscale="log", xlabel="Jobs from the first skip, by the cheater's own log")

@@ -92,13 +92,13 @@ def measure_command(label: str, command: list[object], size_bytes: int) -> None:
     )
 
 
-async def measure_commands(directory: Path, co_op_directory: Path, size_bytes: int) -> None:
+async def measure_commands(directory: Path, co_op_directory: Path, size_bytes: int, is_fetched: bool) -> None:
+    commands = [["publish", directory, "--name", "model"]]
+    if is_fetched:
+        commands.append(["fetch", "model", "--output-dir", co_op_directory / "fetched"])
     try:
         async with start_local_cluster(LocalClusterOptions(co_op_directory, standin_count=0)) as cluster:
-            for name, *options in (
-                ["publish", directory, "--name", "model"],
-                ["fetch", "model", "--output-dir", co_op_directory / "fetched"],
-            ):
+            for name, *options in commands:
                 command = [sys.executable, "-m", "shardex", name, *options, "--cluster", cluster.cluster_path]
                 await asyncio.to_thread(measure_command, f"shardex {name}", command, size_bytes)
     finally:
@@ -111,6 +111,7 @@ def main() -> None:
     parser.add_argument("--size-gib", type=float, default=30)
     parser.add_argument("--libtorrent-python", type=Path)
     parser.add_argument("--co-op-directory", type=Path, help="must not exist; it is deleted after each repeat")
+    parser.add_argument("--no-fetch", action="store_true", help="fetching needs twice the model's size")
     parser.add_argument("--repeats", type=int, default=3)
     arguments = parser.parse_args()
     directory = arguments.directory.resolve()
@@ -124,7 +125,7 @@ def main() -> None:
             measure_command("libtorrent", [arguments.libtorrent_python, "-c", TORRENT_SCRIPT, directory], size_bytes)
         if arguments.co_op_directory:
             arguments.co_op_directory.mkdir()
-            asyncio.run(measure_commands(directory, arguments.co_op_directory, size_bytes))
+            asyncio.run(measure_commands(directory, arguments.co_op_directory, size_bytes, not arguments.no_fetch))
 
 
 if __name__ == "__main__":

@@ -1,3 +1,4 @@
+import itertools
 import json
 import tracemalloc
 
@@ -213,9 +214,12 @@ def test_unsupported_tensor_is_refused_by_name(directory, name, tensor):
         pack_directory(directory)
 
 
-@pytest.mark.parametrize("is_deleted", [False, True])
 @pytest.mark.parametrize(
-    "name", ["config.json", "model-1.safetensors", "model.safetensors.index.json", "tokenizer.json"]
+    ("name", "is_deleted"),
+    [
+        *itertools.product(["config.json", "model-1.safetensors", "model.safetensors.index.json"], [False, True]),
+        ("tokenizer.json", False),
+    ],
 )
 def test_damaged_file_is_refused_by_name(directory, name, is_deleted):
     shard_weights(directory)
@@ -225,6 +229,12 @@ def test_damaged_file_is_refused_by_name(directory, name, is_deleted):
         path.unlink()
     with pytest.raises(InvalidInputError, match=name):
         pack_directory(directory)
+
+
+def test_model_without_a_tokenizer_is_packed_with_a_warning(directory, caplog):
+    (directory / "tokenizer.json").unlink()
+    assert "tokenizer.json" not in pack_directory(directory).files
+    assert "only token IDs" in caplog.text
 
 
 def test_path_traversal_in_the_index_is_refused(directory):

@@ -1,5 +1,6 @@
 """Turning a Hugging Face model directory into a signed manifest, in one streaming pass."""
 
+import logging
 import math
 import os
 from collections.abc import Callable, Iterator
@@ -31,6 +32,8 @@ from shardex.model.packed_file import Extent, PackedFile
 from shardex.model.safetensors_format import ITEM_SIZES_BYTES, encode_header
 from shardex.model.tokenizer import TOKENIZER_FILE_PATHS, ModelTokenizer
 from shardex.trust.identity import Identity
+
+logger = logging.getLogger(__name__)
 
 METADATA_FILE_NAMES = ("config.json", "generation_config.json", *TOKENIZER_FILE_PATHS)
 MIN_BLOCK_COUNT = 4
@@ -141,6 +144,8 @@ def _open_metadata_files(directory: Path) -> dict[str, PackedFile]:
 
 
 def _check_tokenizer(directory: Path, files: dict[str, PackedFile]) -> None:
+    if "tokenizer.json" not in files:
+        logger.warning("%s has no tokenizer.json, so the model will take only token IDs", directory)
     for name in files:
         if name.endswith(".json"):
             read_json(directory / name, dict[str, msgspec.Raw])
