@@ -57,6 +57,7 @@ class Coop:
     def __init__(self, directory: Path, *options: object) -> None:
         self.directory = directory
         self.cluster_path = directory / "cluster.json"
+        self.log_path = directory.with_suffix(".log")
         self.options = [str(option) for option in options]
         self.description: Json = {}
         self.leaked_pids: list[int] = []  # Nodes that outlived `up`.
@@ -74,7 +75,7 @@ class Coop:
         await wait_until(has_started, START_TIMEOUT_S)
         if not self.cluster_path.exists():
             await self.__aexit__()
-            raise RuntimeError(f"`shardex up` wrote no cluster.json; see {self.directory}.log")
+            raise RuntimeError(f"`shardex up` wrote no cluster.json; see {self.log_path}")
         self.description = json.loads(self.cluster_path.read_text())
         return self
 
@@ -98,7 +99,7 @@ class Coop:
 
     def list_tracebacks(self) -> list[str]:
         """Return the paths of the logs that contain an unhandled exception."""
-        paths = [self.directory.with_suffix(".log"), *self.directory.glob("nodes/*/node.log")]
+        paths = [self.log_path, *self.directory.glob("nodes/*/node.log")]
         return [str(path) for path in paths if "Traceback (most recent" in path.read_text(errors="replace")]
 
     async def run_command(self, *arguments: object) -> tuple[int, str, str]:
@@ -115,7 +116,7 @@ class Coop:
         node["pid"] = (await self._start_process(*node["command"])).pid
 
     async def _start_process(self, *command: str | Path) -> asyncio.subprocess.Process:
-        with self.directory.with_suffix(".log").open("ab") as log:
+        with self.log_path.open("ab") as log:
             return await asyncio.create_subprocess_exec(*command, stdout=log, stderr=log, env=self._environment)
 
 

@@ -30,8 +30,6 @@ DOWN_DURATION_S = 1
 RECOVERY_DURATION_S = 2
 RECOVERY_TIMEOUT_S = 40
 CONVICTION_TIMEOUT_S = 60
-# What an operator provisions, and a wiped disk therefore keeps.
-_PROVISIONED_SUFFIXES = (".toml", ".key", ".pem", ".json", ".txt", ".log")
 
 
 class Fault(NamedTuple):
@@ -136,11 +134,9 @@ async def _inject_fault(coop: Coop, node: Json, kind: str, backup_directory: Pat
     await asyncio.sleep(DOWN_DURATION_S)
     data_directory = Path(node["data_dir"])
     if kind != "kill":
-        for path in data_directory.iterdir():
-            if path.is_dir():
-                shutil.rmtree(path)
-            elif path.suffix not in _PROVISIONED_SUFFIXES:
-                path.unlink()
+        with coop.log_path.open("ab") as log:  # Keeps the node's tracebacks.
+            log.write((data_directory / "node.log").read_bytes())
+        shutil.rmtree(data_directory)
     if kind == "rollback":
         await asyncio.to_thread(_copy_directory, backup_directory, data_directory)
     await coop.restart_node(node)

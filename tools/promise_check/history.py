@@ -116,7 +116,8 @@ async def check_balances(
     for exchange in client.exchanges:
         body = exchange.body
         factor = FULL_VERIFICATION_PRICE_FACTOR if body.get("verification") == "full" else 1
-        if not exchange.request_id and (exchange.status == 0 or exchange.status >= 500):
+        was_sent = not exchange.error.startswith("ClientConnectorError")
+        if was_sent and not exchange.request_id and (exchange.status == 0 or exchange.status >= 500):
             unknown_credit += factor * (len(body["prompt"]) + body["max_tokens"]) * block_counts[body["model"]]
         for job in (job for each in exchange.charged_request_ids if each in records for job in records[each]["jobs"]):
             earned[job["member_id"]] += job["credit"] * (job["state"] in PAID_STATES)
