@@ -57,6 +57,14 @@ class History:
             for request in reversed(requests):
                 yield request
 
+    async def count_unarchived_batches(self, last_revision: int) -> int:
+        """Return an upper bound on the batches up to `last_revision` that are still in the logs."""
+        snapshot = await self._store.read(HEADS_SELECTOR, Selector(layout.ARCHIVE_KEY))
+        state = layout.decode_entry(snapshot, layout.ARCHIVE_KEY, layout.ArchiveState)
+        if state.pages and state.pages[-1].span.last_revision >= last_revision:
+            return 0
+        return sum(get_last_sequences(snapshot).values()) - sum(state.sequences.values())
+
     async def compute_refunds(self, voided: VoidedRange) -> dict[str, int]:
         """Return what each account paid for the voided jobs, except those already refunded as unverifiable."""
         selector = Selector(f"{layout.UNVERIFIABLE_PREFIX}{voided.member_id}/", is_prefix=True)

@@ -16,8 +16,11 @@ from shardex.store.table import Table, Transaction
 logger = logging.getLogger(__name__)
 
 TAKEOVER_TIMEOUT_S = 3.0
+# With a backlog the leader's rounds are long, and a takeover would discard one.
+BACKLOG_TAKEOVER_TIMEOUT_S = 10.0
+BACKLOG_BATCH_COUNT = 1000
 IDLE_CHECKPOINT_INTERVAL_S = 60.0  # Credit also settles by age.
-MAX_ROUND_SIZE_BYTES = 16 << 20  # A round must end well within TAKEOVER_TIMEOUT_S.
+MAX_ROUND_SIZE_BYTES = 16 << 20
 MAX_LIFT_COUNT = 500  # Per round.
 
 
@@ -71,6 +74,8 @@ class Settler:
         for voided in self._voided_ranges if self.is_leader else ():
             if voided.member_id not in self._refunds:
                 try:
+                    if await self._history.count_unarchived_batches(voided.last_revision) > BACKLOG_BATCH_COUNT:
+                        continue  # Segments are indexed by member; the logs would be read in full for each one.
                     refunds = await self._history.compute_refunds(voided)
                 except UnavailableError as error:
                     logger.warning("the refunds for member_id=%s are delayed: %s", voided.member_id, error)
@@ -94,7 +99,9 @@ class Settler:
         if not has_work:
             self._idle_at_s = now_s
             return False
-        return self.is_leader or now_s >= max(self._idle_at_s, self._summary_changed_at_s) + TAKEOVER_TIMEOUT_S
+        batch_count = sum(get_last_sequences(snapshot).values()) - sum(summary.sequences.values())
+        timeout_s = BACKLOG_TAKEOVER_TIMEOUT_S if batch_count > BACKLOG_BATCH_COUNT else TAKEOVER_TIMEOUT_S
+        return self.is_leader or now_s >= max(self._idle_at_s, self._summary_changed_at_s) + timeout_s
 
     async def _load_books(self) -> Books:
         snapshot = await self._store.read(*CHECKPOINT_SELECTORS)
