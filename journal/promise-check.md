@@ -50,7 +50,7 @@ change what a member sends, and these change when it sends, or use values at the
 | Medium | A member that holds each step for 1.5 s keeps its traffic, and lowers the admission limit. The first fix allows time per queued job, and jobs queue because it is slow. | 712 of 1,689 requests refused at 40/s; p90 6 s | Open at 02827c9 |
 | Medium | Failed attempts of full verification were charged under IDs that the client never saw. | 575 credit unexplained | IDs returned, e7409e3 |
 | Medium | `command` could not restart a node whose data directory was deleted. | Every role but the store | Fixed, ef1d633 |
-| Medium | Gateways kept forwarding new requests to a paused gateway. | 31 requests waited over 3 s | Changed in e7409e3; not retested here |
+| Medium | Gateways kept forwarding new requests to a paused gateway. | 31 requests waited over 3 s | Fixed, e7409e3: 1 waited and 2 failed, all sent in the first 4 s of the pause |
 | Low | When all three attempts of full verification fail, the client gets no tokens and pays for each. | About 1,000 credit, for a request that reserves 368 | Open at 02827c9 |
 | Low | A gateway that wakes from a pause admits requests before it learns that it is fenced. They fail at commit. | 1 request sent after the pause, in 1 of 6 runs | Open at 02827c9 |
 | Low | Unbounded strings in `MemberStatus`; no cap or timeout for full verification; a stale `cluster.json`; a pause lowered the admission limit; five smaller defects found by reading. | | Changed in e7409e3 and later |
