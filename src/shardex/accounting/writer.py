@@ -116,6 +116,12 @@ class LedgerWriter:
             raise OverloadedError(f"{MAX_QUEUED_REQUEST_COUNT} requests are waiting for the ledger store")
         return await self._allowances.reserve(account_id, credit)
 
+    async def renew_reservation(self, reservation: Reservation) -> Reservation:
+        """Return the unused `reservation`, or an equal one if this writer has been fenced since it was made."""
+        if reservation in self._allowances.reservations:
+            return reservation
+        return await self.reserve(reservation.account_id, reservation.credit)
+
     def release(self, reservation: Reservation) -> None:
         """Free `reservation`, unless it was already committed or released."""
         self._allowances.release(reservation)

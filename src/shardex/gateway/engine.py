@@ -143,6 +143,7 @@ class Engine:
                 record = _create_record(request, closed_attempts, price_factor)
                 try:
                     if record.jobs:
+                        reservation = await self.writer.renew_reservation(reservation)
                         await self.writer.commit(record, reservation)
                 except ShardexError:
                     self.auditor.abandon_checks(record.jobs)
@@ -153,7 +154,7 @@ class Engine:
                 check for attempt, jobs, _ in closed_attempts for check in self.auditor.start_checks(attempt, jobs)
             ]
             if request.is_fully_verified and error is None:
-                await _require_passes(record, checks)
+                await _require_passes(request, record, checks)
         except ShardexError as raised:
             return raised
         finally:
@@ -255,11 +256,14 @@ def _create_record(
     )
 
 
-async def _require_passes(record: RequestRecord, checks: list[asyncio.Task[Outcome]]) -> None:
+async def _require_passes(
+    request: GenerationRequest, record: RequestRecord, checks: list[asyncio.Task[Outcome]]
+) -> None:
     _, unfinished_checks = await asyncio.wait(checks, timeout=FULL_VERIFICATION_TIMEOUT_S) if checks else ((), ())
     if unfinished_checks:
         raise UnavailableError(f"the replicas gave no verdict in {FULL_VERIFICATION_TIMEOUT_S:g} s")
     outcomes = [None if check.cancelled() else check.result() for check in checks]
     is_checked = all(job.disposition == Disposition.ESCALATION for job in record.jobs)
     if not is_checked or record.is_disputed or any(outcome != Outcome.PASSED for outcome in outcomes):
-        raise VerificationError(f"a job of request_id={record.request_id} did not pass its check")
+        request_ids = ", ".join([*request.discarded_request_ids, request.request_id])
+        raise VerificationError(f"a job did not pass its check in each of the charged request_ids={request_ids}")

@@ -25,6 +25,7 @@ MIN_MULTIPLICATIONS_PER_S = 5e8
 MIN_BYTES_PER_S = 1e6
 _CENSUS_INTERVAL_S = 5.0
 _PROGRESS_TIMEOUT_S = 1.0
+_MEAN_QUEUED_TOKEN_COUNT = 16  # Per job, when some are in prefill.
 
 
 class Watchdog:
@@ -69,10 +70,13 @@ class Watchdog:
             self._ping_member(member, now_s)
         if waited_s > SLOW_STEP_S and attempt not in self._diagnosed_attempts:
             # Slow pings show congestion or a distant network, for which no single member is to blame.
-            excess_s = waited_s - _compute_work_time_s(attempt) - 8 * self._mean_round_trip_s
-            if excess_s > (MIN_STEP_TIMEOUT_S if attempt.is_reported_slow else SLOW_STEP_S):
+            waited_s -= 8 * self._mean_round_trip_s
+            # Jobs accumulate at a slow member, so they extend the first threshold as little as possible.
+            is_slow = not attempt.is_reported_slow and waited_s > SLOW_STEP_S + _compute_work_time_s(attempt, 1)
+            is_overdue = waited_s > MIN_STEP_TIMEOUT_S + _compute_work_time_s(attempt, _MEAN_QUEUED_TOKEN_COUNT)
+            if is_slow or is_overdue:
                 self._diagnosed_attempts.add(attempt)
-                start_task(self._diagnose_attempt(attempt, should_fail=excess_s > MIN_STEP_TIMEOUT_S))
+                start_task(self._diagnose_attempt(attempt, should_fail=is_overdue))
 
     def _ping_member(self, member: MemberState, now_s: float) -> None:
         is_due = now_s - self._answered_at_s.get(member, 0.0) > self._ping_after_s
@@ -129,7 +133,7 @@ class Watchdog:
                 return
 
 
-def _compute_work_time_s(attempt: Attempt) -> float:
+def _compute_work_time_s(attempt: Attempt, tokens_per_other_job: int) -> float:
     """Return the time allowed for the step's computation and transfers, and for the jobs that share its members."""
     layout = attempt.model.layout
     token_count = attempt.issued_count - attempt.completed_count
@@ -137,5 +141,4 @@ def _compute_work_time_s(attempt: Attempt) -> float:
     compute_s = context_factor * sum(layout.parameter_counts) / MIN_MULTIPLICATIONS_PER_S
     transfer_s = sum(layout.row_sizes_bytes) / MIN_BYTES_PER_S
     other_job_count = max(member.lag.running_count for member in attempt.members) - 1
-    shared_token_count = other_job_count * layout.prefill_step_token_count / 8
-    return (token_count + shared_token_count) * compute_s + token_count * transfer_s
+    return (token_count + other_job_count * tokens_per_other_job) * compute_s + token_count * transfer_s
