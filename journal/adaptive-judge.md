@@ -62,3 +62,9 @@ end, so the temperature is limited to 100.
 transformers multiplies the position and the frequency in float32. At 2,048 positions that alone scored 4.7e-5 against
 float64 angles on SmolLM2's first block, and it grows with the position, in a way that the judge's noise does not model.
 The contract therefore says float64 angles.
+
+## An untrusted reference
+
+In a screen the reference is another member's output. A screen of values near the largest float32 made the score's scale
+overflow, so every error divided to 0 and the screen agreed with anything. An independent review found this; the tests
+had only put such values in the claimed output. A row whose scale overflows now scores infinity.
