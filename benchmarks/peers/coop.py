@@ -2,7 +2,6 @@
 
 import asyncio
 import functools
-import os
 import random
 import statistics
 import tempfile
@@ -88,7 +87,6 @@ class Driver:
 
 
 async def measure_coop(model_directory: Path, member_count: int, core_count: int) -> dict[str, float]:
-    os.environ["OPENBLAS_THREAD_TIMEOUT"] = "20"  # Idle BLAS threads spin for 2**20 cycles; see llama_cpp.py.
     with tempfile.TemporaryDirectory() as directory:
         options = LocalClusterOptions(
             Path(directory), (str(model_directory),), member_count=member_count, node_settings={"max_cores": core_count}
