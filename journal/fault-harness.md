@@ -15,9 +15,11 @@ checkers that are known to be able to fail.
 | Patching the transport in each node | Misses etcd, and tests the patch. |
 | A drop-all socket filter, attached through `pidfd_getfd` | Chosen. Unprivileged, no product code, and it covers etcd. |
 
-Its weakness is that new outbound sockets are found by polling every 2 ms. The broken build shows that this is tight
-enough: with a lease that never expires, the cut-off member served a revoked manifest for the whole 36 s in every run,
-although it redials after 20 s. The real build stopped 14.9 and 15.6 s after the revocation.
+Its weakness is that new outbound sockets are found by polling every 2 ms. We first took that to be tight:
+with a lease that never expires, the cut-off member served a revoked manifest for the whole 36 s in six runs, although it
+redials after 20 s. In a seventh, on two busy cores, a redial at 25 s got through. A leak weakens a test but cannot cause
+a false alarm, so we kept the method, and CI proves P3 with a defect that does not depend on it. The real build stopped
+14.9 and 15.6 s after the revocation.
 
 ## What the broken builds found in the harness
 
@@ -42,5 +44,5 @@ check, they would have been reported as a perfect result.
   schedule alone, because two other hosts had been healthy throughout. The archive now keeps three copies where it can, and
   repairs as soon as a host changes.
 - **A restarted gateway refused requests for about a second**, 1 to 9 at 20 requests/s, because it opened its API before the
-  members had redialled.
+  members had redialled. It now waits for them.
 - That first soak never produced a report: each lost request was retried for 60 s. The lookups now share one deadline.

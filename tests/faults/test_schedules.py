@@ -104,7 +104,9 @@ async def test_p2_checker_fails_if_downloads_bypass_staging(break_build, start_c
 
 
 async def test_other_checkers_fail_on_a_build_with_one_defect_each(break_build, tmp_path):
-    break_build("never_expire_lease", "convict_without_mismatch", "acknowledge_before_commit", "alter_streamed_tokens")
+    break_build(
+        "keep_serving_revoked_blocks", "convict_without_mismatch", "acknowledge_before_commit", "alter_streamed_tokens"
+    )
     report = await run_and_check(tmp_path, [REVOCATION, *GATEWAY_KILLS], HONEST_OPTIONS)
     assert list_failed_checks(report) == {"P3", "P4", "P5", "answers"}
 

@@ -31,6 +31,11 @@ def never_expire_lease():
     mock.patch("shardex.trust.state.LEASE_DURATION_S", 1e6).start()
 
 
+def keep_serving_revoked_blocks():
+    mock.patch("shardex.trust.state.TrustState.require", lambda *_: None).start()
+    mock.patch("shardex.member.worker.Worker.remove_block", lambda *_: None).start()
+
+
 def convict_without_mismatch():
     from shardex.replica.judging import Judge
 
@@ -98,7 +103,12 @@ def alter_streamed_tokens():
 
 
 DEFECTS_BY_ROLE = {
-    "member": [skip_verification_on_read, download_directly_into_cache, never_expire_lease],
+    "member": [
+        skip_verification_on_read,
+        download_directly_into_cache,
+        never_expire_lease,
+        keep_serving_revoked_blocks,
+    ],
     "replica": [convict_without_mismatch, never_convict, skip_verification_on_read],
     "gateway": [acknowledge_before_commit, commit_twice, alter_streamed_tokens],
 }

@@ -2,7 +2,7 @@
 
 A socket filter that drops every packet is attached to the node's sockets and to their other ends. As in a real
 partition, nothing is reset, and TCP retransmits once the filters are removed. Sockets that the node opens later are
-found by polling, so a new connection can carry traffic for a few milliseconds.
+found by polling, so a new connection can carry traffic for some milliseconds: at times enough to renew a lease.
 """
 
 import contextlib
@@ -99,7 +99,7 @@ def _duplicate_socket(pid: int, descriptor: int) -> socket.socket | None:
     """Return None if the process has ended, or has closed the socket."""
     try:
         process_descriptor = os.pidfd_open(pid)
-    except ProcessLookupError:
+    except (ProcessLookupError, FileNotFoundError):  # The latter while it is being reaped.
         return None
     duplicate = ctypes.CDLL(None, use_errno=True).syscall(_PIDFD_GETFD_SYSCALL, process_descriptor, descriptor, 0)
     error = OSError(ctypes.get_errno(), "pidfd_getfd")

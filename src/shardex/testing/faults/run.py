@@ -18,7 +18,16 @@ from shardex.node.publishing import publish_model
 from shardex.tasks import retry_until_available, run_periodically, run_together
 from shardex.testing.faults import disks
 from shardex.testing.faults.checkers import REVOCATION_DEADLINE_S
-from shardex.testing.faults.history import Fault, FaultKind, Incident, Model, RecordEvent, create_history
+from shardex.testing.faults.history import (
+    BlockProbe,
+    Event,
+    Fault,
+    FaultKind,
+    Incident,
+    Model,
+    RecordEvent,
+    create_history,
+)
 from shardex.testing.faults.injector import RECOVERY_TIMEOUT_S, Injector
 from shardex.testing.faults.observer import observe_nodes, record_downloads
 from shardex.testing.faults.recorder import Recorder, open_recorder
@@ -30,7 +39,7 @@ from shardex.trust.revocation import Revocation, RevocationKind
 logger = logging.getLogger(__name__)
 
 HISTORY_FILE_NAME = "history.jsonl"
-# Two nodes hold each archive segment, so one disk may be lost at a time. A lost copy is found within 15 s.
+# The least time between two losses of a disk that holds archive segments.
 ARCHIVE_REPAIR_TIME_S = 35.0
 _ARCHIVE_ROLES = (Role.COORDINATOR, Role.REPLICA)
 _DISK_LOSSES = (FaultKind.EMPTY_DISK, FaultKind.OLD_DISK, FaultKind.FULL_DISK, FaultKind.KILL_IN_DOWNLOAD)
@@ -82,6 +91,7 @@ class _Run:
         self._fault_slots = asyncio.Semaphore(options.concurrency)
         self._role_locks: dict[Role | None, asyncio.Lock] = collections.defaultdict(asyncio.Lock)
         self._archive_lock, self._revocation_lock = asyncio.Lock(), asyncio.Lock()
+        self._unprobed_ids = {node.id for node in cluster.list_nodes(Role.MEMBER)}
         self._archive_repaired_at_s = self._observed_until_s = 0.0
 
     async def execute_schedule(self, schedule: Sequence[PlannedFault]) -> None:
@@ -94,14 +104,25 @@ class _Run:
         await run_together(
             self._apply_faults(schedule),
             recorder.send_load(self._options.rate_per_s, self._options.seed),
-            observe_nodes(cluster.cluster_path, directories, self._record_event),
+            observe_nodes(cluster.cluster_path, directories, self._record_observation),
             record_downloads(cluster.cluster_path, lambda: recorder.models, self._record_event),
             run_periodically(self._injector.restart_exited_nodes, 1.0),
         )
         logger.info("Reading the ledger")
         await recorder.record_final_state()
 
+    def _record_observation(self, event: Event) -> None:
+        if isinstance(event, BlockProbe):
+            self._unprobed_ids.discard(event.member_id)
+        self._record_event(event)
+
+    async def _wait_for_observer(self) -> None:
+        """The observer can ask a cut-off member only over a connection that precedes the partition."""
+        while self._unprobed_ids - self._cluster.registry.convictions.rows.keys():
+            await asyncio.sleep(0.1)
+
     async def _apply_faults(self, schedule: Sequence[PlannedFault]) -> None:
+        await self._wait_for_recovery(self._wait_for_observer(), "the observer")
         await asyncio.sleep(AFTERMATH_S)
         async with asyncio.TaskGroup() as tasks:
             for number, planned in enumerate(schedule, 1):
