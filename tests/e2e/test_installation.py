@@ -33,7 +33,8 @@ def binary_directory(tmp_path_factory):
 def install_package(binary_directory, requirement, directory):
     pip = binary_directory / "pip"
     run_command(pip, "uninstall", "--yes", "shardex", directory=directory)
-    run_command(pip, "install", "--no-compile", "-c", CHECKOUT / "constraints.txt", requirement, directory=directory)
+    # As in the README, constraints.txt is not used, so pip selects the newest versions that pyproject.toml allows.
+    run_command(pip, "install", "--no-compile", requirement, directory=directory)
     program = "import shardex; print(shardex.__file__)"
     module_path = run_command(binary_directory / "python", "-c", program, directory=directory)
     assert Path(module_path).is_relative_to(binary_directory.parent)
