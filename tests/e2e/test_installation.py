@@ -48,6 +48,7 @@ def send_request(cluster, path, body=None):
 
 
 def check_main_job(binary_directory, directory):
+    assert run_command(binary_directory / "shardex", "--version", directory=directory).startswith("shardex 0.")
     cluster_path = directory / "co-op" / "cluster.json"
     command = [binary_directory / "shardex", "up", "--data-dir", "co-op", "--standin", "tiny", "--members", "4"]
     with subprocess.Popen(command, cwd=directory, env=ENVIRONMENT) as process:

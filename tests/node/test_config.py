@@ -50,6 +50,21 @@ def test_sizes_accept_units(text, expected):
     assert parse_size(text) == expected
 
 
+def test_file_is_read_as_utf8_with_an_optional_byte_order_mark(tmp_path):
+    (tmp_path / "config.toml").write_text('role = "member"  # é\n', encoding="utf-8-sig")
+    assert load_config(tmp_path).role == Role.MEMBER
+
+
+def test_trailing_slash_of_api_url_is_removed():
+    config = create_config({"role": "gateway", "api_url": "https://a.example.org/"})
+    assert config.get_api_url() == "https://a.example.org"
+
+
+def test_api_url_without_a_scheme_is_refused():
+    with pytest.raises(InvalidInputError, match="api_url"):
+        create_config({"role": "gateway", "api_url": "a.example.org:443"})
+
+
 def test_listeners_default_to_loopback():
     config = NodeConfig(role=Role.GATEWAY)
     assert {config.listen_host, config.api_host, config.metrics_host} == {"127.0.0.1"}

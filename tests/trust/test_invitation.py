@@ -30,3 +30,8 @@ def test_every_truncation_is_refused():
 def test_arbitrary_text_is_refused(text):
     with pytest.raises(InvalidInputError):
         decode_invitation("shardex1-" + text)
+
+
+def test_several_invitations_are_refused_with_their_count():
+    with pytest.raises(InvalidInputError, match="the text has 2"):
+        decode_invitation(f"{encode_invitation(INVITATION)}\n" * 2)

@@ -2,6 +2,7 @@
 
 import importlib
 import sys
+from typing import Annotated
 
 import typer
 
@@ -44,9 +45,23 @@ COMMANDS = {
 }
 
 
+def print_version(is_requested: bool) -> None:
+    if is_requested:
+        from importlib.metadata import version
+
+        print(f"shardex {version('shardex')}")
+        raise typer.Exit
+
+
+def accept_global_options(
+    _: Annotated[bool, typer.Option("--version", callback=print_version, help="Print the version.")] = False,
+) -> None:
+    """Verified model shards and spot-checked inference among untrusted peers."""
+
+
 def create_app(command_names: list[str]) -> typer.Typer:
     app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
-    app.callback(help="Verified model shards and spot-checked inference among untrusted peers.")(lambda: None)
+    app.callback()(accept_global_options)
     for name in command_names:
         module_name, attribute = COMMANDS[name].split(":")
         command = getattr(importlib.import_module(f"shardex.cli.{module_name}"), attribute)

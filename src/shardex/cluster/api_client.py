@@ -74,7 +74,7 @@ class ApiClient:
         failures = []
         for url in self._api_urls:
             try:
-                return await self._session.request(method, url + path, json=body)
+                return await self._session.request(method, url.rstrip("/") + path, json=body)
             except (aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError) as error:
                 failures.append(str(error))
         raise UnavailableError(f"no gateway is reachable: {'; '.join(failures)}")

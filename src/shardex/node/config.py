@@ -23,6 +23,7 @@ ENVIRONMENT_PREFIX = "SHARDEX_NODE_"
 WEIGHT_SHARE_OF_MEMORY = 2 / 3
 _WILDCARD_HOSTS = ("0.0.0.0", "::")
 _SIZE_PATTERN = re.compile(r"(\d+(?:\.\d+)?) ?(?:([KMGT])(i?))?B?")
+_API_URL_PATTERN = re.compile(r"https?://[^/\s]+(/\S*)?")
 
 Port = Annotated[int, Meta(ge=0, le=65535)]
 PositiveInt = Annotated[int, Meta(gt=0)]
@@ -75,6 +76,8 @@ class NodeConfig(Struct, frozen=True, kw_only=True, omit_defaults=True):
             raise InvalidInputError(
                 f"listen_host={self.listen_host} requires advertised_host, the host that peers dial"
             )
+        if self.api_url and not _API_URL_PATTERN.fullmatch(self.api_url):
+            raise InvalidInputError(f"api_url={self.api_url!r} is not a URL such as https://a.example.org")
 
     def get_job_memory_limit_bytes(self) -> int:
         """Jobs may use the part of `max_memory_bytes` that placement does not fill with weights."""
@@ -88,7 +91,7 @@ class NodeConfig(Struct, frozen=True, kw_only=True, omit_defaults=True):
     def get_api_url(self) -> str:
         scheme = "https" if self.api_certificate_file else "http"
         host = self.get_advertised_host() if self.api_host in _WILDCARD_HOSTS else self.api_host
-        return self.api_url or f"{scheme}://{format_address(host, self.api_port)}"
+        return self.api_url.rstrip("/") or f"{scheme}://{format_address(host, self.api_port)}"
 
 
 def parse_address(text: str, name: str = "address") -> NodeAddress:
@@ -134,7 +137,7 @@ def load_config(data_directory: Path, overrides: Mapping[str, Any] | None = None
 def read_config_file(data_directory: Path) -> dict[str, Any]:
     path = data_directory / CONFIG_FILE_NAME
     try:
-        return tomllib.loads(path.read_text())
+        return tomllib.loads(path.read_text(encoding="utf-8-sig"))
     except FileNotFoundError:
         raise InvalidInputError(f"{path} does not exist; `shardex join` or `shardex provision` creates it") from None
     except (tomllib.TOMLDecodeError, UnicodeDecodeError) as error:

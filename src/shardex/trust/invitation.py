@@ -32,6 +32,8 @@ def decode_invitation(text: str) -> Invitation:
     text = text.strip()
     if not text.startswith(_PREFIX):
         raise InvalidInputError(f"an invitation starts with {_PREFIX!r}")
+    if (line_count := sum(line.startswith(_PREFIX) for line in text.splitlines())) > 1:
+        raise InvalidInputError(f"expected one invitation, but the text has {line_count}; give each member one line")
     try:
         invitation = msgspec.msgpack.decode(base64.urlsafe_b64decode(text[len(_PREFIX) :] + "=="), type=Invitation)
         ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT).load_verify_locations(cadata=invitation.authority_der)
