@@ -1,0 +1,54 @@
+# Publishing: no copy, and the name last
+
+## Problem
+
+A member must fetch only its own block, so the weights are repacked into one safetensors file per block. The target was
+30 GiB at twice libtorrent's torrent creation rate, in 500 MiB. libtorrent only reads its input. A publisher that
+writes repacked files is bound by the disk (0.2 GB/s sustained here) or by first-touch page faults, and needs a second
+140 GiB for the largest models.
+
+## Options
+
+| Design | Result |
+|---|---|
+| Stream each repacked shard into the publisher's cache, then seed the cache | The first version (commit 7a79345). It was replaced before it was timed, because the write rate above is a sixth of libtorrent's rate. |
+| The `safetensors` package | Not tried: it returns whole tensors, and NumPy has no bfloat16. The header parser is 30 lines. |
+| A block file as a view: a generated header, then byte ranges of the source files | Chosen. Hashing reads 1 MiB at a time into a reused buffer, on up to 8 threads. The swarm serves from the same view and hashes each chunk again. |
+
+On 30.08 GiB in tmpfs, three alternating runs each, on a machine whose other cores were busy:
+
+| Cores | Check, hash and sign | libtorrent 2.0.15 | Ratio |
+|---|---|---|---|
+| 1 | 12.4, 10.9, 13.8 s | 30.6, 33.3, 33.0 s | 2.4 to 3.1 |
+| 2 | 9.7, 5.3, 9.0 s | 25.9, 27.2, 29.7 s | 2.7 to 5.1 |
+
+Peak RSS was 55 MiB. BLAKE3 alone takes 5.4 s for this size on one core (6 GB/s); the rest is the copy out of the page
+cache and the scan for infinities and NaN. That scan is two integer `max` reductions over the chunk while it is in the
+CPU cache, so it needs no conversion from bfloat16 and no temporary array. `mmap` would save the copy, but a source that
+is truncated meanwhile would then kill the process with SIGBUS. It was not tried, since the target is met.
+
+The whole command is slower by a factor of 8: 82 s for 30 GiB, because it returns only when a replica holds the model,
+and here that replica shared the two cores and wrote to fresh tmpfs pages. Faster hashing would not change that.
+
+The price of the view is that the source must not change during the upload. A changed chunk is never served, but that
+alone would show as a stall after 120 s, so the publisher also compares modification times on every poll.
+
+## Order: upload, then register
+
+The obvious order is to register the manifest and let the replicas notice it. If the publisher then dies, the name
+refers to bytes that nobody holds, and members leave the working earlier version for it. So the publisher sends the
+signed manifest to the replicas directly, polls them, and registers the name last. The manifest is a pure function of
+the weights, options and key, so a second run resumes. The cost: a conflict over the name is found only after the upload.
+
+## Cutting the layers
+
+Equal layer counts are wrong for small models: SmolLM2-135M's output head costs as much as 8 of its 30 layers in a
+decode step. Giving each next layer to the cheapest block yields 10, 9, 9, 2, a maximum of 10 layer costs where 8, 8, 7,
+7 has 15. A long prefill runs the head once, so there the last member is underused. Decode steps were preferred.
+
+## Wrong guesses
+
+- The Hub client's `OverflowError` with a large `HF_HUB_ETAG_TIMEOUT` looked like a bug in `huggingface_hub`. It is in
+  httpcore2 2.19, whose new connection code passes the timeout to `epoll`. `httpx2<2.19` avoids it.
+- Of 31 mechanical variants of SmolLM2's `config.json`, 18 were read correctly and 13 were refused with the key or the
+  byte offset. None was misread, so the parser got no special cases.
