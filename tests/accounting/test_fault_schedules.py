@@ -21,7 +21,7 @@ from shardex.tasks import run_together
 from tests.accounting.simulation import StoreClient, run_simulation
 from tests.ledger.builders import create_job, create_resolution
 
-SEED_COUNT = int(os.environ.get("SHARDEX_LEDGER_SEED_COUNT", "4"))
+SEED_COUNT = int(os.environ.get("SHARDEX_LEDGER_SEED_COUNT", "5"))
 FAULT_COUNT = 30
 MEMBER_IDS = [f"member-{index}" for index in range(8)]
 GRANTS = {"large": 10**7, "medium": 20_000, "small": 300}
@@ -238,9 +238,7 @@ def test_checker_detects_a_build_without_one_kind_of_condition(run_scenario, mon
 
     monkeypatch.setattr(StoreClient, "transact", transact_unconditionally)
     with pytest.raises((AssertionError, UnavailableError)):
-        for seed in range(SEED_COUNT):
-            with contextlib.suppress(IndexError):  # A check that is closed twice may crash the books before any check.
-                run_scenario(seed)
+        run_scenario(0)
 
 
 def test_checker_detects_a_build_that_repeats_a_timed_out_write(run_scenario, monkeypatch):

@@ -95,6 +95,7 @@ async def test_archived_request_survives_its_gateway_and_one_disk(start_cluster)
         await wait_until(is_adopted_and_archived)
         directory = Path(cluster.list_nodes(Role.REPLICA)[0].data_dir) / "archive"
         expected_paths = set(directory.iterdir())
+        assert expected_paths
         shutil.rmtree(directory)
         jobs = (await client.get_json(f"/v1/requests/{response['id']}"))["jobs"]
         assert jobs == [{**job, "state": "pending"} for job in response["shardex"]["jobs"]]
