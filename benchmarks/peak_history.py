@@ -231,6 +231,7 @@ def check_history(files: list[Path]) -> None:
     """Run every checker. Set OPENBLAS_NUM_THREADS=1."""
     gc.disable()  # Collections would rescan millions of events.
     events = history.read_history(files)
+    events.list_events(history.LedgerSnapshot).sort(key=lambda snapshot: snapshot.time_s)
     print(f"{len(events.list_events(history.RequestLookup))} requests were looked up")
     add_expected_lookups(events)
     _inherited_histories.append(events)
