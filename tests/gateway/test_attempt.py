@@ -88,7 +88,7 @@ class Chain:
                 self.send_output(block_index)
         review = ReceiptReview(self.attempt, await collect_receipts(self.attempt), self.witness)
         self.is_disputed = review.is_disputed
-        self.jobs = review.create_records(set(), can_blame=True, checks_all=False)
+        self.jobs = review.create_records(set(), can_blame=True, should_check_all=False)
         return [(job.disposition, job.credit) for job in self.jobs]
 
 

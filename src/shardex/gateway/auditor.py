@@ -17,6 +17,7 @@ from shardex.gateway.evidence import collect_evidence
 from shardex.gateway.judges import Judges
 from shardex.gateway.releases import Releases
 from shardex.gateway.screens import Screen, run_screen
+from shardex.ledger.batch import get_check_id
 from shardex.ledger.receipt import Receipt
 from shardex.ledger.records import TREASURY_ACCOUNT_ID, Disposition, JobRecord, Outcome, RequestRecord, Resolution
 from shardex.model.job import JobInput
@@ -26,10 +27,6 @@ from shardex.trust.state import TrustState
 logger = logging.getLogger(__name__)
 
 CHECK_BATCH_INTERVAL_S = 0.125
-
-
-def get_check_id(receipt: Receipt) -> tuple[bytes, int]:
-    return receipt.ticket_id, receipt.block_index
 
 
 class Auditor:
@@ -171,10 +168,9 @@ class Auditor:
         signed_receipts = {job.signed_receipt.receipt.block_index: job.signed_receipt for job in jobs}
         for index in reversed(range(block_index)):
             member, signed = attempt.members[index], signed_receipts.get(index)
-            has_receipt = signed is not None and bool(signed.signature)
-            evidence = (
-                await collect_evidence(attempt.model, signed, member, attempt) if signed and has_receipt else None
-            )
+            evidence = None
+            if signed and signed.signature:
+                evidence = await collect_evidence(attempt.model, signed, member, attempt)
             if evidence is None:
                 member.watch()
                 return

@@ -20,7 +20,7 @@ from shardex.trust.identity import Role
 NEW_REQUEST_ROUTE_TIMEOUT_S = 0.5
 FAILOVER_ROUTE_TIMEOUT_S = 10.0
 _ROUTE_RETRY_INTERVAL_S = 0.05
-_MAX_FRUITLESS_COUNT_PER_ROUTE = 3
+_MAX_FAILURE_COUNT_PER_ROUTE = 3
 # A few busy chains form batches by queueing. Load that is spread over many models does not, and costs one process
 # wake-up per step, so there the first members wait for steps. See journal/batching.md.
 MAX_BATCH_INTERVAL_S = 0.06
@@ -46,14 +46,14 @@ class Chains:
         request: GenerationRequest,
         generated_ids: list[int],
         previous_members: Sequence[MemberState],
-        fruitless_count: int,
+        failure_count: int,
         handle_token: Callable[[Attempt, int], bool],
     ) -> Attempt:
         """Continue `request` after `generated_ids` until it ends or fails. Raise only if it cannot start.
 
-        `fruitless_count` is the number of attempts since the last token.
+        `failure_count` is the number of failed attempts since the last token.
         """
-        route = await self._wait_for_route(model, request, previous_members, fruitless_count)
+        route = await self._wait_for_route(model, request, previous_members, failure_count)
         ticket_id, epoch = self._epochs.open_ticket()
         for member in route.members:
             member.start_job()
@@ -84,18 +84,22 @@ class Chains:
         return attempt
 
     async def _wait_for_route(
-        self, model: Model, request: GenerationRequest, previous_members: Sequence[MemberState], fruitless_count: int
+        self, model: Model, request: GenerationRequest, previous_members: Sequence[MemberState], failure_count: int
     ) -> Route:
         is_relayed = request.is_fully_verified or self._node.config.relay_all_edges
         deadline_s = get_monotonic_s() + (FAILOVER_ROUTE_TIMEOUT_S if previous_members else NEW_REQUEST_ROUTE_TIMEOUT_S)
-        # Repeated failures may come from a member that looks healthy, so the route then starts afresh.
-        is_stuck = fruitless_count >= _MAX_FRUITLESS_COUNT_PER_ROUTE
-        kept_members = () if is_stuck else previous_members
+        # Repeated failures may come from a member that answers pings, so no previous member is then kept.
+        should_reroute = failure_count >= _MAX_FAILURE_COUNT_PER_ROUTE
+        kept_members = () if should_reroute else previous_members
         while True:
             self._node.trust.require(model.manifest)
             try:
                 return self._router.select_route(
-                    model.manifest.manifest_id, model.layout, kept_members, is_relayed, is_stuck or not self.attempts
+                    model.manifest.manifest_id,
+                    model.layout,
+                    kept_members,
+                    is_relayed,
+                    should_reroute or not self.attempts,
                 )
             except UnavailableError as error:
                 can_wait = previous_members or isinstance(error, OverloadedError)

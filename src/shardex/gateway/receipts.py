@@ -77,7 +77,9 @@ class ReceiptReview:
     def is_disputed(self) -> bool:
         return bool(self._disputed_indices)
 
-    def create_records(self, supervised_ids: Container[str], can_blame: bool, checks_all: bool) -> list[JobRecord]:
+    def create_records(
+        self, supervised_ids: Container[str], can_blame: bool, should_check_all: bool
+    ) -> list[JobRecord]:
         """Return the attempt's jobs with their draws. Credit is 1 for a job that earns it, and otherwise 0."""
         attempt, ticket = self._attempt, self._attempt.ticket
         records = []
@@ -85,7 +87,11 @@ class ReceiptReview:
             if attempt.completed_count or index in attempt.suspect_indices:
                 draw = compute_draw(attempt.epoch.seed, ticket.ticket_id, index, member_id)
                 rates = attempt.epoch.get_rates(ticket.manifest_id, index)
-                check = Disposition.ESCALATION if checks_all else select_check(draw, rates, member_id in supervised_ids)
+                check = (
+                    Disposition.ESCALATION
+                    if should_check_all
+                    else select_check(draw, rates, member_id in supervised_ids)
+                )
                 records.append(self._create_record(index, check, can_blame))
         return records
 
@@ -107,19 +113,19 @@ class ReceiptReview:
     def _create_record(self, block_index: int, check: Disposition, can_blame: bool) -> JobRecord:
         attempt, ticket = self._attempt, self._attempt.ticket
         signed = self._receipts[block_index]
-        is_hostile = block_index in attempt.suspect_indices
+        is_suspect = block_index in attempt.suspect_indices
         is_disputed = block_index in self._disputed_indices
-        if signed and not is_hostile and not is_disputed:
+        if signed and not is_suspect and not is_disputed:
             return JobRecord(signed, 1, check)
         attempt.members[block_index].watch()
         token_count = (
-            attempt.get_observed_count(attempt.suspect_indices.stop) if is_hostile else attempt.completed_count
+            attempt.get_observed_count(attempt.suspect_indices.stop) if is_suspect else attempt.completed_count
         )
         digests = [self._compute_observed_digest(edge, token_count) for edge in (block_index, block_index + 1)]
         receipt = ticket.create_receipt(block_index, token_count, *digests)
         if all(digests):
             # The gateway saw both edges, so the job can be checked without its member.
-            if is_hostile or is_disputed:
+            if is_suspect or is_disputed:
                 check = Disposition.ESCALATION
             return JobRecord(
                 sign_receipt(receipt, self._witness), 0, check if check.opens_check else Disposition.UNVERIFIABLE

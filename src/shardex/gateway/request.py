@@ -5,12 +5,6 @@ from dataclasses import dataclass
 from shardex.manifest.schema import VerifiedManifest
 from shardex.model.job import Sampling
 
-# A fully verified request is computed twice, once on the scarce replicas.
-FULL_VERIFICATION_PRICE_FACTOR = 4
-MAX_FULLY_VERIFIED_TOKEN_COUNT = 2048
-MAX_FULLY_VERIFIED_REQUEST_COUNT = 32  # Per gateway.
-FULL_VERIFICATION_TIMEOUT_S = 120.0
-
 
 @dataclass(frozen=True, slots=True)
 class GenerationRequest:

@@ -116,7 +116,9 @@ class Router:
 
     def _select_relayed_edges(self, members: list[MemberState], is_relayed: bool) -> list[bool]:
         supervised_ids = self._get_supervised_ids()
-        is_watched = [is_relayed or m.watch_job_count > 0 or m.member_id in supervised_ids for m in members]
+        is_watched = [
+            is_relayed or member.watch_job_count > 0 or member.member_id in supervised_ids for member in members
+        ]
         relayed_edges = [True] * (len(members) + 1)
         for index, (sender, receiver) in enumerate(itertools.pairwise(members), 1):
             if not (is_watched[index - 1] or is_watched[index]):

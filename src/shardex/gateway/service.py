@@ -62,7 +62,7 @@ def _add_metrics(node: Node, engine: Engine) -> None:
     add("concurrency_limit", "Running requests beyond which new ones are refused.", lambda: engine.admission.limit)
     add("step_latency_seconds", "Recent mean time from a step to its token.", lambda: engine.admission.mean_latency_s)
     add("running_attempts", "Requests that are in a chain.", lambda: len(engine.chains.attempts))
-    add("failovers_total", "Attempts that failed and were rerouted.", lambda: engine.failover_count)
+    add("failovers_total", "Attempts that failed and were rerouted.", lambda: engine.failover.failover_count)
     add("open_checks", "Unresolved checks of this gateway.", lambda: len(engine.auditor.open_checks))
     for outcome in Outcome:
         get_count = functools.partial(engine.auditor.outcome_counts.__getitem__, outcome)

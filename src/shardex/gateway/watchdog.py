@@ -23,7 +23,7 @@ MIN_STEP_TIMEOUT_S = 2.0  # The request then fails over.
 # The slowest member and link for which a step's timeout allows.
 MIN_MULTIPLICATIONS_PER_S = 5e8
 MIN_BYTES_PER_S = 1e6
-_CENSUS_INTERVAL_S = 5.0
+_PING_ALL_INTERVAL_S = 5.0
 _PROGRESS_TIMEOUT_S = 1.0
 _MEAN_QUEUED_TOKEN_COUNT = 16  # Per job, when some are in prefill.
 
@@ -40,7 +40,7 @@ class Watchdog:
         self._ping_deadlines_s: dict[MemberState, float] = {}
         self._answered_at_s: dict[MemberState, float] = {}
         self._mean_round_trip_s = 0.0
-        self._census_at_s = 0.0
+        self._pinged_all_at_s = 0.0
         self._resumed_at_s = 0.0
         self._diagnosed_attempts: set[Attempt] = set()
 
@@ -101,13 +101,15 @@ class Watchdog:
 
     def _expire_pings(self, now_s: float) -> None:
         expired = [
-            m for m, deadline_s in self._ping_deadlines_s.items() if now_s > deadline_s and not m.is_unresponsive
+            member
+            for member, deadline_s in self._ping_deadlines_s.items()
+            if now_s > deadline_s and not member.is_unresponsive
         ]
         for member in expired:
             member.is_unresponsive = True
-        if len(expired) > 1 and now_s > self._census_at_s + _CENSUS_INTERVAL_S:
-            # Members often fail together. Finding them all now spares a request one timeout per failed member.
-            self._census_at_s = now_s
+        if len(expired) > 1 and now_s > self._pinged_all_at_s + _PING_ALL_INTERVAL_S:
+            # Members often fail together. Pinging all of them now avoids one timeout per failed member.
+            self._pinged_all_at_s = now_s
             for member in self._directory.members.values():
                 self._ping_member(member, now_s)
 
@@ -126,7 +128,8 @@ class Watchdog:
                 block_index + 1, issued_count, attempt.ticket.prompt_token_count
             )
             observed = attempt.observed_edges[block_index + 1]
-            if count != issued_count if observed is None else len(observed) < size_bytes:
+            is_behind = count != issued_count if observed is None else len(observed) < size_bytes
+            if is_behind:
                 attempt.blame_block(block_index)
                 if should_fail:
                     attempt.fail_block(block_index, f"the step at position={issued_count - 1} timed out")

@@ -6,6 +6,7 @@ from typing import NamedTuple
 from msgspec import Struct, field
 
 from shardex.ledger.encoding import decode_value
+from shardex.ledger.receipt import Receipt
 from shardex.ledger.records import JobRecord, Outcome, RequestRecord, Resolution
 
 CheckId = tuple[bytes, int, str]  # Ticket ID, block index, member ID.
@@ -64,13 +65,12 @@ class StoredBatch(NamedTuple):
         return decode_value(self.encoded, Batch)
 
 
-def get_check_id(resolution: Resolution) -> CheckId:
-    return resolution.ticket_id, resolution.block_index, resolution.member_id
+def get_check_id(record: Receipt | Resolution) -> CheckId:
+    return record.ticket_id, record.block_index, record.member_id
 
 
 def get_job_check_id(job: JobRecord) -> CheckId:
-    receipt = job.signed_receipt.receipt
-    return receipt.ticket_id, receipt.block_index, receipt.member_id
+    return get_check_id(job.signed_receipt.receipt)
 
 
 def list_new_checks(requests: Iterable[RequestRecord], revision: int) -> Iterator[OpenCheck]:

@@ -1,0 +1,35 @@
+"""What a request costs its requester, and what each of its jobs earns."""
+
+import time
+
+from shardex.gateway.request import GenerationRequest
+from shardex.ledger.records import JobRecord, RequestRecord
+
+# A fully verified request is computed twice, once on the scarce replicas.
+FULL_VERIFICATION_PRICE_FACTOR = 4
+
+
+def compute_max_credit(request: GenerationRequest) -> int:
+    """Return the cost of `request` if it generates `max_tokens`."""
+    content = request.manifest.content
+    return _get_price_factor(request) * request.max_position_count * len(content.blocks) * content.credit_per_token
+
+
+def price_request(request: GenerationRequest, jobs: list[JobRecord], is_disputed: bool) -> RequestRecord:
+    """Set the credit of the `jobs` that earn any, and return their record. `jobs` is in the order of the attempts.
+
+    Each position of each block is paid once, so a failover costs the requester nothing.
+    """
+    content = request.manifest.content
+    paid_counts = [0] * len(content.blocks)
+    for job in jobs:
+        if job.credit:
+            receipt = job.signed_receipt.receipt
+            job.credit = (receipt.token_count - paid_counts[receipt.block_index]) * content.credit_per_token
+            paid_counts[receipt.block_index] = receipt.token_count
+    fee = (_get_price_factor(request) - 1) * sum(paid_counts) * content.credit_per_token
+    return RequestRecord(request.request_id, request.account_id, time.time(), jobs, is_disputed=is_disputed, fee=fee)
+
+
+def _get_price_factor(request: GenerationRequest) -> int:
+    return FULL_VERIFICATION_PRICE_FACTOR if request.is_fully_verified else 1

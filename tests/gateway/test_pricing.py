@@ -1,0 +1,37 @@
+from types import SimpleNamespace
+
+from msgspec.structs import replace
+
+from shardex.gateway.pricing import FULL_VERIFICATION_PRICE_FACTOR, compute_max_credit, price_request
+from shardex.gateway.request import GenerationRequest
+from shardex.model.job import Sampling
+from tests.ledger.builders import create_job
+
+MANIFEST = SimpleNamespace(content=SimpleNamespace(blocks=[None, None], credit_per_token=3))
+
+
+def create_request(is_fully_verified=False):
+    """Return a request of at most 10 positions on each of 2 blocks."""
+    return GenerationRequest("request", "account", MANIFEST, [1] * 4, 7, Sampling(), is_fully_verified)
+
+
+def create_attempt_jobs(token_count, credits=(1, 1)):
+    jobs = [create_job("member", credit, block_index=index) for index, credit in enumerate(credits)]
+    for job in jobs:
+        receipt = replace(job.signed_receipt.receipt, token_count=token_count)
+        job.signed_receipt = replace(job.signed_receipt, receipt=receipt)
+    return jobs
+
+
+def test_each_position_is_paid_once_across_a_failover():
+    jobs = create_attempt_jobs(6, credits=(1, 0)) + create_attempt_jobs(10)
+    record = price_request(create_request(), jobs, is_disputed=False)
+    assert ([job.credit for job in record.jobs], record.fee) == ([18, 0, 12, 30], 0)
+    assert compute_max_credit(create_request()) == 60
+
+
+def test_full_verification_surcharge_is_a_fee():
+    request = create_request(is_fully_verified=True)
+    record = price_request(request, create_attempt_jobs(10), is_disputed=False)
+    assert [job.credit for job in record.jobs] == [30, 30]
+    assert 60 + record.fee == compute_max_credit(request) == 60 * FULL_VERIFICATION_PRICE_FACTOR
