@@ -7,7 +7,8 @@ from unittest import mock
 
 import pytest
 
-from shardex.accounting import appender, archiver, layout, log
+from shardex.accounting import appender, archiver, layout, log, settler
+from shardex.accounting.allowances import IDLE_TIMEOUT_S
 from shardex.accounting.operations import grant_credit
 from shardex.accounting.repair import HOST_REPLACEMENT_TIMEOUT_S
 from shardex.accounting.revisions import pin_revisions
@@ -65,12 +66,31 @@ async def test_backlog_of_many_segments_is_archived_in_order(cooperative):
 
 
 @simulate
+async def test_other_coordinator_archives_only_when_the_leader_falls_behind(cooperative):
+    seal_when_due = archiver.Archiver.seal_when_due
+
+    async def seal_unless_leader(instance, is_leader, backlog_batch_count):
+        if not is_leader:
+            await seal_when_due(instance, is_leader, backlog_batch_count)
+
+    with mock.patch.object(archiver.Archiver, "seal_when_due", seal_unless_leader):
+        request_ids = await archive_requests(cooperative)
+        cooperative.start_coordinator("follower")
+        await asyncio.sleep(11)
+        assert cooperative.memory.count_keys(layout.BATCH_PREFIX) >= len(request_ids)
+        with mock.patch.object(archiver, "MAX_BACKLOG_BATCH_COUNT", 2):
+            await asyncio.sleep(11)
+        assert cooperative.memory.count_keys(layout.BATCH_PREFIX) <= 2
+    await assert_requests_pending(cooperative, request_ids)
+
+
+@simulate
 async def test_corrupt_copies_are_found_and_replaced(cooperative):
-    request_ids = await archive_requests(cooperative, 2)
+    request_ids = await archive_requests(cooperative)
     for host in cooperative.hosts.values():
         for path in host.directory.glob("*"):
             path.write_bytes(path.read_bytes()[:-1] + b"?")
-        await asyncio.sleep(400)
+        await asyncio.sleep(1500)
         assert not any(path.read_bytes().endswith(b"?") for path in host.directory.glob("*"))
     await assert_requests_pending(cooperative, request_ids)
 
@@ -83,6 +103,17 @@ async def test_disks_lost_two_at_a_time_every_two_seconds_lose_no_request(cooper
             host.restart_with_empty_disk()
         await asyncio.sleep(2)
     await assert_requests_pending(cooperative, request_ids)
+
+
+@simulate
+async def test_lost_host_is_replaced_after_the_timeout(cooperative):
+    await archive_requests(cooperative)
+    lost, *others = cooperative.hosts.values()
+    lost.is_down = True
+    await asyncio.sleep(HOST_REPLACEMENT_TIMEOUT_S - 20)
+    assert 2 in count_copies(others)
+    await asyncio.sleep(60)
+    assert count_copies(others) == {3}
 
 
 @simulate
@@ -114,6 +145,22 @@ async def test_lost_segment_does_not_block_the_other_refunds(cooperative):
     assert cooperative.nodes[0].metrics["unreachable_segments"]() == 1
     with pytest.raises(UnavailableError, match="is lost"):
         await cooperative.reader.get_request(lost_id)
+
+
+@simulate
+async def test_refund_waits_until_a_large_backlog_is_archived(cooperative):
+    for host in cooperative.hosts.values():
+        host.is_down = True
+    await archive_requests(cooperative, 3)
+    with mock.patch.object(settler, "BACKLOG_BATCH_COUNT", 2):
+        await cooperative.convictions.put("member", "reason")
+        await asyncio.sleep(20)
+        assert (await cooperative.reader.check_conservation()).totals["unrefunded"] == 30
+        for host in cooperative.hosts.values():
+            host.is_down = False
+        await asyncio.sleep(20)
+        assert (await cooperative.reader.check_conservation()).totals["unrefunded"] == 0
+    assert await cooperative.get_balance() == 10**6 - 30
 
 
 @simulate
@@ -163,7 +210,7 @@ async def test_history_expires_but_credit_does_not(cooperative):
     (request_id,) = await archive_requests(cooperative, 1, retention_s=100)
     await asyncio.sleep(60)
     await assert_requests_pending(cooperative, [request_id])
-    await asyncio.sleep(100)
+    await asyncio.sleep(60 + IDLE_TIMEOUT_S)  # The return of the idle allowance is the page's newest segment.
     with pytest.raises(NotFoundError):
         await cooperative.reader.get_request(request_id)
     assert count_copies(cooperative.hosts.values()) == set()

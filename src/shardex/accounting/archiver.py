@@ -12,6 +12,7 @@ from shardex.accounting.archive_host import DeleteSegments
 from shardex.accounting.history import read_page
 from shardex.accounting.log import HEADS_SELECTOR, decode_heads, get_agreed_time_s, iterate_logs
 from shardex.accounting.revisions import unstamp_entry
+from shardex.clock import get_monotonic_s
 from shardex.errors import UnavailableError
 from shardex.ledger.batch import StoredBatch
 from shardex.ledger.encoding import encode_value
@@ -22,6 +23,9 @@ from shardex.store.interface import Selector, Store
 SEGMENT_SIZE_BYTES = 8 << 20
 SEGMENT_BATCH_COUNT = 1000
 CONCURRENT_SEGMENT_COUNT = 4  # One at a time, the archiver falls behind at 3,000 requests/s; see journal/scale.md.
+# The settlement leader archives. Beyond this backlog it is too busy, and the other coordinators do too.
+MAX_BACKLOG_BATCH_COUNT = 8000
+CONFLICT_BACKOFF_S = 60.0  # After a conflict, which leaves the work to the archiver that won it.
 PAGE_SEGMENT_COUNT = 256
 PAGE_DURATION_S = 3600.0
 MAX_DELETE_COUNT = 1000
@@ -34,6 +38,14 @@ class Archiver:
         self._store = store
         self._archive = archive
         self._retention_s = retention_s
+        self._backoff_until_s = 0.0
+
+    async def seal_when_due(self, is_leader: bool, backlog_batch_count: int) -> None:
+        """Archive all that can be archived, if this coordinator leads or the leader has fallen behind."""
+        is_due = is_leader or backlog_batch_count > MAX_BACKLOG_BATCH_COUNT
+        if is_due and get_monotonic_s() >= self._backoff_until_s:
+            while await self.seal_segment():
+                pass
 
     async def seal_segment(self) -> bool:
         """Archive the oldest batches that are applied and hold no open check. Return whether more may remain."""
@@ -59,6 +71,8 @@ class Archiver:
         for segment, batches in zip(segments, groups, strict=True):
             if revision is not None:
                 revision = await self._commit_segment(segment, batches, state, revision)
+        if revision is None and len(groups) > 1:  # Repeating a small round costs little.
+            self._backoff_until_s = get_monotonic_s() + CONFLICT_BACKOFF_S
         return revision is not None and is_full and bool(groups)
 
     async def expire_segments(self) -> None:

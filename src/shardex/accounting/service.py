@@ -75,8 +75,7 @@ async def run_settler(
     )
 
     async def seal_segments() -> None:
-        while settler.is_leader and await archiver.seal_segment():
-            pass
+        await archiver.seal_when_due(settler.is_leader, settler.unarchived_batch_count)
 
     async def expire_segments() -> None:
         if settler.is_leader:

@@ -32,6 +32,7 @@ class Settler:
 
     def __init__(self, store: Store, convictions: Table[Any], history: History, settler_id: str) -> None:
         self.is_leader = False
+        self.unarchived_batch_count = 0  # Applied to the books, and still in the store.
         self._store = store
         self._convictions = convictions
         self._history = history
@@ -46,7 +47,8 @@ class Settler:
     async def run_round(self) -> None:
         """Apply the new batches, convictions, refunds and operator orders, if this settler leads or should."""
         lifts = Selector(layout.LIFT_PREFIX, is_prefix=True, limit=MAX_LIFT_COUNT)
-        snapshot = await self._store.read(HEADS_SELECTOR, Selector(layout.SUMMARY_KEY), lifts)
+        roots = Selector(layout.SUMMARY_KEY), Selector(layout.ARCHIVE_KEY)
+        snapshot = await self._store.read(HEADS_SELECTOR, *roots, lifts)
         await self._convictions.refresh()
         if not self._is_round_due(snapshot):
             return
@@ -89,6 +91,8 @@ class Settler:
         if summary_revision != self._summary_revision:
             self._books, self._summary_revision, self._summary_changed_at_s = None, summary_revision, now_s
         self.is_leader = summary.settler_id in (self._settler_id, "")
+        archive = layout.decode_entry(snapshot, layout.ARCHIVE_KEY, layout.ArchiveState)
+        self.unarchived_batch_count = sum(summary.sequences.values()) - sum(archive.sequences.values())
         has_work = (
             get_last_sequences(snapshot) != summary.sequences
             or len(self._convictions.rows) != summary.conviction_count
