@@ -121,3 +121,17 @@ def test_cooperative_is_built_by_commands_alone(tmp_path):
         poll_until(lambda: "idle: the co-op has no published model" in read_display())
         volunteer_process.send_signal(signal.SIGINT)
         poll_until(lambda: read_display() == "" and volunteer_process.poll() == 0)
+
+
+def test_provisioning_a_gateway_again_replaces_its_api_url(tmp_path):
+    run_shardex("init", "--data-dir", tmp_path / "operator", "--coordinator", "127.0.0.1:8401")
+    cluster_path = tmp_path / "operator" / "cluster.json"
+    for name, api_url in [("a", "http://a.invalid"), ("b", "http://b.invalid"), ("a", "https://a.invalid")]:
+        options = ("--address", "127.0.0.1:8402", "--set", f"api_url={api_url}", "--output-dir", tmp_path / name)
+        run_shardex("provision", "gateway", "--cluster", cluster_path, *options)
+    assert json.loads(cluster_path.read_text())["api_urls"] == ["http://b.invalid", "https://a.invalid"]
+
+
+def test_grant_without_an_admin_key_names_the_missing_field(tmp_path):
+    (tmp_path / "cluster.json").write_text('{"api_key": "sx-key"}')
+    assert "has no admin_key" in run_shardex("grant", "alice", 1, "--cluster", tmp_path, expected_status=1)

@@ -98,6 +98,14 @@ async def test_each_node_in_turn_is_replaced_from_its_peers(cluster):
     assert await read_keys(cluster, 2) == {"old", "empty", "none"}
 
 
+async def test_restarted_node_logs_when_it_serves(cluster):
+    await write_key(cluster, "key")
+    cluster.kill_nodes(0)
+    cluster.start_nodes(0)
+    await wait_for_log(cluster, 0, "store node is serving")
+    assert "key" in await read_keys(cluster, 0)
+
+
 async def test_operator_rebuilds_the_cluster_from_its_only_disk(cluster):
     await write_key(cluster, "acknowledged", 0)
     await write_key(cluster, "later", 0)

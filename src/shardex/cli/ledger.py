@@ -12,7 +12,7 @@ import typer
 from shardex.cli.options import ClusterOption, JsonOption, print_json, run_async
 from shardex.cluster.api_client import ApiClient, ApiError
 from shardex.cluster.description import read_cluster_file
-from shardex.errors import UnavailableError, VerificationError
+from shardex.errors import InvalidInputError, UnavailableError, VerificationError
 
 MemberArgument = Annotated[str, typer.Argument(metavar="MEMBER_ID")]
 
@@ -72,5 +72,7 @@ def check_ledger(cluster: ClusterOption, as_json: JsonOption = False) -> None:
 
 async def _call_api(cluster_path: Path, path: str, body: Mapping[str, Any] | None = None) -> Any:
     description = read_cluster_file(cluster_path)
+    if not description.admin_key:
+        raise InvalidInputError(f"{cluster_path} has no admin_key; see `shardex api-key create --admin --save`")
     async with ApiClient(description.api_urls, description.admin_key) as client:
         return await (client.get_json(path) if body is None else client.post_json(path, body))

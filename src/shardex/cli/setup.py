@@ -17,7 +17,7 @@ from shardex.cluster.description import (
 )
 from shardex.cluster.operator import Operator
 from shardex.errors import InvalidInputError
-from shardex.node.config import parse_address, parse_assignments
+from shardex.node.config import CONFIG_FILE_NAME, create_config, parse_address, parse_assignments, read_config_file
 from shardex.store.server.provisioning import load_store_cluster
 from shardex.trust.identity import Role
 
@@ -78,10 +78,14 @@ def provision_service(
         api = parse_address(api_address)
         settings |= {"api_host": api.host, "api_port": api.port}
     settings |= parse_assignments(assignments or [])
+    was_provisioned = (output_directory / CONFIG_FILE_NAME).exists()
+    previous_api_url = create_config(read_config_file(output_directory)).get_api_url() if was_provisioned else None
     node_id, config = Operator.from_cluster_file(cluster_path).provision_node(output_directory, Role(role), settings)
     description = read_cluster_file(cluster_path)
     if role == ServiceRole.GATEWAY and config.get_api_url() not in description.api_urls:
-        description.api_urls.append(config.get_api_url())
+        # Commands would otherwise send their key to the previous URL first, possibly without TLS.
+        other_urls = [url for url in description.api_urls if url != previous_api_url]
+        description.api_urls = [*other_urls, config.get_api_url()]
         write_cluster_file(locate_cluster_file(cluster_path), description)
     print(f"Provisioned {role} {node_id}")
     print(f"Copy {output_directory} to {host} and run: shardex {role} --data-dir DIR")

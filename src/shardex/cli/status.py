@@ -36,7 +36,7 @@ def show_status(cluster: ClusterOption, as_json: JsonOption = False) -> None:
     table = Table("Model", "State", "Holders per block", "Manifest", box=None, pad_edge=False)
     for model in status["models"]:
         state = "servable" if model["is_servable"] else "unavailable"
-        table.add_row(model["id"], state, " ".join(map(str, model["holder_counts"])), model["manifest_id"][:12])
+        table.add_row(model["id"], state, " ".join(map(str, model["holder_counts"])), model["manifest_id"])
     _console.print(table, "")
     for label, text in _describe_status(status):
         _console.print(f"{label:<12}{text}", soft_wrap=True)

@@ -134,7 +134,7 @@ class LocalCluster:
     async def _publish_models(self, model_directories: dict[str, Path]) -> None:
         directory = self.operator.path / PUBLISHER_DIRECTORY_NAME
         async with open_node(await provision_publisher(self.operator, self.registry, directory), directory) as node:
-            logger.info("Publishing %d models", len(model_directories))
+            logger.info("Publishing %d model(s)", len(model_directories))
             results = await asyncio.gather(
                 *(self._publish_model(node, name, path) for name, path in model_directories.items())
             )

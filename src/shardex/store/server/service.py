@@ -75,8 +75,14 @@ class StoreNode:
 
     async def _run_etcd(self, start_flags: dict[str, object]) -> None:
         self._process = start_etcd({**self._flags, "data-dir": self._etcd_directory, **start_flags})
+        has_served = False
         while self._process.poll() is None:
             await asyncio.sleep(POLL_INTERVAL_S)
+            if not has_served:
+                with contextlib.suppress(grpc.aio.AioRpcError):
+                    await self._read_linearizably(self._config.index)
+                    has_served = True
+                    logger.info("store node is serving")  # A rolling restart waits for this line.
         logger.error("etcd exited with status=%d", self._process.returncode)
         self._process = None
         await asyncio.sleep(RESTART_DELAY_S)
