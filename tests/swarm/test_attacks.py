@@ -278,6 +278,19 @@ async def test_tracker_limits_a_flood_of_reports(network, sample, monkeypatch):
     assert [request.report.source_id for request in requests] == [sources[0].node_id, sources[2].node_id]
 
 
+async def test_inconclusive_audit_is_repeated(network, sample, monkeypatch):
+    monkeypatch.setattr(tracker, "AUDIT_RETRY_DELAY_S", 0)
+    replica, source, requests = await network.add_peer(Role.REPLICA), await network.add_source(sample), []
+
+    async def fail_audit(_, request):
+        requests.append(request)
+        raise UnavailableError("the source did not dial")
+
+    replica.endpoint.on_request(AuditSource, fail_audit, Role.COORDINATOR)
+    (await network.add_peer()).tracker_connection.send(ReportTampering(sample.file_id, source.node_id, 0))
+    await wait_until(lambda: len(requests) == tracker.AUDIT_ATTEMPT_COUNT)
+
+
 async def test_announcing_another_nodes_address(network, sample):
     member = await network.add_peer()
     member.tracker_connection.send(AnnounceFile(sample.file_id, NodeAddress("0" * 64, HOST, member.address.port), True))

@@ -22,6 +22,8 @@ from shardex.trust.identity import Role
 
 logger = logging.getLogger(__name__)
 
+_INTRODUCTION_INTERVAL_S = 0.25
+
 
 class ChunkAuditor:
     """Each audit uses a new member identity, so a source cannot learn which downloader to be honest with."""
@@ -81,12 +83,14 @@ class _AuditClient:
         if source_address:
             return await self._connector.dial(source_address)
         self._address = self._address or await self._listen()
-        self._inbound_stream = asyncio.get_running_loop().create_future()
-        self._tracker.send(RequestIntroduction(self._report.file_id, self._report.source_id, self._address))
-        try:
-            return await asyncio.wait_for(self._inbound_stream, HANDSHAKE_TIMEOUT_S)
-        except TimeoutError:
-            raise UnavailableError(f"source_id={self._report.source_id} did not dial") from None
+        self._inbound_stream = inbound_stream = asyncio.get_running_loop().create_future()
+        # The source ignores an introduction until it has noticed that the previous link is closed.
+        for _ in range(int(HANDSHAKE_TIMEOUT_S / _INTRODUCTION_INTERVAL_S)):
+            self._tracker.send(RequestIntroduction(self._report.file_id, self._report.source_id, self._address))
+            await asyncio.wait([inbound_stream], timeout=_INTRODUCTION_INTERVAL_S)
+            if inbound_stream.done():
+                return inbound_stream.result()
+        raise UnavailableError(f"source_id={self._report.source_id} did not dial")
 
     def close(self) -> None:
         self._connector.close()

@@ -1,13 +1,12 @@
 """Downloads a sample of a source's chunks in order to judge the source, and stores nothing."""
 
 import asyncio
-import contextlib
 import random
 from collections.abc import Awaitable, Callable
 
 from shardex.cache.layout import ShardKey, get_shard_keys
 from shardex.cache.stored_shard import verify_chunk, verify_leaves
-from shardex.errors import ProtocolError
+from shardex.errors import ProtocolError, UnavailableError
 from shardex.manifest.schema import FileEntry, VerifiedManifest
 from shardex.swarm.bitmaps import encode_mask
 from shardex.swarm.downloader import authenticate_chunk
@@ -26,11 +25,14 @@ _MAX_QUEUED_FRAME_COUNT = 64
 async def sample_source(
     open_stream: Callable[[], Awaitable[FrameStream]], manifest: VerifiedManifest, file: FileEntry, reported_index: int
 ) -> None:
-    """Raise VerificationError if the source provably sends wrong bytes. Silence and corruption prove nothing."""
+    """Raise VerificationError if the source provably sends wrong bytes.
+
+    Silence and corruption in transit prove nothing: they raise UnavailableError and ProtocolError.
+    """
     chunk_map = ChunkMap(get_shard_keys(manifest, file))
     chunk_map.check_index(reported_index)
     sample_count = min(SAMPLE_CHUNK_COUNT, chunk_map.chunk_count)
-    with contextlib.suppress(TimeoutError):
+    try:
         async with asyncio.timeout(SAMPLING_TIMEOUT_S):
             for _ in range(min(MAX_ROUND_COUNT, SAMPLE_CHUNK_COUNT // sample_count)):
                 indices = {reported_index, *random.sample(range(chunk_map.chunk_count), sample_count)}
@@ -39,6 +41,8 @@ async def sample_source(
                     await _SamplingRound(stream, chunk_map, indices).run(FileId(manifest.manifest_id, file.path))
                 finally:
                     stream.close("the sample is complete")
+    except TimeoutError:
+        raise UnavailableError(f"the source did not supply the sample of path={file.path} in time") from None
 
 
 class _SamplingRound:
@@ -60,7 +64,7 @@ class _SamplingRound:
         while self._needed_indices or self._accepted_indices:
             match await asyncio.wait_for(self._frames.get(), OFFER_TIMEOUT_S):
                 case None:
-                    return
+                    raise UnavailableError("the source closed the link before the sample was complete")
                 case (Offer() as offer, _):
                     self._answer_offer(offer)
                 case (Chunk() as message, payload):

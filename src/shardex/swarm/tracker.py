@@ -8,7 +8,7 @@ import dataclasses
 import logging
 import random
 
-from shardex.errors import InvalidInputError, NotFoundError, OverloadedError, ShardexError
+from shardex.errors import InvalidInputError, NotFoundError, OverloadedError, ShardexError, UnavailableError
 from shardex.swarm.limits import RateLimiter
 from shardex.swarm.messages import (
     AnnounceFile,
@@ -37,6 +37,8 @@ REPORTS_PER_S = 1 / 60  # Each may cost a replica a download of 256 chunks.
 ORIGIN_REFERRALS_PER_S = 4
 MAX_CONCURRENT_AUDIT_COUNT = 16
 AUDIT_TIMEOUT_S = 120.0
+AUDIT_ATTEMPT_COUNT = 4
+AUDIT_RETRY_DELAY_S = 5.0
 _SAMPLE_COUNT = 32
 _ORIGIN_ROLES = (Role.REPLICA, Role.PUBLISHER)
 
@@ -188,14 +190,20 @@ class Tracker:
 
     async def _request_audit(self, request: AuditSource) -> None:
         try:
-            async with self._audit_slots:
-                for connection in random.sample(self._replica_connections, len(self._replica_connections)):
-                    try:
-                        return await connection.call(request, AUDIT_TIMEOUT_S)
-                    except ShardexError as error:
-                        logger.warning("cannot audit source_id=%s: %s", request.report.source_id, error)
+            for _ in range(AUDIT_ATTEMPT_COUNT):
+                try:
+                    return await self._call_replica(request)
+                except ShardexError as error:
+                    logger.warning("the audit of source_id=%s was inconclusive: %s", request.report.source_id, error)
+                await asyncio.sleep(AUDIT_RETRY_DELAY_S)
         finally:
             self._audited_ids.remove(request.report.source_id)
+
+    async def _call_replica(self, request: AuditSource) -> None:
+        async with self._audit_slots:
+            if not self._replica_connections:
+                raise UnavailableError("no replica is connected")
+            await random.choice(self._replica_connections).call(request, AUDIT_TIMEOUT_S)
 
     def _handle_introduction_request(self, _: Connection, request: RequestIntroduction) -> None:
         if source := self._get_member_holder(request.source_id, request.file_id):

@@ -81,6 +81,7 @@ class StormController:
             raise UnavailableError(f"{len(self._unassigned)} joiners did not connect in {SETUP_TIMEOUT_S:g} s")
         if not options.serves_inference:  # The replicas of a real co-op would seed a registered manifest.
             await self._registry.manifests.insert(verify_manifest(self._manifest).manifest_id, self._manifest)
+        logger.info("All joiners are ready; starting in %g s", options.warm_up_s)
         await asyncio.sleep(options.warm_up_s)
         logger.info("The storm has started")
         self._started_at_s = get_monotonic_s()
