@@ -6,6 +6,9 @@ PYTEST_ARGS ?=
 # Extra arguments of `shardex faults run`, for example: make soak SOAK_ARGS="--seed 7"
 SOAK_ARGS ?=
 
+# The reference model's matrices are small; more BLAS threads only spin against the nodes under test.
+test soak: export OPENBLAS_NUM_THREADS := 1
+
 .PHONY: demo test lint format soak etcd pin clean
 
 demo: .venv/runtime.stamp
