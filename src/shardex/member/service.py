@@ -30,7 +30,6 @@ MemberObserver = Callable[[Member], Coroutine[Any, Any, object]]
 async def run_member(node: Node, behavior: Behavior | None = None, observer: MemberObserver | None = None) -> None:
     """Serve until cancelled, then let running jobs finish. `observer` runs alongside, and must not return."""
     if behavior:
-        behavior.attach(node)
         node.swarm.alter_chunk = behavior.alter_chunk
     worker = Worker(node, behavior or Behavior())
     follower = AssignmentFollower(node, worker)

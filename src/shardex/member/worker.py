@@ -26,6 +26,7 @@ _DRAIN_POLL_INTERVAL_S = 0.25
 
 class Worker:
     def __init__(self, node: Node, behavior: Behavior) -> None:
+        behavior.attach(node)
         self._node = node
         self._blocks: dict[BlockKey, LoadedBlock] = {}
         self._sessions: dict[str, GatewaySession] = {}
@@ -34,7 +35,6 @@ class Worker:
         self._links = Links(node.endpoint, node.identity.node_id, self._handle_connection_change)
         self._runner = JobRunner(node, behavior, self._blocks, self._sessions, self._links)
         Recomputer(node, behavior, self._blocks)
-        behavior.attach(node)
         node.endpoint.on_message(OpenSession, self._open_session, Role.GATEWAY)
         node.endpoint.on_request(Ping, self._answer_ping, Role.GATEWAY)
 
