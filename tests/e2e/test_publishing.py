@@ -18,8 +18,9 @@ from shardex.node import publishing
 from shardex.node.config import update_config
 from shardex.node.export import export_model
 from shardex.node.loading import read_file
+from shardex.node.messages import ListReplicas
 from shardex.node.publishing import publish_model
-from shardex.node.replication import ListReplicas, ReplicateModel
+from shardex.node.replication import ReplicateModel
 from shardex.trust.identity import Identity, Role
 from tests.support import run_shardex, wait_until
 

@@ -26,10 +26,8 @@ class ChainLayout:
         kv_size_bytes = 2 * architecture.kv_head_count * architecture.head_size * VALUE_SIZE_BYTES
         # The memory that one position takes in each block's KV cache and as evidence.
         self.position_sizes_bytes = [count * kv_size_bytes + 2 * hidden_size_bytes for count in layer_counts]
-        attention_size = 2 * architecture.head_size * (architecture.head_count + architecture.kv_head_count)
-        layer_parameter_count = architecture.hidden_size * (attention_size + 3 * architecture.intermediate_size)
         # The weights that each block multiplies for one position.
-        self.parameter_counts = [layer_count * layer_parameter_count for layer_count in layer_counts]
+        self.parameter_counts = [layer_count * architecture.layer_parameter_count for layer_count in layer_counts]
         self.parameter_counts[-1] += architecture.hidden_size * architecture.vocabulary_size
 
     def get_edge_size_bytes(self, edge_index: int, token_count: int, prompt_token_count: int) -> int:

@@ -6,11 +6,11 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from shardex.chain.ticket import SealedTicket, TicketId
+from shardex.manifest.limits import MAX_BLOCK_COUNT
 from shardex.transport.messages import Message, NodeAddress, Request
 
 MAX_LINK_COUNT = 24
 MAX_LOADED_BLOCK_COUNT = 256
-_MAX_BLOCK_COUNT = 256
 
 Count = Annotated[int, Meta(ge=0, le=1 << 31)]
 HexId = Annotated[str, Meta(max_length=64)]
@@ -35,7 +35,7 @@ class Step(Message, gc=False):
     custody_mark: Annotated[int, Meta(ge=0)] = 0  # The XOR of the earlier blocks' marks; see chain.ticket.
     ticket: SealedTicket | None = None  # With position 0.
     # With the ticket's last position: those of the earlier blocks, which saves a round trip to each member.
-    commitments: Annotated[tuple[Commitment | None, ...], Meta(max_length=_MAX_BLOCK_COUNT)] = ()
+    commitments: Annotated[tuple[Commitment | None, ...], Meta(max_length=MAX_BLOCK_COUNT)] = ()
 
 
 class FailureCause(enum.IntEnum):

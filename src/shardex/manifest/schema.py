@@ -38,6 +38,12 @@ class Architecture(Record, frozen=True):
     rope_scaling: RopeScaling | None = None
     has_tied_embeddings: bool = False
 
+    @property
+    def layer_parameter_count(self) -> int:
+        """The number of weights in one layer's matrices."""
+        attention_size = 2 * self.head_size * (self.head_count + self.kv_head_count)
+        return self.hidden_size * (attention_size + 3 * self.intermediate_size)
+
 
 class NumericContract(Record, frozen=True):
     """The arithmetic that a member promises, and the inputs for which it promises it."""

@@ -70,7 +70,7 @@ class ResolveModel(Request[str]):
 
 
 class ListReplicas(Request[list[NodeAddress]]):
-    """Publisher to coordinator."""
+    """Publisher to coordinator: return the registered replicas, running or not."""
 
 
 class PublishManifest(Request[None]):

@@ -16,8 +16,8 @@ from shardex.clock import get_monotonic_s
 from shardex.errors import OverloadedError, UnavailableError, VerificationError
 from shardex.manifest.schema import VerifiedManifest
 from shardex.model.packing import METADATA_FILE_NAMES, PackedModel, PackingOptions, pack_model
-from shardex.node.messages import PublishManifest
-from shardex.node.replication import ListReplicas, ReplicateModel, ReplicationStatus
+from shardex.node.messages import ListReplicas, PublishManifest
+from shardex.node.replication import ReplicateModel, ReplicationStatus
 from shardex.node.runtime import Node
 from shardex.transport.connection import Connection
 from shardex.transport.messages import NodeAddress

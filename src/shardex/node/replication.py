@@ -1,13 +1,9 @@
-"""The calls with which a publisher uploads a model to the replicas before it registers the model's name."""
+"""The call with which a publisher uploads a model to the replicas before it registers the model's name."""
 
 from msgspec import Struct
 
 from shardex.manifest.schema import SignedManifest
-from shardex.transport.messages import NodeAddress, Request
-
-
-class ListReplicas(Request[list[NodeAddress]]):
-    """Publisher to coordinator: return the registered replicas, running or not."""
+from shardex.transport.messages import Request
 
 
 class ReplicationStatus(Struct, array_like=True):

@@ -36,12 +36,10 @@ class ModelLoad(NamedTuple):
 
 def estimate_block_costs(manifest: VerifiedManifest) -> tuple[BlockCost, ...]:
     architecture = manifest.content.architecture
-    attention_width = 2 * architecture.head_size * (architecture.head_count + architecture.kv_head_count)
-    layer_parameter_count = architecture.hidden_size * (attention_width + 3 * architecture.intermediate_size)
     embedding_parameter_count = architecture.hidden_size * architecture.vocabulary_size
     costs = []
     for block in manifest.content.blocks:
-        parameter_count = layer_parameter_count * (block.stop_layer - block.start_layer)
+        parameter_count = architecture.layer_parameter_count * (block.stop_layer - block.start_layer)
         embedding_count = (block.start_layer == 0) + (block.stop_layer == architecture.layer_count)
         weight_bytes = VALUE_SIZE_BYTES * (parameter_count + embedding_count * embedding_parameter_count)
         disk_bytes = sum(shard.size_bytes for shard in block.file.shards)
