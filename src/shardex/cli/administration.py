@@ -2,15 +2,14 @@
 
 import enum
 import re
-from collections.abc import Awaitable, Callable
-from pathlib import Path
-from typing import Annotated, TypeVar
+from typing import Annotated
 
 import msgspec
 import typer
 
 from shardex.audit.rates import derive_rates
-from shardex.cli.options import ClusterOption, JsonOption, print_json, run_async
+from shardex.cli.options import ClusterOption, JsonOption, print_json, print_rows
+from shardex.cli.registry_access import run_with_registry
 from shardex.cluster.operator import Operator
 from shardex.errors import InvalidInputError, NotFoundError
 from shardex.node.config import format_address
@@ -18,8 +17,6 @@ from shardex.registry.records import Settings
 from shardex.registry.registry import Registry
 from shardex.trust.identity import SERVICE_ROLES, Role
 from shardex.trust.revocation import Revocation, RevocationKind
-
-ResultT = TypeVar("ResultT")
 
 MAX_INVITATION_COUNT = 100_000
 _DAY_S = 86400
@@ -30,14 +27,6 @@ service_app = typer.Typer(no_args_is_help=True, help="List and remove gateways, 
 class InvitedRole(enum.StrEnum):
     MEMBER = "member"
     PUBLISHER = "publisher"
-
-
-def run_with_registry(cluster_path: Path, function: Callable[[Registry], Awaitable[ResultT]]) -> ResultT:
-    async def run_function() -> ResultT:
-        async with Operator.from_cluster_file(cluster_path).open_registry() as registry:
-            return await function(registry)
-
-    return run_async(run_function())
 
 
 def parse_id(option: str, text: str) -> str:
@@ -146,11 +135,3 @@ def remove_service(node_id: str, cluster_path: ClusterOption) -> None:
 
     run_with_registry(cluster_path, delete_service)
     print(f"Removed {node_id}")
-
-
-def print_rows(rows: list[dict[str, object]], is_json: bool) -> None:
-    if is_json:
-        print_json({"data": rows})
-    else:
-        for row in rows:
-            print("  ".join(f"{key}={value}" for key, value in row.items()))

@@ -6,8 +6,8 @@ from typing import Annotated
 
 import typer
 
-from shardex.cli.administration import print_rows, run_with_registry
-from shardex.cli.options import ClusterOption, DataDirectoryOption, JsonOption, print_json, run_async
+from shardex.cli.options import ClusterOption, DataDirectoryOption, JsonOption, print_json, print_rows, run_async
+from shardex.cli.registry_access import run_with_registry
 from shardex.cli.roles import DEFAULT_MEMBER_DIRECTORY
 from shardex.cluster.description import (
     CLUSTER_FILE_NAME,

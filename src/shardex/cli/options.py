@@ -1,4 +1,4 @@
-"""Options and helpers that several commands share."""
+"""Options and output functions that several commands share."""
 
 from collections.abc import Coroutine
 from pathlib import Path
@@ -31,3 +31,11 @@ def run_async(coroutine: Coroutine[Any, Any, ResultT]) -> ResultT:
 
 def print_json(value: object) -> None:
     print(msgspec.json.format(msgspec.json.encode(value)).decode())
+
+
+def print_rows(rows: list[dict[str, object]], is_json: bool) -> None:
+    if is_json:
+        print_json({"data": rows})
+    else:
+        for row in rows:
+            print("  ".join(f"{key}={value}" for key, value in row.items()))
