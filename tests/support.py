@@ -1,4 +1,4 @@
-"""Helpers for tests that wait for a condition or run commands."""
+"""Functions with which tests wait for a condition or run commands."""
 
 import asyncio
 import contextlib

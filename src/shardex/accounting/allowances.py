@@ -112,7 +112,7 @@ class Allowances:
         return tuple(itertools.islice(account_ids, MAX_WITHDRAWAL_COUNT))
 
     def select_returns(self, recalled_account_ids: Collection[str]) -> None:
-        """Give up the unreserved credit of the idle accounts, and of those that another writer has recalled."""
+        """Return the unreserved credit of the idle accounts, and of those that another writer has recalled."""
         idle_since_s = get_monotonic_s() - IDLE_TIMEOUT_S
         for account_id, allowance in list(self._allowances.items()):
             is_idle = allowance.used_at_s <= idle_since_s

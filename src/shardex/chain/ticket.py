@@ -21,6 +21,7 @@ from shardex.model.job import Sampling
 
 SESSION_KEY_SIZE_BYTES = 32
 REPLAY_WINDOW_SIZE = 4096
+_WINDOW_MASK = (1 << REPLAY_WINDOW_SIZE) - 1
 _TAG_SIZE_BYTES = 16
 _MARK_SIZE_BYTES = 8
 _MAX_TICKET_SIZE_BYTES = 32768
@@ -113,6 +114,3 @@ class TicketVerifier:
             raise VerificationError(f"replayed ticket with sequence={sequence}")
         else:
             self._seen_mask |= 1 << age
-
-
-_WINDOW_MASK = (1 << REPLAY_WINDOW_SIZE) - 1

@@ -147,10 +147,7 @@ class NodeGroup:
         self._stopping_directories.update(directories)
         try:
             for signal_numbers in ((signal.SIGTERM, signal.SIGCONT), (signal.SIGKILL,)):
-                for pid, signal_number in itertools.product(map(self._find_pid, directories), signal_numbers):
-                    with contextlib.suppress(ProcessLookupError):
-                        if pid:
-                            os.kill(pid, signal_number)
+                self._send_signals(directories, signal_numbers)
                 await self._wait_for_exits(directories)
         finally:
             self._stopping_directories.difference_update(directories)
@@ -171,6 +168,11 @@ class NodeGroup:
             return int(replies.readline())
         except (BrokenPipeError, ValueError):
             raise ShardexError(f"the fork server (process {self._fork_server.pid}) has exited") from None
+
+    def _send_signals(self, directories: list[Path], signal_numbers: Iterable[signal.Signals]) -> None:
+        for pid, signal_number in itertools.product(filter(None, map(self._find_pid, directories)), signal_numbers):
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, signal_number)
 
     async def _wait_for_exits(self, directories: list[Path]) -> None:
         deadline_s = get_monotonic_s() + STOP_TIMEOUT_S

@@ -80,7 +80,7 @@ class LeaseService:
             try:
                 await asyncio.gather(self._registry.revocations.refresh(), self._registry.convictions.refresh())
                 if saved_revocations:
-                    await self._restore(saved_revocations)
+                    await self._restore_revocations(saved_revocations)
                     saved_revocations = []
                 self._push_new_revocations()
             except UnavailableError as error:
@@ -132,9 +132,9 @@ class LeaseService:
         if self._restore_lock.locked():
             raise OverloadedError("another node's revocations are being restored")
         async with self._restore_lock:
-            await self._restore(request.revocations)
+            await self._restore_revocations(request.revocations)
 
-    async def _restore(self, revocations: list[SignedRevocation]) -> None:
+    async def _restore_revocations(self, revocations: list[SignedRevocation]) -> None:
         registry = self._registry
         missing = {signed for signed in revocations if not registry.has_revocation(signed.revocation)}
         for signed in missing:

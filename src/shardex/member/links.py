@@ -41,9 +41,9 @@ class Links:
         is_known = member_id in self.connections or member_id in self._dialling_ids
         if not is_known and len(self.connections) + len(self._dialling_ids) < MAX_LINK_COUNT:
             self._dialling_ids.add(member_id)
-            start_task(self._dial(message.address))
+            start_task(self._dial_neighbour(message.address))
 
-    async def _dial(self, address: NodeAddress) -> None:
+    async def _dial_neighbour(self, address: NodeAddress) -> None:
         connection = None
         try:
             connection = await self._endpoint.connect(address.host, address.port, Role.MEMBER, address.node_id)

@@ -163,11 +163,11 @@ class JobRunner:
             result.ticket = job.sealed_ticket
         if job.computed_count == job.ticket.max_token_count:
             job.end()
-            result.commitments = (*step.commitments[: job.loaded.block_index], self._commit(job, job.computed_count))
+            result.commitments = (*step.commitments[: job.loaded.block_index], self._sign_job(job, job.computed_count))
         if output:
             job.destination.send(result)
 
-    def _commit(self, job: Job, token_count: int) -> Commitment | None:
+    def _sign_job(self, job: Job, token_count: int) -> Commitment | None:
         tensors = self._behavior.alter_signed_tensors(job, job.get_tensors(token_count))
         if tensors is None:
             return None
@@ -203,7 +203,7 @@ class JobRunner:
     async def _handle_end(self, _: Connection, request: EndJob) -> Commitment:
         job = self._get_job(request.ticket_id)
         job.end()
-        commitment = self._commit(job, request.token_count)
+        commitment = self._sign_job(job, request.token_count)
         if commitment is None:
             raise NotFoundError("the receipt was withheld")
         return commitment

@@ -62,7 +62,7 @@ class Connection(TlsStream):
         self._last_call_id = 0
         self._answering_count = 0
         self._close_callbacks: list[Callable[[Connection], None]] = []
-        self._is_settled = asyncio.Event()  # The handshake has succeeded or failed.
+        self._is_handshake_done = asyncio.Event()  # Also set if it failed.
         self._is_writable = asyncio.Event()
         self._is_writable.set()
 
@@ -118,7 +118,7 @@ class Connection(TlsStream):
             self._close_callbacks.append(callback)
 
     async def wait_open(self) -> None:
-        await self._is_settled.wait()
+        await self._is_handshake_done.wait()
         if self.is_closed:
             raise self.create_closed_error()
 
@@ -155,7 +155,7 @@ class Connection(TlsStream):
             self._allowance = None
         elif self.peer_role != Role.ANONYMOUS:
             self._max_frame_size_bytes = MAX_FRAME_SIZE_BYTES
-        self._is_settled.set()
+        self._is_handshake_done.set()
         self._dispatcher.announce_connection(self)
 
     def _handle_plaintext(self, plaintext: bytes) -> None:
@@ -166,7 +166,7 @@ class Connection(TlsStream):
         while len(self._received) >= _HEADER_SIZE_BYTES and not self.is_closed:
             size_bytes = int.from_bytes(self._received[:_HEADER_SIZE_BYTES])
             if size_bytes > self._max_frame_size_bytes:
-                self._require_pending_allowance(size_bytes)
+                self._check_frame_size(size_bytes)
             stop = _HEADER_SIZE_BYTES + size_bytes
             if len(self._received) < stop:
                 return
@@ -174,10 +174,11 @@ class Connection(TlsStream):
             frame, self._received = memoryview(self._received)[_HEADER_SIZE_BYTES:stop], self._received[stop:]
             self._handle_frame(frame)
 
-    def _require_pending_allowance(self, size_bytes: int) -> None:
-        allowance = max((call.max_response_size_bytes for call in self._pending_calls.values()), default=0)
-        if size_bytes > self._max_frame_size_bytes + allowance:
-            raise TooLargeError(f"frame size_bytes={size_bytes} exceeds {self._max_frame_size_bytes + allowance}")
+    def _check_frame_size(self, size_bytes: int) -> None:
+        extra_size_bytes = max((call.max_response_size_bytes for call in self._pending_calls.values()), default=0)
+        limit_bytes = self._max_frame_size_bytes + extra_size_bytes
+        if size_bytes > limit_bytes:
+            raise TooLargeError(f"frame size_bytes={size_bytes} exceeds {limit_bytes}")
 
     def _handle_frame(self, frame: memoryview) -> None:
         self.frame_count += 1
@@ -226,7 +227,7 @@ class Connection(TlsStream):
 
     def _handle_close(self) -> None:
         logger.debug("%s", self.create_closed_error())
-        self._is_settled.set()
+        self._is_handshake_done.set()
         self._is_writable.set()
         for call_id in self._pending_calls:
             self._complete_call(call_id, None)

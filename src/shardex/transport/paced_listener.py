@@ -1,7 +1,7 @@
 """A listener that paces TLS handshakes, which cost milliseconds of CPU each.
 
 Unpaced, thousands of simultaneous connections stall the event loop, and each handshake is begun only when its
-client is about to give up, so that almost none completes. See journal/connection-storms.md.
+client is about to time out, so that almost none completes. See journal/connection-storms.md.
 """
 
 import asyncio

@@ -12,11 +12,7 @@ DROP_CHAIN_RATIO = 1.5
 
 def plan_chains(models: list[ModelLoad], cells: list[int], members: list[Member]) -> dict[str, list[int]]:
     """Return the cells that host each model: those that already do, at least one, and more if members allow."""
-    serving_indexes: dict[tuple[int | None, str], set[int]] = collections.defaultdict(set)
-    for member in members:
-        if block := member.record.block:
-            indexes = serving_indexes[member.record.cell, block.manifest_id]
-            indexes.update([block.block_index] if member.is_serving else [])
+    serving_indexes = _group_serving_indexes(members)
     hosting = {
         model.manifest_id: [cell for cell in cells if (cell, model.manifest_id) in serving_indexes] for model in models
     }
@@ -53,3 +49,14 @@ def plan_chains(models: list[ModelLoad], cells: list[int], members: list[Member]
         hosting[model.manifest_id].remove(cell)
         block_counts[cell] -= len(model.blocks)
     return hosting
+
+
+def _group_serving_indexes(members: list[Member]) -> dict[tuple[int | None, str], set[int]]:
+    """Return the served block indexes by cell and manifest ID. A chain whose members are all loading has none."""
+    serving_indexes: dict[tuple[int | None, str], set[int]] = collections.defaultdict(set)
+    for member in members:
+        if block := member.record.block:
+            indexes = serving_indexes[member.record.cell, block.manifest_id]
+            if member.is_serving:
+                indexes.add(block.block_index)
+    return serving_indexes

@@ -15,7 +15,7 @@ from shardex.coordinator.placement.model import (
 )
 from shardex.registry.records import BlockId
 
-# A member follows demand only if the pressure that it leaves behind is this many times lower than the one it eases.
+# A member follows demand only if the pressure of its former slot stays this many times below that of its new one.
 MIN_PRESSURE_RATIO = 1.5
 MAX_MOVED_SHARE_PER_ROUND = 0.01
 MAX_REPAIR_COUNT_PER_ROUND = 50  # Each move scans every slot, and planning blocks the event loop.
@@ -46,7 +46,7 @@ def create_slots(models: list[ModelLoad], cells: list[int], members: list[Member
 
 
 def assign_free_members(slots: list[Slot], members: list[Member]) -> None:
-    """Give each online member without a block the neediest slot that fits it."""
+    """Give each online member without a block the slot of highest priority that fits it."""
     free_members = [member for member in members if member.record.is_online and not member.record.block]
     if not free_members:
         return

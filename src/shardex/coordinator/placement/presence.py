@@ -4,7 +4,7 @@ from collections.abc import Iterable, Mapping
 
 from shardex.registry.records import BlockId, MemberRecord
 
-OFFLINE_AFTER_S = 12.0  # Longer than a member takes to give up on a paused coordinator.
+OFFLINE_AFTER_S = 12.0  # Longer than a member takes to fail over from a paused coordinator.
 LOST_AFTER_S = 60.0
 SETTLED_AFTER_S = 60.0
 # A member that is not admitted within this time plus its download time stops counting as a holder.

@@ -82,7 +82,7 @@ class PlacementService:
             self.planner = None
             return None
         self._leader_revision, self._leader_changed_at_s = new_revision, get_monotonic_s()
-        # After a pause or a store outage, absences are timed afresh: they were the coordinator's, not the members'.
+        # After a pause or a store outage, the absence timers restart: the coordinator was absent, not the members.
         if self.planner is None or silence_s >= TAKEOVER_AFTER_S:
             logger.info("this coordinator now runs placement")
             self.planner = Planner(random.SystemRandom(), get_monotonic_s())

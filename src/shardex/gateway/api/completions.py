@@ -109,7 +109,7 @@ class CompletionRoutes:
         """Return the whole output. An attempt that fails full verification is discarded and run again."""
         for _ in range(MAX_VERIFICATION_ATTEMPT_COUNT - 1 if completion.request.is_fully_verified else 0):
             try:
-                return await self._generate(completion, completion.create_output())
+                return await self._generate_output(completion, completion.create_output())
             except VerificationError:
                 failed = completion.request
                 completion.request = dataclasses.replace(
@@ -117,13 +117,13 @@ class CompletionRoutes:
                     request_id=self._engine.create_request_id(),
                     discarded_request_ids=(*failed.discarded_request_ids, failed.request_id),
                 )
-        return await self._generate(completion, completion.create_output())
+        return await self._generate_output(completion, completion.create_output())
 
     async def _stream_tokens(self, request: web.Request, completion: _Completion) -> web.StreamResponse:
         """Send the status line only with the first token, so that an earlier failure is an HTTP error."""
         output = completion.create_output()
         has_changed = asyncio.Event()
-        task = asyncio.create_task(self._generate(completion, output, has_changed.set))
+        task = asyncio.create_task(self._generate_output(completion, output, has_changed.set))
         task.add_done_callback(lambda _: has_changed.set())
         response = EventStreamResponse()
         try:
@@ -147,7 +147,7 @@ class CompletionRoutes:
             task.cancel()
         return response
 
-    async def _generate(
+    async def _generate_output(
         self, completion: _Completion, output: OutputBuffer, on_output: Callable[[], None] = lambda: None
     ) -> bytes:
         """Run one generation into `output`. Once its receipts are durable, return what is left to send."""

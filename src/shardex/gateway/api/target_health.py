@@ -49,12 +49,12 @@ class TargetHealth:
     async def _probe_until_idle(self) -> None:
         while self._timeouts or get_monotonic_s() < self._used_at_s + _IDLE_TIMEOUT_S:
             await asyncio.sleep(PROBE_INTERVAL_S)
-            was_healthy, self._is_healthy = self._is_healthy, await self._probe()
+            was_healthy, self._is_healthy = self._is_healthy, await self._probe_target()
             # One failure may be a delay of this process, so open requests are aborted on the second.
             while not (was_healthy or self._is_healthy) and self._timeouts:
                 self._timeouts.pop().reschedule(0)
 
-    async def _probe(self) -> bool:
+    async def _probe_target(self) -> bool:
         try:
             async with asyncio.timeout(PROBE_TIMEOUT_S), self._session.get(f"{self._url}/healthz") as response:
                 return response.ok and bool((await response.json())["has_lease"])
