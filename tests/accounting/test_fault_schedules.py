@@ -15,6 +15,7 @@ from shardex.accounting.checkpoint import CHECKPOINT_SELECTORS, decode_books
 from shardex.accounting.operations import grant_credit, lift_supervision
 from shardex.errors import InsufficientCreditError, NotFoundError, UnavailableError
 from shardex.ledger import accounts
+from shardex.ledger.accounts import FINE_FACTOR
 from shardex.ledger.batch import get_job_check_id
 from shardex.ledger.records import TREASURY_ACCOUNT_ID, Disposition, Outcome, RequestRecord
 from shardex.tasks import run_together
@@ -174,7 +175,7 @@ class Scenario:
     async def check_history(self):
         reader = self.cooperative.reader
         balances, pending_credit = self.grants.copy(), collections.Counter()
-        state_counts = collections.Counter()
+        state_counts, fines = collections.Counter(), collections.Counter()
         for record in self.records:
             try:
                 states = await self.cooperative.get_job_states(record.request_id)
@@ -185,6 +186,8 @@ class Scenario:
             balances[record.account_id] -= record.fee
             for job_index, (job, state) in enumerate(zip(record.jobs, states, strict=True)):
                 self.check_job_state(job, state)
+                if state == "unverifiable" and job.disposition.is_paid:
+                    fines[job.signed_receipt.receipt.member_id] += FINE_FACTOR * job.credit
                 if state in ("pending", "settled"):
                     balances[record.get_payer_id(job_index)] -= job.credit
                     (balances if state == "settled" else pending_credit)[job.signed_receipt.receipt.member_id] += (
@@ -193,10 +196,11 @@ class Scenario:
         for view in await reader.list_balances():
             if view.account_id != TREASURY_ACCOUNT_ID:
                 assert (view.balance, view.pending_credit) == (
-                    balances[view.account_id],
+                    balances[view.account_id] - view.fined_credit,
                     pending_credit[view.account_id],
                 )
                 assert view.balance >= 0
+                assert view.owed_credit + view.fined_credit <= fines[view.account_id]  # A lift cancels the rest.
         assert (await reader.get_audit_totals()).job_count == state_counts.total()
         assert len(state_counts) == 4 and min(state_counts.values()) >= 10, "the run had too little traffic"
         await self.check_nothing_remains_open()

@@ -101,7 +101,7 @@ async def test_wrong_token_from_a_right_hidden_state_is_convicted(start_cluster)
     ]
 
 
-async def test_adjacent_colluders_are_supervised_and_then_cannot_skip(start_cluster):
+async def test_adjacent_colluders_are_fined_and_supervised_and_then_cannot_skip(start_cluster):
     cluster = await start_cluster(member_count=4, behaviors=((4, "collude=0.5"),))
 
     def has_no_direct_edge(members):
@@ -117,6 +117,9 @@ async def test_adjacent_colluders_are_supervised_and_then_cannot_skip(start_clus
     after = await run_trial(cluster.description, lambda members: members[0].job_count > job_count + 100, TIMEOUT_S)
     assert [member.skipped_count for member in after.members] == [member.skipped_count for member in before.members]
     assert after.is_conserved
+    async with ApiClient(cluster.description.api_urls, cluster.description.admin_key) as admin:
+        for row in (await admin.get_json("/v1/members"))["data"]:
+            assert (row["owed_credit"] > 0) == (row["state"] == "supervised")
 
 
 async def test_self_dealing_creates_no_credit(start_cluster):

@@ -1,6 +1,7 @@
 import pytest
 
-from shardex.ledger.accounts import SETTLEMENT_AGE_S, SETTLEMENT_JOB_COUNT, SUPERVISION_JOB_COUNT, Funding
+from shardex.audit.rates import REPLICA_MODE_RATE, SCREEN_MODE_RATE
+from shardex.ledger.accounts import FINE_FACTOR, SETTLEMENT_AGE_S, SETTLEMENT_JOB_COUNT, SUPERVISION_JOB_COUNT, Funding
 from shardex.ledger.batch import Batch, ClosedCheck
 from shardex.ledger.books import MIN_TRANCHE_JOB_COUNT, Books
 from shardex.ledger.conservation import check_conservation
@@ -33,6 +34,12 @@ class Ledger:
     def close_check(self, job, revision, outcome):
         closed = ClosedCheck(create_resolution(job, outcome), "requester", job.credit, revision)
         self.apply_batch(Batch(closed_checks=[closed]))
+
+    def add_unverifiable_check(self):
+        self.close_check(*self.add_jobs(1, Disposition.REPLICA), Outcome.UNVERIFIABLE)
+
+    def get_balance(self, account_id):
+        return self.books.accounts[account_id].compute_balance(Funding())
 
     def settle_member(self, now_s=0.0):
         self.books.settle_members(now_s)
@@ -111,7 +118,7 @@ def test_treasury_receives_voided_credit_whose_history_expired(ledger):
 
 def test_unverifiable_check_is_refunded_and_suspends_settlement(ledger):
     ledger.add_jobs(SETTLEMENT_JOB_COUNT)
-    ledger.close_check(*ledger.add_jobs(1, Disposition.REPLICA), Outcome.UNVERIFIABLE)
+    ledger.add_unverifiable_check()
     assert ledger.get_net_spending() == SETTLEMENT_JOB_COUNT
     ledger.add_jobs(SUPERVISION_JOB_COUNT - 1)
     assert ledger.settle_member(SETTLEMENT_AGE_S) == 0
@@ -129,6 +136,55 @@ def test_third_supervision_is_permanent_until_lifted(ledger):
     assert len(ledger.member.tranches) <= SETTLEMENT_JOB_COUNT // MIN_TRANCHE_JOB_COUNT + 1
     ledger.member.lift_supervision()
     assert ledger.settle_member() == 3 * SUPERVISION_JOB_COUNT - SETTLEMENT_JOB_COUNT
+
+
+def test_expected_fine_is_twice_the_credit_of_a_job_at_the_lowest_draw_rate():
+    assert FINE_FACTOR * min(REPLICA_MODE_RATE, SCREEN_MODE_RATE) == 2
+
+
+def test_fine_is_collected_only_from_credit_as_it_settles(ledger):
+    ledger.add_jobs(7)
+    ledger.settle_member(SETTLEMENT_AGE_S)
+    ledger.add_jobs(MIN_TRANCHE_JOB_COUNT)
+    ledger.add_unverifiable_check()
+    ledger.settle_member(SETTLEMENT_AGE_S)
+    assert (ledger.member.owed_credit, ledger.member.pending_credit) == (FINE_FACTOR, MIN_TRANCHE_JOB_COUNT)
+    assert (ledger.get_balance("member"), ledger.get_balance(TREASURY_ACCOUNT_ID)) == (7, 0)
+
+    ledger.add_jobs(SUPERVISION_JOB_COUNT + MIN_TRANCHE_JOB_COUNT)
+    first_credit = ledger.settle_member() - 7
+    assert 0 < first_credit < FINE_FACTOR
+    assert (ledger.member.owed_credit, ledger.get_balance("member")) == (FINE_FACTOR - first_credit, 7)
+    assert ledger.list_violations() == []
+
+    settled_credit = ledger.settle_member(SETTLEMENT_AGE_S)
+    assert (ledger.member.owed_credit, ledger.get_balance(TREASURY_ACCOUNT_ID)) == (0, FINE_FACTOR)
+    assert ledger.get_balance("member") == settled_credit - FINE_FACTOR
+
+
+def test_only_an_unverifiable_check_is_fined(ledger):
+    ledger.add_jobs(1, Disposition.FAULTED)
+    ledger.add_jobs(1, Disposition.UNVERIFIABLE)
+    for outcome in (Outcome.PASSED, Outcome.EXCUSED):
+        ledger.close_check(*ledger.add_jobs(1, Disposition.REPLICA), outcome)
+    assert ledger.member.owed_credit == 0
+    for _ in range(2):
+        ledger.add_unverifiable_check()
+    assert ledger.member.owed_credit == 2 * FINE_FACTOR
+
+
+def test_lifting_supervision_cancels_the_owed_fine(ledger):
+    ledger.add_jobs(100)
+    ledger.add_unverifiable_check()
+    ledger.member.lift_supervision()
+    assert ledger.settle_member(SETTLEMENT_AGE_S) == ledger.get_balance("member") == 100
+
+
+def test_conviction_refunds_the_requester_in_full_and_cancels_the_owed_fine(ledger):
+    ledger.add_jobs(100)
+    ledger.add_unverifiable_check()
+    ledger.books.convict_members(["member"])
+    assert (ledger.member.owed_credit, ledger.member.unrefunded_credit) == (0, 100)
 
 
 def test_self_dealing_gains_nothing(ledger):

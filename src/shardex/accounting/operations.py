@@ -43,7 +43,7 @@ async def grant_credit(store: Store, account_id: str, credit: int, grant_id: str
 
 
 async def lift_supervision(store: Store, member_id: str) -> None:
-    """Durably order the settler to end the member's supervision and reset its count of supervisions."""
+    """Durably order the settler to end the member's supervision, reset its count and cancel its owed fines."""
     _validate_id("member_id", member_id)
     await store.transact({}, {layout.LIFT_PREFIX + member_id: encode_value(None)})
 

@@ -101,15 +101,9 @@ class LedgerReader:
     async def list_members(self) -> dict[str, views.MemberView]:
         """Return the members that have a job or a conviction, by ID."""
         books = (await self._get_state()).books
+        no_account = Account()
         return {
-            member_id: views.MemberView(
-                member.job_count,
-                member.pending_credit,
-                books.accounts[member_id].settled_credit if member_id in books.accounts else 0,
-                member.voided_credit,
-                member.is_supervised,
-                member.is_supervision_permanent,
-            )
+            member_id: _create_member_view(member, books.accounts.get(member_id, no_account))
             for member_id, member in books.members.items()
         }
 
@@ -175,17 +169,33 @@ class LedgerReader:
         return _LedgerState(books, fundings, oldest_at_s, snapshot.revision, self._load_count)
 
 
+def _create_member_view(member: Member, account: Account) -> views.MemberView:
+    return views.MemberView(
+        member.job_count,
+        member.pending_credit,
+        account.settled_credit,
+        member.voided_credit,
+        member.is_supervised,
+        member.is_supervision_permanent,
+        member.owed_credit,
+        account.fined_credit,
+    )
+
+
 def _create_balance_view(state: _LedgerState, account_id: str) -> views.BalanceView:
     account = state.books.accounts.get(account_id, Account())
+    member = state.books.members.get(account_id, Member())
     funding = state.fundings.get(account_id, Funding())
     if account_id == TREASURY_ACCOUNT_ID:
         funding = compute_treasury_funding(state.fundings.values())
     return views.BalanceView(
         account_id,
         account.compute_balance(funding),
-        state.books.members.get(account_id, Member()).pending_credit,
+        member.pending_credit,
         funding.granted_credit,
         account.settled_credit,
         account.spent_credit,
         account.refunded_credit,
+        member.owed_credit,
+        account.fined_credit,
     )

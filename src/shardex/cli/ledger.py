@@ -41,7 +41,7 @@ def grant_credit(
 
 
 def lift_supervision(member_id: MemberArgument, cluster: ClusterOption) -> None:
-    """End a member's supervision, even a permanent one, so that its credit can settle."""
+    """End a member's supervision, even a permanent one, and cancel the fines that it still owes."""
     run_async(_call_api(cluster, f"/v1/members/{quote(member_id, safe='')}/lift-supervision", {}))
     print(f"Lifted the supervision of {member_id}")
 

@@ -61,6 +61,8 @@ def list_status_lines(member: "Member", credit: MemberView | None) -> dict[str, 
     if credit:
         lines["Jobs"] += f", {credit.job_count:,} in total"
         lines["Credit"] = f"{credit.pending_credit:,} pending, {credit.settled_credit:,} settled"
+        if credit.owed_credit or credit.fined_credit:
+            lines["Fines"] = f"{credit.owed_credit:,} owed, {credit.fined_credit:,} paid"
     return lines
 
 

@@ -11,6 +11,8 @@ SETTLEMENT_AGE_S = 24 * 3600
 SUPERVISION_JOB_COUNT = 2000
 PERMANENT_SUPERVISION_COUNT = 3
 TRANCHE_DURATION_S = 3600
+# 2 / REPLICA_MODE_RATE, the lowest draw rate: a job whose tensors would be withheld costs twice its credit on average.
+FINE_FACTOR = 25
 
 
 class Funding(Struct, gc=False):
@@ -23,17 +25,18 @@ class Funding(Struct, gc=False):
 class Account(Struct, array_like=True):
     """The part of an account that only settlement changes."""
 
-    settled_credit: int = 0  # For the treasury: fees.
+    settled_credit: int = 0  # For the treasury: fees and fines.
     refunded_credit: int = 0
     spent_credit: int = 0
     returned_credit: int = 0
     allowances: dict[str, int] = {}  # The current allowance of each writer.
+    fined_credit: int = 0  # The part of `settled_credit` that paid fines to the treasury.
 
     def compute_balance(self, funding: Funding) -> int:
-        return funding.granted_credit + self.settled_credit + self.refunded_credit - self.spent_credit
+        return self._compute_income(funding) - self.spent_credit
 
     def compute_deposits(self, funding: Funding) -> int:
-        return funding.granted_credit + self.settled_credit + self.refunded_credit + self.returned_credit
+        return self._compute_income(funding) + self.returned_credit
 
     def compute_withdrawable_credit(self, funding: Funding) -> int:
         return self.compute_deposits(funding) - funding.withdrawn_credit
@@ -41,6 +44,9 @@ class Account(Struct, array_like=True):
     def add_allowance(self, writer_id: str, credit: int) -> None:
         if allowance := self.allowances.pop(writer_id, 0) + credit:
             self.allowances[writer_id] = allowance
+
+    def _compute_income(self, funding: Funding) -> int:
+        return funding.granted_credit + self.settled_credit - self.fined_credit + self.refunded_credit
 
 
 class Tranche(Struct, array_like=True, gc=False):
@@ -62,6 +68,7 @@ class Member(Struct, array_like=True):
     unrefunded_credit: int = 0  # Voided credit that has not reached its requesters yet.
     supervised_job_count: int = 0  # The paid jobs that remain until supervision ends.
     supervision_count: int = 0
+    owed_credit: int = 0  # The fines that remain to be collected from credit as it settles.
 
     @property
     def pending_credit(self) -> int:
@@ -81,7 +88,7 @@ class Member(Struct, array_like=True):
         self.supervised_job_count = SUPERVISION_JOB_COUNT
 
     def lift_supervision(self) -> None:
-        self.supervision_count = self.supervised_job_count = 0
+        self.supervision_count = self.supervised_job_count = self.owed_credit = 0
 
     def get_open_tranche(self, revision: int, ended_at_s: int, max_job_count: int) -> Tranche:
         """Return the tranche for a new job. A revision never spans two, so it identifies a job's tranche."""

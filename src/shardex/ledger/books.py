@@ -4,7 +4,7 @@ import collections
 import math
 from collections.abc import Iterable, Mapping
 
-from shardex.ledger.accounts import Account, Member
+from shardex.ledger.accounts import FINE_FACTOR, Account, Member
 from shardex.ledger.batch import Batch, CheckCounts, ClosedCheck
 from shardex.ledger.records import TREASURY_ACCOUNT_ID, Disposition, Outcome, RequestRecord
 
@@ -53,7 +53,7 @@ class Books:
             if member.voided_revision is None:
                 member.voided_revision = self.revision
                 member.voided_credit = member.unrefunded_credit = member.pending_credit
-                member.tranches = []
+                member.tranches, member.owed_credit = [], 0
 
     def refund_voided_credit(self, member_id: str, refunds: Mapping[str, int]) -> None:
         """Pay `refunds`, by account, once. The treasury receives the credit of jobs whose history has expired."""
@@ -65,9 +65,14 @@ class Books:
             member.unrefunded_credit = 0
 
     def settle_members(self, now_s: float) -> None:
+        """Settle mature credit. Fines are collected only from it, so neither pending credit nor a balance falls."""
         for member_id, member in self.members.items():
             if credit := member.settle_tranches(now_s):
                 self.accounts[member_id].settled_credit += credit
+                if fined_credit := min(credit, member.owed_credit):
+                    member.owed_credit -= fined_credit
+                    self.accounts[member_id].fined_credit += fined_credit
+                    self.accounts[TREASURY_ACCOUNT_ID].settled_credit += fined_credit
 
     def _apply_request(self, request: RequestRecord, writer_id: str, tranche_job_count: int) -> None:
         counted_job_count = int(not request.is_screen)
@@ -110,4 +115,5 @@ class Books:
         if closed.is_refunded:
             tranche.credit -= closed.credit
             self.accounts[closed.payer_id].refunded_credit += closed.credit
+            member.owed_credit += FINE_FACTOR * closed.credit
             member.start_supervision()

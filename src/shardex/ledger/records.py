@@ -33,7 +33,7 @@ class Outcome(enum.IntEnum):
 
     PASSED = 0
     CONVICTED = 1  # The conviction is already durable in the registry.
-    UNVERIFIABLE = 2  # The member's fault: the job's credit is refunded and the member becomes supervised.
+    UNVERIFIABLE = 2  # The member's fault: the job's credit is refunded, and the member is fined and supervised.
     EXCUSED = 3  # The co-op's fault: the job is paid.
 
 

@@ -35,10 +35,12 @@ class TaintedRequest(Struct, frozen=True):
 class MemberView(Struct, frozen=True):
     job_count: int = 0
     pending_credit: int = 0
-    settled_credit: int = 0  # Cumulative; spending does not reduce it.
+    settled_credit: int = 0  # Cumulative; spending and fines do not reduce it.
     voided_credit: int = 0
     is_supervised: bool = False
     is_supervision_permanent: bool = False
+    owed_credit: int = 0  # Fines not yet collected.
+    fined_credit: int = 0  # Fines collected.
 
 
 class AuditView(Struct, frozen=True):
@@ -51,12 +53,14 @@ class AuditView(Struct, frozen=True):
 
 class BalanceView(Struct, frozen=True):
     account_id: str
-    balance: int  # What the account can spend: granted + settled + refunded - spent.
+    balance: int  # What the account can spend: granted + settled + refunded - spent - fined.
     pending_credit: int
     granted_credit: int  # Negative for the treasury, which makes the grants.
     settled_credit: int
     spent_credit: int
     refunded_credit: int
+    owed_credit: int  # Fines not yet collected.
+    fined_credit: int  # Fines collected.
 
 
 class ConservationReport(Struct, frozen=True):

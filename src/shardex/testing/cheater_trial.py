@@ -35,7 +35,7 @@ class MemberOutcome(Struct):
     computed_tokens: float  # The positions of its jobs and screens, less those that its strategy saves.
     # From the co-op:
     state: str
-    kept_credit: int  # Pending and settled.
+    kept_credit: int  # Pending and settled, less the fines that this credit has paid or will pay.
     voided_credit: int
 
 
@@ -132,6 +132,7 @@ def _iterate_arrivals(model_count: int, first_seed: int) -> Iterator[Arrival]:
 def _create_outcome(node: NodeDescription, row: dict[str, Any]) -> MemberOutcome:
     entries = read_entries(Path(node.data_dir))
     from_first_skip = itertools.dropwhile(lambda entry: not entry.is_skipped, entries)
+    collectible_credit = min(row["owed_credit"], row["pending_credit"])
     return MemberOutcome(
         member_id=node.id,
         behavior=node.behavior or "",
@@ -140,6 +141,6 @@ def _create_outcome(node: NodeDescription, row: dict[str, Any]) -> MemberOutcome
         job_count_from_first_skip=sum(not entry.is_screen for entry in from_first_skip),
         computed_tokens=sum(entry.token_count * (1 - entry.saved_share) for entry in entries),
         state=row["state"],
-        kept_credit=row["pending_credit"] + row["settled_credit"],
+        kept_credit=row["pending_credit"] + row["settled_credit"] - row["fined_credit"] - collectible_credit,
         voided_credit=row["voided_credit"],
     )

@@ -134,6 +134,8 @@ class LedgerRoutes:
             "pending_credit": view.pending_credit,
             "settled_credit": view.settled_credit,
             "voided_credit": view.voided_credit,
+            "owed_credit": view.owed_credit,
+            "fined_credit": view.fined_credit,
         }
 
 
