@@ -1,0 +1,108 @@
+"""An outage of every replica under load delays checks, and drops none."""
+
+import asyncio
+import collections
+import os
+import signal
+from pathlib import Path
+
+import aiohttp
+import pytest
+from prometheus_client.parser import text_string_to_metric_families
+
+from shardex.accounting.archive_client import ArchiveClient
+from shardex.accounting.history import History
+from shardex.cluster.api_client import ApiClient
+from shardex.ledger.records import Outcome
+from shardex.ledger.segment import RequestQuery
+from shardex.node.directory import NodeDirectory
+from shardex.testing.cheater_trial import run_trial
+from shardex.transport.endpoint import Endpoint
+from shardex.trust.identity import Role
+from tests.support import wait_until
+
+CHEATER_BEHAVIOR = "sleeper=0.2,100"  # Its first skip comes after the outage has begun.
+CHEATER_COUNT = 4
+TIMEOUT_S = 200
+
+
+async def count_opened_checks(cluster):
+    """Count the checks in the ledger's durable records, independently of the gateways' counters."""
+    endpoint = Endpoint(NodeDirectory(Path(cluster.list_nodes(Role.GATEWAY)[0].data_dir)).load_credentials())
+    addresses = {service.address.node_id: service.address for service in cluster.registry.list_services(Role.REPLICA)}
+    history = History(cluster.registry.store, ArchiveClient(endpoint, lambda: addresses, {}))
+    check_count = 0
+    try:
+        for member in cluster.list_nodes(Role.MEMBER):
+            async for request in history.iterate_requests(RequestQuery(member_id=member.id)):
+                jobs = [job for job in request.record.jobs if job.signed_receipt.receipt.member_id == member.id]
+                check_count += sum(job.disposition.opens_check for job in jobs)
+    finally:
+        endpoint.close()
+    return check_count
+
+
+async def sum_gateway_metrics(cluster):
+    totals = collections.Counter()
+    for api_url in cluster.description.api_urls:
+        async with aiohttp.request("GET", api_url + "/metrics") as response:
+            for family in text_string_to_metric_families(await response.text()):
+                totals.update({sample.name: sample.value for sample in family.samples})
+    return totals
+
+
+async def interrupt_replicas(cluster, signal_number, outage_s):
+    """Once the load has begun, stop every replica until a check has waited for `outage_s`."""
+    replicas = cluster.list_nodes(Role.REPLICA)
+    async with ApiClient(cluster.description.api_urls, cluster.description.admin_key) as admin:
+
+        async def wait_for_audit_field(name, minimum):
+            async def has_reached_minimum():
+                return (await admin.get_json("/v1/audits"))[name] >= minimum
+
+            await wait_until(has_reached_minimum)
+
+        await wait_for_audit_field("job_count", 200)
+        for replica in replicas:
+            os.kill(replica.pid, signal_number)
+        try:
+            await wait_for_audit_field("oldest_unresolved_s", outage_s)
+            states = [row["state"] for row in (await admin.get_json("/v1/members"))["data"]]
+            print(
+                f"open checks at the end of the outage: {(await sum_gateway_metrics(cluster))['shardex_open_checks']}"
+            )
+        finally:
+            for replica in replicas:
+                if signal_number == signal.SIGSTOP:
+                    os.kill(replica.pid, signal.SIGCONT)
+                else:
+                    await cluster.restart_node(replica)
+    assert "convicted" not in states
+
+
+def list_cheater_states(members):
+    return [member.state for member in members if member.behavior == CHEATER_BEHAVIOR]
+
+
+@pytest.mark.parametrize("outage_s", [5, pytest.param(20, marks=pytest.mark.slow)])
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP], ids=["kill", "pause"])
+async def test_replica_outage_delays_checks_and_drops_none(start_cluster, signal_number, outage_s):
+    behaviors = ((CHEATER_COUNT, CHEATER_BEHAVIOR),)
+    cluster = await start_cluster(
+        member_count=20, gateway_count=3, replica_count=2, replica_budget=0.005, behaviors=behaviors
+    )
+    expected_states = ["convicted"] * CHEATER_COUNT
+    result, _ = await asyncio.gather(
+        run_trial(cluster.description, lambda members: list_cheater_states(members) == expected_states, TIMEOUT_S),
+        interrupt_replicas(cluster, signal_number, outage_s),
+    )
+    metrics = await sum_gateway_metrics(cluster)
+    outcome_counts = {outcome.name: metrics[f"shardex_checks_{outcome.name.lower()}_total"] for outcome in Outcome}
+    opened_count = await count_opened_checks(cluster)
+    print(f"opened {opened_count}, resolved {outcome_counts}, oldest {result.max_unresolved_s:.1f} s")
+    print(f"{result.completed_count} requests completed and {result.failed_count} refused or failed; {result.audits}")
+    assert outcome_counts["PASSED"] + outcome_counts["CONVICTED"] == opened_count
+    assert outcome_counts["EXCUSED"] == outcome_counts["UNVERIFIABLE"] == 0
+    assert list_cheater_states(result.members) == expected_states
+    assert sum(member.state == "convicted" for member in result.members) == CHEATER_COUNT
+    assert result.is_conserved
