@@ -12,7 +12,9 @@ import urllib.request
 
 from shardex.cluster.processes import PortAllocator
 from shardex.model.standin import write_standin
-from tests.store.etcd_cluster import require_etcd
+from shardex.node.config import load_config
+from shardex.node.directory import NodeDirectory
+from tests.store.etcd_cluster import find_free_ports, require_etcd
 from tests.support import COMMAND, run_shardex, start_shardex
 
 
@@ -135,3 +137,14 @@ def test_provisioning_a_gateway_again_replaces_its_api_url(tmp_path):
 def test_grant_without_an_admin_key_names_the_missing_field(tmp_path):
     (tmp_path / "cluster.json").write_text('{"api_key": "sx-key"}')
     assert "has no admin_key" in run_shardex("grant", "alice", 1, "--cluster", tmp_path, expected_status=1)
+
+
+def test_member_restored_from_its_key_accepts_no_connection(tmp_path):
+    run_shardex("init", "--data-dir", tmp_path / "operator", "--coordinator", f"127.0.0.1:{find_free_ports(1)[0]}")
+    invitation = run_shardex("invite", "--cluster", tmp_path / "operator")
+    directory = NodeDirectory(tmp_path / "member")
+    directory.create()
+    directory.load_or_create_identity()
+    with start_shardex("join", invitation, "--data-dir", directory.path):
+        poll_until(directory.lock_path.exists)
+    assert load_config(directory.path).outbound_only

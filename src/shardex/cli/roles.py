@@ -9,7 +9,7 @@ import typer
 from shardex.cli.node_main import run_node
 from shardex.cli.options import DataDirectoryOption, SetOption
 from shardex.errors import InvalidInputError
-from shardex.node.config import load_config, parse_assignments, update_config
+from shardex.node.config import CONFIG_FILE_NAME, load_config, parse_assignments, update_config
 from shardex.node.directory import NodeDirectory
 from shardex.node.enrolment import accept_invitation
 from shardex.trust.identity import Role
@@ -41,7 +41,8 @@ def join_cooperative(
         "max_download_bytes_per_s": download,
     }
     settings: dict[str, Any] = {key: value for key, value in limits.items() if value is not None}
-    is_new = not NodeDirectory(data_directory).identity_path.exists()
+    # A directory that holds only a restored identity.key is new too.
+    is_new = not (NodeDirectory(data_directory).identity_path.exists() and (data_directory / CONFIG_FILE_NAME).exists())
     if public_host:
         settings |= {"listen_host": "0.0.0.0", "advertised_host": public_host, "outbound_only": False}
         settings |= {"listen_port": port, "swarm_port": port + 1}
