@@ -83,7 +83,8 @@ class _AuditClient:
         if source_address:
             return await self._connector.dial(source_address)
         self._address = self._address or await self._listen()
-        self._inbound_stream = inbound_stream = asyncio.get_running_loop().create_future()
+        inbound_stream: asyncio.Future[FrameStream] = asyncio.get_running_loop().create_future()
+        self._inbound_stream = inbound_stream
         # The source ignores an introduction until it has noticed that the previous link is closed.
         for _ in range(int(HANDSHAKE_TIMEOUT_S / _INTRODUCTION_INTERVAL_S)):
             self._tracker.send(RequestIntroduction(self._report.file_id, self._report.source_id, self._address))

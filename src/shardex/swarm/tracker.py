@@ -8,7 +8,7 @@ import dataclasses
 import logging
 import random
 
-from shardex.errors import InvalidInputError, NotFoundError, OverloadedError, ShardexError, UnavailableError
+from shardex.errors import InvalidInputError, NotFoundError, OverloadedError, ShardexError
 from shardex.swarm.limits import RateLimiter
 from shardex.swarm.messages import (
     AnnounceFile,
@@ -191,19 +191,22 @@ class Tracker:
     async def _request_audit(self, request: AuditSource) -> None:
         try:
             for _ in range(AUDIT_ATTEMPT_COUNT):
-                try:
-                    return await self._call_replica(request)
-                except ShardexError as error:
-                    logger.warning("the audit of source_id=%s was inconclusive: %s", request.report.source_id, error)
+                if await self._try_audit(request):
+                    return
                 await asyncio.sleep(AUDIT_RETRY_DELAY_S)
         finally:
             self._audited_ids.remove(request.report.source_id)
 
-    async def _call_replica(self, request: AuditSource) -> None:
+    async def _try_audit(self, request: AuditSource) -> bool:
+        """Ask each replica in turn, and return whether one reached a conclusion."""
         async with self._audit_slots:
-            if not self._replica_connections:
-                raise UnavailableError("no replica is connected")
-            await random.choice(self._replica_connections).call(request, AUDIT_TIMEOUT_S)
+            for connection in random.sample(self._replica_connections, len(self._replica_connections)):
+                try:
+                    await connection.call(request, AUDIT_TIMEOUT_S)
+                    return True
+                except ShardexError as error:
+                    logger.warning("the audit of source_id=%s was inconclusive: %s", request.report.source_id, error)
+        return False
 
     def _handle_introduction_request(self, _: Connection, request: RequestIntroduction) -> None:
         if source := self._get_member_holder(request.source_id, request.file_id):
