@@ -1,12 +1,12 @@
-"""Background tasks whose failures are logged."""
+"""Background tasks whose failures are logged, and limits on concurrent work."""
 
 import asyncio
 import contextlib
 import logging
-from collections.abc import Awaitable, Callable, Coroutine
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
 from typing import Any, NoReturn, TypeVar
 
-from shardex.errors import UnavailableError
+from shardex.errors import OverloadedError, UnavailableError
 
 logger = logging.getLogger(__name__)
 ResultT = TypeVar("ResultT")
@@ -67,3 +67,25 @@ async def retry_until_available(function: Callable[[], Awaitable[ResultT]], inte
         except UnavailableError as error:
             logger.warning("%s failed: %s", getattr(function, "__qualname__", function), error)
         await asyncio.sleep(interval_s)
+
+
+class ConcurrencyLimiter:
+    """A semaphore with a bounded queue. `max_pending_count` includes the callers that hold a slot."""
+
+    def __init__(self, slot_count: int, max_pending_count: int, operation_name: str) -> None:
+        self._slots = asyncio.Semaphore(slot_count)
+        self._max_pending_count = max_pending_count
+        self._operation_name = operation_name
+        self._pending_count = 0
+
+    @contextlib.asynccontextmanager
+    async def hold_slot(self) -> AsyncIterator[None]:
+        """Wait for a slot. Raise OverloadedError if `max_pending_count` callers are pending."""
+        if self._pending_count >= self._max_pending_count:
+            raise OverloadedError(f"{self._max_pending_count} {self._operation_name} are pending")
+        self._pending_count += 1
+        try:
+            async with self._slots:
+                yield
+        finally:
+            self._pending_count -= 1

@@ -10,7 +10,7 @@ from shardex.accounting.funding import decode_fundings
 from shardex.accounting.history import History
 from shardex.accounting.log import HEADS_SELECTOR, decode_heads, get_last_sequences, iterate_logs, retry_on_truncation
 from shardex.clock import get_monotonic_s
-from shardex.errors import OverloadedError, UnavailableError
+from shardex.errors import UnavailableError
 from shardex.ledger import views
 from shardex.ledger.accounts import Account, Funding, Member, compute_treasury_funding
 from shardex.ledger.batch import get_job_check_id
@@ -20,6 +20,7 @@ from shardex.ledger.records import TREASURY_ACCOUNT_ID, JobRecord
 from shardex.ledger.segment import RequestQuery
 from shardex.store.interface import Selector, Store
 from shardex.store.table import Table
+from shardex.tasks import ConcurrencyLimiter
 
 MAX_UNSETTLED_BATCH_COUNT = 20_000
 IDLE_TIME_RATIO = 3.0  # Loading the books takes at most a quarter of the process's time.
@@ -43,21 +44,15 @@ class LedgerReader:
         self._convictions = convictions
         self._history = history
         self._load_lock = asyncio.Lock()
-        self._load_count = self._lookup_count = 0
-        self._lookup_slots = asyncio.Semaphore(CONCURRENT_LOOKUP_COUNT)
+        self._load_count = 0
+        self._lookup_limiter = ConcurrencyLimiter(CONCURRENT_LOOKUP_COUNT, MAX_WAITING_LOOKUP_COUNT, "request lookups")
         self._next_load_at_s = 0.0
         self._state: _LedgerState | None = None
 
     async def get_request(self, request_id: str) -> views.RequestView:
         """Raise NotFoundError if the request has not ended, or has expired."""
-        if self._lookup_count >= MAX_WAITING_LOOKUP_COUNT:
-            raise OverloadedError(f"{MAX_WAITING_LOOKUP_COUNT} request lookups are waiting")
-        self._lookup_count += 1
-        try:
-            async with self._lookup_slots:
-                return await self._look_up_request(request_id)
-        finally:
-            self._lookup_count -= 1
+        async with self._lookup_limiter.hold_slot():
+            return await self._look_up_request(request_id)
 
     async def _look_up_request(self, request_id: str) -> views.RequestView:
         logged = await self._history.find_request(request_id)

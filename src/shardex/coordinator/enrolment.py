@@ -1,14 +1,14 @@
 """Issues certificates: for an invitation, as a renewal, and for a replica's audit identity."""
 
-import asyncio
 import logging
 import time
 
-from shardex.errors import OverloadedError, UnauthorizedError
+from shardex.errors import UnauthorizedError
 from shardex.node.messages import ENROLMENT_DOMAIN, Enrol, IssueAuditCertificate, IssuedCertificate, RenewCertificate
 from shardex.registry.access import redeem_invitation
 from shardex.registry.records import PublisherRecord
 from shardex.registry.registry import Registry
+from shardex.tasks import ConcurrencyLimiter
 from shardex.transport.connection import Connection
 from shardex.transport.endpoint import Endpoint
 from shardex.trust.certificates import Authority
@@ -25,30 +25,20 @@ class EnrolmentService:
         self.issued_count = 0
         self._registry = registry
         self._authority = authority
-        self._enrolling_count = 0
-        self._store_slots = asyncio.Semaphore(MAX_CONCURRENT_ENROLMENT_COUNT)
+        # Anyone may request enrolment, and its store calls share a client with the lease poll.
+        self._limiter = ConcurrencyLimiter(MAX_CONCURRENT_ENROLMENT_COUNT, MAX_PENDING_ENROLMENT_COUNT, "enrolments")
         endpoint.on_request(Enrol, self._enrol_node, Role.ANONYMOUS)
         endpoint.on_request(RenewCertificate, self._renew_certificate, *ENROLLED_ROLES)
         endpoint.on_request(IssueAuditCertificate, self._issue_audit_certificate, Role.REPLICA)
 
     async def _enrol_node(self, connection: Connection, request: Enrol) -> IssuedCertificate:
         verify_signature(request.node_id, ENROLMENT_DOMAIN, request.secret.encode(), request.signature)
-        role = await self._redeem_invitation(request)
+        async with self._limiter.hold_slot():
+            role = await redeem_invitation(self._registry, request.secret, request.node_id)
         if role == Role.PUBLISHER:
             await self._registry.publishers.insert(request.node_id, PublisherRecord(time.time()))
         logger.info("enrolled %s %s from %s", role, request.node_id, connection.peer_host)
         return self._issue_certificate(request.node_id, role)
-
-    async def _redeem_invitation(self, request: Enrol) -> Role:
-        """Anyone may call this, so its store calls are bounded: they share a client with the lease poll."""
-        if self._enrolling_count >= MAX_PENDING_ENROLMENT_COUNT:
-            raise OverloadedError(f"more than {MAX_PENDING_ENROLMENT_COUNT} enrolments are pending")
-        self._enrolling_count += 1
-        try:
-            async with self._store_slots:
-                return await redeem_invitation(self._registry, request.secret, request.node_id)
-        finally:
-            self._enrolling_count -= 1
 
     async def _renew_certificate(self, connection: Connection, request: RenewCertificate) -> IssuedCertificate:
         return self._issue_certificate(connection.peer_id, connection.peer_role)

@@ -5,13 +5,14 @@ import asyncio
 from shardex.audit.probe import create_probe_input
 from shardex.chain.checks import RunProbe, RunScreen, ScreenResult
 from shardex.chain.layout import BlockKey
-from shardex.errors import NotFoundError, OverloadedError, UnavailableError
+from shardex.errors import NotFoundError, UnavailableError
 from shardex.ledger.receipt import sign_receipt
 from shardex.member.batcher import MAX_INLINE_MULTIPLICATION_COUNT
 from shardex.member.behavior import Behavior
 from shardex.member.job import LoadedBlock
 from shardex.model.job import JobInput
 from shardex.node.runtime import Node
+from shardex.tasks import ConcurrencyLimiter
 from shardex.transport.connection import Connection
 from shardex.trust.identity import Role
 
@@ -23,8 +24,7 @@ class Recomputer:
         self._node = node
         self._behavior = behavior
         self._blocks = blocks
-        self._thread_lock = asyncio.Lock()
-        self._queued_count = 0
+        self._thread_limiter = ConcurrencyLimiter(1, MAX_QUEUED_REPLAY_COUNT, "long screens")
         node.endpoint.on_request(RunScreen, self._run_screen, Role.GATEWAY)
         node.endpoint.on_request(RunProbe, self._run_probe, Role.COORDINATOR)
 
@@ -53,12 +53,6 @@ class Recomputer:
         token_count = len(job.payload) // layout.row_sizes_bytes[block_index]
         if token_count * layout.parameter_counts[block_index] <= MAX_INLINE_MULTIPLICATION_COUNT:
             return block.replay([job])[0]
-        if self._queued_count >= MAX_QUEUED_REPLAY_COUNT:
-            raise OverloadedError(f"{MAX_QUEUED_REPLAY_COUNT} long screens are queued")
-        self._queued_count += 1
-        try:
-            async with self._thread_lock:
-                self._node.trust.require(manifest)
-                return (await asyncio.to_thread(block.replay, [job]))[0]
-        finally:
-            self._queued_count -= 1
+        async with self._thread_limiter.hold_slot():
+            self._node.trust.require(manifest)
+            return (await asyncio.to_thread(block.replay, [job]))[0]
