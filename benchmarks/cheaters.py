@@ -168,7 +168,10 @@ def print_report(arguments: argparse.Namespace) -> None:
     every_trial = [trial for group in trials.values() for trial in group]
     print_table(
         "Strategy | Cheaters | Convicted in time | Missed | Undecided | p | Jobs, median / max | Skips each",
-        [describe_skipping(*item) for item in [*skipping.items(), ("all", [t for g in skipping.values() for t in g])]],
+        [
+            describe_skipping(*item)
+            for item in [*skipping.items(), ("all", [trial for group in skipping.values() for trial in group])]
+        ],
     )
     print_table(
         "Strategy | Final states | Credit per token | The same, honest | Honest convicted / supervised | "
@@ -177,9 +180,10 @@ def print_report(arguments: argparse.Namespace) -> None:
     )
     print(
         f"\n{len(every_trial)} co-ops, {sum(trial.is_conserved for trial in every_trial)} with credit conserved; "
-        f"{len(split_members(every_trial)[1])} honest members; {sum(t.audits.job_count for t in every_trial):,} jobs; "
-        f"{sum(t.completed_count for t in every_trial):,} requests completed and "
-        f"{sum(t.failed_count for t in every_trial):,} failed"
+        f"{len(split_members(every_trial)[1])} honest members; "
+        f"{sum(trial.audits.job_count for trial in every_trial):,} jobs; "
+        f"{sum(trial.completed_count for trial in every_trial):,} requests completed and "
+        f"{sum(trial.failed_count for trial in every_trial):,} failed"
     )
     path = arguments.output_dir / SIMULATION_FILE_NAME
     simulation = msgspec.json.decode(path.read_bytes()) if path.exists() else {}

@@ -132,7 +132,9 @@ def main():
                     f"audits {fetch_json(cluster, '/v1/audits')}",
                 )
                 convicted_ids = {
-                    m["id"] for m in fetch_json(cluster, "/v1/members")["data"] if m["state"] == "convicted"
+                    member["id"]
+                    for member in fetch_json(cluster, "/v1/members")["data"]
+                    if member["state"] == "convicted"
                 }
                 cheater_ids = {node["id"] for node in cluster["nodes"] if node["behavior"]}
                 print(

@@ -26,9 +26,13 @@ def run_in_steps(block: Block, batch_size: int, jobs: Sequence[JobInput]) -> lis
         for index, job in enumerate(jobs[start : start + batch_size], start):
             cache = block.create_cache(block.layout.count_positions(job.payload))
             offsets = [0, *range(job.prompt_token_count * row_size_bytes, len(job.payload) + 1, row_size_bytes)]
-            queues[index] = [BlockStep(cache, job.payload[a:b], job.sampling) for a, b in itertools.pairwise(offsets)]
+            queues[index] = [
+                BlockStep(cache, job.payload[start:stop], job.sampling) for start, stop in itertools.pairwise(offsets)
+            ]
         while indices := [index for index, queue in queues.items() if queue]:
-            for index, output in zip(indices, block.run_steps([queues[i].pop(0) for i in indices]), strict=True):
+            for index, output in zip(
+                indices, block.run_steps([queues[index].pop(0) for index in indices]), strict=True
+            ):
                 outputs[index] += output
     return outputs
 

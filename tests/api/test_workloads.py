@@ -24,7 +24,9 @@ def test_arrivals_are_bursty_and_popularity_shifts():
     arrivals = generate_arrivals("short", 1000, 60, 40, 8192, seed=2)
     counts, _ = np.histogram([arrival.arrival_s for arrival in arrivals], 60, (0, 60))
     assert counts.var() > 10 * counts.mean()  # A Poisson process has equal variance and mean.
-    popularity = [Counter(arrival.model_index for arrival in arrivals if arrival.arrival_s // 30 == i) for i in (0, 1)]
+    popularity = [
+        Counter(arrival.model_index for arrival in arrivals if arrival.arrival_s // 30 == period) for period in (0, 1)
+    ]
     (first_index, first_count), (_, second_count) = popularity[0].most_common(2)
     assert first_count / second_count == pytest.approx(2, rel=0.1)
     assert popularity[1].most_common(1)[0][0] != first_index

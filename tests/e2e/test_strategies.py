@@ -93,7 +93,7 @@ def test_no_strategy_gets_an_honest_member_convicted(mixed_trial):
 async def test_wrong_token_from_a_right_hidden_state_is_convicted(start_cluster):
     cluster = await start_cluster(member_count=4, behaviors=((4, "wrong-token=0.5"),))
     result = await run_trial(
-        cluster.description, lambda members: any(m.state == "convicted" for m in members), TIMEOUT_S
+        cluster.description, lambda members: any(member.state == "convicted" for member in members), TIMEOUT_S
     )
     assert sorted((member.state, member.skipped_count > 0) for member in result.members) == [
         *[("active", False)] * 3,

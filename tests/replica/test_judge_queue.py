@@ -19,7 +19,9 @@ class Model:
         write_standin(directory, "tiny", 0)
         self.manifest = pack_model(directory, "model", Identity.generate()).manifest
         content = self.manifest.content
-        self.blocks = [Block(content, i, read_tensors(read_block_file(directory, content, i))) for i in range(4)]
+        self.blocks = [
+            Block(content, index, read_tensors(read_block_file(directory, content, index))) for index in range(4)
+        ]
         self.load_error = None
         self.batches = []  # Block index, job count and thread of each call of the judge.
 
@@ -56,7 +58,9 @@ async def queue(model):
 async def test_concurrent_calls_share_one_batch_per_block_outside_the_event_loop(model, queue):
     calls = [[model.create_claim(1, seed, is_honest=seed != 3), model.create_claim(2, seed)] for seed in range(5)]
     results = await asyncio.gather(*map(queue.judge_claims, calls))
-    assert [[verdict.is_mismatch for verdict in result] for result in results] == [[i == 3, False] for i in range(5)]
+    assert [[verdict.is_mismatch for verdict in result] for result in results] == [
+        [index == 3, False] for index in range(5)
+    ]
     assert [batch[:2] for batch in model.batches] == [(1, 5), (2, 5)]
     assert threading.current_thread() not in [batch[2] for batch in model.batches]
     assert (queue.queued_count, queue.queued_size_bytes) == (0, 0)

@@ -51,9 +51,13 @@ async def run_attack(report: Report, directory: Path, seed: int, name: str) -> N
             f"P4: the attacker is convicted or stopped ({states}, {wrong_count} wrong answers)",
             states and ("convicted" in states or not must_be_convicted),
         )
-        report.check_violations("honest members stay active", [m for m in members.values() if m["state"] != "active"])
+        report.check_violations(
+            "honest members stay active", [member for member in members.values() if member["state"] != "active"]
+        )
         log = Path(coop.list_nodes("gateway")[0]["data_dir"], "node.log").read_text()
-        report.check_violations("no honest member is banned", [i for i in members if f"refusing peer_id={i}" in log])
+        report.check_violations(
+            "no honest member is banned", [member_id for member_id in members if f"refusing peer_id={member_id}" in log]
+        )
         report.check_violations("no request fails", [each.error for each in client.exchanges if each.error])
         durations_s = [each.ended_at_s - each.started_at_s for each in client.exchanges[len(client.exchanges) // 2 :]]
         slow_s = statistics.quantiles(durations_s, n=10)[-1]
@@ -77,7 +81,8 @@ async def run_full_verification(report: Report, directory: Path, seed: int) -> N
         await check_history(report, client, cheater_ids)
         members = await client.get_members()
         report.check_violations(
-            "every cheater is convicted", [i for i in cheater_ids if members[i]["state"] != "convicted"]
+            "every cheater is convicted",
+            [member_id for member_id in cheater_ids if members[member_id]["state"] != "convicted"],
         )
         evidence_path = directory / "evidence"
         path, key = f"/v1/members/{cheater_ids[0]}/evidence", coop.description["admin_key"]

@@ -3,6 +3,7 @@
 import asyncio
 import collections
 import contextlib
+import functools
 import hashlib
 import itertools
 import random
@@ -104,7 +105,7 @@ async def _run_load_with_faults(
             node = await _select_busy_member(client, generator)
         started_at_s = time.monotonic()
         await _inject_fault(coop, node, kind, backup_directory / node["id"])
-        has_recovered = await wait_until(lambda n=node, i=index: _has_recovered(client, n, i), RECOVERY_TIMEOUT_S)
+        has_recovered = await wait_until(functools.partial(_has_recovered, client, node, index), RECOVERY_TIMEOUT_S)
         report.check_condition(f"a {role} recovers from {kind}", has_recovered, node["data_dir"])
         faults.append(Fault(kind, role, index, started_at_s, time.monotonic()))
     await asyncio.gather(load, *streams)
@@ -162,7 +163,9 @@ def _check_availability(report: Report, exchanges: list[Exchange], faults: list[
         is_excused = any(fault.index == exchange.gateway_index and fault.overlaps(exchange) for fault in gateway_faults)
         if not exchange.is_complete and not is_excused:
             last_fault = max(
-                (f for f in faults if f.started_at_s <= exchange.ended_at_s), default=(), key=lambda f: f.started_at_s
+                (fault for fault in faults if fault.started_at_s <= exchange.ended_at_s),
+                default=(),
+                key=lambda fault: fault.started_at_s,
             )
             failures[*last_fault[:2], exchange.status, exchange.error[:120]] += 1
     report.check_violations("a fault fails only the requests open on a lost gateway", failures.most_common())
@@ -174,7 +177,10 @@ def _check_availability(report: Report, exchanges: list[Exchange], faults: list[
     )
     for role in ROLES:
         short = [
-            e for e in complete if e.body["max_tokens"] <= 8 and any(f.role == role and f.overlaps(e) for f in faults)
+            exchange
+            for exchange in complete
+            if exchange.body["max_tokens"] <= 8
+            and any(fault.role == role and fault.overlaps(exchange) for fault in faults)
         ]
         duration_s = max((exchange.ended_at_s - exchange.started_at_s for exchange in short), default=0)
         report.print_line(f"      slowest short request during a {role} fault: {duration_s:.2f} s")

@@ -45,7 +45,9 @@ async def check_history(report: Report, client: Client, cheater_ids: Container[s
     await check_requests(report, client, records, members)
     await check_balances(report, client, records, members, has_screens)
     convicted_ids = [member["id"] for member in members.values() if member["state"] == "convicted"]
-    report.check_violations("P4: no honest member is convicted", [i for i in convicted_ids if i not in cheater_ids])
+    report.check_violations(
+        "P4: no honest member is convicted", [member_id for member_id in convicted_ids if member_id not in cheater_ids]
+    )
     report.check_violations("no node logs an unhandled exception", client.coop.list_tracebacks())
 
 
@@ -129,7 +131,10 @@ async def check_balances(
         0 <= excess <= unknown_credit,
         f"it paid {excess} more",
     )
-    excesses = {i: member["pending_credit"] + member["settled_credit"] - earned[i] for i, member in members.items()}
+    excesses = {
+        member_id: member["pending_credit"] + member["settled_credit"] - earned[member_id]
+        for member_id, member in members.items()
+    }
     report.check_condition(
         "P5: members hold what /v1/requests shows",
         min(excesses.values()) >= 0 and (has_screens or sum(excesses.values()) <= unknown_credit),

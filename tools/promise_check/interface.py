@@ -64,7 +64,7 @@ async def _check_text(report: Report, client: Client, generator: random.Random) 
     prompt = tokenizer.apply_chat_template(messages, add_generation_prompt=True, return_dict=False)
     completion = await client.send_completion(create_body(generator, "standin-0", 0, 16, prompt=prompt))
     chat = await client.send_completion(
-        {k: v for k, v in completion.body.items() if k != "prompt"} | {"messages": messages}
+        {key: value for key, value in completion.body.items() if key != "prompt"} | {"messages": messages}
     )
     report.check_condition("chat applies the model's template", chat.token_ids == completion.token_ids, chat.error)
 
@@ -96,7 +96,9 @@ async def _send_extreme_requests(report: Report, client: Client, generator: rand
         bodies += [create_body(generator, "standin-0", 8, 8, verification="full", **change)]
     bodies += [create_body(generator, "standin-0", 1900, 100, verification="full", stream=True)]
     exchanges = await asyncio.gather(*map(client.send_completion, bodies))
-    report.check_violations("extreme lengths and parameters are served", [e.error for e in exchanges if e.error])
+    report.check_violations(
+        "extreme lengths and parameters are served", [exchange.error for exchange in exchanges if exchange.error]
+    )
     bodies = [create_body(generator, f"standin-{index % 2}", 300, 200, stream=True) for index in range(10)]
     exchanges = await asyncio.gather(
         *(client.send_completion(bodies[index % 10], index // 10 % 2) for index in range(CONCURRENT_STREAM_COUNT))

@@ -19,7 +19,7 @@ DEFAULT_DURATION_S = 30.0
 
 
 def bench_inference(
-    cluster: ClusterOption,
+    cluster_path: ClusterOption,
     workload: Annotated[str | None, typer.Option(help="`short` (the default), `medium` or `full`.")] = None,
     rate: Annotated[float | None, typer.Option(help="Mean requests per second.")] = None,
     duration_s: Annotated[float | None, typer.Option("--duration-s", "--duration", help="Default: 30.")] = None,
@@ -31,12 +31,12 @@ def bench_inference(
     network_s_per_token: Annotated[float, typer.Option(min=0, help="Injected network time per token.")] = 0.0,
     clients: Annotated[int | None, typer.Option(min=1, help="Client processes. Default: one per 700/s.")] = None,
     check_fraction: Annotated[float, typer.Option(min=0, max=1, help="The share of answers to check.")] = 1.0,
-    as_json: JsonOption = False,
+    is_json: JsonOption = False,
 ) -> None:
     """Send requests in open loop, check the answers and report the on-time rate."""
     if trace and (workload, rate, duration_s, seed) != (None,) * 4:
         raise InvalidInputError("--trace cannot be combined with --workload, --rate, --duration-s or --seed")
-    description = read_cluster_file(cluster)
+    description = read_cluster_file(cluster_path)
     # A trace refers to models by index, so skipping a revoked model would send its requests to another.
     names = model or ([entry.name for entry in description.models] if trace else [])
     models = run_async(fetch_target_models(description, names))
@@ -56,7 +56,7 @@ def bench_inference(
         description.api_urls, description.api_key, models, temperature, verification, network_s_per_token
     )
     report = run_benchmark(description, target, arrivals, duration_s, clients, check_fraction)
-    (print_json if as_json else _print_report)(report)
+    (print_json if is_json else _print_report)(report)
     if report.wrong_honest_chain_count:
         raise VerificationError(
             f"{report.wrong_honest_chain_count} wrong answers came from honest chains,"

@@ -45,7 +45,7 @@ def bench_storm(
     port: Annotated[int, typer.Option(min=0, max=65535, help="The port that remote joiners dial.")] = 0,
     secret: Annotated[str, typer.Option(envvar="SHARDEX_STORM_SECRET", help=_SECRET_HELP)] = "",
     data_directory: DirectoryOption = None,
-    as_json: JsonOption = False,
+    is_json: JsonOption = False,
 ) -> None:
     """Start a co-op, have every joiner fetch the same shards at once, and verify their caches."""
     options = StormOptions(
@@ -70,7 +70,7 @@ def bench_storm(
 
     async def run_and_report(directory: Path) -> None:
         report = await run_storm(options, StormSite(directory, host, port, secret, remote_joiners, cluster))
-        (print_json if as_json else _print_report)(report)
+        (print_json if is_json else _print_report)(report)
         _check_report(report)
 
     logging.basicConfig(level=logging.INFO, format="%(message)s")

@@ -13,7 +13,7 @@ from shardex.errors import NotFoundError, UnavailableError
 
 
 def run_chat(
-    cluster: ClusterOption,
+    cluster_path: ClusterOption,
     message: Annotated[str | None, typer.Argument(help="Send this message and exit.")] = None,
     model: Annotated[str | None, typer.Option(help="Default: the first servable model.")] = None,
     system: Annotated[str | None, typer.Option(help="A system message.")] = None,
@@ -24,7 +24,7 @@ def run_chat(
     api_key: ApiKeyOption = None,
 ) -> None:
     """Chat with a model. Without MESSAGE, each line of standard input is a message."""
-    description = read_cluster_file(cluster)
+    description = read_cluster_file(cluster_path)
     parameters: dict[str, Any] = {
         "model": model,
         "messages": [{"role": "system", "content": system}] if system else [],

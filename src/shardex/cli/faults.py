@@ -43,7 +43,7 @@ def run_faults(
     member_count: Annotated[int, typer.Option("--members", min=9)] = _DEFAULTS.member_count,
     replica_budget: float = _DEFAULTS.replica_budget,
     is_honest: Annotated[bool, typer.Option("--honest", help="Omit the cheater and the tamperer.")] = False,
-    as_json: JsonOption = False,
+    is_json: JsonOption = False,
 ) -> None:
     """Start a co-op on this machine, inject a seeded schedule of faults under load, and check the history."""
     logging.basicConfig(level=logging.ERROR, format="%(asctime)s %(message)s")
@@ -52,7 +52,7 @@ def run_faults(
     options = RunOptions(
         seed, rate, concurrency, member_count, replica_budget, () if is_honest else _DEFAULTS.behaviors
     )
-    check_histories([run_async(run_schedule(output_directory.absolute(), schedule, options))], as_json)
+    check_histories([run_async(run_schedule(output_directory.absolute(), schedule, options))], is_json)
 
 
 @app.command("record")
@@ -116,11 +116,11 @@ def observe_local_nodes(
 
 @app.command("check")
 def check_histories(
-    files: Annotated[list[Path], typer.Argument(help="The files of one run.")], as_json: JsonOption = False
+    files: Annotated[list[Path], typer.Argument(help="The files of one run.")], is_json: JsonOption = False
 ) -> None:
     """Run every checker on a history. Fail if a promise is broken."""
     report = create_report(read_history(files))
-    if as_json:
+    if is_json:
         print_json(report)
     else:
         print(format_report(report))

@@ -20,36 +20,36 @@ MemberArgument = Annotated[str, typer.Argument(metavar="MEMBER_ID")]
 def grant_credit(
     account_id: Annotated[str, typer.Argument(metavar="ACCOUNT", help="An API key's account, or a member's ID.")],
     credit: Annotated[int, typer.Argument(metavar="CREDIT", min=1)],
-    cluster: ClusterOption,
+    cluster_path: ClusterOption,
     grant_id: Annotated[str | None, typer.Option(help="A repeated grant with the same ID has no effect.")] = None,
-    as_json: JsonOption = False,
+    is_json: JsonOption = False,
 ) -> None:
     """Transfer credit from the treasury to an account."""
     body = {"account_id": account_id, "credit": credit, "grant_id": grant_id or secrets.token_hex(8)}
     try:
-        balance = run_async(_call_api(cluster, "/v1/grants", body))
+        balance = run_async(_call_api(cluster_path, "/v1/grants", body))
     except (ApiError, UnavailableError) as error:
         if isinstance(error, ApiError) and error.status < 500:
             raise
         raise UnavailableError(
             f"{error}; the grant may have been made, so repeat it with --grant-id {body['grant_id']}"
         ) from None
-    if as_json:
+    if is_json:
         print_json(balance)
     else:
         print(f"Granted {credit:,} to {account_id}; its balance is {balance['balance']:,}")
 
 
-def lift_supervision(member_id: MemberArgument, cluster: ClusterOption) -> None:
+def lift_supervision(member_id: MemberArgument, cluster_path: ClusterOption) -> None:
     """End a member's supervision, even a permanent one, and cancel the fines that it still owes."""
-    run_async(_call_api(cluster, f"/v1/members/{quote(member_id, safe='')}/lift-supervision", {}))
+    run_async(_call_api(cluster_path, f"/v1/members/{quote(member_id, safe='')}/lift-supervision", {}))
     print(f"Lifted the supervision of {member_id}")
 
 
-def list_tainted_requests(member_id: MemberArgument, cluster: ClusterOption, as_json: JsonOption = False) -> None:
+def list_tainted_requests(member_id: MemberArgument, cluster_path: ClusterOption, is_json: JsonOption = False) -> None:
     """List the requests that a convicted member served, newest first: end time, request ID and account."""
-    report = run_async(_call_api(cluster, f"/v1/members/{quote(member_id, safe='')}/tainted-requests"))
-    if as_json:
+    report = run_async(_call_api(cluster_path, f"/v1/members/{quote(member_id, safe='')}/tainted-requests"))
+    if is_json:
         print_json(report)
         return
     for request in report["data"]:
@@ -58,10 +58,10 @@ def list_tainted_requests(member_id: MemberArgument, cluster: ClusterOption, as_
     typer.echo(f"{'More than ' * report['has_more']}{len(report['data']):,} tainted requests", err=True)
 
 
-def check_ledger(cluster: ClusterOption, as_json: JsonOption = False) -> None:
+def check_ledger(cluster_path: ClusterOption, is_json: JsonOption = False) -> None:
     """Check that credit is conserved to the unit and that no account is overdrawn."""
-    report = run_async(_call_api(cluster, "/v1/ledger"))
-    if as_json:
+    report = run_async(_call_api(cluster_path, "/v1/ledger"))
+    if is_json:
         print_json(report)
     else:
         for name, credit in (*report["totals"].items(), ("sum", sum(report["totals"].values()))):

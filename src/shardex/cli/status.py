@@ -28,11 +28,11 @@ _MAX_PRINTED_COUNT = 10
 _console = Console(markup=False, highlight=False, emoji=False, width=400)
 
 
-def show_status(cluster: ClusterOption, as_json: JsonOption = False) -> None:
+def show_status(cluster_path: ClusterOption, is_json: JsonOption = False) -> None:
     """Show the models, members, audits, convictions and revocations of a co-op."""
-    status = run_async(_fetch_report(cluster, "/v1/status"))
+    status = run_async(_fetch_report(cluster_path, "/v1/status"))
     del status["history"]
-    if as_json:
+    if is_json:
         print_json(status)
         return
     table = Table("Model", "State", "Holders per block", "Manifest", box=None, pad_edge=False)
@@ -75,16 +75,16 @@ def _describe_status(status: dict[str, Any]) -> list[tuple[str, str]]:
 
 
 def show_balance(
-    cluster: ClusterOption,
+    cluster_path: ClusterOption,
     account: Annotated[str | None, typer.Argument(help="Another account or member ID; needs the admin key.")] = None,
     is_all: Annotated[bool, typer.Option("--all", help="Every account; needs the admin key.")] = False,
     api_key: ApiKeyOption = None,
-    as_json: JsonOption = False,
+    is_json: JsonOption = False,
 ) -> None:
     """Show the credit of the API key's account."""
     path = "/v1/balances" if is_all else "/v1/balance" + (f"?{urlencode({'account_id': account})}" if account else "")
-    report = run_async(_fetch_report(cluster, path, api_key, is_admin=is_all or account is not None))
-    if as_json:
+    report = run_async(_fetch_report(cluster_path, path, api_key, is_admin=is_all or account is not None))
+    if is_json:
         print_json(report)
         return
     headings = (Column(heading, justify="right") for heading in _BALANCE_COLUMNS.values())
@@ -94,8 +94,8 @@ def show_balance(
     _console.print(table)
 
 
-async def _fetch_report(cluster: Path, path: str, api_key: str | None = None, is_admin: bool = False) -> Any:
-    description = read_cluster_file(cluster)
+async def _fetch_report(cluster_path: Path, path: str, api_key: str | None = None, is_admin: bool = False) -> Any:
+    description = read_cluster_file(cluster_path)
     default_key = (description.admin_key if is_admin else "") or description.api_key
     async with ApiClient(description.api_urls, api_key or default_key) as client:
         return await client.get_json(path)

@@ -86,7 +86,9 @@ def pack_model(
         signer_id=identity.node_id,
         architecture=checkpoint.config.architecture,
         contract=NumericContract(),
-        blocks=tuple(BlockEntry(layers.start, layers.stop, entries[i]) for i, layers in enumerate(layer_ranges)),
+        blocks=tuple(
+            BlockEntry(layers.start, layers.stop, entries[index]) for index, layers in enumerate(layer_ranges)
+        ),
         metadata_files=tuple(entries[len(layer_ranges) :]),
         eos_token_ids=checkpoint.config.eos_token_ids,
         credit_per_token=options.credit_per_token,
