@@ -28,7 +28,8 @@ confidentiality for weights, which every member may download anyway.
 **Direct I/O.** New page cache pages are very slow on this guest (3.6 CPU s/GiB for the floor's receiver on ext4), and a
 shard's final fsync took 0.5 to 1.1 s. A shard that peers read should be in the page cache, so a shard is written
 directly only until its first read. The cost is that loading then reads from the disk. Expect a smaller gain on bare
-metal.
+metal, or none: one thread writing 1 GiB into just-freed pages was faster buffered (0.8 to 0.9 s against 1.2 to 1.4 s), and
+then loaded it in 1.0 to 1.1 s against 1.3 to 1.4 s.
 
 **The worker pool** is within the noise in the table. On tmpfs with 4 GiB it took 2.45 and 2.79 s against 3.64 and
 4.12 s, and in 100-member storms it used 59 CPU s/GiB against 61 and 63, though those finished 1 s later. A profile
