@@ -45,6 +45,8 @@ from shardex.trust.identity import Role
 
 STATUS_INTERVAL_S = 1.0
 TAMPER_PROBABILITY = 0.05
+# Hundreds of joiners on the coordinator's machine would otherwise starve it of CPU until leases expire.
+JOINER_NICENESS = 10
 
 
 class _StormNode:
@@ -130,6 +132,8 @@ async def _run_node(directory: Path, plan: NodePlan, controller: Connection, end
         coroutines = [_StormNode(node, plan, controller, endpoint).run(), node.wait_for_failure()]
         if node.config.role == Role.REPLICA:
             ChunkAuditor(node)
+        if node.config.role == Role.MEMBER and not plan.serves_inference:
+            os.nice(JOINER_NICENESS)
         if plan.serves_inference:
             from shardex.member.service import run_member  # Loads NumPy, which a plain joiner does not need.
 
