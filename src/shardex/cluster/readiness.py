@@ -8,6 +8,7 @@ import aiohttp
 
 from shardex.audit.rates import derive_rates
 from shardex.cluster.description import ClusterDescription
+from shardex.coordinator.placement.model import MIN_HOLDER_COUNT
 from shardex.coordinator.placement.screeners import LOADED_COUNT_PER_BLOCK
 from shardex.registry.records import MemberRecord
 from shardex.registry.registry import Registry
@@ -19,7 +20,8 @@ _HTTP_TIMEOUT = aiohttp.ClientTimeout(total=10)
 async def find_unmet_condition(registry: Registry, description: ClusterDescription) -> str | None:
     """Return what the co-op is waiting for, or None once every model is servable and every member is active."""
     await registry.refresh()
-    manifest_ids = {manifest.manifest_id for manifest in registry.list_current_manifests()}
+    manifests = registry.list_current_manifests()
+    manifest_ids = {manifest.manifest_id for manifest in manifests}
     model_names = {name for name, model in registry.models.rows.items() if model.manifest_id in manifest_ids}
     member_ids = {node.id for node in description.nodes if node.role == Role.MEMBER} - registry.convictions.rows.keys()
     if not model_names:
@@ -28,6 +30,10 @@ async def find_unmet_condition(registry: Registry, description: ClusterDescripti
     admitted_records = [record for record in records if record and _is_admitted(record, manifest_ids)]
     if len(admitted_records) < len(records):
         return f"{len(admitted_records)} of {len(records)} members admitted"
+    block_count = sum(len(manifest.content.blocks) for manifest in manifests)
+    cells = {gateway.cell for gateway in registry.list_services(Role.GATEWAY)}
+    if lacks_chains(admitted_records, len(cells) * block_count):
+        return "members are moving between cells"
     if derive_rates(registry.get_settings().replica_budget).uses_screens and _lacks_screeners(admitted_records):
         return "screeners are being assigned"
     headers = {"Authorization": f"Bearer {description.admin_key}"}
@@ -36,6 +42,12 @@ async def find_unmet_condition(registry: Registry, description: ClusterDescripti
             *(_check_gateway(session, url, model_names, member_ids) for url in description.api_urls)
         )
     return next(filter(None, conditions), None)
+
+
+def lacks_chains(records: list[MemberRecord], slot_count: int) -> bool:
+    """Whether placement has enough members to host every block in every cell, and has not done so yet."""
+    held_slots = {(record.cell, record.block) for record in records}
+    return len(records) >= MIN_HOLDER_COUNT * slot_count and len(held_slots) < slot_count
 
 
 def _is_admitted(record: MemberRecord, manifest_ids: set[str]) -> bool:
