@@ -166,13 +166,11 @@ def print_report(arguments: argparse.Namespace) -> None:
     }
     skipping = {name: trials[name] for name in SKIPPING_STRATEGIES if name in trials}
     every_trial = [trial for group in trials.values() for trial in group]
-    print_table(
-        "Strategy | Cheaters | Convicted in time | Missed | Undecided | p | Jobs, median / max | Skips each",
-        [
-            describe_skipping(*item)
-            for item in [*skipping.items(), ("all", [trial for group in skipping.values() for trial in group])]
-        ],
-    )
+    if skipping_trials := [trial for group in skipping.values() for trial in group]:
+        print_table(
+            "Strategy | Cheaters | Convicted in time | Missed | Undecided | p | Jobs, median / max | Skips each",
+            [describe_skipping(*item) for item in [*skipping.items(), ("all", skipping_trials)]],
+        )
     print_table(
         "Strategy | Final states | Credit per token | The same, honest | Honest convicted / supervised | "
         "Replica checks | Escalations | Oldest check, s",
