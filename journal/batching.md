@@ -42,8 +42,7 @@ baseline are in docs/performance.md.
 - **The wait should grow with the gateway's running requests.** On paper that holds 16 streams of one model to 56 ms per
   token, and they batch by themselves anyway. The wait follows the number of active models instead, which is what
   spreads load over cold processes.
-- **Members should run at a lower priority.** Runs at niceness 10, 5 and 0 showed no gain, and in overload the refusals
-  then starve the admitted work. Removed.
+- **Members should run at a lower priority.** Runs at niceness 10, 5 and 0 showed no gain. Removed.
 - **The slow first tokens were all the co-op's.** One load generator process per 1,500 requests/s was itself saturated and
   sent requests up to 770 ms late. It is now one per 700.
 - **Bigger batches are always better.** For large blocks one batch travels down the chain and idles all other members; see
@@ -53,7 +52,7 @@ baseline are in docs/performance.md.
 
 The first version started at a limit of 4,096 and looked only at step latency, against a base taken from its own first
 samples. Under sudden overload the base was already inflated and the delay was in the gateway's event loop, where no step
-measures it: the limit rose to 3,500 and 91% of completed requests were late. It now starts at 192, follows the running
+measures it: on 6 cores the limit rose to 3,500 and 91% of completed requests were late. It now starts at 192, follows the running
 count, and counts event loop delay as congestion. At 3x overload, on-time throughput went from about 150/s to about 2,050/s.
 
 ## What is left
