@@ -64,3 +64,7 @@ rule costs 11% in time for a tenth of the co-op's bandwidth. With faults it took
   before an honest source heard that it was free. Found by reading. An abandoned chunk is now never reserved again.
 - 500 processes on 8 cores are limited by CPU, about 2.3 ms per 64 KiB chunk. Sending bitmap updates every 0.7 s
   instead of 0.25 s, which I expected to halve that, gave only 74.1 to 72.5 s.
+- On a saturated machine, four 500-member storms convicted only 0 to 17 of 25 tamperers. The logs showed the coordinator
+  and the replica losing their leases; in a later run the coordinator waited 7 s for a core per second that it ran.
+  Repeating inconclusive audits did not help, nor did `nice` while each joiner had its own session and so its own
+  scheduling group. With the joiners in one group, one run convicted all 25.
