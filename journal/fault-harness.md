@@ -46,3 +46,8 @@ check, they would have been reported as a perfect result.
 - **A restarted gateway refused requests for about a second**, 1 to 9 at 20 requests/s, because it opened its API before the
   members had redialled. It now waits for them.
 - That first soak never produced a report: each lost request was retried for 60 s. The lookups now share one deadline.
+- **A rotted shard that is no longer used survives a restart.** Only shards that are loaded or served are hashed, so the
+  shard of a member's former block stayed in its cache. Nothing executed or served it, but it breaks P2 as written.
+
+After the archive's fix, at commit fd10083, we ran the first 132 faults of seed 3 and 70 of seed 5, with 16,167 completed
+requests. P1, P3, P4, P5, the answers and recovery held in both. P2 failed in both, on one rotted shard each.
