@@ -72,6 +72,16 @@ def test_shard_and_leaves_forged_together_are_refused(tmp_path, cache, shard_pat
         ShardCache(tmp_path).read_file(SAMPLE.manifest, SAMPLE.file)
 
 
+@pytest.mark.parametrize("damage", DAMAGES.values(), ids=DAMAGES)
+def test_scrub_after_a_restart_evicts_only_the_corrupt_shard(tmp_path, shard_path, damage):
+    damage(shard_path)
+    restarted = ShardCache(tmp_path)
+    for key in restarted.list_keys():
+        restarted.scrub_shard(key)
+    report = verify_cache(tmp_path)
+    assert (report.verified_count, report.failures) == (len(get_keys(SAMPLE)) - 1, {})
+
+
 def test_rotten_leaves_are_recomputed(tmp_path, cache, shard_path):
     corrupt_file(cache.layout.leaves_directory / shard_path.name)
     assert ShardCache(tmp_path).read_file(SAMPLE.manifest, SAMPLE.file) == SAMPLE.content

@@ -10,7 +10,7 @@ from pathlib import Path
 
 from shardex.cache.layout import CacheLayout, ShardKey, get_shard_keys, parse_file_name
 from shardex.cache.stored_shard import StoredShard, translate_disk_errors
-from shardex.errors import OverloadedError
+from shardex.errors import OverloadedError, VerificationError
 from shardex.files import sync_directory
 from shardex.manifest.schema import FileEntry, VerifiedManifest
 
@@ -89,6 +89,22 @@ class ShardCache:
                 chunk = buffer[: shard.key.get_chunk_size(chunk_index)]
                 shard.read_chunk(chunk_index, chunk)
                 yield bytes(chunk)
+
+    def list_keys(self) -> list[ShardKey]:
+        with self._lock:
+            return list(self._shards)
+
+    def scrub_shard(self, key: ShardKey) -> None:
+        """Hash a complete shard again and evict it if it is corrupt. Its order of eviction is unchanged."""
+        with self._lock:
+            shard = self._shards.get(key)
+        if shard is None or not shard.cache_path.exists():
+            return
+        shard.load()
+        buffer = memoryview(bytearray(key.get_chunk_size(0)))
+        with contextlib.suppress(VerificationError):
+            for chunk_index in range(key.chunk_count if shard.is_complete else 0):
+                shard.read_chunk(chunk_index, buffer[: key.get_chunk_size(chunk_index)])
 
     @contextlib.contextmanager
     def _pin_file(

@@ -119,6 +119,7 @@ class Node:
         resources.push_async_callback(self._cancel_tasks)
         self._start_task(self.link.run(is_connected_to_all=config.role != Role.MEMBER))
         self._start_task(self._keep_certificate_valid())
+        self._start_task(self._scrub_cache())
         # A coordinator must answer before it can hold a lease, since it may be the only one.
         if config.role != Role.COORDINATOR:
             await run_together(self.link.wait_for_lease(), self.wait_for_failure())
@@ -148,6 +149,14 @@ class Node:
         service = create_service_record(config, self.address)
         if config.role in SERVICE_ROLES and self.registry.services.rows.get(self.node_id) != service:
             self._start_task(retry_until_available(lambda: self.registry.services.put(self.node_id, service)))
+
+    async def _scrub_cache(self) -> None:
+        """Evict the shards that have rotted, which would otherwise stay until something reads them."""
+        for key in self.cache.list_keys():
+            try:
+                await asyncio.to_thread(self.cache.scrub_shard, key)
+            except UnavailableError as error:
+                logger.warning("cannot scrub root=%s: %s", key.root, error)
 
     async def _keep_certificate_valid(self) -> None:
         await self.link.wait_for_lease()
