@@ -5,6 +5,8 @@ INSTALL := $(BIN)/python -m pip install --quiet --disable-pip-version-check --co
 PYTEST_ARGS ?=
 # Extra arguments of `shardex faults run`, for example: make soak SOAK_ARGS="--seed 7"
 SOAK_ARGS ?=
+# One test process per usable core, up to 8.
+WORKER_COUNT ?= $(shell count=$$(nproc 2>/dev/null || echo 2); echo $$((count < 8 ? count : 8)))
 
 # The reference model's matrices are small; more BLAS threads only spin against the nodes under test.
 test soak: export OPENBLAS_NUM_THREADS := 1
@@ -17,7 +19,7 @@ demo: .venv/runtime.stamp
 # Without etcd, the tests that need it are skipped.
 test: .venv/dev.stamp
 	-tools/install-etcd
-	$(BIN)/pytest -ra --numprocesses 2 --dist loadfile $(PYTEST_ARGS)
+	$(BIN)/pytest -ra --numprocesses $(WORKER_COUNT) --dist loadfile $(PYTEST_ARGS)
 
 lint: .venv/dev.stamp
 	$(BIN)/ruff format --check .
