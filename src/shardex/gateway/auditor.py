@@ -105,8 +105,8 @@ class Auditor:
         member = self._directory.get_member(receipt.member_id)
         if member.is_convicted:
             return Outcome.CONVICTED
-        if attempt and attempt.ticket.batch_interval_s and job.disposition != Disposition.ESCALATION:
-            # Under load, all gateways start checks at the same instants, so members and replicas get them in batches.
+        if attempt and job.disposition != Disposition.ESCALATION:
+            # All gateways start checks at the same instants, so members and replicas get them in batches.
             await asyncio.sleep(-time.time() % CHECK_BATCH_INTERVAL_S)
         evidence = await collect_evidence(model, job.signed_receipt, member, attempt)
         if evidence is None:
