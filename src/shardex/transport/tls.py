@@ -99,8 +99,7 @@ class TlsStream(asyncio.Protocol):
                 for offset in range(0, len(view), _SLICE_SIZE_BYTES):
                     self._decrypt(view[offset : offset + _SLICE_SIZE_BYTES])
         except (ssl.SSLError, ShardexError) as error:
-            if not self.is_closed and (alert := self._outgoing.read()):
-                self._transport.write(alert)
+            self._send_ciphertext()  # The TLS alert, if any.
             self.close(str(error))
 
     def _decrypt(self, ciphertext: bytes | memoryview) -> None:
@@ -120,8 +119,7 @@ class TlsStream(asyncio.Protocol):
         try:
             self._tls.do_handshake()
         finally:
-            if not self.is_closed:
-                self._transport.write(self._outgoing.read())
+            self._send_ciphertext()
         if self._tls.selected_alpn_protocol() != APPLICATION_PROTOCOL:
             raise UnavailableError(f"the peer does not support protocol {APPLICATION_PROTOCOL}")
         if certificate := self._tls.getpeercert():
@@ -135,6 +133,11 @@ class TlsStream(asyncio.Protocol):
         view = memoryview(plaintext)
         for offset in range(0, len(view), _SLICE_SIZE_BYTES):
             self._tls.write(view[offset : offset + _SLICE_SIZE_BYTES])
+            self._send_ciphertext()
+
+    def _send_ciphertext(self) -> None:
+        # uvloop closes the transport inside a write that fails, and raises on any later one.
+        if not self._transport.is_closing():
             self._transport.write(self._outgoing.read())
 
     def _handle_open(self) -> None:
