@@ -1,0 +1,82 @@
+# Running 6,000 members on separate machines
+
+The problem: every earlier figure came from one machine, with at most 750 members, loopback and simulated faults.
+[docs/scale.md](../docs/scale.md) has the method and the current figures. This entry has what broke. The machines were
+virtual, with tunnelled networking, and they differed in speed; that mattered twice below.
+
+I expected the gateways or the lease renewals to be the limit. They were not: the first attempt, at `eb6884e`, served
+4,000 requests/s for a minute. Every fault was in work that clients do not wait for, so no client-side figure showed it.
+
+## Settlement and archiving fell behind
+
+The clue was one `GET /v1/members` that took 17 s after the first peak. A probe of the log heads against the checkpoint
+and the archive then showed both backlogs growing. At 4,000 requests/s, 32 gateways write 350 to 410 batches/s. The
+one-machine ledger benchmark had missed it, because a store read there costs far less than the 20 to 60 ms seen here.
+
+| Step | Settled | Archived | Backlog, in batches |
+|---|---|---|---|
+| `eb6884e`: each log is read in turn | 230/s | 80/s; 150/s without load | 27,800 unsettled and 49,500 unarchived after 190 s |
+| All logs are read together | not measured alone | 260/s without load | |
+| `ac67c5a`: also four segments at once | keeps up | keeps up | under 1,900 and 5,700 for 60 s |
+| The same design on a second set of machines, with faults (`7b3a0a2`) | behind for 100 s, then level | | 17,500 and 23,500 at most |
+| `398a59a`: refunds wait for the archive; slower takeover under a backlog | 200/s at 4,000 requests/s; keeps up at 2,000 | 100 to 165/s | 12,600 unsettled after 60 s; 100,000 unarchived after 7 minutes |
+| `1ce472a`: another coordinator archives when the leader is behind | | 1,250/s | unarchived: usually under 8,000, and 26,000 at most |
+| `7a490af`, with faults, on the first set of machines | 280/s of 400 | keeps up | 23,000 unsettled after 190 s |
+
+Wrong guess: I blamed the fourth row on refunds, which read all unarchived batches once per conviction, and on the lead
+changing four times because a round outlasted the takeover timeout. Both were real, and the lead stopped changing, but
+the fifth row was no faster. Its leader was on a machine with 15 to 20% steal time. Reading and building four segments
+took 1.4 s in a process of their own on its neighbours, and a cycle took 17 s inside the leader, whose one event loop
+also settles and renews about 500 leases/s. So the change in `398a59a` has no measured gain in throughput.
+
+Options for the archiver:
+
+- A separate process or role. It is the cleanest, but operators would have one more service to run.
+- An archiver ID in the store, with its own takeover. It changes a stored format, and delays archiving after a failover.
+- Chosen: any coordinator archives once the backlog exceeds 8,000 batches, and one that loses a conflict waits 60 s.
+  Every commit was already conditional on a revision, so safety is unchanged. A lost conflict leaves up to four
+  unreferenced segments, which expire with their neighbours.
+
+Settlement itself is still the limit, between 2,000 and 4,000 requests/s. Not tried, for lack of time: a coordinator that
+settles but takes no members, or a settler in its own process. The measurement above suggests that either would give
+several times the rate. The table's middle rows show why one passing run was not enough: the machines differ.
+
+The same first runs showed that 256 concurrent request lookups nearly stopped settlement for two minutes, because each
+decoded a segment's whole member index on a coordinator. Lookups now skip that index and are capped per gateway.
+
+## Honest members lost credit when they changed cell
+
+The P5 checker reported 9 unverifiable jobs of members that had no fault, among 746,613 requests. All were 14 to 22 s
+after the signer's revocation. I first suspected the 600 members that were restarting then. The cause was placement: it
+moved the revoked models' members to other cells. A moved member stayed connected to its former gateways for a fixed
+10 s. They saw its new block admitted, and kept routing to it until it disconnected with their evidence.
+
+A gateway now ignores members of other cells, and a member leaves a gateway only when it holds none of its jobs
+(`696a930`). The same schedule and seed then passed. No one-machine fault test had more than one cell.
+
+## Smaller findings
+
+| Finding | Outcome |
+|---|---|
+| After a gateway's power loss, members held half-open connections. The restarted gateway refused requests for 7 to 9 s: 100 to 230 per fault at 50 requests/s. SIGKILL does not show this, because the kernel resets the connections. | A 4 s TCP keepalive, and a gateway waits for its members. Two more power losses failed 2 requests in all. |
+| Setting the coordinators' clocks 48 h ahead for 10 s settled all pending credit. No checker noticed; I saw it in the balances. | Credit now ages by the slowest clock of the settler and the gateways. The same fault then settled none. |
+| Restarting all three coordinators 6 s apart expired 2,800 leases: 12,000 handshakes at about 300/s each. | The operator guide says to wait between them. Losing one expired none. |
+| Adding 40 ms round trips to a running co-op got 1.5% of 2,000 requests/s refused (`ac67c5a`). A co-op started with the delay refused none (`bcb22a7`). | Left. Probably admission control, which takes the fastest recent step as its base and raises it slowly; the commit differed too. |
+| Replica checks were 0.64% of jobs while a tenth of the members were down, with 10 members loading each block. | With 12, they are 0.44% over the same schedule. |
+| Batching on shared chains cut the members' CPU from 20.6 to 13.7 ms per request at 4,000 requests/s. | It raised the first token's median from 57 to 78 ms in the same fault schedule. |
+
+## The `full` workload
+
+My first guess for the highest rate was 150 to 250 requests/s; it is 125. At 150, 9% of requests were late and none was
+refused. I started 250 before that run's last requests had ended, and stopped it after 100 s: member machines were 92%
+busy, the concurrency limits had mostly risen to 300 to 550, and gateways were rerouting steps that timed out, each of which
+repeats a prefill. That co-op had just run with 40 ms round trips, which may have raised admission control's base
+latency. Overload with long requests needs its own work.
+
+## Checking a history of 760,000 requests
+
+`shardex faults record` is one process, and looks up every request. At the 250 lookups/s of the first attempt, that is
+50 minutes. `benchmarks/peak_history.py` looks up a sample and every request that is likely to be wrong, and compares
+each member's job count with the clients' count, which covers the rest. In each run the counts were equal to the job.
+One check reported 6,099 violations because I passed the files in the wrong order, which swapped the two ledger
+snapshots; the script now sorts them.
