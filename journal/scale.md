@@ -23,8 +23,8 @@ one-machine ledger benchmark had missed it, because a store read there costs far
 | `1ce472a`: another coordinator archives when the leader is behind | | 1,250/s | unarchived: usually under 8,000, and 26,000 at most |
 | `7a490af`, with faults, on the first set of machines | 280/s of 400 | keeps up | 23,000 unsettled after 190 s |
 
-Wrong guess: I blamed the fourth row on refunds, which read all unarchived batches once per conviction, and on the lead
-changing four times because a round outlasted the takeover timeout. Both were real, and the lead stopped changing, but
+Wrong guess: I blamed the fourth row on refunds, which read all unarchived batches once per conviction, and on the settlement leader
+changing four times because a round outlasted the takeover timeout. Both were real, and the settlement leader stopped changing, but
 the fifth row was no faster. Its leader was on a machine with 15 to 20% steal time. Reading and building four segments
 took 1.4 s in a process of their own on its neighbours, and a cycle took 17 s inside the leader, whose one event loop
 also settles and renews about 500 leases/s. So the change in `398a59a` has no measured gain in throughput.

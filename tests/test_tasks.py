@@ -1,9 +1,10 @@
 import asyncio
+import threading
 
 import pytest
 
 from shardex.errors import OverloadedError
-from shardex.tasks import ConcurrencyLimiter
+from shardex.tasks import ConcurrencyLimiter, run_in_thread_to_completion
 
 
 async def test_limiter_queues_up_to_its_limit_and_frees_the_slots_of_cancelled_callers():
@@ -23,3 +24,16 @@ async def test_limiter_queues_up_to_its_limit_and_frees_the_slots_of_cancelled_c
             task.cancel()
         await asyncio.wait(tasks)
     assert holder_indexes == [0, 2]
+
+
+async def test_cancellation_waits_for_the_thread():
+    may_return, finished = threading.Event(), []
+    task = asyncio.create_task(run_in_thread_to_completion(lambda: finished.append(may_return.wait())))
+    await asyncio.sleep(0)
+    task.cancel()
+    await asyncio.wait([task], timeout=0.05)
+    assert not task.done()
+    may_return.set()
+    with pytest.raises(asyncio.CancelledError):
+        await task
+    assert finished == [True]

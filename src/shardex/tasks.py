@@ -89,3 +89,13 @@ class ConcurrencyLimiter:
                 yield
         finally:
             self._pending_count -= 1
+
+
+async def run_in_thread_to_completion(function: Callable[[], ResultT]) -> ResultT:
+    """Like `asyncio.to_thread`, but a cancellation takes effect only once `function` has returned."""
+    future = asyncio.get_running_loop().run_in_executor(None, function)
+    try:
+        return await asyncio.shield(future)
+    except asyncio.CancelledError:
+        await asyncio.gather(future, return_exceptions=True)
+        raise

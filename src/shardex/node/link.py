@@ -1,6 +1,7 @@
 """A node's standing connections to coordinators, and the trust lease that it holds through them."""
 
 import asyncio
+import functools
 import logging
 import math
 import random
@@ -17,7 +18,7 @@ from shardex.node.messages import (
     RenewLease,
     RestoreRevocations,
 )
-from shardex.tasks import run_together, start_task, wait_for_event
+from shardex.tasks import run_in_thread_to_completion, run_together, start_task, wait_for_event
 from shardex.transport.connection import Connection
 from shardex.transport.endpoint import Endpoint
 from shardex.transport.messages import NodeAddress, Request, ResponseT
@@ -209,7 +210,7 @@ class CoordinatorLink:
                 continue
             saved = SavedTrust(revocations=list(self._trust.revocations.values()), coordinators=self._coordinators)
             try:
-                await asyncio.to_thread(self._directory.save_trust, saved)
+                await run_in_thread_to_completion(functools.partial(self._directory.save_trust, saved))
                 self._saved_state = state
             except OSError as error:
                 logger.warning("cannot save %s: %s", self._directory.trust_path, error)
