@@ -69,3 +69,9 @@ concurrent requests over two gateways on credit for 10, of which exactly 10 were
 - The oracle rejected a right answer at `temperature=5e-324`, because its own softmax overflowed.
 - "No request fails" was wrong for full verification, which may fail after three attempts. Four cheaters can cause that
   once, so the check now allows one such failure and no other.
+
+## Repeat after the last fixes
+
+At cdd5210, with `--seed 200`, all 194 checks passed, including the slow member (C5) and the gateway that wakes after
+being fenced (C16). A request whose three attempts at full verification all fail is still charged for each; its error now
+names their IDs.
