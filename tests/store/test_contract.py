@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from shardex.errors import InvalidInputError, NotFoundError, TooLargeError, UnavailableError
-from shardex.store.blob import PART_SIZE_BYTES, delete_blob, get_blob, put_blob
+from shardex.store.blob import PART_SIZE_BYTES, get_blob, put_blob
 from shardex.store.interface import MAX_TRANSACTION_OPERATION_COUNT, MAX_TRANSACTION_SIZE_BYTES, Entry, Selector
 
 
@@ -103,8 +103,6 @@ async def test_blob_round_trip(store, size_bytes):
     content = (bytes(range(251)) * (size_bytes // 251 + 1))[:size_bytes]
     blob_id = await put_blob(store, content)
     assert await get_blob(store, blob_id) == content
-    await delete_blob(store, blob_id)
-    assert await read_keys(store, "", is_prefix=True) == []
 
 
 async def test_incomplete_blob_is_not_found(store):

@@ -92,7 +92,7 @@ async def test_fenced_writes_change_nothing(store):
     assert not await rows.write({"a": 2}, conditions={leaders.get_store_key("duty"): revision})
     transaction = Transaction(store)
     leaders.add_condition(transaction, "duty", revision)
-    rows.add_delete(transaction, "a")
+    rows.add_put(transaction, "a", 3)
     assert await transaction.commit() is None
     assert await rows.get("a") == 1
 

@@ -62,11 +62,10 @@ class Registry:
 
     async def refresh(self) -> None:
         """Bring every mirror up to date. This is one read if nothing changed."""
-        markers = await self.store.read(*(table.write_marker_selector for table in self.mirrored_tables))
-        await asyncio.gather(*(table.refresh() for table in self.mirrored_tables if not table.is_current(markers)))
+        await refresh_tables(self.store, self.mirrored_tables)
 
     async def run(self) -> NoReturn:
-        await run_periodically(lambda: refresh_tables(self.store, self.mirrored_tables), REFRESH_INTERVAL_S)
+        await run_periodically(self.refresh, REFRESH_INTERVAL_S)
 
     def get_settings(self) -> Settings:
         return self.settings.rows.get(_SETTINGS_KEY) or Settings()

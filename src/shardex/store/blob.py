@@ -21,23 +21,15 @@ async def put_blob(store: Store, content: bytes) -> str:
 
 async def get_blob(store: Store, blob_id: str) -> bytes:
     """Return the blob's content. Raise NotFoundError if it is absent, incomplete or damaged."""
+    listing = await store.read(Selector(f"blobs/{blob_id}/", is_prefix=True, keys_only=True))
     parts = []
-    for key in await _list_part_keys(store, blob_id):
+    for key in listing.entries:
         snapshot = await store.read(Selector(key))
         parts += [entry.value for entry in snapshot.entries.values()]
     content = b"".join(parts)
     if not parts or blake3(content).hexdigest() != blob_id:
         raise NotFoundError(f"blob_id={blob_id[:64]} is absent, incomplete or damaged")
     return content
-
-
-async def delete_blob(store: Store, blob_id: str) -> None:
-    await store.transact({}, {}, await _list_part_keys(store, blob_id))
-
-
-async def _list_part_keys(store: Store, blob_id: str) -> list[str]:
-    snapshot = await store.read(Selector(f"blobs/{blob_id}/", is_prefix=True, keys_only=True))
-    return list(snapshot.entries)
 
 
 def _get_part_key(blob_id: str, index: int) -> str:

@@ -45,7 +45,6 @@ class Table(Generic[RowT]):
         self._decoder = msgspec.msgpack.Decoder(row_type)
         self._row_prefix = f"{name}/rows/"
         self._write_marker_key = f"{name}/written"  # Rewritten by every write.
-        self.write_marker_selector = Selector(self._write_marker_key)
         self._delete_marker_key = f"{name}/deleted"  # Rewritten by every deletion.
         self._write_marker_revision = 0
         self._listeners: list[Callable[[str, RowT | None], None]] = []
@@ -125,9 +124,6 @@ class Table(Generic[RowT]):
     def add_put(self, transaction: Transaction, key: str, row: RowT) -> None:
         self._add_change(transaction, key, self._encode_row(row))
 
-    def add_delete(self, transaction: Transaction, key: str) -> None:
-        self._add_change(transaction, key, b"")
-
     def add_listener(self, listener: Callable[[str, RowT | None], None]) -> None:
         """Call `listener(key, row)` after a refresh, for each row that it changed; `row` is None if deleted."""
         self._listeners.append(listener)
@@ -143,11 +139,6 @@ class Table(Generic[RowT]):
             # Marks the exception as retrieved, in case every caller was cancelled.
             self._next_refresh.add_done_callback(lambda task: task.cancelled() or task.exception())
         await asyncio.shield(self._next_refresh)
-
-    def is_current(self, markers: Snapshot) -> bool:
-        """Return whether the mirror includes every write in `markers`, a read of `write_marker_selector`."""
-        marker = markers.entries.get(self._write_marker_key)
-        return 0 < self.revision <= markers.revision and (marker is None or marker.revision <= self.revision)
 
     async def _run_next_refresh(self) -> None:
         async with self._refresh_lock:
