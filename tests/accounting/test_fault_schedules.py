@@ -12,6 +12,7 @@ import pytest
 from shardex.accounting import layout
 from shardex.accounting.appender import LogAppender
 from shardex.accounting.checkpoint import CHECKPOINT_SELECTORS, decode_books
+from shardex.accounting.log import LogTruncatedError
 from shardex.accounting.operations import grant_credit, lift_supervision
 from shardex.errors import InsufficientCreditError, NotFoundError, UnavailableError
 from shardex.ledger import accounts
@@ -23,7 +24,17 @@ from tests.accounting.simulation import StoreClient, run_simulation
 from tests.ledger.builders import create_job, create_resolution
 
 SEED_COUNT = int(os.environ.get("SHARDEX_LEDGER_SEED_COUNT", "5"))
+BROKEN_BUILD_SEED_COUNT = max(1, SEED_COUNT // 2)
 FAULT_COUNT = 30
+FAULT_NAMES = (
+    "kill_gateway",
+    "kill_coordinator",
+    "partition_nodes",
+    "pause_node",
+    "inject_timeouts",
+    "fail_host",
+    "race_for_last_credit",
+)
 MEMBER_IDS = [f"member-{index}" for index in range(8)]
 GRANTS = {"large": 10**7, "medium": 20_000, "small": 300}
 DISPOSITION_WEIGHTS = {
@@ -35,13 +46,15 @@ DISPOSITION_WEIGHTS = {
 
 
 class Scenario:
-    def __init__(self, cooperative):
+    def __init__(self, cooperative, fault_names):
         self.cooperative = cooperative
+        self.faults = [getattr(self, name) for name in fault_names]
         self.generator = cooperative.generator
         self.records = []
         self.grants = collections.Counter(GRANTS)
         self.acknowledged_ids = set()
         self.outcomes = {}  # A check has the same outcome whichever gateway runs it.
+        self.uncancelled_fines = collections.Counter()  # Incurred after the member's last lift was applied.
         self.gateways = []
 
     async def run_with_monitor(self):
@@ -50,7 +63,8 @@ class Scenario:
     async def monitor_conservation(self):
         while True:
             await asyncio.sleep(2)
-            assert (await self.cooperative.reader.check_conservation()).violations == []
+            violations = (await self.cooperative.reader.check_conservation()).violations
+            assert not violations, f"credit is not conserved: {violations}"
 
     async def run_schedule(self):
         for account_id, credit in GRANTS.items():
@@ -59,11 +73,11 @@ class Scenario:
         self.coordinators = [self.cooperative.start_coordinator(f"coordinator-{index}") for index in range(2)]
         checker = asyncio.create_task(self.run_checks())
         clients = [asyncio.create_task(self.run_client()) for _ in range(12)]
-        faults = [self.kill_gateway, self.kill_coordinator, self.partition_nodes, self.pause_node]
-        faults += [self.inject_timeouts, self.fail_host, self.race_for_last_credit]
         for index in range(FAULT_COUNT):
-            await self.generator.choice(faults)(self.generator.choice([0.5, 3.0, 7.0, 14.0]))
-            await lift_supervision(self.cooperative.store, self.generator.choice(MEMBER_IDS))
+            await self.generator.choice(self.faults)(self.generator.choice([0.5, 3.0, 7.0, 14.0]))
+            member_id = self.generator.choice(MEMBER_IDS)
+            await lift_supervision(self.cooperative.store, member_id)
+            self.uncancelled_fines[member_id] = 0
             if index == FAULT_COUNT // 2:
                 await self.cooperative.convictions.put(MEMBER_IDS[1], "tampered with a chunk")
         for task in clients:
@@ -116,12 +130,20 @@ class Scenario:
             await asyncio.sleep(0.5)
             for gateway in self.gateways:
                 for job in [job for job in gateway.open_jobs if self.generator.random() < 0.3]:
-                    outcome = self.outcomes.setdefault(get_job_check_id(job), self.draw_outcome(job))
+                    outcome = self.record_outcome(job, self.draw_outcome(job))
                     if outcome is Outcome.CONVICTED:
                         await self.cooperative.convictions.insert(MEMBER_IDS[0], "skipped work")
                     if job in gateway.open_jobs:
                         gateway.open_jobs.remove(job)
                         gateway.writer.resolve(create_resolution(job, outcome))
+
+    def record_outcome(self, job, outcome):
+        """Return the first outcome that was recorded for the job's check."""
+        check_id, member_id = get_job_check_id(job), job.signed_receipt.receipt.member_id
+        is_lift_pending = layout.LIFT_PREFIX + member_id in self.cooperative.memory.entries
+        if check_id not in self.outcomes and outcome is Outcome.UNVERIFIABLE and not is_lift_pending:
+            self.uncancelled_fines[member_id] += FINE_FACTOR * job.credit
+        return self.outcomes.setdefault(check_id, outcome)
 
     def draw_outcome(self, job):
         is_cheating = job.signed_receipt.receipt.member_id == MEMBER_IDS[0] and len(self.outcomes) > 400
@@ -156,6 +178,14 @@ class Scenario:
         for node in nodes:
             node.store.write_delay_s = 0.0
         await asyncio.sleep(duration_s)
+
+    async def pause_one_coordinator(self, duration_s):
+        """The other coordinator takes over, and settles further, before the delayed write arrives."""
+        await asyncio.sleep(2)  # A write that applies the preceding lift would also be conditional on that key.
+        node = self.generator.choice(self.coordinators)
+        node.store.write_delay_s = 2 * duration_s
+        await asyncio.sleep(2 * duration_s)
+        node.store.write_delay_s = 0.0
 
     async def inject_timeouts(self, duration_s):
         for node in (*self.gateways, *self.coordinators):
@@ -200,7 +230,9 @@ class Scenario:
                     pending_credit[view.account_id],
                 )
                 assert view.balance >= 0
-                assert view.owed_credit + view.fined_credit <= fines[view.account_id]  # A lift cancels the rest.
+                assert view.owed_credit + view.fined_credit <= fines[view.account_id]
+                if view.account_id not in self.cooperative.convictions.rows:
+                    assert view.owed_credit + view.fined_credit >= self.uncancelled_fines[view.account_id], "lost fines"
         assert (await reader.get_audit_totals()).job_count == state_counts.total()
         assert len(state_counts) == 4 and min(state_counts.values()) >= 10, "the run had too little traffic"
         await self.check_nothing_remains_open()
@@ -224,7 +256,11 @@ def run_scenario(tmp_path, monkeypatch, caplog):
     caplog.set_level("ERROR")
     monkeypatch.setattr(accounts, "SETTLEMENT_JOB_COUNT", 60)
     monkeypatch.setattr(accounts, "SUPERVISION_JOB_COUNT", 30)
-    return lambda seed: run_simulation(lambda each: Scenario(each).run_with_monitor(), tmp_path, monkeypatch, seed, 600)
+
+    def run_seed(seed, fault_names=FAULT_NAMES):
+        run_simulation(lambda each: Scenario(each, fault_names).run_with_monitor(), tmp_path, monkeypatch, seed, 600)
+
+    return run_seed
 
 
 @pytest.mark.parametrize("seed", range(SEED_COUNT))
@@ -232,8 +268,22 @@ def test_credit_matches_the_clients_records_under_faults(run_scenario, seed):
     run_scenario(seed)
 
 
-@pytest.mark.parametrize("ignored_prefix", [layout.HEAD_PREFIX, layout.LANE_PREFIX, layout.SUMMARY_KEY])
-def test_checker_detects_a_build_without_one_kind_of_condition(run_scenario, monkeypatch, ignored_prefix):
+def test_delayed_checkpoint_of_a_replaced_leader_changes_nothing(run_scenario):
+    run_scenario(0, ["pause_one_coordinator"])
+
+
+@pytest.mark.parametrize("seed", range(BROKEN_BUILD_SEED_COUNT))
+@pytest.mark.parametrize(
+    ("ignored_prefix", "fault_name"),
+    [
+        (layout.HEAD_PREFIX, "pause_node"),
+        (layout.LANE_PREFIX, "race_for_last_credit"),
+        (layout.SUMMARY_KEY, "pause_one_coordinator"),
+    ],
+)
+def test_checker_detects_a_build_without_one_kind_of_condition(
+    run_scenario, monkeypatch, ignored_prefix, fault_name, seed
+):
     transact = StoreClient.transact
 
     async def transact_unconditionally(client, conditions, puts, deletes=()):
@@ -241,11 +291,13 @@ def test_checker_detects_a_build_without_one_kind_of_condition(run_scenario, mon
         return await transact(client, conditions, puts, deletes)
 
     monkeypatch.setattr(StoreClient, "transact", transact_unconditionally)
-    with pytest.raises((AssertionError, UnavailableError)):
-        run_scenario(0)
+    # LogTruncatedError: the checkpoint went back to before a batch that is already archived.
+    with pytest.raises((AssertionError, LogTruncatedError), match=r"credit is not conserved|no longer in the store"):
+        run_scenario(seed, [fault_name])
 
 
-def test_checker_detects_a_build_that_repeats_a_timed_out_write(run_scenario, monkeypatch):
+@pytest.mark.parametrize("seed", range(BROKEN_BUILD_SEED_COUNT))
+def test_checker_detects_a_build_that_repeats_a_timed_out_write(run_scenario, monkeypatch, seed):
     interpret_conflict = LogAppender._interpret_conflict
 
     def assume_not_applied(appender, entry, head):
@@ -253,5 +305,11 @@ def test_checker_detects_a_build_that_repeats_a_timed_out_write(run_scenario, mo
             appender.head, appender.head_revision = head, entry.revision
 
     monkeypatch.setattr(LogAppender, "_interpret_conflict", assume_not_applied)
-    with pytest.raises(AssertionError):
+    with pytest.raises(AssertionError, match="credit is not conserved"):
+        run_scenario(seed, ["inject_timeouts"])
+
+
+def test_checker_detects_a_build_without_fines(run_scenario, monkeypatch):
+    monkeypatch.setattr("shardex.ledger.books.FINE_FACTOR", 0)
+    with pytest.raises(AssertionError, match="lost fines"):
         run_scenario(0)
