@@ -104,6 +104,8 @@ def test_malformed_file_is_refused(files, path):
             "CPU time",
             id="silent_loop",
         ),
+        pytest.param("{{ lipsum(100000000) }}", "CPU time", id="loop_in_a_global"),
+        pytest.param("{{ [1] | slice(10000000000) | select | list }}", "CPU time", id="loop_in_a_constant_filter"),
         pytest.param("{% macro f() %}{{ f() }}{% endmacro %}{{ f() }}", "recursion", id="recursion"),
         pytest.param("{{ raise_exception('roles must alternate') }}", "roles must alternate", id="refusal"),
         pytest.param("{% if %}", "Expected an expression", id="syntax_error"),

@@ -1,5 +1,6 @@
 """Chat templates. A publisher supplies them, so they run in a sandbox with limits on time and output."""
 
+import itertools
 import json
 import sys
 import time
@@ -16,7 +17,12 @@ from shardex.errors import InvalidInputError
 MAX_TEMPLATE_LENGTH = 1 << 16
 MAX_RENDERED_LENGTH = 2 << 20
 MAX_RENDER_CPU_TIME_S = 1.0
+_EVENTS_PER_CLOCK_READ = 16  # Reading the CPU clock is a system call.
 _TEMPLATE_FILE_NAME = "<template>"  # The file name that Jinja gives to code compiled from a string.
+
+
+class _RenderTimeout(BaseException):
+    """Not an Exception, because Jinja discards those when it evaluates constants at compile time."""
 
 
 class _Sandbox(ImmutableSandboxedEnvironment):
@@ -56,20 +62,22 @@ class ChatTemplate:
     def render_prompt(self, messages: Sequence[Mapping[str, str]]) -> str:
         """Return the prompt for the assistant's next message. Blocks for up to MAX_RENDER_CPU_TIME_S."""
         deadline_s = time.thread_time() + MAX_RENDER_CPU_TIME_S
+        event_indices, is_expired = itertools.count(), False
 
         # A trace function is the only way to interrupt a loop that produces no output.
         def check_deadline(frame: FrameType, event: str, argument: object) -> Any:
-            if frame.f_code.co_filename != _TEMPLATE_FILE_NAME:
-                return None
-            if time.thread_time() > deadline_s:
-                raise jinja2.TemplateError(f"rendering exceeded {MAX_RENDER_CPU_TIME_S} s of CPU time")
-            return check_deadline
+            nonlocal is_expired
+            if not next(event_indices) % _EVENTS_PER_CLOCK_READ:
+                is_expired = time.thread_time() > deadline_s
+            if is_expired and event == "line":  # Other events also occur in finalizers, which discard exceptions.
+                raise _RenderTimeout(f"rendering exceeded {MAX_RENDER_CPU_TIME_S} s of CPU time")
+            return check_deadline if is_expired or frame.f_code.co_filename == _TEMPLATE_FILE_NAME else None
 
         previous_trace = sys.gettrace()
         sys.settrace(check_deadline)
         try:
             return self._render_bounded(messages)
-        except Exception as error:  # A template can cause an exception of any type.
+        except (Exception, _RenderTimeout) as error:  # A template can cause an exception of any type.
             raise InvalidInputError(f"the model's chat template failed on messages: {error}") from error
         finally:
             sys.settrace(previous_trace)
