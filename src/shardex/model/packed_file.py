@@ -2,7 +2,6 @@
 
 import bisect
 import itertools
-import os
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
@@ -41,8 +40,9 @@ class PackedFile:
         buffer[: len(header)] = header
         for extent, extent_offset, view in self._split_buffer(buffer, offset):
             try:
-                with extent.path.open("rb", buffering=0) as file:
-                    read_size_bytes = os.preadv(file.fileno(), [view], extent.offset + extent_offset)
+                with extent.path.open("rb") as file:  # Buffered: one system call reads less than 2 GiB.
+                    file.seek(extent.offset + extent_offset)
+                    read_size_bytes = file.readinto(view)
             except OSError as error:
                 raise InvalidInputError(f"{extent.path}: {error.strerror}") from None
             if read_size_bytes != len(view):
