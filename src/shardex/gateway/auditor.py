@@ -4,6 +4,7 @@ import asyncio
 import collections
 import logging
 import time
+from collections.abc import Callable
 
 from shardex.accounting.writer import LedgerWriter
 from shardex.audit.evidence import Evidence
@@ -11,6 +12,7 @@ from shardex.audit.score import do_outputs_agree
 from shardex.audit.verdict import Verdict
 from shardex.errors import FencedError, RevokedError
 from shardex.gateway.attempt import Attempt, Model
+from shardex.gateway.check_batches import CheckBatches
 from shardex.gateway.directory import Directory
 from shardex.gateway.epochs import Epochs
 from shardex.gateway.evidence import collect_evidence
@@ -26,16 +28,21 @@ from shardex.trust.state import TrustState
 
 logger = logging.getLogger(__name__)
 
-CHECK_BATCH_INTERVAL_S = 0.125
-
 
 class Auditor:
     def __init__(
-        self, directory: Directory, epochs: Epochs, judges: Judges, writer: LedgerWriter, trust: TrustState
+        self,
+        directory: Directory,
+        epochs: Epochs,
+        judges: Judges,
+        writer: LedgerWriter,
+        trust: TrustState,
+        get_lag_share: Callable[[], int],
     ) -> None:
         self.open_checks: set[asyncio.Task[Outcome]] = set()
         self.outcome_counts: collections.Counter[Outcome] = collections.Counter()
         self.releases = Releases()
+        self._batches = CheckBatches(get_lag_share)
         self._directory = directory
         self._epochs = epochs
         self._judges = judges
@@ -49,6 +56,7 @@ class Auditor:
             start_task(self._release_after_checks(attempt, checks))
         else:
             self.releases.release_attempt(attempt)
+        self._batches.observe_lags(attempt.ticket.manifest_id, (member.lag for member in attempt.members))
         return checks
 
     def abandon_checks(self, jobs: list[JobRecord]) -> None:
@@ -103,11 +111,10 @@ class Auditor:
     async def _run_check(self, model: Model, job: JobRecord, attempt: Attempt | None, jobs: list[JobRecord]) -> Outcome:
         receipt = job.signed_receipt.receipt
         member = self._directory.get_member(receipt.member_id)
+        if attempt and job.disposition != Disposition.ESCALATION:
+            await self._batches.wait_for_batch(receipt.manifest_id, member.lag)
         if member.is_convicted:
             return Outcome.CONVICTED
-        if attempt and job.disposition != Disposition.ESCALATION:
-            # All gateways start checks at the same instants, so members and replicas get them in batches.
-            await asyncio.sleep(-time.time() % CHECK_BATCH_INTERVAL_S)
         evidence = await collect_evidence(model, job.signed_receipt, member, attempt)
         if evidence is None:
             if attempt is None or self._trust.is_revoked(model.manifest) or not self._trust.has_lease:

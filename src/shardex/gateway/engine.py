@@ -38,7 +38,9 @@ class Engine:
         self.admission = AdmissionControl()
         self.writer = LedgerWriter(node.store, node.node_id, node.config.cell, self._adopt_checks, self._drop_checks)
         self.judges = Judges(node.endpoint, node.registry, node.trust)
-        self.auditor = Auditor(self.directory, self.epochs, self.judges, self.writer, node.trust)
+        self.auditor = Auditor(
+            self.directory, self.epochs, self.judges, self.writer, node.trust, lambda: self._router.lag_share
+        )
         self._node = node
         self._router = Router(self.directory, lambda: self.writer.supervised_member_ids)
         self.chains = Chains(node, self.directory, self._router, self.epochs)
