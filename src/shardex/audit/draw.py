@@ -40,12 +40,9 @@ def compute_draw(seed: bytes, ticket_id: bytes, block_index: int, member_id: str
 
 
 def select_check(draw: float, rates: AuditRates, is_supervised: bool) -> Disposition:
-    """Return the check that `draw` selects. Supervision only adds checks."""
-    factor = SUPERVISION_RATE_FACTOR if is_supervised else 1
+    """Return the check that `draw` selects. Supervision only adds checks, and in screen mode only screens."""
     if draw < rates.replica_rate:
         return Disposition.REPLICA
-    if draw < rates.replica_rate * factor:
-        return Disposition.ESCALATION
-    if draw < rates.total_rate * factor:
-        return Disposition.SCREEN
+    if draw < rates.total_rate * (SUPERVISION_RATE_FACTOR if is_supervised else 1):
+        return Disposition.SCREEN if rates.uses_screens else Disposition.ESCALATION
     return Disposition.UNDRAWN

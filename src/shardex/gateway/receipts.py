@@ -13,6 +13,7 @@ from shardex.trust.identity import Identity
 
 RECEIPT_TIMEOUT_S = 0.5
 RECEIPT_CALL_COUNT = 4  # The timeout doubles with each call.
+DISPUTE_WATCH_JOB_COUNT = 2000
 _NO_DIGEST = b""
 
 
@@ -69,19 +70,24 @@ class ReceiptReview:
         self._attempt = attempt
         self._receipts = receipts
         self._witness = witness
-        self._disputed_indices: set[int] = set()
+        self._false_indices: set[int] = set()  # Blocks whose digest differs from a tensor that the gateway saw.
+        self._disputed_edge_indices: set[int] = set()  # Direct edges whose two ends signed different digests.
         for edge_index in range(len(receipts) + 1):
             self._compare_edge(edge_index)
 
     @property
     def is_disputed(self) -> bool:
-        return bool(self._disputed_indices)
+        return bool(self._false_indices or self._disputed_edge_indices)
 
     def create_records(
         self, supervised_ids: Container[str], can_blame: bool, should_check_all: bool
     ) -> list[JobRecord]:
         """Return the attempt's jobs with their draws. Credit is 1 for a job that earns it, and otherwise 0."""
         attempt, ticket = self._attempt, self._attempt.ticket
+        for edge_index in self._disputed_edge_indices:
+            # Either end can be the one that lied. On a relayed edge, the next false digest is attributable.
+            for member in attempt.members[edge_index - 1 : edge_index + 1]:
+                member.watch(member.watch_job_count + DISPUTE_WATCH_JOB_COUNT)
         records = []
         for index, member_id in enumerate(ticket.member_ids):
             if attempt.completed_count or index in attempt.suspect_indices:
@@ -102,9 +108,9 @@ class ReceiptReview:
         if edge_index < len(self._receipts) and (receiver := self._receipts[edge_index]):
             digests[edge_index] = receiver.receipt.input_digest
         if observed_digest := self._compute_observed_digest(edge_index, self._attempt.completed_count):
-            self._disputed_indices.update(index for index, digest in digests.items() if digest != observed_digest)
+            self._false_indices.update(index for index, digest in digests.items() if digest != observed_digest)
         elif len(set(digests.values())) > 1:
-            self._disputed_indices.update(digests)
+            self._disputed_edge_indices.add(edge_index)
 
     def _compute_observed_digest(self, edge_index: int, token_count: int) -> bytes:
         tensor = self._attempt.get_observed_tensor(edge_index, token_count)
@@ -114,9 +120,12 @@ class ReceiptReview:
         attempt, ticket = self._attempt, self._attempt.ticket
         signed = self._receipts[block_index]
         is_suspect = block_index in attempt.suspect_indices
-        is_disputed = block_index in self._disputed_indices
-        if signed and not is_suspect and not is_disputed:
-            return JobRecord(signed, 1, check)
+        is_false = block_index in self._false_indices
+        if signed and not is_suspect and not is_false:
+            # A check of a disputed edge's sender shows whether it did its work. One of the receiver does not,
+            # because it could sign the input and output of an earlier job.
+            is_input_disputed = block_index in self._disputed_edge_indices
+            return JobRecord(signed, 0, Disposition.UNVERIFIABLE) if is_input_disputed else JobRecord(signed, 1, check)
         attempt.members[block_index].watch()
         token_count = (
             attempt.get_observed_count(attempt.suspect_indices.stop) if is_suspect else attempt.completed_count
@@ -125,11 +134,10 @@ class ReceiptReview:
         receipt = ticket.create_receipt(block_index, token_count, *digests)
         if all(digests):
             # The gateway saw both edges, so the job can be checked without its member.
-            if is_suspect or is_disputed:
-                check = Disposition.ESCALATION
-            return JobRecord(
-                sign_receipt(receipt, self._witness), 0, check if check.opens_check else Disposition.UNVERIFIABLE
-            )
-        is_faulted = is_disputed or (check.opens_check and can_blame)
+            signed = sign_receipt(receipt, self._witness)
+            if is_suspect or check.opens_check:
+                return JobRecord(signed, 0, Disposition.ESCALATION if is_suspect else check)
+            return JobRecord(signed, 0, Disposition.FAULTED if is_false else Disposition.UNVERIFIABLE)
+        is_faulted = is_false or (check.opens_check and can_blame)
         disposition = Disposition.FAULTED if is_faulted else Disposition.UNVERIFIABLE
         return JobRecord(signed or SignedReceipt(receipt, b""), 0, disposition)
