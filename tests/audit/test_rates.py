@@ -38,6 +38,12 @@ def test_draws_select_checks_at_the_stated_rates(is_supervised, factor):
     counts = collections.Counter(select_check(draw, rates, is_supervised) for draw in draws)
     assert counts[Disposition.REPLICA] / job_count == pytest.approx(rates.replica_rate, rel=0.15)
     assert 1 - counts[Disposition.UNDRAWN] / job_count == pytest.approx(factor * rates.total_rate, rel=0.03)
+    assert counts[Disposition.ESCALATION] == 0
+
+
+def test_extra_draws_of_a_supervised_member_are_escalations_in_replica_mode():
+    checks = [select_check(draw, derive_rates(0.08), is_supervised=True) for draw in (0.07, 0.31, 0.33)]
+    assert checks == [Disposition.REPLICA, Disposition.ESCALATION, Disposition.UNDRAWN]
 
 
 def test_draw_depends_on_every_argument():

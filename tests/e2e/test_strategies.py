@@ -5,6 +5,7 @@ The strategies deviate on half of their jobs here, so that the test is short. `b
 
 import asyncio
 import contextlib
+import re
 from pathlib import Path
 
 import pytest
@@ -120,6 +121,33 @@ async def test_adjacent_colluders_are_fined_and_supervised_and_then_cannot_skip(
     async with ApiClient(cluster.description.api_urls, cluster.description.admin_key) as admin:
         for row in (await admin.get_json("/v1/members"))["data"]:
             assert (row["owed_credit"] > 0) == (row["state"] == "supervised")
+
+
+async def test_misquoting_costs_the_liar_and_not_its_neighbours(start_cluster):
+    cluster = await start_cluster(member_count=8, behaviors=((4, CONTROL_BEHAVIOR), (4, "misquote=0.2")))
+
+    def list_states(members):
+        return sorted((member.behavior, member.state) for member in members)
+
+    expected_states = [("misquote=0.2", "supervised")] * 4 + [(CONTROL_BEHAVIOR, "active")] * 4
+    result = await run_trial(cluster.description, lambda members: list_states(members) == expected_states, TIMEOUT_S)
+    assert list_states(result.members) == expected_states
+    for member in result.members:
+        assert (member.kept_credit == member.computed_tokens) == (member.behavior == CONTROL_BEHAVIOR)
+
+
+async def test_requester_pays_nothing_for_an_answer_that_fails_full_verification(start_cluster):
+    cluster = await start_cluster(member_count=16, behaviors=((16, "skip=1"),))
+    body = {"model": "standin-0", "prompt": [5] * 8, "max_tokens": 2, "verification": "full"}
+    async with ApiClient(cluster.description.api_urls, cluster.description.api_key) as client:
+        with pytest.raises(ApiError, match="verification_failed") as raised:
+            await client.post_json("/v1/completions", body)
+        request_ids = re.findall("[0-9a-f]{54}", str(raised.value))
+        assert len(request_ids) == 3
+        for request_id in request_ids:
+            assert [job["credit"] for job in (await client.get_json(f"/v1/requests/{request_id}"))["jobs"]] == [0] * 4
+        balance = await client.get_json("/v1/balance")
+    assert balance["balance"] == balance["granted_credit"]
 
 
 async def test_self_dealing_creates_no_credit(start_cluster):

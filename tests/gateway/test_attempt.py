@@ -11,7 +11,7 @@ from shardex.chain.ticket import Ticket, TicketVerifier
 from shardex.errors import NotFoundError
 from shardex.gateway.attempt import Attempt, Model
 from shardex.gateway.directory import MemberState
-from shardex.gateway.receipts import ReceiptReview, collect_receipts
+from shardex.gateway.receipts import DISPUTE_WATCH_JOB_COUNT, ReceiptReview, collect_receipts
 from shardex.gateway.router import Route
 from shardex.ledger.receipt import compute_digest, sign_receipt, verify_receipt
 from shardex.ledger.records import Disposition
@@ -107,17 +107,31 @@ async def test_honest_chain_is_paid(create_chain, is_relayed):
     assert (chain.token_ids, chain.attempt.ended.result(), chain.is_disputed) == ([7], None, False)
 
 
-async def test_signing_another_output_on_a_direct_edge_faults_both_ends(create_chain):
-    chain = create_chain()
-    chain.commitments[1] = chain.sign(1, chain.edges[1], b"other")
-    assert await chain.review() == [PAID, (Disposition.FAULTED, 0), (Disposition.FAULTED, 0), PAID]
+@pytest.mark.parametrize("is_drawn", [False, True])
+@pytest.mark.parametrize("liar_index", [1, 2], ids=["sender", "receiver"])
+async def test_dispute_on_a_direct_edge_supervises_nobody_and_relays_both_ends(create_chain, liar_index, is_drawn):
+    chain = create_chain(is_drawn=is_drawn)
+    tensors = [*chain.edges[:2], b"other", *chain.edges[3:]]
+    chain.commitments[liar_index] = chain.sign(liar_index, *tensors[liar_index : liar_index + 2])
+    chain.members[2].watch(5)
+    paid = (Disposition.REPLICA, 1) if is_drawn else PAID
+    assert await chain.review() == [paid, paid, (Disposition.UNVERIFIABLE, 0), paid]
+    watch_job_counts = [member.watch_job_count for member in chain.members]
+    assert watch_job_counts == [0, DISPUTE_WATCH_JOB_COUNT, DISPUTE_WATCH_JOB_COUNT + 5, 0]
     assert chain.is_disputed
 
 
-async def test_signing_another_output_on_a_relayed_edge_is_judged_on_the_gateways_copy(create_chain):
+async def test_misquoting_a_relayed_input_supervises_only_the_liar_and_escalates_nothing(create_chain):
     chain = create_chain(is_relayed=True)
+    chain.commitments[2] = chain.sign(2, b"other", chain.edges[3])
+    assert await chain.review() == [PAID, PAID, (Disposition.FAULTED, 0), PAID]
+    assert [bool(member.watch_job_count) for member in chain.members] == [False, False, True, False]
+
+
+async def test_signing_another_output_on_a_relayed_edge_is_judged_on_the_gateways_copy(create_chain):
+    chain = create_chain(is_relayed=True, is_drawn=True)
     chain.commitments[1] = chain.sign(1, chain.edges[1], b"other")
-    assert await chain.review() == [PAID, (Disposition.ESCALATION, 0), PAID, PAID]
+    assert await chain.review() == [(Disposition.REPLICA, credit) for credit in (1, 0, 1, 1)]
     signed = chain.jobs[1].signed_receipt
     verify_receipt(signed)
     assert (signed.witness_id, signed.receipt.output_digest) == (chain.witness.node_id, compute_digest(chain.edges[2]))

@@ -1,5 +1,6 @@
 from types import SimpleNamespace
 
+import pytest
 from msgspec.structs import replace
 
 from shardex.gateway.pricing import FULL_VERIFICATION_PRICE_FACTOR, compute_max_credit, price_request
@@ -25,13 +26,20 @@ def create_attempt_jobs(token_count, credits=(1, 1)):
 
 def test_each_position_is_paid_once_across_a_failover():
     jobs = create_attempt_jobs(6, credits=(1, 0)) + create_attempt_jobs(10)
-    record = price_request(create_request(), jobs, is_disputed=False)
+    record = price_request(create_request(), jobs, is_disputed=False, has_failed=False)
     assert ([job.credit for job in record.jobs], record.fee) == ([18, 0, 12, 30], 0)
     assert compute_max_credit(create_request()) == 60
 
 
 def test_full_verification_surcharge_is_a_fee():
     request = create_request(is_fully_verified=True)
-    record = price_request(request, create_attempt_jobs(10), is_disputed=False)
+    record = price_request(request, create_attempt_jobs(10), is_disputed=False, has_failed=False)
     assert [job.credit for job in record.jobs] == [30, 30]
     assert 60 + record.fee == compute_max_credit(request) == 60 * FULL_VERIFICATION_PRICE_FACTOR
+
+
+@pytest.mark.parametrize(("is_fully_verified", "expected_credit"), [(False, 30), (True, 0)])
+def test_failed_request_pays_only_if_its_tokens_were_released(is_fully_verified, expected_credit):
+    request = create_request(is_fully_verified)
+    record = price_request(request, create_attempt_jobs(10), is_disputed=False, has_failed=True)
+    assert ([job.credit for job in record.jobs], record.fee) == ([expected_credit] * 2, 0)

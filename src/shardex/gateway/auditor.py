@@ -2,6 +2,7 @@
 
 import asyncio
 import collections
+import functools
 import logging
 import time
 from collections.abc import Callable
@@ -19,7 +20,7 @@ from shardex.gateway.evidence import collect_evidence
 from shardex.gateway.judges import Judges
 from shardex.gateway.releases import Releases
 from shardex.gateway.screens import Screen, run_screen
-from shardex.ledger.batch import get_check_id
+from shardex.ledger.batch import CheckId, get_check_id
 from shardex.ledger.receipt import Receipt
 from shardex.ledger.records import TREASURY_ACCOUNT_ID, Disposition, JobRecord, Outcome, RequestRecord, Resolution
 from shardex.model.job import JobInput
@@ -43,13 +44,20 @@ class Auditor:
         self.outcome_counts: collections.Counter[Outcome] = collections.Counter()
         self.releases = Releases()
         self._batches = CheckBatches(get_lag_share)
+        self._early_checks: dict[CheckId, asyncio.Task[Outcome]] = {}  # Those of jobs that await their commit.
         self._directory = directory
         self._epochs = epochs
         self._judges = judges
         self._writer = writer
         self._trust = trust
 
-    def start_checks(self, attempt: Attempt, jobs: list[JobRecord]) -> list[asyncio.Task[Outcome]]:
+    def start_early_check(self, attempt: Attempt, job: JobRecord, jobs: list[JobRecord]) -> asyncio.Task[Outcome]:
+        """Check `job` before its commit. `start_checks` then records the outcome, or `abandon_checks` drops it."""
+        check = start_task(self._run_check(attempt.model, job, attempt, jobs))
+        self._early_checks[get_check_id(job.signed_receipt.receipt)] = check
+        return check
+
+    def start_checks(self, attempt: Attempt, jobs: list[JobRecord]) -> None:
         """Start the checks of an attempt's committed `jobs`; release its tensors once they are all resolved."""
         checks = [self._start_check(attempt.model, job, attempt, jobs) for job in jobs if job.disposition.opens_check]
         if checks:
@@ -57,12 +65,13 @@ class Auditor:
         else:
             self.releases.release_attempt(attempt)
         self._batches.observe_lags(attempt.ticket.manifest_id, (member.lag for member in attempt.members))
-        return checks
 
     def abandon_checks(self, jobs: list[JobRecord]) -> None:
         """Forget the checks of `jobs`, whose commit failed."""
         for job in jobs:
             self._close_window(job.signed_receipt.receipt)
+            if check := self._early_checks.pop(get_check_id(job.signed_receipt.receipt), None):
+                check.cancel()
 
     def adopt_check(self, model: Model | None, job: JobRecord) -> None:
         """Take over a check that a lost gateway committed. `model` is None if the registry lacks it."""
@@ -89,26 +98,28 @@ class Auditor:
     def _start_check(
         self, model: Model, job: JobRecord, attempt: Attempt | None, jobs: list[JobRecord]
     ) -> asyncio.Task[Outcome]:
-        check = start_task(self._resolve_check(model, job, attempt, jobs))
+        receipt = job.signed_receipt.receipt
+        check = self._early_checks.pop(get_check_id(receipt), None)
+        check = check or start_task(self._run_check(model, job, attempt, jobs))
         self.open_checks.add(check)
-        check.add_done_callback(self.open_checks.discard)
-        check.add_done_callback(lambda _: self._close_window(job.signed_receipt.receipt))
+        check.add_done_callback(functools.partial(self._finish_check, receipt))
         return check
 
-    async def _resolve_check(
-        self, model: Model, job: JobRecord, attempt: Attempt | None, jobs: list[JobRecord]
-    ) -> Outcome:
-        receipt = job.signed_receipt.receipt
-        try:
-            outcome = await self._run_check(model, job, attempt, jobs)
-        except RevokedError:
-            outcome = Outcome.EXCUSED
-        except FencedError:
-            raise asyncio.CancelledError from None
-        self._record_outcome(receipt, outcome)
-        return outcome
+    def _finish_check(self, receipt: Receipt, check: asyncio.Task[Outcome]) -> None:
+        self.open_checks.discard(check)
+        self._close_window(receipt)
+        if not check.cancelled() and not check.exception():
+            self._record_outcome(receipt, check.result())
 
     async def _run_check(self, model: Model, job: JobRecord, attempt: Attempt | None, jobs: list[JobRecord]) -> Outcome:
+        try:
+            return await self._check_job(model, job, attempt, jobs)
+        except RevokedError:
+            return Outcome.EXCUSED
+        except FencedError:
+            raise asyncio.CancelledError from None
+
+    async def _check_job(self, model: Model, job: JobRecord, attempt: Attempt | None, jobs: list[JobRecord]) -> Outcome:
         receipt = job.signed_receipt.receipt
         member = self._directory.get_member(receipt.member_id)
         if attempt and job.disposition != Disposition.ESCALATION:

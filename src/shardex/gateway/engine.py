@@ -14,7 +14,7 @@ from shardex.gateway.chains import Chains
 from shardex.gateway.directory import Directory
 from shardex.gateway.epochs import Epochs
 from shardex.gateway.failover import Failover, Generation
-from shardex.gateway.full_verification import check_full_verification_limits, require_passed_checks
+from shardex.gateway.full_verification import check_full_verification_limits, verify_attempts
 from shardex.gateway.judges import Judges
 from shardex.gateway.pricing import compute_max_credit, price_request
 from shardex.gateway.request import GenerationRequest
@@ -97,17 +97,17 @@ class Engine:
             reservation = await self.writer.reserve(request.account_id, compute_max_credit(request))
             try:
                 closed_attempts, error = await self.failover.run_attempts(generation)
+                if request.is_fully_verified and error is None:
+                    error = await verify_attempts(self.auditor, request, closed_attempts)
                 all_jobs = [job for closed in closed_attempts for job in closed.jobs]
-                record = price_request(request, all_jobs, any(closed.is_disputed for closed in closed_attempts))
+                is_disputed = any(closed.is_disputed for closed in closed_attempts)
+                record = price_request(request, all_jobs, is_disputed, has_failed=error is not None)
                 if all_jobs:
                     await self._commit_record(record, reservation)
             finally:
                 self.writer.release(reservation)
-            checks = [
-                check for attempt, jobs, _ in closed_attempts for check in self.auditor.start_checks(attempt, jobs)
-            ]
-            if request.is_fully_verified and error is None:
-                await require_passed_checks(request, record, checks)
+            for attempt, jobs, _ in closed_attempts:
+                self.auditor.start_checks(attempt, jobs)
         except ShardexError as raised:
             return raised
         finally:

@@ -2,9 +2,11 @@
 
 import asyncio
 
-from shardex.errors import OverloadedError, TooLargeError, UnavailableError, VerificationError
+from shardex.errors import OverloadedError, ShardexError, TooLargeError, UnavailableError, VerificationError
+from shardex.gateway.auditor import Auditor
+from shardex.gateway.failover import ClosedAttempt
 from shardex.gateway.request import GenerationRequest
-from shardex.ledger.records import Disposition, Outcome, RequestRecord
+from shardex.ledger.records import Outcome
 
 MAX_FULLY_VERIFIED_TOKEN_COUNT = 2048
 MAX_FULLY_VERIFIED_REQUEST_COUNT = 32  # Per gateway.
@@ -19,15 +21,18 @@ def check_full_verification_limits(request: GenerationRequest, running_count: in
         raise OverloadedError(f"the gateway has {MAX_FULLY_VERIFIED_REQUEST_COUNT} requests with verification='full'")
 
 
-async def require_passed_checks(
-    request: GenerationRequest, record: RequestRecord, checks: list[asyncio.Task[Outcome]]
-) -> None:
-    """Wait for `checks`. Raise VerificationError unless every job of `record` was checked and passed."""
-    _, unfinished_checks = await asyncio.wait(checks, timeout=FULL_VERIFICATION_TIMEOUT_S) if checks else ((), ())
+async def verify_attempts(
+    auditor: Auditor, request: GenerationRequest, closed_attempts: list[ClosedAttempt]
+) -> ShardexError | None:
+    """Check every job before its commit, and return the reason to withhold the answer, if there is one.
+
+    The gateway relayed every edge, so a job with a missing or false receipt is checked on the gateway's copy.
+    """
+    checks = [auditor.start_early_check(attempt, job, jobs) for attempt, jobs, _ in closed_attempts for job in jobs]
+    _, unfinished_checks = await asyncio.wait(checks, timeout=FULL_VERIFICATION_TIMEOUT_S)
     if unfinished_checks:
-        raise UnavailableError(f"the replicas gave no verdict in {FULL_VERIFICATION_TIMEOUT_S:g} s")
-    outcomes = [None if check.cancelled() else check.result() for check in checks]
-    is_checked = all(job.disposition == Disposition.ESCALATION for job in record.jobs)
-    if not is_checked or record.is_disputed or any(outcome != Outcome.PASSED for outcome in outcomes):
+        return UnavailableError(f"the replicas gave no verdict in {FULL_VERIFICATION_TIMEOUT_S:g} s")
+    if any(check.result() != Outcome.PASSED for check in checks):
         request_ids = ", ".join([*request.discarded_request_ids, request.request_id])
-        raise VerificationError(f"a job did not pass its check in each of the charged request_ids={request_ids}")
+        return VerificationError(f"a job did not pass its check in each of the uncharged request_ids={request_ids}")
+    return None

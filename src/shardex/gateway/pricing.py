@@ -15,20 +15,25 @@ def compute_max_credit(request: GenerationRequest) -> int:
     return _get_price_factor(request) * request.max_position_count * len(content.blocks) * content.credit_per_token
 
 
-def price_request(request: GenerationRequest, jobs: list[JobRecord], is_disputed: bool) -> RequestRecord:
+def price_request(
+    request: GenerationRequest, jobs: list[JobRecord], is_disputed: bool, has_failed: bool
+) -> RequestRecord:
     """Set the credit of the `jobs` that earn any, and return their record. `jobs` is in the order of the attempts.
 
-    Each position of each block is paid once, so a failover costs the requester nothing.
+    Each position of each block is paid once, so a failover costs the requester nothing. A fully verified
+    request that `has_failed` released no token, so it costs nothing and its jobs earn nothing.
     """
     content = request.manifest.content
+    credit_per_token = 0 if request.is_fully_verified and has_failed else content.credit_per_token
     paid_counts = [0] * len(content.blocks)
     for job in jobs:
         if job.credit:
             receipt = job.signed_receipt.receipt
-            job.credit = (receipt.token_count - paid_counts[receipt.block_index]) * content.credit_per_token
+            job.credit = (receipt.token_count - paid_counts[receipt.block_index]) * credit_per_token
             paid_counts[receipt.block_index] = receipt.token_count
-    fee = (_get_price_factor(request) - 1) * sum(paid_counts) * content.credit_per_token
-    return RequestRecord(request.request_id, request.account_id, time.time(), jobs, is_disputed=is_disputed, fee=fee)
+    fee = (_get_price_factor(request) - 1) * sum(paid_counts) * credit_per_token
+    is_tainted = is_disputed and (has_failed or not request.is_fully_verified)
+    return RequestRecord(request.request_id, request.account_id, time.time(), jobs, is_disputed=is_tainted, fee=fee)
 
 
 def _get_price_factor(request: GenerationRequest) -> int:
