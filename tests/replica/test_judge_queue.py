@@ -1,4 +1,5 @@
 import asyncio
+import contextlib
 import threading
 
 import pytest
@@ -25,10 +26,11 @@ class Model:
         self.load_error = None
         self.batches = []  # Block index, job count and thread of each call of the judge.
 
-    async def get_block(self, manifest, block_index):
+    @contextlib.asynccontextmanager
+    async def hold_block(self, manifest, block_index):
         if self.load_error:
             raise self.load_error
-        return self.blocks[block_index]
+        yield self.blocks[block_index]
 
     def create_claim(self, block_index, seed, is_honest=True):
         job = create_probe_input(self.manifest.content, block_index, seed)
@@ -50,7 +52,7 @@ def model(tmp_path, monkeypatch):
 
 @pytest.fixture
 async def queue(model):
-    queue = JudgeQueue(model.get_block, thread_count=1)
+    queue = JudgeQueue(model.hold_block, thread_count=1)
     yield queue
     queue.close()
 
@@ -93,7 +95,7 @@ async def test_full_queue_refuses_a_whole_call_and_recovers(model, queue, monkey
     assert len(await queue.judge_claims(claims[1:])) == 3
 
 
-async def test_failure_to_load_is_raised_and_not_remembered(model, queue):
+async def test_failure_to_load_is_raised_and_not_cached(model, queue):
     claim = model.create_claim(1, 0, is_honest=False)
     model.load_error = UnavailableError("no source")
     with pytest.raises(UnavailableError, match="no source"):

@@ -2,8 +2,9 @@
 
 import asyncio
 import collections
-from collections.abc import Awaitable, Callable, Hashable, Sequence
+from collections.abc import Callable, Hashable, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import AbstractAsyncContextManager
 from typing import NamedTuple
 
 from shardex.audit.judge import judge_jobs
@@ -18,7 +19,9 @@ MAX_QUEUED_JOB_COUNT = 8192
 MAX_QUEUED_SIZE_BYTES = 512 << 20  # An empty queue accepts any one call.
 MAX_BATCH_JOB_COUNT = 64
 MAX_BATCH_SIZE_BYTES = 2 << 20  # A larger job is a batch by itself.
-MAX_REMEMBERED_VERDICT_COUNT = 4096
+MAX_CACHED_VERDICT_COUNT = 4096
+
+HoldBlock = Callable[[VerifiedManifest, int], AbstractAsyncContextManager[Block]]
 
 
 class Claim(NamedTuple):
@@ -36,12 +39,12 @@ class Claim(NamedTuple):
 
 
 class JudgeQueue:
-    """Verdicts are remembered by key, so a caller that times out and retries does not repeat the work."""
+    """Verdicts are cached by key, so a caller that times out and retries does not repeat the work."""
 
-    def __init__(self, get_block: Callable[[VerifiedManifest, int], Awaitable[Block]], thread_count: int) -> None:
+    def __init__(self, hold_block: HoldBlock, thread_count: int) -> None:
         self.queued_size_bytes = 0
         self.judged_count = 0
-        self._get_block = get_block
+        self._hold_block = hold_block
         # Each block submits one batch at a time, so the executor's FIFO order is round robin over the blocks.
         self._executor = ThreadPoolExecutor(thread_count, "judge")
         self._queues: dict[tuple[str, int], collections.deque[Claim]] = {}
@@ -96,16 +99,19 @@ class JudgeQueue:
         while queue:
             batch = _take_batch(queue)
             try:
-                block = await self._get_block(batch[0].manifest, batch[0].block_index)
-                jobs = [(claim.job, claim.output) for claim in batch]
-                verdicts = await asyncio.get_running_loop().run_in_executor(self._executor, judge_jobs, block, jobs)
-            except Exception as error:  # The callers receive it; it is not remembered.
+                verdicts = await self._judge_batch(batch)
+            except Exception as error:  # The callers receive it; it is not cached.
                 for claim in batch:
                     self._remove_claim(claim).set_exception(error)
             else:
                 for claim, verdict in zip(batch, verdicts, strict=True):
                     self._finish_claim(claim, verdict)
         del self._queues[block_key]
+
+    async def _judge_batch(self, batch: list[Claim]) -> list[Verdict]:
+        jobs = [(claim.job, claim.output) for claim in batch]
+        async with self._hold_block(batch[0].manifest, batch[0].block_index) as block:
+            return await asyncio.get_running_loop().run_in_executor(self._executor, judge_jobs, block, jobs)
 
     def _remove_claim(self, claim: Claim) -> asyncio.Future[Verdict]:
         self.queued_size_bytes -= claim.size_bytes
@@ -115,7 +121,7 @@ class JudgeQueue:
         self.judged_count += 1
         self._finished[claim.key] = future = self._remove_claim(claim)
         future.set_result(verdict)
-        if len(self._finished) > MAX_REMEMBERED_VERDICT_COUNT:
+        if len(self._finished) > MAX_CACHED_VERDICT_COUNT:
             self._finished.popitem(last=False)
 
 

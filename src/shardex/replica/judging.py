@@ -29,6 +29,7 @@ class Judge:
         self.mismatch_count = 0
         self._node = node
         self._queue = queue
+        self._conviction_lock = asyncio.Lock()  # Concurrent convictions of one member would each store evidence.
 
     async def answer_jobs(self, connection: Connection, request: JudgeJobs) -> list[Verdict]:
         """Judge nothing unless every item is authentic. Convict the member of each mismatch before returning."""
@@ -41,7 +42,8 @@ class Judge:
         verdicts = await self._queue.judge_claims(claims)
         for evidence, claim, verdict in zip(request.evidence, claims, verdicts, strict=True):
             if verdict.is_mismatch:
-                await self._convict_member(claim.manifest, evidence, verdict)
+                async with self._conviction_lock:
+                    await self._convict_member(claim.manifest, evidence, verdict)
         return verdicts
 
     async def answer_probe(self, connection: Connection, request: JudgeProbe) -> Verdict:

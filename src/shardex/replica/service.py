@@ -21,7 +21,7 @@ async def run_replica(node: Node) -> None:
     """Serve until cancelled."""
     seeder = Seeder(node)
     blocks = BlockPool(node)
-    with contextlib.closing(JudgeQueue(blocks.get_block, node.config.max_cores)) as queue:
+    with contextlib.closing(JudgeQueue(blocks.hold_block, node.config.max_cores)) as queue:
         judge = Judge(node, queue)
         node.endpoint.on_request(ReplicateModel, seeder.answer_publisher, Role.PUBLISHER)
         node.endpoint.on_request(JudgeJobs, judge.answer_jobs, Role.GATEWAY)
