@@ -44,8 +44,8 @@ def create_router(holder_count, outbound_share=0.0, supervised_ids=()):
     return router, directory
 
 
-def select_route(router, previous_members=(), is_random=True):
-    return router.select_route("model", LAYOUT, previous_members, is_relayed=False, is_random=is_random)
+def select_route(router, previous_members=(), turn_duration_s=None):
+    return router.select_route("model", LAYOUT, previous_members, is_relayed=False, turn_duration_s=turn_duration_s)
 
 
 @pytest.mark.parametrize("holder_count", [2, 20, 200])
@@ -67,7 +67,7 @@ def test_busy_gateway_fills_one_chain_before_the_next(monkeypatch):
     router.set_gateways(0, 8)
     chains = collections.Counter()
     for _ in range(30):
-        members = select_route(router, is_random=False).members
+        members = select_route(router, turn_duration_s=2.0).members
         chains[tuple(members)] += 1
         for member in members:
             member.start_job()
@@ -79,7 +79,7 @@ def test_holders_take_equal_turns(monkeypatch):
     job_counts = collections.Counter()
     for second in range(60):
         monkeypatch.setattr("time.time", lambda second=second: second + 0.5)
-        job_counts.update(select_route(router, is_random=False).members)
+        job_counts.update(select_route(router, turn_duration_s=2.0).members)
     assert job_counts == dict.fromkeys(directory.members.values(), 20)
 
 

@@ -12,7 +12,7 @@ from shardex.gateway.attempt import Attempt, Model
 from shardex.gateway.directory import Directory, MemberState
 from shardex.gateway.epochs import Epochs
 from shardex.gateway.request import GenerationRequest
-from shardex.gateway.router import Route, Router
+from shardex.gateway.router import PACED_TURN_DURATION_S, TURN_DURATION_S, Route, Router
 from shardex.node.runtime import Node
 from shardex.transport.connection import Connection
 from shardex.trust.identity import Role
@@ -60,7 +60,6 @@ class Chains:
         token_ids = request.prompt_token_ids + generated_ids
         manifest_id = model.manifest.manifest_id
         self._attempt_counts[manifest_id] += 1
-        paced_model_count = max(0, len(self._attempt_counts) - _UNPACED_MODEL_COUNT)
         ticket = Ticket(
             ticket_id,
             manifest_id,
@@ -70,7 +69,7 @@ class Chains:
             [member.member_id for member in route.members],
             [member.last_sequence for member in route.members],
             route.relayed_edges,
-            min(MAX_BATCH_INTERVAL_S, _BATCH_INTERVAL_PER_MODEL_S * paced_model_count),
+            self._compute_batch_interval_s(),
         )
         self.attempts[ticket_id] = attempt = Attempt(model, ticket, epoch, route, handle_token)
         try:
@@ -99,13 +98,22 @@ class Chains:
                     model.layout,
                     kept_members,
                     is_relayed,
-                    should_reroute or not self.attempts,
+                    None if should_reroute else self._select_turn_duration_s(),
                 )
             except UnavailableError as error:
                 can_wait = previous_members or isinstance(error, OverloadedError)
                 if not can_wait or get_monotonic_s() > deadline_s:
                     raise
             await asyncio.sleep(_ROUTE_RETRY_INTERVAL_S)
+
+    def _compute_batch_interval_s(self) -> float:
+        paced_model_count = max(0, len(self._attempt_counts) - _UNPACED_MODEL_COUNT)
+        return min(MAX_BATCH_INTERVAL_S, _BATCH_INTERVAL_PER_MODEL_S * paced_model_count)
+
+    def _select_turn_duration_s(self) -> float | None:
+        if not self.attempts:
+            return None
+        return PACED_TURN_DURATION_S if self._compute_batch_interval_s() else TURN_DURATION_S
 
     def _handle_step(self, connection: Connection, step: Step) -> bool:
         attempt = self.attempts.get(step.ticket_id)

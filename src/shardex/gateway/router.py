@@ -9,6 +9,7 @@ import itertools
 import math
 import random
 import time
+import zlib
 from collections.abc import Callable, Container, Sequence
 from typing import NamedTuple
 
@@ -20,6 +21,8 @@ from shardex.errors import OverloadedError, UnavailableError
 from shardex.gateway.directory import Directory, MemberState
 
 TURN_DURATION_S = 2.0
+# A chain that waits for steps wakes up as often for its last few jobs as for many, so its turn far outlasts a request.
+PACED_TURN_DURATION_S = 60.0
 # A holder takes jobs until a decode step over all of them has this many multiplications, or this many rows.
 MAX_BATCH_MULTIPLICATION_COUNT = 48_000_000
 MAX_BATCH_JOB_COUNT = 192
@@ -57,17 +60,17 @@ class Router:
         layout: ChainLayout,
         previous_members: Sequence[MemberState],
         is_relayed: bool,
-        is_random: bool,
+        turn_duration_s: float | None,
     ) -> Route:
         """Return a route that keeps the healthy `previous_members`. `is_relayed` forces every edge to be relayed.
 
-        `is_random` starts at a random fraction of the rings, as suits a gateway that has nothing to batch.
+        Without `turn_duration_s`, start at a random fraction of the rings, as suits a gateway with nothing to batch.
         Raise OverloadedError if a block's members are all at their lag bound, and UnavailableError if it has none.
         """
         self._now_s = get_monotonic_s()
         batch_job_count = min(MAX_BATCH_JOB_COUNT, MAX_BATCH_MULTIPLICATION_COUNT // max(layout.parameter_counts) or 1)
         job_limit = math.ceil(batch_job_count / self._gateway_count)
-        ring_fraction = random.random() if is_random else self._compute_ring_fraction(manifest_id, batch_job_count)
+        ring_fraction = self._compute_ring_fraction(manifest_id, batch_job_count, turn_duration_s)
         members: list[MemberState] = []
         for block_index in range(layout.block_count):
             key = (manifest_id, block_index)
@@ -78,11 +81,14 @@ class Router:
                 members.append(self._select_member(key, ring_fraction, job_limit, members))
         return Route(members, self._select_relayed_edges(members, is_relayed))
 
-    def _compute_ring_fraction(self, manifest_id: str, batch_job_count: int) -> float:
+    def _compute_ring_fraction(self, manifest_id: str, batch_job_count: int, turn_duration_s: float | None) -> float:
         """Gateways agree on the fraction, unless one job from each would already exceed a batch."""
+        if turn_duration_s is None:
+            return random.random()
         holder_count = len(self._directory.holders[manifest_id, 0]) or 1
         group_count = math.ceil(self._gateway_count / batch_job_count)
-        return (time.time() / (TURN_DURATION_S * holder_count) + self._gateway_index / group_count) % 1
+        phase = zlib.crc32(manifest_id.encode()) / 2**32  # Models change their chains at different times.
+        return ((time.time() / turn_duration_s + phase) / holder_count + self._gateway_index / group_count) % 1
 
     def _select_member(
         self, key: BlockKey, ring_fraction: float, job_limit: int, earlier: list[MemberState]
