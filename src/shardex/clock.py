@@ -1,4 +1,4 @@
-"""The clock that times leases and deadlines."""
+"""The clock that times leases and deadlines, and the ticks on which nodes call the store."""
 
 import sys
 import time
@@ -13,3 +13,12 @@ else:
 def get_monotonic_s() -> float:
     """Return seconds on a monotonic clock that counts suspension."""
     return time.clock_gettime(_CLOCK_ID)
+
+
+def get_tick_delay_s(interval_s: float, time_s: float) -> float:
+    """Return the time from the Unix time `time_s` to the next multiple of `interval_s`.
+
+    etcd handles calls that arrive together in one Raft round, for about 40% less CPU. A wrong clock only loses that
+    gain; see journal/store-cost.md.
+    """
+    return interval_s - time_s % interval_s

@@ -3,9 +3,11 @@
 import asyncio
 import contextlib
 import logging
+import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
 from typing import Any, NoReturn, TypeVar
 
+from shardex.clock import get_tick_delay_s
 from shardex.errors import OverloadedError, UnavailableError
 
 logger = logging.getLogger(__name__)
@@ -29,14 +31,19 @@ def _finish_task(task: asyncio.Task[Any]) -> None:
         logger.error("background task failed: %r", task.get_coro(), exc_info=error)
 
 
-async def run_periodically(function: Callable[[], Awaitable[object]], interval_s: float) -> NoReturn:
-    """Call `function`, then sleep for `interval_s`, forever. An UnavailableError skips one call."""
+async def run_periodically(
+    function: Callable[[], Awaitable[object]], interval_s: float, is_aligned: bool = False
+) -> NoReturn:
+    """Call `function`, then sleep for `interval_s`, forever. An UnavailableError skips one call.
+
+    If `is_aligned`, sleep only until Unix time is a multiple of `interval_s`.
+    """
     while True:
         try:
             await function()
         except UnavailableError as error:
             logger.warning("%s failed: %s", getattr(function, "__qualname__", function), error)
-        await asyncio.sleep(interval_s)
+        await asyncio.sleep(get_tick_delay_s(interval_s, time.time()) if is_aligned else interval_s)
 
 
 async def run_together(*coroutines: Coroutine[Any, Any, object]) -> None:

@@ -35,6 +35,19 @@ async def test_failed_condition_prevents_every_write(store):
     assert await read_keys(store, "", is_prefix=True) == ["a", "c"]
 
 
+async def test_watch_reports_each_write(store):
+    is_written = asyncio.Event()
+    watch = asyncio.create_task(store.watch_keys(["a"], is_written.set))
+    async with asyncio.timeout(60):
+        await is_written.wait()
+        for value in (b"1", b"2"):
+            is_written.clear()
+            await store.transact({}, {"a": value})
+            await is_written.wait()
+    assert not watch.done()
+    watch.cancel()
+
+
 async def test_recreated_key_has_a_new_revision(store):
     revision = await store.transact({}, {"a": b"1"})
     await store.transact({}, {}, ["a"])

@@ -3,8 +3,10 @@ import asyncio
 import pytest
 
 from shardex.errors import InvalidInputError, UnavailableError
+from shardex.store import table as table_module
 from shardex.store.connect import open_store
-from shardex.store.table import Table, Transaction, refresh_tables
+from shardex.store.table import Table, Transaction, mirror_tables, refresh_tables
+from tests.support import wait_until
 
 
 class RecordingStore:
@@ -132,3 +134,16 @@ async def test_unchanged_tables_share_one_read(store):
     recording_store.entry_counts.clear()
     await refresh_tables(recording_store, mirrors)
     assert recording_store.entry_counts == [0]
+
+
+@pytest.mark.parametrize("is_watch_silent", [False, True])
+async def test_mirror_follows_writes_by_watch_or_by_polling(store, monkeypatch, is_watch_silent):
+    monkeypatch.setattr(table_module, "MAX_REFRESH_INTERVAL_S", 0.1 if is_watch_silent else 3600)
+    if is_watch_silent:
+        monkeypatch.setattr(store, "watch_keys", lambda *_: asyncio.Event().wait())
+    mirror = Table(store, "table", int)
+    task = asyncio.create_task(mirror_tables(store, [mirror]))
+    for value in (1, 2):
+        await Table(store, "table", int).put("key", value)
+        await wait_until(lambda expected=value: mirror.rows == {"key": expected})
+    task.cancel()

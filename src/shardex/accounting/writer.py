@@ -16,7 +16,7 @@ from shardex.accounting.adoption import HEARTBEAT_INTERVAL_S, FailureDetector, S
 from shardex.accounting.allowances import Allowances, Reservation
 from shardex.accounting.appender import RETRY_DELAY_S, LogAppender
 from shardex.accounting.log import HEADS_SELECTOR, decode_heads
-from shardex.clock import get_monotonic_s
+from shardex.clock import get_monotonic_s, get_tick_delay_s
 from shardex.errors import FencedError, InvalidInputError, OverloadedError, TooLargeError, UnavailableError
 from shardex.ledger.batch import Batch, CheckCounts, CheckId, ClosedCheck, OpenCheck, get_check_id
 from shardex.ledger.records import Disposition, JobRecord, RequestRecord, Resolution
@@ -28,7 +28,7 @@ __all__ = ["LedgerWriter", "Reservation"]
 
 logger = logging.getLogger(__name__)
 
-GROUP_COMMIT_INTERVAL_S = 0.05  # A commit costs etcd milliseconds of CPU, whatever its size.
+GROUP_COMMIT_INTERVAL_S = 0.1  # A commit costs etcd milliseconds of CPU, whatever its size.
 BACKGROUND_COMMIT_INTERVAL_S = 0.2  # For resolutions and counters, which nobody waits for.
 POLL_INTERVAL_S = 0.5
 CLOSE_TIMEOUT_S = 3.0
@@ -75,7 +75,7 @@ class LedgerWriter:
         self._resolutions: dict[CheckId, Resolution] = {}
         self._check_counts = CheckCounts()
         self._fault_sequences: dict[str, int] = {}  # By member ID: own batches with a fault, until settled.
-        self._committed_at_s = self._marked_at_s = 0.0
+        self._committed_at_s = self._committed_at_unix_s = self._marked_at_s = 0.0
         self._carry_sequence = self._marked_sequence = 0
         self._is_closed = False
 
@@ -87,7 +87,8 @@ class LedgerWriter:
 
     async def run(self) -> None:
         await run_together(
-            run_periodically(self._poll_store, POLL_INTERVAL_S), run_periodically(self._commit_when_due, 0)
+            run_periodically(self._poll_store, POLL_INTERVAL_S, is_aligned=True),
+            run_periodically(self._commit_when_due, 0),
         )
 
     async def close(self) -> None:
@@ -180,7 +181,7 @@ class LedgerWriter:
             interval_s = BACKGROUND_COMMIT_INTERVAL_S
         else:
             interval_s = HEARTBEAT_INTERVAL_S
-        return self._committed_at_s + interval_s - get_monotonic_s()
+        return self._committed_at_s + get_tick_delay_s(interval_s, self._committed_at_unix_s) - get_monotonic_s()
 
     async def _commit_when_due(self) -> None:
         while (delay_s := self._compute_commit_delay_s()) > 0:
@@ -249,7 +250,7 @@ class LedgerWriter:
         ]
 
     def _record_commit(self) -> None:
-        self._committed_at_s = get_monotonic_s()
+        self._committed_at_s, self._committed_at_unix_s = get_monotonic_s(), time.time()
         self._detector.record_own_write(self._committed_at_s)
 
     def _record_faults(self, batch: Batch) -> None:

@@ -3,13 +3,15 @@
 import asyncio
 import itertools
 import logging
+import time
 from collections.abc import Iterable
 from typing import NoReturn
 
-from shardex.clock import get_monotonic_s
+from shardex.clock import get_monotonic_s, get_tick_delay_s
 from shardex.errors import OverloadedError, UnavailableError
 from shardex.node.messages import LeaseGrant, PushRevocations, RenewLease, RestoreRevocations
 from shardex.registry.registry import Registry
+from shardex.store.table import refresh_tables
 from shardex.transport.connection import Connection
 from shardex.transport.endpoint import Endpoint
 from shardex.trust.identity import ENROLLED_ROLES, Identity, Role
@@ -25,7 +27,7 @@ from shardex.trust.revocation import (
 
 logger = logging.getLogger(__name__)
 
-POLL_INTERVAL_S = 0.1
+READ_INTERVAL_S = 0.2
 _RESTORED_REASON = "convicted before the store was restored from a backup, which lacks the evidence"
 
 
@@ -57,7 +59,7 @@ class RevocationLog:
 
 
 class LeaseService:
-    """One loop polls the store. Each lease request waits for the next poll, which all requests share."""
+    """One loop reads the store. Each lease request waits for the next read, which all requests share."""
 
     def __init__(self, endpoint: Endpoint, registry: Registry, authority: Identity) -> None:
         self.granted_count = 0
@@ -68,17 +70,21 @@ class LeaseService:
         self._log = RevocationLog(authority)
         self._logged_row_count = 0
         self._waiters: dict[Connection, asyncio.Future[UnavailableError | None]] = {}
+        self._has_waiters = asyncio.Event()
         self._restore_lock = asyncio.Lock()
+        registry.revocations.add_listener(self._push_new_revocations)
+        registry.convictions.add_listener(self._push_new_revocations)
         endpoint.on_request(RenewLease, self._renew_lease, *ENROLLED_ROLES)
         endpoint.on_request(RestoreRevocations, self._handle_restore, *ENROLLED_ROLES)
 
     async def run(self, saved_revocations: list[SignedRevocation]) -> NoReturn:
         """`saved_revocations`, from this coordinator's disk, are in the store before the first lease is granted."""
         while True:
+            self._has_waiters.clear()
             waiters, self._waiters = self._waiters, {}
             failure = None
             try:
-                await asyncio.gather(self._registry.revocations.refresh(), self._registry.convictions.refresh())
+                await self._refresh_revocations()
                 if saved_revocations:
                     await self._restore_revocations(saved_revocations)
                     saved_revocations = []
@@ -88,7 +94,11 @@ class LeaseService:
                 failure = error
             for waiter in waiters.values():
                 waiter.set_result(failure)
-            await asyncio.sleep(POLL_INTERVAL_S)
+            await asyncio.sleep(get_tick_delay_s(READ_INTERVAL_S, time.time()))
+            await self._has_waiters.wait()
+
+    async def _refresh_revocations(self) -> None:
+        await refresh_tables(self._registry.store, [self._registry.revocations, self._registry.convictions])
 
     async def _renew_lease(self, connection: Connection, request: RenewLease) -> LeaseGrant:
         if connection not in self.requested_at_s:
@@ -97,6 +107,7 @@ class LeaseService:
         if connection in self._waiters:
             raise OverloadedError("this connection already has a lease request pending")
         self._waiters[connection] = waiter = asyncio.get_running_loop().create_future()
+        self._has_waiters.set()
         if failure := await asyncio.shield(waiter):
             raise UnavailableError(f"the coordinator cannot read the store: {failure}")
         self.granted_count += 1
@@ -107,7 +118,7 @@ class LeaseService:
     def _forget_connection(self, connection: Connection) -> None:
         self.requested_at_s.pop(connection, None)
 
-    def _push_new_revocations(self) -> None:
+    def _push_new_revocations(self, *_: object) -> None:
         revocations, convictions = self._registry.revocations, self._registry.convictions
         row_count = len(revocations.rows) + len(convictions.rows)  # These tables only grow.
         if row_count == self._logged_row_count:
@@ -142,4 +153,4 @@ class LeaseService:
             logger.warning("the store lacks revocation %s, which a node has seen; restoring it", signed.revocation.key)
             await registry.revoke(signed.revocation, _RESTORED_REASON)
         if missing:
-            await asyncio.gather(registry.revocations.refresh(), registry.convictions.refresh())
+            await self._refresh_revocations()

@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from typing import Any, NoReturn
+from typing import Any
 
 from shardex.errors import NotFoundError, RevokedError, UnauthorizedError
 from shardex.manifest.schema import SignedManifest, VerifiedManifest
@@ -21,12 +21,10 @@ from shardex.registry.records import (
 )
 from shardex.store.blob import MAX_BLOB_SIZE_BYTES, get_blob, put_blob
 from shardex.store.interface import Store
-from shardex.store.table import Table, refresh_tables
-from shardex.tasks import run_periodically
+from shardex.store.table import Table, mirror_tables, refresh_tables
 from shardex.trust.identity import Role
 from shardex.trust.revocation import Revocation, RevocationKind
 
-REFRESH_INTERVAL_S = 0.25
 MAX_REASON_LENGTH = 1000
 _SETTINGS_KEY = "current"
 
@@ -64,8 +62,8 @@ class Registry:
         """Bring every mirror up to date. This is one read if nothing changed."""
         await refresh_tables(self.store, self.mirrored_tables)
 
-    async def run(self) -> NoReturn:
-        await run_periodically(self.refresh, REFRESH_INTERVAL_S)
+    async def run(self) -> None:
+        await mirror_tables(self.store, self.mirrored_tables)
 
     def get_settings(self) -> Settings:
         return self.settings.rows.get(_SETTINGS_KEY) or Settings()

@@ -6,11 +6,12 @@ revision of a sequence key that only this client writes, and the copy that runs 
 """
 
 import asyncio
+import contextlib
 import os
 import random
-from collections.abc import Awaitable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass
-from typing import Any, TypeVar
+from typing import Any, NoReturn, TypeVar
 
 import grpc
 from aetcd import rpc
@@ -27,6 +28,7 @@ MAX_ATTEMPT_COUNT = 12
 SEQUENCE_KEY_PREFIX = b"\x01sequence/"
 _APPLIED, _REFUSED = b"+", b"-"
 _ERROR_DELAY_S = 0.05
+_WATCH_RETRY_DELAY_S = 0.25
 # A node without a leader refuses such a request at once.
 REQUIRE_LEADER = (("hasleader", "true"),)
 ResultT = TypeVar("ResultT")
@@ -96,6 +98,17 @@ class EtcdStore:
             return await self._transact_once(sequence, comparisons, operations, self._get_deadline_s())
         finally:
             self._idle_sequences.put_nowait(sequence)
+
+    async def watch_keys(self, keys: Sequence[str], on_write: Callable[[], None]) -> NoReturn:
+        requests = [rpc.WatchRequest(create_request={"key": key.encode()}) for key in keys]
+        while True:
+            with contextlib.suppress(grpc.aio.AioRpcError):
+                stub = rpc.WatchStub(self._channels[self._preferred_index])
+                # etcd also responds when it has created a watch, which covers the writes since the previous stream.
+                async for _ in stub.Watch(iter(requests), metadata=REQUIRE_LEADER):
+                    on_write()
+            on_write()  # The caller's read then selects a node that works.
+            await asyncio.sleep(_WATCH_RETRY_DELAY_S)
 
     async def close(self) -> None:
         for channel in self._channels:

@@ -1,7 +1,7 @@
 """The contract that every store implements."""
 
-from collections.abc import Iterator, Mapping, Sequence
-from typing import NamedTuple, Protocol
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from typing import NamedTuple, NoReturn, Protocol
 
 from shardex.errors import InvalidInputError, TooLargeError
 
@@ -45,6 +45,12 @@ class Store(Protocol):
 
         Return the new revision, or None if a condition failed. A call that raised UnavailableError may have
         been applied, or may be applied later. None proves that this call had no effect.
+        """
+
+    async def watch_keys(self, keys: Sequence[str], on_write: Callable[[], None]) -> NoReturn:
+        """Call `on_write` soon after each write to `keys`, until cancelled.
+
+        This is only a hint to read: a call may be spurious, and a write may be missed while a store node fails.
         """
 
     async def close(self) -> None: ...

@@ -6,12 +6,13 @@ import sqlite3
 from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import TypeVar
+from typing import NoReturn, TypeVar
 
 from shardex.errors import InvalidInputError, UnavailableError
 from shardex.store.interface import Entry, Selector, Snapshot, get_key_range, validate_transaction
 
 SCHEMA_VERSION = 1
+WATCH_INTERVAL_S = 0.1
 ResultT = TypeVar("ResultT")
 
 _SCHEMA = f"""
@@ -80,6 +81,11 @@ class SqliteStore:
         validate_transaction(conditions, puts, deletes)
         arguments = dict(conditions), dict(puts), tuple(deletes)  # The thread may outlive a cancelled caller.
         return await self._writer.run_transaction(lambda connection: _apply_transaction(connection, *arguments))
+
+    async def watch_keys(self, keys: Sequence[str], on_write: Callable[[], None]) -> NoReturn:
+        while True:  # SQLite reports no other process's writes, and a read is cheap.
+            on_write()
+            await asyncio.sleep(WATCH_INTERVAL_S)
 
     async def close(self) -> None:
         await self._reader.close()

@@ -8,10 +8,13 @@ import msgspec
 
 from shardex.errors import InvalidInputError, UnavailableError
 from shardex.store.interface import Selector, Snapshot, Store, split_into_batches
+from shardex.tasks import run_periodically, run_together, wait_for_event
 
 RowT = TypeVar("RowT")
 
 MAX_UPDATE_ATTEMPT_COUNT = 100
+MIN_REFRESH_INTERVAL_S = 0.2
+MAX_REFRESH_INTERVAL_S = 2.0  # Bounds a mirror's age when the store's watch misses a write.
 
 
 class Transaction:
@@ -219,3 +222,18 @@ async def refresh_tables(store: Store, tables: Sequence[Table[Any]]) -> None:
         if table._write_marker_key in snapshot.entries or snapshot.revision < revision
     ]
     await asyncio.gather(*(table.refresh() for table in changed_tables))
+
+
+async def mirror_tables(store: Store, tables: Sequence[Table[Any]]) -> None:
+    """Refresh `tables` after each write to one of them, until cancelled."""
+    is_written = asyncio.Event()
+
+    async def refresh_after_write() -> None:
+        await wait_for_event(is_written, MAX_REFRESH_INTERVAL_S)
+        is_written.clear()
+        await refresh_tables(store, tables)
+
+    await run_together(
+        store.watch_keys([table._write_marker_key for table in tables], is_written.set),
+        run_periodically(refresh_after_write, MIN_REFRESH_INTERVAL_S),
+    )

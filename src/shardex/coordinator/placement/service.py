@@ -18,7 +18,8 @@ from shardex.errors import UnavailableError
 from shardex.node.link import RENEWAL_INTERVAL_S
 from shardex.node.runtime import Node
 from shardex.registry.records import MemberRecord
-from shardex.store.table import Table
+from shardex.store.table import Table, refresh_tables
+from shardex.tasks import wait_for_event
 from shardex.transport.connection import Connection
 from shardex.transport.messages import Request
 from shardex.trust.identity import Role
@@ -27,6 +28,7 @@ logger = logging.getLogger(__name__)
 
 MIN_ROUND_INTERVAL_S = 0.25
 MAX_ROUND_INTERVAL_S = 2.0
+IDLE_ROUND_INTERVAL_S = 1.05  # While the registry is unchanged. Just over the planner's ARRIVAL_PAUSE_S.
 # Planning blocks the event loop that grants leases, so it is given at most this share of the time.
 MAX_PLANNING_SHARE = 0.05
 HEARTBEAT_INTERVAL_S = 2.0
@@ -53,17 +55,23 @@ class PlacementService:
         self._leader_revision = 0
         self._leader_changed_at_s = get_monotonic_s()
         self._block_costs: dict[str, tuple[BlockCost, ...]] = {}
+        self._is_registry_changed = asyncio.Event()
+        for table in self._registry.mirrored_tables:
+            table.add_listener(lambda *_: self._is_registry_changed.set())
         node.endpoint.on_request(GetPresentMembers, self._get_present_members, Role.COORDINATOR)
 
     async def run(self) -> NoReturn:
         while True:
             planning_s = 0.0
+            self._is_registry_changed.clear()
             try:
                 if planner := await self._keep_leadership():
                     planning_s = await self._run_round(planner)
             except UnavailableError as error:
                 logger.warning("placement round failed: %s", error)
-            await asyncio.sleep(min(max(planning_s / MAX_PLANNING_SHARE, MIN_ROUND_INTERVAL_S), MAX_ROUND_INTERVAL_S))
+            delay_s = min(max(planning_s / MAX_PLANNING_SHARE, MIN_ROUND_INTERVAL_S), MAX_ROUND_INTERVAL_S)
+            await asyncio.sleep(delay_s)
+            await wait_for_event(self._is_registry_changed, IDLE_ROUND_INTERVAL_S - delay_s)
 
     async def _keep_leadership(self) -> Planner | None:
         if self.planner and get_monotonic_s() - self._leader_changed_at_s < HEARTBEAT_INTERVAL_S:
@@ -92,7 +100,7 @@ class PlacementService:
         """Return the time spent planning."""
         registry = self._registry
         present_ids = await self._collect_present_members()
-        await asyncio.gather(registry.refresh(), registry.demand.refresh())
+        await refresh_tables(registry.store, [*registry.mirrored_tables, registry.demand])
         started_at_s = get_monotonic_s()
         changes = planner.plan_round(self._create_input(present_ids), started_at_s)
         planning_s = get_monotonic_s() - started_at_s

@@ -49,6 +49,7 @@ def create_flags(node_config: StoreNodeConfig, config_directory: Path, listen_ho
         "strict-reconfig-check": "false",  # The guard's check is stricter, and does not wait 5 s.
         "auto-compaction-mode": "periodic",
         "auto-compaction-retention": "5s",
+        "backend-batch-interval": "1s",  # Only the WAL makes a write durable; each batch costs two more fsyncs.
         "snapshot-count": 5000,
         "quota-backend-bytes": 8 << 30,
         "max-txn-ops": 2 * MAX_TRANSACTION_OPERATION_COUNT,
