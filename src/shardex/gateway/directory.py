@@ -12,6 +12,7 @@ from shardex.chain.ticket import SESSION_KEY_SIZE_BYTES
 from shardex.clock import get_monotonic_s
 from shardex.errors import ProtocolError, UnavailableError
 from shardex.registry.registry import Registry
+from shardex.transport.addresses import restrict_address
 from shardex.transport.connection import Connection
 from shardex.transport.endpoint import Endpoint
 from shardex.transport.messages import Message, NodeAddress, Request, ResponseT
@@ -130,8 +131,7 @@ class Directory:
             self._apply_status(member, status)
 
     def _apply_status(self, member: MemberState, status: MemberStatus) -> None:
-        # The node ID is the certificate's, so a neighbour that dials this address accepts no other peer.
-        member.address = status.address and NodeAddress(member.member_id, status.address.host, status.address.port)
+        member.address = restrict_address(status.address, member.connection) if member.connection else None
         member.linked_ids = frozenset(status.linked_member_ids)
         if member.loaded_blocks != status.loaded_blocks:
             member.loaded_blocks = status.loaded_blocks

@@ -22,6 +22,7 @@ from shardex.swarm.messages import (
     WithdrawFile,
 )
 from shardex.tasks import start_task
+from shardex.transport.addresses import restrict_address
 from shardex.transport.connection import Connection
 from shardex.transport.endpoint import Endpoint
 from shardex.transport.messages import NodeAddress
@@ -132,7 +133,7 @@ class Tracker:
             client.holders[message.file_id] = holder = _Holder(connection)
             self._files.setdefault(message.file_id, _FileHolders()).get_list(connection).add(holder)
         holder = client.holders[message.file_id]
-        holder.address, holder.is_complete = address, message.is_complete
+        holder.address, holder.is_complete = restrict_address(address, connection), message.is_complete
 
     def _handle_withdrawal(self, connection: Connection, message: WithdrawFile) -> None:
         if holder := self._clients[connection].holders.pop(message.file_id, None):
