@@ -56,29 +56,47 @@ def revoke_subject(
     member_id: Annotated[
         str | None, typer.Option("--member", metavar="ID", help="Has the effects of a conviction.")
     ] = None,
+    service_id: Annotated[
+        str | None, typer.Option("--service", metavar="ID", help="A gateway or replica; also removes it.")
+    ] = None,
     force: Annotated[bool, typer.Option("--force", help="Revoke an ID that the co-op does not know.")] = False,
 ) -> None:
-    """Permanently revoke a manifest, every manifest of a signer, or a member. Returns once that is durable."""
-    given = {RevocationKind.MANIFEST: manifest_id, RevocationKind.SIGNER: signer_id, RevocationKind.MEMBER: member_id}
+    """Permanently revoke a manifest, every manifest of a signer, a member or a service. Returns once durable."""
+    given = {
+        RevocationKind.MANIFEST: manifest_id,
+        RevocationKind.SIGNER: signer_id,
+        RevocationKind.MEMBER: member_id,
+        RevocationKind.SERVICE: service_id,
+    }
     revocations = [Revocation(kind, parse_id(f"--{kind}", text)) for kind, text in given.items() if text is not None]
     if len(revocations) != 1:
-        raise InvalidInputError("give exactly one of --manifest, --signer and --member")
+        raise InvalidInputError("give exactly one of --manifest, --signer, --member and --service")
     (revocation,) = revocations
+    run_with_registry(cluster_path, lambda registry: _write_revocation(registry, revocation, force))
+    print(f"Revoked {revocation.kind} {revocation.subject_id}")
+    if service_id:
+        print("Its store credentials stay valid: block its machine at the store's firewall.")
+
+
+async def _write_revocation(registry: Registry, revocation: Revocation, force: bool) -> None:
     kind, subject_id = revocation.kind, revocation.subject_id
-
-    async def write_revocation(registry: Registry) -> None:
-        known_ids = {
-            RevocationKind.MANIFEST: registry.manifests.rows.keys(),
-            RevocationKind.SIGNER: registry.publishers.rows.keys(),
-            RevocationKind.MEMBER: registry.members.rows.keys(),
-        }
-        # A mistyped ID would otherwise succeed, and leave the intended subject trusted.
-        if subject_id not in known_ids[kind] and not force:
-            raise NotFoundError(f"the co-op knows no {kind} with ID {subject_id}; --force revokes it regardless")
-        await registry.revoke(revocation, "revoked by the operator")
-
-    run_with_registry(cluster_path, write_revocation)
-    print(f"Revoked {kind} {subject_id}")
+    known_ids = {
+        RevocationKind.MANIFEST: registry.manifests.rows.keys(),
+        RevocationKind.SIGNER: registry.publishers.rows.keys(),
+        RevocationKind.MEMBER: registry.members.rows.keys(),
+        RevocationKind.SERVICE: registry.services.rows.keys(),
+    }
+    # A mistyped ID would otherwise succeed, and leave the intended subject trusted.
+    if subject_id not in known_ids[kind] and not (force or registry.has_revocation(revocation)):
+        raise NotFoundError(f"the co-op knows no {kind} with ID {subject_id}; --force revokes it regardless")
+    service = registry.services.rows.get(subject_id) if kind == RevocationKind.SERVICE else None
+    if service and service.role == Role.COORDINATOR:
+        raise InvalidInputError(
+            f"{subject_id} is a coordinator, whose authority key can issue new certificates; create a new co-op"
+        )
+    await registry.revoke(revocation, "revoked by the operator")
+    if service:
+        await registry.services.delete(subject_id)
 
 
 def configure_cooperative(

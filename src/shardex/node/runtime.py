@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 from shardex.cache.shard_cache import ShardCache
-from shardex.errors import InvalidInputError, UnavailableError, VerificationError
+from shardex.errors import InvalidInputError, UnauthorizedError, UnavailableError, VerificationError
 from shardex.manifest.schema import VerifiedManifest
 from shardex.manifest.signing import verify_manifest
 from shardex.node.config import NodeConfig, parse_address
@@ -22,6 +22,7 @@ from shardex.registry.records import ServiceRecord
 from shardex.swarm.limits import TransferLimits
 from shardex.swarm.service import Swarm
 from shardex.tasks import retry_until_available, run_periodically, run_together, start_task
+from shardex.transport.connection import Connection
 from shardex.transport.endpoint import Credentials, Endpoint
 from shardex.transport.messages import NodeAddress, Request, ResponseT
 from shardex.trust.identity import SERVICE_ROLES, Identity, Role
@@ -53,6 +54,8 @@ class Node:
         self.address: NodeAddress | None = None  # None if the node is outbound-only.
         self.endpoint = Endpoint(directory.load_credentials())
         self.trust = TrustState()
+        self.endpoint.on_connect(self._refuse_revoked_service)
+        self.trust.add_listener(self._disconnect_revoked_services)
         self.cache = ShardCache(directory.path, config.max_disk_bytes)
         limits = TransferLimits(config.max_upload_bytes_per_s, config.max_download_bytes_per_s)
         is_origin = config.role in (Role.REPLICA, Role.PUBLISHER)
@@ -95,6 +98,15 @@ class Node:
         finished_tasks, _ = await asyncio.wait(self._tasks, return_when=asyncio.FIRST_EXCEPTION)
         for task in finished_tasks:
             task.result()
+
+    def _refuse_revoked_service(self, connection: Connection) -> None:
+        if self.trust.is_service_revoked(connection.peer_id):
+            raise UnauthorizedError(f"service peer_id={connection.peer_id} is revoked")
+
+    def _disconnect_revoked_services(self) -> None:
+        for connection in list(self.endpoint.connections):
+            if self.trust.is_service_revoked(connection.peer_id):
+                connection.close("the service is revoked")
 
     def _add_metrics(self) -> None:
         add = self.metrics.add

@@ -15,6 +15,7 @@ class RevocationKind(enum.StrEnum):
     MANIFEST = "manifest"
     SIGNER = "signer"
     MEMBER = "member"  # A conviction.
+    SERVICE = "service"  # The certificates of a gateway or replica.
 
 
 class Revocation(Struct, frozen=True, array_like=True, gc=False):

@@ -52,6 +52,9 @@ class TrustState:
     def is_convicted(self, node_id: str) -> bool:
         return node_id in self._convicted_ids
 
+    def is_service_revoked(self, node_id: str) -> bool:
+        return node_id in self._revoked_ids[RevocationKind.SERVICE]
+
     @property
     def lease_remaining_s(self) -> float:
         return max(0.0, self._lease_expiry_s - self._get_time_s())
