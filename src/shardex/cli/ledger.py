@@ -12,7 +12,7 @@ import typer
 from shardex.cli.options import ClusterOption, JsonOption, print_json, run_async
 from shardex.cluster.api_client import ApiClient, ApiError
 from shardex.cluster.description import read_cluster_file
-from shardex.errors import InvalidInputError, UnavailableError, VerificationError
+from shardex.errors import InvalidInputError, NotFoundError, UnavailableError, VerificationError
 
 MemberArgument = Annotated[str, typer.Argument(metavar="MEMBER_ID")]
 
@@ -22,13 +22,18 @@ def grant_credit(
     credit: Annotated[int, typer.Argument(metavar="CREDIT", min=1)],
     cluster_path: ClusterOption,
     grant_id: Annotated[str | None, typer.Option(help="A repeated grant with the same ID has no effect.")] = None,
+    force: Annotated[bool, typer.Option("--force", help="Grant to an account that has no API key yet.")] = False,
     is_json: JsonOption = False,
 ) -> None:
-    """Transfer credit from the treasury to an account."""
+    """Transfer credit from the treasury to an account. A grant cannot be undone."""
     body = {"account_id": account_id, "credit": credit, "grant_id": grant_id or secrets.token_hex(8)}
+    if not force:
+        body["require_known_account"] = True
     try:
         balance = run_async(_call_api(cluster_path, "/v1/grants", body))
     except (ApiError, UnavailableError) as error:
+        if isinstance(error, ApiError) and error.status == 404:
+            raise NotFoundError(f"{error}; --force grants to it regardless") from None
         if isinstance(error, ApiError) and error.status < 500:
             raise
         raise UnavailableError(

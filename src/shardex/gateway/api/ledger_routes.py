@@ -27,6 +27,7 @@ class _Grant(Struct, forbid_unknown_fields=True):
     account_id: Annotated[str, Meta(min_length=1, max_length=128)]
     credit: Annotated[int, Meta(ge=1)]
     grant_id: Annotated[str, Meta(min_length=1, max_length=128)] | None = None
+    require_known_account: bool = False
 
 
 class LedgerRoutes:
@@ -98,6 +99,8 @@ class LedgerRoutes:
     async def create_grant(self, request: web.Request, caller: ApiKeyRecord) -> web.Response:
         require_admin(caller)
         grant = parse_body(await read_body(request), _Grant)
+        if grant.require_known_account:
+            await self._require_known_account(grant.account_id)
         await grant_credit(self._registry.store, grant.account_id, grant.credit, grant.grant_id)
         return create_json_response(await self._reader.get_balance(grant.account_id))
 
@@ -106,6 +109,13 @@ class LedgerRoutes:
         member_id = self._get_member_id(request)
         await lift_supervision(self._registry.store, member_id)
         return create_json_response({"id": member_id})
+
+    async def _require_known_account(self, account_id: str) -> None:
+        registry = self._registry
+        await registry.api_keys.refresh()  # The key may have been created a moment ago.
+        account_ids = {key.account_id for key in registry.api_keys.rows.values()}
+        if account_id not in account_ids and account_id not in registry.members.rows:
+            raise NotFoundError(f"account_id={account_id!r} has no API key and is not a member")
 
     def _get_member_id(self, request: web.Request) -> str:
         member_id = request.match_info["id"]
