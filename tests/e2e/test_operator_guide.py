@@ -107,7 +107,7 @@ def test_cooperative_is_built_by_commands_alone(tmp_path):
         run_shardex("publisher-key", "enrol", publisher_invitation, "--data-dir", tmp_path / "publisher")
         write_standin(tmp_path / "model", "tiny", 0)
         run_shardex("publish", tmp_path / "model", "--name", "example", "--cluster", tmp_path / "publisher")
-        poll_until(lambda: "of 4 of example" in read_display())
+        poll_until(lambda: "of example, which has blocks 0 to 3" in read_display())
         poll_until(lambda: json.loads(read_url(f"{api_url}/v1/models", api_key))["data"][0]["is_servable"])
         run_shardex("chat", "Hello", "--max-tokens", "4", *cluster)
         poll_until(lambda: "1 since start, 1 in total" in read_display())

@@ -49,7 +49,7 @@ def list_status_lines(member: "Member", credit: MemberView | None) -> dict[str, 
     lines = {"Member": node.node_id, "State": describe_state(member, credit)}
     if assignment.block and (manifest := follower.manifests.get(assignment.block)):
         block_count, name = len(manifest.content.blocks), manifest.content.name
-        lines["Block"] = f"{assignment.block.block_index + 1} of {block_count} of {name}"
+        lines["Block"] = f"{assignment.block.block_index} of {name}, which has blocks 0 to {block_count - 1}"
         if assignment.screen_blocks:
             lines["Block"] += f", and {len(assignment.screen_blocks)} more to check others' work"
     if progress := follower.progress:
