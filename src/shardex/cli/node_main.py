@@ -22,6 +22,7 @@ from shardex.errors import ShardexError
 from shardex.node.config import NodeConfig, load_config
 from shardex.node.directory import NodeDirectory, hold_lock
 from shardex.node.logs import configure_logging
+from shardex.node.memory import trim_heap_periodically
 from shardex.tasks import run_together
 from shardex.trust.identity import Role
 
@@ -59,7 +60,7 @@ def run_node(
         async with open_node(config, data_directory) as node:
             with contextlib.suppress(OSError):
                 node.directory.started_path.touch()
-            await run_together(run_role(node), node.wait_for_failure())
+            await run_together(run_role(node), node.wait_for_failure(), trim_heap_periodically())
 
     gc.freeze()  # Modules are never garbage, so collections need not scan them.
     if config.role == Role.GATEWAY:
