@@ -28,6 +28,7 @@ async def measure_cpu(directory: Path, arguments: argparse.Namespace) -> None:
     model = pack_standin(directory / "model")
     async with open_registry(directory, model) as registry, start_gateway(registry, model) as gateway:
         gateway.engine.requests = deque(maxlen=1)
+        gateway.engine.step_duration_s = arguments.step_ms / 1000
         description = ClusterDescription([gateway.url], API_KEYS["alice"])
         target = LoadTarget(description.api_urls, description.api_key, await fetch_target_models(description))
         context_length = target.models[0].context_length
@@ -47,6 +48,7 @@ def main() -> None:
     parser.add_argument("--workload", default="short")
     parser.add_argument("--rate", type=float, default=1500)
     parser.add_argument("--duration-s", type=float, default=10)
+    parser.add_argument("--step-ms", type=float, default=5, help="Between tokens; with 0, some share a write.")
     parser.add_argument("--clients", type=int, default=1)
     parser.add_argument("--gc-threshold", type=int, default=GATEWAY_GC_THRESHOLD)
     arguments = parser.parse_args()

@@ -42,6 +42,7 @@ class ScriptedEngine:
         self.unblocked = asyncio.Event()
         self.cancelled = asyncio.Event()
         self.has_chain = True
+        self.step_duration_s = 0.0
         self._request_numbers = itertools.count()
 
     def is_servable(self, manifest_id: str) -> bool:
@@ -55,13 +56,14 @@ class ScriptedEngine:
         token_count = 0
         try:
             for step in self.scripts.pop(0) if self.scripts else itertools.repeat(500):
-                await (self.unblocked.wait() if step is BLOCK else asyncio.sleep(0))
+                await (self.unblocked.wait() if step is BLOCK else asyncio.sleep(self.step_duration_s))
                 if isinstance(step, Exception):
                     raise step
                 if isinstance(step, int):
                     token_count += 1
                     if not on_token(step) or token_count == request.max_tokens:
                         break
+            await asyncio.sleep(self.step_duration_s)  # The commit of the receipts.
         except asyncio.CancelledError:
             self.cancelled.set()
             raise

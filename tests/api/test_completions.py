@@ -6,6 +6,7 @@ import pytest
 
 from shardex import errors
 from shardex.cluster.api_client import ApiClient, ApiError
+from shardex.gateway.api import streaming
 from tests.api.harness import API_KEYS, BLOCK, MEMBER_ID, MODEL_NAME, start_gateway
 from tests.support import wait_until
 
@@ -69,6 +70,20 @@ async def test_token_is_streamed_before_generation_ends(gateway, client):
     assert (await anext(events))["choices"][0]["token_ids"] == [400]
     gateway.engine.unblocked.set()
     assert len([event async for event in events]) == 3
+
+
+@pytest.mark.parametrize("version", [aiohttp.HttpVersion10, aiohttp.HttpVersion11])
+@pytest.mark.parametrize("max_buffer_size_bytes", [0, streaming.MAX_WRITE_BUFFER_SIZE_BYTES])
+async def test_stream_has_every_token_once(monkeypatch, gateway, version, max_buffer_size_bytes):
+    monkeypatch.setattr(streaming, "MAX_WRITE_BUFFER_SIZE_BYTES", max_buffer_size_bytes)
+    gateway.engine.scripts = [list(range(400, 450))]
+    body = {**BODY, "stream": True, "max_tokens": 50}
+    async with aiohttp.request("POST", gateway.url + PATH, json=body, headers=HEADERS, version=version) as response:
+        *events, _, end, _ = (await response.read()).split(b"\n\n")
+    assert [json.loads(event[6:])["choices"][0]["token_ids"] for event in events] == [
+        [each] for each in range(400, 450)
+    ]
+    assert end == b"data: [DONE]"
 
 
 @pytest.mark.parametrize(("is_streamed", "script"), [(False, [400, BLOCK]), (True, [400, BLOCK]), (True, [BLOCK])])

@@ -1,7 +1,9 @@
+import asyncio
 import datetime
 import ipaddress
 import socket
 import ssl
+from pathlib import Path
 
 import aiohttp
 import pytest
@@ -85,8 +87,7 @@ async def test_request_is_forwarded_at_most_once(registry, packed_model, gateway
         await client.post_json(PATH, BODY)
 
 
-@pytest.fixture
-def certificate_file(tmp_path):
+def create_certificate_pem():
     key = ec.generate_private_key(ec.SECP256R1())
     name = x509.Name.from_rfc4514_string("CN=gateway")
     now, day = datetime.datetime.now(datetime.UTC), datetime.timedelta(days=1)
@@ -97,8 +98,13 @@ def certificate_file(tmp_path):
     )
     pem = serialization.Encoding.PEM
     key_pem = key.private_bytes(pem, serialization.PrivateFormat.PKCS8, serialization.NoEncryption())
+    return certificate.public_bytes(pem) + key_pem
+
+
+@pytest.fixture
+def certificate_file(tmp_path):
     path = tmp_path / "api.pem"
-    path.write_bytes(certificate.public_bytes(pem) + key_pem)
+    path.write_bytes(create_certificate_pem())
     return str(path)
 
 
@@ -120,6 +126,18 @@ async def test_https_serves_and_forwards(registry, packed_model, certificate_fil
         async with ApiClient([local.url], API_KEYS["alice"]) as untrusting_client:
             with pytest.raises(UnavailableError, match="CERTIFICATE_VERIFY_FAILED"):
                 await untrusting_client.get_json("/healthz")
+
+
+async def test_renewed_certificate_is_served_without_a_restart(registry, packed_model, certificate_file):
+    async def install_certificate(content):
+        Path(certificate_file).write_bytes(content)
+        await gateway.api.refresh()
+        return await asyncio.to_thread(ssl.get_server_certificate, ("127.0.0.1", gateway.node.config.api_port))
+
+    async with start_gateway(registry, packed_model, api_certificate_file=certificate_file) as gateway:
+        original, renewed = Path(certificate_file).read_bytes(), create_certificate_pem()
+        assert await install_certificate(renewed[:-100]) in original.decode()
+        assert await install_certificate(renewed) in renewed.decode()
 
 
 async def test_missing_certificate_is_named(registry, packed_model, tmp_path):

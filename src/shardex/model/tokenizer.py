@@ -1,6 +1,7 @@
 """Conversion between text and token IDs, as transformers does it."""
 
 from collections.abc import Mapping, Sequence
+from typing import NoReturn
 
 import msgspec
 from msgspec import Struct
@@ -53,6 +54,13 @@ def _load_chat_template(files: Mapping[str, bytes]) -> ChatTemplate | None:
     return ChatTemplate(source, special_tokens)
 
 
+def _raise_tokenizer_error(error: BaseException, description: str) -> NoReturn:
+    """A publisher's files can make the library raise any type, including a Rust panic, which is not an Exception."""
+    if isinstance(error, KeyboardInterrupt | SystemExit):
+        raise error
+    raise InvalidInputError(f"the model's tokenizer {description}: {str(error)[:500]}") from error
+
+
 class ModelTokenizer:
     """A model's tokenizer and chat template. The encode methods block, release the GIL and are thread-safe."""
 
@@ -67,8 +75,8 @@ class ModelTokenizer:
                 Tokenizer.from_buffer(files["tokenizer.json"]) if self._has_vocabulary else Tokenizer(models.BPE())
             )
             self._chat_template = _load_chat_template(files)
-        except (ValueError, msgspec.DecodeError) as error:
-            raise InvalidInputError(f"the model's tokenizer files are malformed: {error}") from error
+        except BaseException as error:
+            _raise_tokenizer_error(error, "files are malformed")
         self._tokenizer.no_truncation()
         self._tokenizer.no_padding()
 
@@ -78,7 +86,12 @@ class ModelTokenizer:
 
     def encode_text(self, text: str, add_special_tokens: bool = True) -> list[int]:
         self.require_vocabulary()
-        token_ids: list[int] = self._tokenizer.encode_batch_fast([text], add_special_tokens=add_special_tokens)[0].ids
+        try:
+            token_ids: list[int] = self._tokenizer.encode_batch_fast([text], add_special_tokens=add_special_tokens)[
+                0
+            ].ids
+        except BaseException as error:
+            _raise_tokenizer_error(error, "cannot encode the prompt")
         return token_ids
 
     def encode_chat(self, messages: Sequence[Mapping[str, str]]) -> list[int]:
@@ -89,7 +102,10 @@ class ModelTokenizer:
 
     def decode_tokens(self, token_ids: list[int]) -> str:
         """Return the text of `token_ids`, without special tokens."""
-        text: str = self._tokenizer.decode(token_ids)
+        try:
+            text: str = self._tokenizer.decode(token_ids)
+        except BaseException as error:
+            _raise_tokenizer_error(error, "cannot decode the output")
         return text
 
 

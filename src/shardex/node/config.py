@@ -56,6 +56,7 @@ class NodeConfig(Struct, frozen=True, kw_only=True, omit_defaults=True):
     api_host: str = "127.0.0.1"
     api_port: Port = 8400
     api_max_open_requests_per_account: PositiveInt = 2048
+    api_max_keyless_connections_per_address: PositiveInt = 256
     api_certificate_file: str = ""  # A certificate chain and its private key in PEM; enables HTTPS.
     api_url: str = ""  # The URL that clients and other gateways use; see `get_api_url`.
     # Relaying every edge hides members' addresses from one another, but costs the gateway every activation.

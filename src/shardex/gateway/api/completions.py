@@ -1,7 +1,7 @@
 """POST /v1/completions and POST /v1/chat/completions."""
 
-import asyncio
 import dataclasses
+import functools
 from collections.abc import Callable
 
 from aiohttp import web
@@ -9,14 +9,14 @@ from aiohttp import web
 from shardex.clock import get_monotonic_s
 from shardex.errors import OverloadedError, VerificationError
 from shardex.gateway.api.access import FairShare, read_body
-from shardex.gateway.api.errors import encode_error
 from shardex.gateway.api.forwarding import Forwarder
 from shardex.gateway.api.metrics import ApiMetrics
 from shardex.gateway.api.model_routes import resolve_model
 from shardex.gateway.api.output import OutputBuffer
 from shardex.gateway.api.parameters import ChatParameters, CompletionParameters, Parameters, parse_body
 from shardex.gateway.api.prompts import PromptEncoder, check_token_ids, resolve_max_tokens
-from shardex.gateway.api.responses import STREAM_HEADERS, EventStreamResponse, frame_event
+from shardex.gateway.api.responses import STREAM_HEADERS
+from shardex.gateway.api.streaming import stream_tokens
 from shardex.gateway.api.tokenizer_cache import TokenizerCache
 from shardex.gateway.engine import Engine
 from shardex.gateway.request import GenerationRequest
@@ -77,11 +77,12 @@ class CompletionRoutes:
         generation_request = await self._create_generation_request(parameters, caller, manifest, tokenizer)
         completion = _Completion(parameters, generation_request, tokenizer, received_at_s)
         if parameters.stream and not generation_request.is_fully_verified:
-            return await self._stream_tokens(request, completion)
-        output = await self._generate_buffered(completion)
+            output = completion.create_output()
+            return await stream_tokens(request, output, functools.partial(self._generate_output, completion, output))
+        body = await self._generate_buffered(completion)
         if parameters.stream:
-            return web.Response(body=output, headers=STREAM_HEADERS)
-        return web.Response(body=output, content_type="application/json")
+            return web.Response(body=body, headers=STREAM_HEADERS)
+        return web.Response(body=body, content_type="application/json")
 
     async def _create_generation_request(
         self,
@@ -119,34 +120,6 @@ class CompletionRoutes:
                 )
         return await self._generate_output(completion, completion.create_output())
 
-    async def _stream_tokens(self, request: web.Request, completion: _Completion) -> web.StreamResponse:
-        """Send the status line only with the first token, so that an earlier failure is an HTTP error."""
-        output = completion.create_output()
-        has_changed = asyncio.Event()
-        task = asyncio.create_task(self._generate_output(completion, output, has_changed.set))
-        task.add_done_callback(lambda _: has_changed.set())
-        response = EventStreamResponse()
-        try:
-            await has_changed.wait()
-            if not output.token_ids:
-                task.result()
-            await response.prepare(request)
-            while not task.done():
-                has_changed.clear()
-                await response.write(output.take_events())
-                await has_changed.wait()
-            error = task.exception()
-            await response.write_eof(
-                output.take_events() + frame_event(encode_error(error))
-                if isinstance(error, Exception)
-                else task.result()
-            )
-        except ConnectionError:
-            pass  # The client has disconnected.
-        finally:
-            task.cancel()
-        return response
-
     async def _generate_output(
         self, completion: _Completion, output: OutputBuffer, on_output: Callable[[], None] = lambda: None
     ) -> bytes:
@@ -156,8 +129,10 @@ class CompletionRoutes:
         def add_token(token_id: int) -> bool:
             if not output.token_ids:
                 self._metrics.record_first_token(get_monotonic_s() - completion.received_at_s)
-            on_output()
-            return output.add_token(token_id)
+            is_continued = output.add_token(token_id)
+            if output.error is None:
+                on_output()
+            return is_continued
 
         is_refused = False
         self._fair_share.acquire(request.manifest.manifest_id, request.account_id)

@@ -55,6 +55,8 @@ def encode_error(error: Exception) -> bytes:
     if kind is _INTERNAL_ERROR:
         logger.error("request failed", exc_info=error)
         message = "internal error; see the gateway's log"
+    # The frames refer back to the error, so the whole request would otherwise wait for a garbage collection.
+    error.__traceback__ = error.__context__ = None
     return msgspec.json.encode({"error": {"message": message, "type": kind.type, "param": None, "code": kind.code}})
 
 

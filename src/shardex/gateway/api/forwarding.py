@@ -25,14 +25,11 @@ READ_TIMEOUT_S = 300.0
 
 
 class Forwarder:
-    def __init__(self, node: Node, coverage: Coverage) -> None:
+    def __init__(self, node: Node, coverage: Coverage, tls_context: ssl.SSLContext) -> None:
         self.forwarded_count = 0
         self._node = node
         self._coverage = coverage
         self._healths: dict[str, TargetHealth] = {}  # By URL.
-        tls_context = ssl.create_default_context()
-        if node.config.api_certificate_file:  # Lets gateways share a self-signed certificate or a private authority.
-            tls_context.load_verify_locations(node.config.api_certificate_file)
         self._session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(limit=0, ssl=tls_context),
             cookie_jar=aiohttp.DummyCookieJar(),

@@ -1,7 +1,6 @@
 """The HTTP server and its routing table."""
 
 import contextlib
-import ssl
 from collections.abc import AsyncIterator, Awaitable, Callable
 from importlib import resources
 from typing import NoReturn, cast
@@ -11,9 +10,11 @@ from aiohttp.typedefs import Handler
 from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 
 from shardex.accounting.reader import LedgerReader
-from shardex.errors import InvalidInputError, NotFoundError, UnavailableError
+from shardex.errors import NotFoundError, UnauthorizedError, UnavailableError
 from shardex.gateway.api.access import AccountLimiter, authenticate_request
+from shardex.gateway.api.certificate import ApiCertificate
 from shardex.gateway.api.completions import CompletionRoutes
+from shardex.gateway.api.connections import ConnectionLimiter, LimitedListener
 from shardex.gateway.api.coverage import Coverage
 from shardex.gateway.api.errors import create_error_response
 from shardex.gateway.api.forwarding import Forwarder
@@ -25,16 +26,15 @@ from shardex.gateway.api.responses import create_json_response
 from shardex.gateway.api.status_route import StatusRoute
 from shardex.gateway.api.tokenizer_cache import TokenizerCache
 from shardex.gateway.engine import Engine
-from shardex.node.config import NodeConfig
 from shardex.node.runtime import Node
 from shardex.registry.records import ApiKeyRecord
 from shardex.tasks import run_periodically
-from shardex.transport.listener import Listener
 
 REFRESH_INTERVAL_S = 0.5
 REFRESHES_PER_HISTORY_POINT = 4
 KEEPALIVE_TIMEOUT_S = 120.0
 DRAIN_TIMEOUT_S = 5.0
+MAX_HEADER_COUNT = 64
 
 _STATIC_FILES = {
     "/": ("index.html", "text/html"),
@@ -55,12 +55,14 @@ _KeyedHandler = Callable[[web.Request, ApiKeyRecord], Awaitable[web.StreamRespon
 
 class Api:
     def __init__(self, node: Node, engine: Engine, ledger_reader: LedgerReader) -> None:
+        self.certificate = ApiCertificate(node.config.api_certificate_file)
+        self.connections = connections = ConnectionLimiter(node.config)
         self._node = node
         self._metrics = metrics = ApiMetrics()
         self._limiter = AccountLimiter(node.config.api_max_open_requests_per_account)
         self._tokenizers = tokenizers = TokenizerCache(node)
         self._coverage = Coverage(node.registry)
-        self._forwarder = forwarder = Forwarder(node, self._coverage)
+        self._forwarder = forwarder = Forwarder(node, self._coverage, self.certificate.client_context)
         self._completions = CompletionRoutes(node, engine, tokenizers, forwarder, metrics)
         self._models = ModelRoutes(node, engine, tokenizers, self._coverage, forwarder)
         self._ledger = LedgerRoutes(node.registry, ledger_reader, node.node_id)
@@ -68,6 +70,7 @@ class Api:
         self._refresh_count = 0
         node.metrics.add("api_open_requests", "Open authenticated requests.", lambda: self._limiter.open_count)
         node.metrics.add("api_forwarded_total", "Requests forwarded to other cells.", lambda: forwarder.forwarded_count)
+        node.metrics.add("api_evicted_connections_total", "Closed by a limit.", lambda: connections.evicted_count)
         metrics.registry.register(node.metrics)
 
     def create_application(self) -> web.Application:
@@ -92,18 +95,27 @@ class Api:
         public_routes: list[tuple[str, str, Handler]] = [
             ("GET", "/v1/status", self._status.get_status),
             ("GET", "/metrics", self._get_metrics),
-            ("GET", "/healthz", self._get_health),
             *(("GET", path, _create_static_handler(*file)) for path, file in _STATIC_FILES.items()),
             ("*", "/{path:.*}", _refuse_unknown_route),
         ]
         application = web.Application(client_max_size=MAX_BODY_SIZE_BYTES)
-        routes = [(method, path, self._require_key(handler)) for method, path, handler in keyed_routes] + public_routes
+        routes = [
+            (
+                "GET",
+                "/healthz",
+                self._get_health,
+            ),  # Never delayed: a late answer would take the gateway out of service.
+            *((method, path, self._require_key(handler)) for method, path, handler in keyed_routes),
+            *((method, path, self._pace_requests(handler)) for method, path, handler in public_routes),
+        ]
         application.add_routes(
             web.route(method, path, self._report_errors(handler)) for method, path, handler in routes
         )
         return application
 
     async def refresh(self) -> None:
+        self.connections.evict_excess()
+        self.certificate.refresh()
         self._coverage.refresh()
         self._tokenizers.retain_models(self._node.registry.list_current_manifests())
         self._refresh_count += 1
@@ -117,15 +129,35 @@ class Api:
 
     def _require_key(self, handler: _KeyedHandler) -> Handler:
         async def handle_request(request: web.Request) -> web.StreamResponse:
-            caller = authenticate_request(self._node.registry, request)
-            self._limiter.acquire(caller.account_id)
             try:
-                if request.method == "POST":
-                    return await handler(request, caller)
-                async with self._limiter.query_semaphores[caller.account_id]:
-                    return await handler(request, caller)
+                caller = authenticate_request(self._node.registry, request)
+            except UnauthorizedError:
+                await self.connections.pace_request(request)
+                raise
+            connection = self.connections.begin_request(request)
+            try:
+                return await self._serve_account(handler, request, caller)
             finally:
-                self._limiter.release(caller.account_id)
+                self.connections.end_request(connection, caller.account_id)
+
+        return handle_request
+
+    async def _serve_account(
+        self, handler: _KeyedHandler, request: web.Request, caller: ApiKeyRecord
+    ) -> web.StreamResponse:
+        self._limiter.acquire(caller.account_id)
+        try:
+            if request.method == "POST":
+                return await handler(request, caller)
+            async with self._limiter.query_semaphores[caller.account_id]:
+                return await handler(request, caller)
+        finally:
+            self._limiter.release(caller.account_id)
+
+    def _pace_requests(self, handler: Handler) -> Handler:
+        async def handle_request(request: web.Request) -> web.StreamResponse:
+            await self.connections.pace_request(request)
+            return await handler(request)
 
         return handle_request
 
@@ -160,30 +192,17 @@ def _create_static_handler(file_name: str, content_type: str) -> Handler:
     return get_file
 
 
-def _create_tls_context(config: NodeConfig) -> ssl.SSLContext | None:
-    if not config.api_certificate_file:
-        return None
-    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
-    try:
-        context.load_cert_chain(config.api_certificate_file)
-    except OSError as error:
-        raise InvalidInputError(
-            f"api_certificate_file={config.api_certificate_file} must hold a certificate chain and its key: {error}"
-        ) from None
-    return context
-
-
 @contextlib.asynccontextmanager
 async def serve_api(node: Node, engine: Engine, ledger_reader: LedgerReader) -> AsyncIterator[Api]:
     """Listen until exit, then give open requests DRAIN_TIMEOUT_S to finish."""
     config = node.config
-    tls_context = _create_tls_context(config)
     api = Api(node, engine, ledger_reader)
     runner = web.AppRunner(
         api.create_application(),
         access_log=None,
         handler_cancellation=True,
         auto_decompress=False,
+        max_headers=MAX_HEADER_COUNT,
         keepalive_timeout=KEEPALIVE_TIMEOUT_S,
         shutdown_timeout=DRAIN_TIMEOUT_S,
     )
@@ -192,7 +211,7 @@ async def serve_api(node: Node, engine: Engine, ledger_reader: LedgerReader) -> 
         await runner.setup()
         resources.push_async_callback(runner.cleanup)
         try:
-            listener = Listener(config.api_host, config.api_port, cast(web.Server, runner.server), tls_context)
+            listener = LimitedListener(config, cast(web.Server, runner.server), api.certificate, api.connections)
         except OSError as error:
             raise UnavailableError(f"cannot listen on api_port={config.api_port}: {error}") from None
         resources.callback(listener.close)

@@ -1,0 +1,46 @@
+"""The API's HTTPS certificate, which is reloaded when its file changes."""
+
+import logging
+import ssl
+from pathlib import Path
+
+from shardex.errors import InvalidInputError
+
+logger = logging.getLogger(__name__)
+
+
+class ApiCertificate:
+    """`server_context` is None without `api_certificate_file`."""
+
+    def __init__(self, file_name: str) -> None:
+        self.server_context: ssl.SSLContext | None = None
+        self.client_context = ssl.create_default_context()  # For forwarding.
+        self._path = Path(file_name) if file_name else None
+        self._content = b""
+        self._last_error = ""
+        self._load_if_changed()
+
+    def refresh(self) -> None:
+        """Use a renewed certificate for new connections. Keep the previous one while the file is invalid."""
+        try:
+            self._load_if_changed()
+            self._last_error = ""
+        except InvalidInputError as error:
+            if str(error) != self._last_error:
+                logger.warning("keeping the previous certificate: %s", error)
+            self._last_error = str(error)
+
+    def _load_if_changed(self) -> None:
+        try:
+            if self._path is None or ((content := self._path.read_bytes()) == self._content and self.server_context):
+                return
+            context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+            context.load_cert_chain(self._path, password="")  # An encrypted key must fail, not prompt.
+            # Lets gateways share a self-signed certificate or a private authority.
+            self.client_context.load_verify_locations(self._path)
+        except OSError as error:
+            raise InvalidInputError(
+                f"api_certificate_file={self._path} must hold a certificate chain and its key: {error}"
+            ) from None
+        self.server_context, self._content = context, content
+        logger.info("loaded api_certificate_file=%s", self._path)
