@@ -108,13 +108,19 @@ def main():
     parser.add_argument("phases", nargs="+")
     parser.add_argument("--check-fraction", default="1")
     parser.add_argument("--series", action="store_true", help="Print the on-time count of every second.")
+    parser.add_argument(
+        "--client-cores", type=int, default=0, help="Reserve this many cores for the load generator; 0 shares all."
+    )
     separator_index = [*sys.argv, "--"].index("--")
     arguments = parser.parse_args(sys.argv[1:separator_index])
     with tempfile.TemporaryDirectory() as directory:
         cluster_path = Path(directory, "cluster.json")
         command = [*SHARDEX, "up", "--data-dir", directory, *sys.argv[separator_index + 1 :]]
         started_at_s = time.monotonic()
+        cores = sorted(os.sched_getaffinity(0))
+        os.sched_setaffinity(0, cores[arguments.client_cores :])
         with subprocess.Popen(command, stdout=subprocess.DEVNULL) as launcher:
+            os.sched_setaffinity(0, cores[: arguments.client_cores] or cores)
             try:
                 while not cluster_path.exists():
                     if launcher.poll() is not None:
