@@ -1,0 +1,95 @@
+"""Data that version 0.1.0 stored opens whole in this version. create_fixture.py describes the archive."""
+
+import contextlib
+import json
+import tarfile
+from pathlib import Path
+
+import pytest
+
+from shardex.cache.verification import verify_cache
+from shardex.cluster.api_client import ApiClient
+from shardex.cluster.local import LocalClusterOptions, start_local_cluster
+from shardex.node.config import load_config, update_config
+from shardex.node.directory import NodeDirectory
+from shardex.trust.identity import Role
+from tests.support import run_shardex
+
+FIXTURE_PATH = Path(__file__).with_name("release-0.1.0.tar.xz")
+OPTIONS = LocalClusterOptions(Path("co-op"), models=("model",), node_settings={"receipt_retention_days": 1e6})
+# These describe running processes, or placement, and not stored data.
+VOLATILE_FIELDS = {"time_s", "history", "holder_counts"}
+
+
+@pytest.fixture(autouse=True)
+def extract_fixture(tmp_path):
+    with tarfile.open(FIXTURE_PATH) as archive:
+        archive.extractall(tmp_path, filter="data")
+    with contextlib.chdir(tmp_path):
+        yield
+
+
+def normalize_response(value):
+    """Remove what changes with time. Credit settles after 24 h, so pending credit counts as settled."""
+    if isinstance(value, list):
+        return sorted(map(normalize_response, value), key=lambda item: item.get("id", ""))  # Members have no order.
+    if not isinstance(value, dict):
+        return "settled" if value == "pending" else value
+    fields = {name: normalize_response(item) for name, item in value.items() if name not in VOLATILE_FIELDS}
+    if "job_count" in fields and "cell" in fields:  # A member may be placed on another block.
+        del fields["block_index"], fields["model"]
+    if pending_credit := fields.pop("pending_credit", 0):
+        fields |= {name: fields[name] + pending_credit for name in ("settled_credit", "balance") if name in fields}
+    return fields
+
+
+def select_released_fields(actual, released):
+    """Return `actual` without the fields that were added since the release."""
+    if isinstance(actual, dict) and isinstance(released, dict):
+        return {name: select_released_fields(actual[name], released[name]) for name in released if name in actual}
+    if isinstance(actual, list) and isinstance(released, list) and len(actual) == len(released):
+        return list(map(select_released_fields, actual, released))
+    return actual
+
+
+def get_shard_write_times():
+    return {path: path.stat().st_mtime_ns for path in Path("co-op").glob("nodes/*/cache/*")}
+
+
+def test_node_directories_load():
+    directories = sorted(Path("co-op/nodes").iterdir())
+    assert len(directories) == 11
+    for path in directories:
+        assert path.name.startswith(load_config(path).role)
+        assert NodeDirectory(path).read_certificate_expiry_s() > 0
+        assert len(NodeDirectory(path).load_trust().revocations) == 2  # An unreadable file would load as empty.
+    reports = [verify_cache(path) for path in directories if (path / "cache").exists()]
+    assert sum(report.verified_count for report in reports) == len(get_shard_write_times()) > 0
+
+
+def test_evidence_file_proves_the_conviction():
+    assert json.loads(run_shardex("audit", "verify", "evidence.msgpack", "--model", "model", "--json"))["is_mismatch"]
+
+
+@pytest.mark.parametrize("is_restored", [False, pytest.param(True, marks=pytest.mark.slow)])
+async def test_cooperative_resumes_with_the_same_state(is_restored):
+    if is_restored:
+        Path("co-op/store.sqlite").unlink()
+        store_url = f"sqlite://{Path('co-op/store.sqlite').absolute()}"
+        update_config(Path("co-op/nodes/coordinator-0"), Role.COORDINATOR, {"store_url": store_url})
+        run_shardex("store", "restore", "store.backup", "--data-dir", "co-op/nodes/coordinator-0")
+    released_responses, write_times = json.loads(Path("responses.json").read_text()), get_shard_write_times()
+    async with (
+        start_local_cluster(OPTIONS) as cluster,
+        ApiClient(cluster.description.api_urls, cluster.description.api_key) as user,
+        ApiClient(cluster.description.api_urls, cluster.description.admin_key) as admin,
+    ):
+        for path, released in released_responses.items():
+            expected = normalize_response(released)
+            assert select_released_fields(normalize_response(await admin.get_json(path)), expected) == expected, path
+        (conviction,) = released_responses["/v1/status"]["convictions"]
+        assert await cluster.registry.read_evidence(conviction["member_id"]) == Path("evidence.msgpack").read_bytes()
+        completion = await user.post_json("/v1/completions", {"model": "model", "prompt": [3, 4, 5], "max_tokens": 2})
+        assert len((await user.get_json(f"/v1/requests/{completion['id']}"))["jobs"]) == 4
+        assert (await admin.get_json("/v1/ledger"))["is_conserved"]
+    assert write_times.items() <= get_shard_write_times().items(), "a cached shard was fetched again"
