@@ -1,13 +1,15 @@
 """CPU time of a member's arithmetic when many processes share a core, so that every step starts with cold caches.
 
-The processes form a ring of pipes on one core. Each holds its own middle block of a stand-in, and runs the steps
-of `short` requests: a 24-token prefill, then 3 decode steps, each after the admissibility check. `matmul` times
-only the four products with the weights, which is the floor for NumPy.
+The processes form a ring of pipes on one core, and each holds its own middle block of a stand-in. Steps include the
+admissibility check. The batches have the mean sizes of a saturated co-op. `matmul` times only the products with
+the weights, which is the floor for NumPy.
 
     OPENBLAS_NUM_THREADS=1 python -m benchmarks.cold_steps
 """
 
 import argparse
+import functools
+import itertools
 import json
 import multiprocessing
 import os
@@ -15,7 +17,7 @@ import statistics
 import tempfile
 import time
 from collections import defaultdict
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from multiprocessing.connection import Connection
 from pathlib import Path
 
@@ -23,34 +25,59 @@ import numpy as np
 
 from shardex.model.admissibility import is_admissible
 from shardex.model.block import Block, BlockStep
+from shardex.model.job import JobInput, Sampling
 from shardex.model.reference import open_model
 from shardex.model.standin import write_standin
 
-PROMPT_TOKEN_COUNT = 24
-DECODE_STEP_COUNT = 3
+# The (cached positions, new positions) of each step of a batch.
+BATCHES = {
+    "prefill": [(0, 24)],
+    "decode": [(24, 1)],
+    "short_batch": [(24, 1), (0, 24), (25, 1), (26, 1)] * 2,
+    "medium_batch": [(190, 1)] * 4,
+    "decode_16": [(40, 1)] * 16,
+}
+REPLAY_LENGTHS = {"short_replay": 27, "medium_replay": 191}
+Operation = tuple[str, Callable[[], object]]
 
 
-def iterate_operations(block: Block) -> Iterator[tuple[str, Callable[[], object]]]:
-    """Yield the named operations of one request."""
+def create_payload(block: Block, row_count: int) -> bytes:
+    return np.random.default_rng().random((row_count, block.layout.hidden_size), np.float32).tobytes()
+
+
+def create_batch(block: Block, lengths: list[tuple[int, int]]) -> Callable[[], object]:
+    steps = [BlockStep(block.create_cache(sum(pair) + 8), create_payload(block, pair[1])) for pair in lengths]
+    for step, pair in zip(steps, lengths, strict=True):
+        block.run_steps([BlockStep(step.cache, create_payload(block, sum(pair)))])
+
+    def run_batch() -> None:
+        for step, (cached_count, _) in zip(steps, lengths, strict=True):
+            step.cache.token_count = cached_count
+            is_admissible(block.manifest, block.block_index, step.payload)
+        block.run_steps(steps)
+
+    return run_batch
+
+
+def list_operations(block: Block) -> list[Operation]:
+    operations = [(name, create_batch(block, lengths)) for name, lengths in BATCHES.items()]
+    for name, length in REPLAY_LENGTHS.items():
+        job = JobInput(create_payload(block, length), length, Sampling())
+        operations.append((name, functools.partial(block.replay, [job])))
     architecture = block.manifest.architecture
     hidden_size, intermediate_size = architecture.hidden_size, architecture.intermediate_size
-    generator = np.random.default_rng()
     shapes = [(hidden_size, size) for size in (3 * hidden_size, hidden_size, 2 * intermediate_size)]
     shapes = [*shapes, (intermediate_size, hidden_size)] * (architecture.layer_count // 4)
-    matrices = [generator.random(shape, np.float32) for shape in shapes]
-    while True:
-        cache = block.create_cache(PROMPT_TOKEN_COUNT + DECODE_STEP_COUNT)
-        for name, row_count in [("prefill", PROMPT_TOKEN_COUNT)] + [("decode", 1)] * DECODE_STEP_COUNT:
-            step = BlockStep(cache, generator.random((row_count, hidden_size), np.float32).tobytes())
-            yield name, lambda step=step: is_admissible(block.manifest, 1, step.payload) and block.run_steps([step])
-        for name, row_count in [("prefill_matmul", PROMPT_TOKEN_COUNT), ("decode_matmul", 1)]:
-            pairs = [(np.ones((row_count, len(matrix)), np.float32), matrix) for matrix in matrices]
-            yield name, lambda pairs=pairs: [np.dot(rows, matrix) for rows, matrix in pairs]
+    matrices = [np.ones(shape, np.float32) for shape in shapes]
+    for name, row_count in [("prefill_matmul", 24), ("decode_matmul", 1)]:
+        pairs = [(np.ones((row_count, len(matrix)), np.float32), matrix) for matrix in matrices]
+        operations.append((name, lambda pairs=pairs: [np.dot(rows, matrix) for rows, matrix in pairs]))
+    return operations
 
 
 def run_member(directory: Path, inbound: Connection, outbound: Connection, round_count: int, results) -> None:
     manifest, tensors = open_model(directory, 4)
-    operations = iterate_operations(Block(manifest, 1, tensors, drift=1e-6))
+    operations = itertools.cycle(list_operations(Block(manifest, 1, tensors, drift=1e-6)))
     os.sched_setaffinity(0, {min(os.sched_getaffinity(0))})
     durations_us = defaultdict(list)
     for _, (name, operation) in zip(range(round_count), operations, strict=False):
@@ -79,8 +106,7 @@ def main() -> None:
         pipes[-1][1].send_bytes(b"")
         reports = [results.get(timeout=300) for _ in pipes]
     medians = {name: statistics.median(value for report in reports for value in report[name]) for name in reports[0]}
-    medians["job"] = medians["prefill"] + DECODE_STEP_COUNT * medians["decode"]
-    print(json.dumps({f"{name}_us": round(value, 1) for name, value in medians.items()}))
+    print(json.dumps({f"{name}_us": round(value) for name, value in medians.items()}))
 
 
 if __name__ == "__main__":

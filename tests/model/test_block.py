@@ -148,7 +148,7 @@ def test_reference_accepts_only_the_tokens_of_the_same_sampling(directory, block
 )
 def test_admissible_range_of_states(blocks, row_count, value, expected):
     rows = np.ones((row_count, 256), np.float32)
-    rows[-1] = value
+    rows[row_count // 2] = value
     assert is_admissible(blocks[MIDDLE].manifest, MIDDLE, rows.tobytes()) is expected
 
 

@@ -22,7 +22,7 @@ from shardex.errors import ShardexError
 from shardex.node.config import NodeConfig, load_config
 from shardex.node.directory import NodeDirectory, hold_lock
 from shardex.node.logs import configure_logging
-from shardex.node.memory import trim_heap_periodically
+from shardex.node.memory import raise_heap_thresholds, trim_heap_periodically
 from shardex.tasks import run_together
 from shardex.trust.identity import Role
 
@@ -62,6 +62,7 @@ def run_node(
                 node.directory.started_path.touch()
             await run_together(run_role(node), node.wait_for_failure(), trim_heap_periodically())
 
+    raise_heap_thresholds()
     gc.freeze()  # Modules are never garbage, so collections need not scan them.
     if config.role == Role.GATEWAY:
         gc.set_threshold(GATEWAY_GC_THRESHOLD)

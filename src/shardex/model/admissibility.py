@@ -20,12 +20,16 @@ def is_admissible(manifest: Manifest, block_index: int, payload: bytes) -> bool:
     if block_index == 0:
         token_ids: list[int] = np.frombuffer(payload, TOKEN_DTYPE).tolist()
         return max(token_ids) < architecture.vocabulary_size
-    rows = np.ndarray((row_count, hidden_size), VALUE_DTYPE, payload)
-    for square_sum in run_unchecked(np.vecdot, rows, rows).tolist():
-        # A non-finite value makes the RMS infinite or NaN, which fails the comparison.
-        if not contract.min_input_rms <= math.sqrt(square_sum / hidden_size) <= contract.max_input_rms:
-            return False
-    return True
+    values = np.frombuffer(payload, VALUE_DTYPE)
+    if row_count == 1:  # `vdot` costs a third of `vecdot`, and never warns.
+        min_sum = max_sum = float(np.vdot(values, values))
+    else:
+        rows = values.reshape(row_count, hidden_size)
+        sums = run_unchecked(np.vecdot, rows, rows)
+        min_sum, max_sum = sums.item(sums.argmin()), sums.item(sums.argmax())
+    # A non-finite value makes `max_sum` infinite or NaN, which fails the comparison.
+    min_rms, max_rms = math.sqrt(min_sum / hidden_size), math.sqrt(max_sum / hidden_size)
+    return contract.min_input_rms <= min_rms and max_rms <= contract.max_input_rms
 
 
 def is_job_admissible(manifest: Manifest, block_index: int, job: JobInput) -> bool:

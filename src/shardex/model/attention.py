@@ -27,13 +27,13 @@ def attend(queries: Array, keys: Array, values: Array, context: Array, matmul: M
         return
     scores = matmul(queries, keys)
     if query_count > 1:
-        scores[..., -query_count:] += _CAUSAL_MASK[:query_count, :query_count]
+        diagonal_scores = scores[..., -query_count:]
+        diagonal_scores += _CAUSAL_MASK[:query_count, :query_count]
     # Subtracting each row's maximum only prevents overflow and underflow, so it is done when they occur.
     ones = _get_ones(key_count.bit_length())[:key_count]
     weights = np.exp(scores)
     sums = np.matmul(weights, ones)
-    sum_list = sums.ravel().tolist()
-    if min(sum_list) < _MIN_WEIGHT_SUM or max(sum_list) > _MAX_WEIGHT_SUM:
+    if not _MIN_WEIGHT_SUM <= sums.item(sums.argmin()) <= sums.item(sums.argmax()) <= _MAX_WEIGHT_SUM:
         scores -= scores.max(-1, keepdims=True)
         sums = np.matmul(np.exp(scores, weights), ones)
     np.divide(matmul(weights, values), sums, context)

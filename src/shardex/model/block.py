@@ -12,7 +12,8 @@ from shardex.model.head import Head
 from shardex.model.job import JobInput, Sampling
 from shardex.model.job_layout import BlockLayout
 from shardex.model.kv_cache import KvCache
-from shardex.model.stack import LayerStack, Segment
+from shardex.model.layer import Segment
+from shardex.model.stack import LayerStack
 from shardex.model.weights import WeightLoader
 
 __all__ = ["Block", "BlockStep", "KvCache"]
@@ -73,25 +74,24 @@ class Block:
         """Return the output of each whole job, in the layout of its concatenated steps."""
         return [self.encode_output(job, states) for job, states in zip(jobs, self.compute_states(jobs), strict=True)]
 
-    @np.errstate(all="ignore")
     def encode_output(self, job: JobInput, states: Array) -> bytes:
         """Return a job's output, given the states of its output rows."""
         if self._head is None:
             return states.tobytes()
         samples = [(job.sampling, job.prompt_token_count - 1 + row) for row in range(len(states))]
-        return b"".join(self._head.sample_rows(states, samples))
+        return b"".join(run_unchecked(self._head.sample_rows, states, samples))
 
-    @np.errstate(all="ignore")
     def compute_states(
         self, jobs: Sequence[JobInput], dtype: FloatDtype = VALUE_DTYPE, matmul: Matmul = np.matmul
     ) -> list[Array]:
         """Return the states of each job's output rows, computed in `dtype` and with `matmul` for every product."""
         parts: list[list[Array]] = [[] for _ in jobs]
         for job_indices, payloads, segments in self._plan_passes(jobs, dtype):
-            states = self.stack.run(self.embed_input(b"".join(payloads)).astype(dtype, copy=False), segments, matmul)
+            inputs = self.embed_input(b"".join(payloads)).astype(dtype, copy=False)
+            states = run_unchecked(self.stack.run, inputs, segments, matmul)
             for job_index, part in zip(job_indices, _split_rows(states, segments), strict=True):
                 parts[job_index].append(part)
-        return [np.concatenate(job_parts) for job_parts in parts]
+        return [job_parts[0] if len(job_parts) == 1 else np.concatenate(job_parts) for job_parts in parts]
 
     def get_head(self) -> Head:
         if self._head is None:
@@ -121,7 +121,8 @@ class Block:
         if self._head is not None:
             rows = iter(self._head.sample_rows(states, samples))
             return [b"" if step.sampling is None else next(rows) for step in steps]
-        return [states.tobytes()] if len(steps) == 1 else [part.tobytes() for part in _split_rows(states, segments)]
+        output, size_bytes, offset = states.tobytes(), self.layout.output_row_size_bytes, 0
+        return [output[offset : (offset := offset + row_count * size_bytes)] for _, row_count, _ in segments]
 
     def _plan_passes(
         self, jobs: Sequence[JobInput], dtype: FloatDtype

@@ -5,38 +5,39 @@ import numpy as np
 from shardex.manifest.schema import Architecture
 from shardex.model.arrays import Array, FloatDtype
 
-_MIN_ALLOCATED_LENGTH = 64
+_MIN_SPARE_LENGTH = 64
 
 
 class KvCache:
-    """Storage for up to `capacity` positions, allocated on demand."""
+    """Storage for up to `capacity` positions, allocated on demand.
 
-    __slots__ = ("_entries", "_keys", "_values", "capacity", "token_count")
+    Keys are stored with the position last, which BLAS reads 30% faster from memory (journal/model-kernels.md).
+    """
+
+    __slots__ = ("_keys", "_values", "capacity", "token_count")
 
     def __init__(self, architecture: Architecture, layer_count: int, capacity: int, dtype: FloatDtype) -> None:
-        entry_count, head_size = 2 * architecture.kv_head_count, architecture.head_size
-        self._set_entries(np.empty((layer_count, entry_count, min(capacity, _MIN_ALLOCATED_LENGTH), head_size), dtype))
+        length = min(capacity, _MIN_SPARE_LENGTH)
+        self._allocate((layer_count, architecture.kv_head_count, 1), architecture.head_size, length, dtype)
         self.capacity = capacity
-        self.token_count = 0  # Advanced after all the layers have run.
+        self.token_count = 0  # Advanced after all the layers have been extended.
 
-    def extend_layer(self, layer_index: int, entries: Array) -> tuple[Array, Array]:
-        """Store `entries`, of shape (key heads then value heads, position, channel), after `token_count`.
-
-        Return all the keys and all the values, with the axes that `attend` takes.
-        """
-        stop_position = self.token_count + entries.shape[1]
-        if stop_position > self._entries.shape[2]:
-            self._reallocate(min(2 * stop_position, self.capacity))
-        self._entries[layer_index, :, self.token_count : stop_position] = entries
-        return self._keys[layer_index, ..., :stop_position], self._values[layer_index, :, :, :stop_position]
+    def extend_layer(self, layer_index: int, new_keys: Array, new_values: Array) -> tuple[Array, Array]:
+        """Store keys and values after `token_count`, and return all of them. The axes are those of `attend`."""
+        start, stop = self.token_count, self.token_count + new_values.shape[2]
+        if stop > self._values.shape[3]:
+            self._reallocate(min(stop + max(_MIN_SPARE_LENGTH, stop // 4), self.capacity))
+        self._keys[layer_index, ..., start:stop] = new_keys
+        self._values[layer_index, :, :, start:stop] = new_values
+        return self._keys[layer_index, ..., :stop], self._values[layer_index, :, :, :stop]
 
     def _reallocate(self, length: int) -> None:
-        previous = self._entries
-        self._set_entries(np.empty((*previous.shape[:2], length, previous.shape[3]), previous.dtype))
-        self._entries[:, :, : self.token_count] = previous[:, :, : self.token_count]
+        keys, values = self._keys[..., : self.token_count], self._values[..., : self.token_count, :]
+        self._allocate(keys.shape[:3], keys.shape[3], length, keys.dtype)
+        self._keys[..., : self.token_count], self._values[..., : self.token_count, :] = keys, values
 
-    def _set_entries(self, entries: Array) -> None:
-        kv_head_count = entries.shape[1] // 2
-        self._entries = entries
-        self._keys = entries[:, :kv_head_count, None].mT
-        self._values = entries[:, kv_head_count:, None]
+    def _allocate(self, leading_shape: tuple[int, ...], head_size: int, length: int, dtype: FloatDtype) -> None:
+        self._keys, self._values = (
+            np.empty((*leading_shape, head_size, length), dtype),
+            np.empty((*leading_shape, length, head_size), dtype),
+        )

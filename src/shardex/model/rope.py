@@ -53,15 +53,15 @@ class RotationTable:
         self._amplitude = architecture.rope_scaling.attention_factor if architecture.rope_scaling else 1.0
         self._rotations: Array = np.empty(0, get_complex_dtype(dtype))
 
-    def get_rotations(self, start_position: int, position_count: int) -> Array:
-        """Return an array of shape (position, 1, frequency)."""
-        rotations, stop_position = self._rotations, start_position + position_count
+    def get_rotations(self, stop_position: int) -> Array:
+        """Return an array of shape (position, 1, frequency) that covers the positions below `stop_position`."""
+        rotations = self._rotations
         if stop_position > len(rotations):
             # Angles are float64: in float32 their error grows with the position and differs among machines.
             positions = np.arange(max(_MIN_TABLE_LENGTH, 1 << (stop_position - 1).bit_length()))
             angles = positions[:, None, None] * self._frequencies
             rotations = self._rotations = (self._amplitude * np.exp(1j * angles)).astype(rotations.dtype)
-        return rotations[start_position:stop_position]
+        return rotations
 
 
 get_rotation_table = functools.lru_cache(maxsize=64)(RotationTable)

@@ -7,24 +7,20 @@ import numpy as np
 from shardex.manifest.schema import Architecture
 from shardex.model.arrays import REFERENCE_DTYPE, VALUE_DTYPE, Array, FloatDtype, Matmul
 from shardex.model.kv_cache import KvCache
-from shardex.model.layer import Layer, SequenceViews
+from shardex.model.layer import Layer, Segment
+from shardex.model.matrix import select_matmul
 from shardex.model.rope import get_rotation_table
 from shardex.model.weights import WeightLoader
-from shardex.model.workspace import SingleRowWorkspace, Workspace
-
-# Consecutive rows of a batch that continue one sequence: (cache, row_count, output_row_count).
-# Only the last `output_row_count` rows need an output; the others only extend the cache.
-Segment = tuple[KvCache, int, int]
+from shardex.model.workspace import WorkspacePool
 
 
 class LayerStack:
     def __init__(self, architecture: Architecture, layer_indices: range, loader: WeightLoader) -> None:
         self._architecture = architecture
-        self._panel_layout = loader.panel_layout
         *self._inner_layers, self._last_layer = (
-            Layer(architecture, loader, index, index - layer_indices.start) for index in layer_indices
+            Layer(architecture, loader, index, layer_indices) for index in layer_indices
         )
-        self._single_row = SingleRowWorkspace(architecture, loader.panel_layout)
+        self._workspaces = WorkspacePool(architecture, loader.panel_layout)
         self._rotations = get_rotation_table(architecture, VALUE_DTYPE)
         self._reference_rotations = get_rotation_table(architecture, REFERENCE_DTYPE)
 
@@ -33,62 +29,42 @@ class LayerStack:
 
     def run(self, state: Array, segments: Sequence[Segment], matmul: Matmul) -> Array:
         """Extend the caches of `segments` by the rows of `state`, and return the states of their output rows."""
-        workspace = self._get_workspace(len(state), state.dtype)
-        rotations, sequences, output_row_count = self._split_workspace(workspace, segments, state.dtype)
+        workspace = self._workspaces.get_workspace(len(state), state.dtype)
+        if matmul is np.matmul:
+            matmul = select_matmul(len(state))
+        rotations = self._get_rotations(segments, state.dtype)
         for layer in self._inner_layers:
-            layer.compute_context(state, rotations, sequences, workspace, matmul)
+            layer.compute_context(state, rotations, segments, workspace, matmul)
             state = layer.compute_state(state, workspace, matmul)
-        if output_row_count == len(state):
-            self._last_layer.compute_context(state, rotations, sequences, workspace, matmul)
-            state = self._last_layer.compute_state(state, workspace, matmul)
-        else:
-            state = self._run_last_layer_partially(state, rotations, segments, sequences, workspace, matmul)
-        for cache, row_count, _ in segments:
+        self._last_layer.compute_context(state, rotations, segments, workspace, matmul)
+        is_output_partial = False
+        for cache, row_count, output_row_count in segments:
             cache.token_count += row_count
-        return state
+            is_output_partial |= output_row_count < row_count
+        if is_output_partial:
+            return self._compute_output_rows(state, workspace.context, segments, matmul)
+        return self._last_layer.compute_state(state, workspace, matmul)
 
-    def _get_workspace(self, row_count: int, dtype: FloatDtype) -> Workspace:
-        if row_count == 1 and dtype == VALUE_DTYPE:
-            return self._single_row.workspace
-        return Workspace(self._architecture, self._panel_layout, row_count, dtype)
-
-    def _split_workspace(
-        self, workspace: Workspace, segments: Sequence[Segment], dtype: FloatDtype
-    ) -> tuple[Array, list[SequenceViews], int]:
-        """Return the rotations of all rows, each segment's views, and the total number of output rows."""
+    def _get_rotations(self, segments: Sequence[Segment], dtype: FloatDtype) -> Array:
         table = self._rotations if dtype == VALUE_DTYPE else self._reference_rotations
-        entries, queries, context_heads = workspace.cache_entries, workspace.queries, workspace.context_heads
         if len(segments) == 1:
-            cache, row_count, output_row_count = segments[0]
-            rotations = table.get_rotations(cache.token_count, row_count)
-            return rotations, [(cache, entries, queries, context_heads)], output_row_count
-        sequences, stop = [], 0
+            cache, row_count, _ = segments[0]
+            stop_position = cache.token_count + row_count
+            return table.get_rotations(stop_position)[cache.token_count : stop_position]
+        positions: list[int] = []
         for cache, row_count, _ in segments:
-            rows = slice(stop, stop := stop + row_count)
-            sequences.append((cache, entries[:, rows], queries[:, :, rows], context_heads[:, :, rows]))
-        rotations = np.concatenate([table.get_rotations(cache.token_count, count) for cache, count, _ in segments])
-        return rotations, sequences, sum(segment[2] for segment in segments)
+            positions += range(cache.token_count, cache.token_count + row_count)
+        return table.get_rotations(max(positions) + 1).take(positions, 0)
 
-    def _run_last_layer_partially(
-        self,
-        state: Array,
-        rotations: Array,
-        segments: Sequence[Segment],
-        sequences: list[SequenceViews],
-        workspace: Workspace,
-        matmul: Matmul,
-    ) -> Array:
-        """Cache the keys and values of all rows, but compute the rest of the layer only for the output rows."""
+    def _compute_output_rows(self, state: Array, context: Array, segments: Sequence[Segment], matmul: Matmul) -> Array:
+        """Compute the rest of the last layer for the output rows only."""
         output_rows: list[int] = []
-        output_sequences, stop = [], 0
-        for (_, row_count, output_row_count), (cache, entries, queries, heads) in zip(segments, sequences, strict=True):
-            stop += row_count
-            output_rows += range(stop - output_row_count, stop)
-            tail = np.s_[:, :, row_count - output_row_count :]
-            output_sequences.append((cache, entries, queries[tail], heads[tail]))
-        self._last_layer.compute_context(state, rotations, output_sequences, workspace, matmul)
+        stop_row = 0
+        for _, row_count, output_row_count in segments:
+            stop_row += row_count
+            output_rows += range(stop_row - output_row_count, stop_row)
         if not output_rows:
             return state[:0]
-        output_workspace = self._get_workspace(len(output_rows), state.dtype)
-        workspace.context.take(output_rows, 0, output_workspace.context)
-        return self._last_layer.compute_state(state.take(output_rows, 0), output_workspace, matmul)
+        workspace = self._workspaces.get_workspace(len(output_rows), state.dtype)
+        context.take(output_rows, 0, workspace.context)
+        return self._last_layer.compute_state(state.take(output_rows, 0), workspace, matmul)

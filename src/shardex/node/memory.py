@@ -1,10 +1,20 @@
-"""Returns free heap pages to the operating system."""
+"""Controls when free heap pages return to the operating system."""
 
 import asyncio
 import ctypes
 from typing import NoReturn
 
 TRIM_INTERVAL_S = 30.0
+_MMAP_THRESHOLD_BYTES = 8 << 20
+
+
+def raise_heap_thresholds() -> None:
+    """Keep freed buffers on the heap; otherwise each batch faults its temporary arrays in again.
+
+    When a mapped chunk is freed, glibc raises M_MMAP_THRESHOLD to its size and M_TRIM_THRESHOLD to twice that.
+    Unlike `mallopt`, this leaves both free to rise further for a large model. See journal/model-kernels.md.
+    """
+    bytes(_MMAP_THRESHOLD_BYTES)
 
 
 async def trim_heap_periodically() -> NoReturn:
