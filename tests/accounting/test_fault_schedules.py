@@ -258,7 +258,10 @@ def run_scenario(tmp_path, monkeypatch, caplog):
     monkeypatch.setattr(accounts, "SUPERVISION_JOB_COUNT", 30)
 
     def run_seed(seed, fault_names=FAULT_NAMES):
-        run_simulation(lambda each: Scenario(each, fault_names).run_with_monitor(), tmp_path, monkeypatch, seed, 600)
+        timeout_s = 600 * (2 if "pause_one_coordinator" in fault_names else 1)  # That fault lasts twice as long.
+        run_simulation(
+            lambda each: Scenario(each, fault_names).run_with_monitor(), tmp_path, monkeypatch, seed, timeout_s
+        )
 
     return run_seed
 
