@@ -21,6 +21,11 @@ redials after 20 s. In a seventh, on two busy cores, a redial at 25 s got throug
 a false alarm, so we kept the method, and CI proves P3 with a defect that does not depend on it. The real build stopped
 14.9 and 15.6 s after the revocation.
 
+That defect, members that keep revoked blocks, was a weaker proof: every member failed P3, so the test would have passed
+with a partition that did nothing, or an observer that lost the cut-off member. CI now uses a lease of 40 s, in a member
+that dials no coordinator while its renewal is overdue, so no connection can leak. The test also requires that only the
+cut-off member is reported.
+
 ## What the broken builds found in the harness
 
 The first broken build, which skips verification on reads, passed both P1 and P2.

@@ -27,8 +27,30 @@ def download_directly_into_cache():
     mock.patch.object(StoredShard, "_staging_path", StoredShard.cache_path).start()
 
 
-def never_expire_lease():
-    mock.patch("shardex.trust.state.LEASE_DURATION_S", 1e6).start()
+def double_lease_duration():
+    """Only a member that is cut off breaks P3.
+
+    While its renewal is overdue it dials no coordinator, because a new connection may pass the partition's filters.
+    """
+    from shardex.errors import UnavailableError
+    from shardex.transport.endpoint import Endpoint
+    from shardex.trust import state
+    from shardex.trust.identity import Role
+
+    connect, extend_lease, trust_states = Endpoint.connect, state.TrustState.extend_lease, set()
+
+    def record_renewal(trust, requested_at_s):
+        trust_states.add(trust)
+        extend_lease(trust, requested_at_s)
+
+    async def connect_unless_overdue(endpoint, host, port, role=None, node_id=None):
+        if role == Role.COORDINATOR and any(0 < trust.lease_remaining_s < 35 for trust in trust_states):
+            raise UnavailableError("the lease renewal is overdue")
+        return await connect(endpoint, host, port, role, node_id)
+
+    mock.patch.object(state, "LEASE_DURATION_S", 40.0).start()
+    mock.patch.object(state.TrustState, "extend_lease", record_renewal).start()
+    mock.patch.object(Endpoint, "connect", connect_unless_overdue).start()
 
 
 def keep_serving_revoked_blocks():
@@ -106,7 +128,7 @@ DEFECTS_BY_ROLE = {
     "member": [
         skip_verification_on_read,
         download_directly_into_cache,
-        never_expire_lease,
+        double_lease_duration,
         keep_serving_revoked_blocks,
     ],
     "replica": [convict_without_mismatch, never_convict, skip_verification_on_read],
