@@ -17,6 +17,11 @@ _BATCH_SIZE = 64
 _load_reference = functools.lru_cache(maxsize=1)(ReferenceModel)
 
 
+def can_alter_answers(behavior: str | None) -> bool:
+    """A member that tampers with chunks computes honestly, so it does not excuse a wrong answer."""
+    return bool(behavior and behavior.partition("=")[0] != "tamper")
+
+
 def find_wrong_answers(
     target: LoadTarget, model_directories: Sequence[Path], results: Sequence[RequestResult], process_count: int
 ) -> list[RequestResult]:

@@ -11,7 +11,7 @@ import msgspec
 from msgspec import Struct
 
 from shardex.model.job import Sampling
-from shardex.testing.workloads import Arrival, create_prompt
+from shardex.testing.workloads import Arrival, create_request_body
 
 FIRST_TOKEN_DEADLINE_S = 2.0
 TOKEN_DEADLINE_S = 0.2
@@ -161,22 +161,10 @@ class _Exchange:
         return await session.post(f"{api_url}/v1/completions", data=body)
 
     def _encode_body(self) -> bytes:
-        arrival = self._result.arrival
-        model = self._target.models[arrival.model_index]
-        sampling = self._target.get_sampling(arrival)
-        return msgspec.json.encode(
-            {
-                "model": model.name,
-                "prompt": create_prompt(arrival, model.vocabulary_size),
-                "max_tokens": arrival.output_tokens,
-                "temperature": sampling.temperature,
-                "seed": sampling.seed,
-                "verification": self._target.verification,
-                "stream": True,
-                "ignore_eos": True,
-                "return_token_ids": True,
-            }
-        )
+        arrival, target = self._result.arrival, self._target
+        model = target.models[arrival.model_index]
+        body = create_request_body(arrival, model.name, model.vocabulary_size, target.temperature)
+        return msgspec.json.encode(body | {"verification": target.verification})
 
     async def _read_response(self, response: aiohttp.ClientResponse) -> None:
         result = self._result

@@ -8,6 +8,7 @@ import numpy as np
 from msgspec import Struct
 
 from shardex.cluster.description import NodeDescription
+from shardex.testing.answers import can_alter_answers
 from shardex.testing.load_client import RequestResult
 from shardex.testing.load_processes import LoadRun
 
@@ -66,8 +67,7 @@ def summarize_run(
 ) -> LoadReport:
     results = run.results
     completed = [result for result in results if result.outcome == "completed"]
-    # A member that tampers with chunks computes honestly, so it does not excuse a wrong answer.
-    cheater_ids = {node.id for node in nodes if node.behavior and not node.behavior.startswith("tamper")}
+    cheater_ids = {node.id for node in nodes if can_alter_answers(node.behavior)}
     wrong_honest = [result for result in wrong_results if cheater_ids.isdisjoint(result.member_ids)]
     wrong_request_ids = {result.request_id for result in wrong_results}
     series = _summarize_seconds(results, duration_s, wrong_request_ids)

@@ -50,6 +50,22 @@ def create_prompt(arrival: Arrival, vocabulary_size: int) -> list[int]:
     return token_ids
 
 
+def create_request_body(
+    arrival: Arrival, model_name: str, vocabulary_size: int, temperature: float
+) -> dict[str, object]:
+    """Return a body for /v1/completions that yields exactly the arrival's tokens, reproducibly."""
+    return {
+        "model": model_name,
+        "prompt": create_prompt(arrival, vocabulary_size),
+        "max_tokens": arrival.output_tokens,
+        "temperature": temperature,
+        "seed": arrival.seed,
+        "stream": True,
+        "ignore_eos": True,
+        "return_token_ids": True,
+    }
+
+
 def generate_arrivals(
     workload_name: str, rate_per_s: float, duration_s: float, model_count: int, context_length: int, seed: int
 ) -> list[Arrival]:

@@ -8,6 +8,7 @@ from msgspec import Struct
 
 from shardex.model.job import Sampling
 from shardex.model.reference import ReferenceModel
+from shardex.testing.answers import can_alter_answers
 from shardex.testing.faults import history as events
 from shardex.testing.faults.credit_checker import check_credit
 from shardex.testing.faults.history import FaultKind, History, Request
@@ -51,7 +52,7 @@ def check_verified_bytes(history: History) -> Findings:
 
 
 def check_crash_safety(history: History) -> Findings:
-    """P2: a stopped node left no bad shard, and a restarted node has evicted those that rotted."""
+    """P2: a stopped node left no bad shard, and a restarted node has evicted those that were corrupted."""
     corruption_times_s = _get_corruption_times_s(history)
     corrupted_ids = {node_id for node_id, _ in corruption_times_s}
     for scan in history.list_events(events.CacheScan):
@@ -87,7 +88,7 @@ def iterate_uses_after_revocation(history: History) -> Iterator[tuple[float, boo
 
 def check_convictions(history: History) -> Findings:
     """P4: no honest member is convicted, and a member that skips 5% is convicted within 2,000 jobs."""
-    dishonest_ids, skipper_ids = history.list_member_ids(bool), history.list_member_ids(_skips_enough)
+    dishonest_ids, skipper_ids = history.list_member_ids(bool), history.list_member_ids(_has_minimum_skip_share)
     for snapshot in history.list_events(events.LedgerSnapshot)[-1:]:
         for member in snapshot.members:
             if member.id not in dishonest_ids:
@@ -101,7 +102,7 @@ def check_answers(history: History) -> Findings:
     """An honest chain's tokens are the reference model's, with none repeated or missing."""
     models = {model.name: model for model in history.list_events(events.Model)}
     lookups = {lookup.request_id: lookup for lookup in history.list_events(events.RequestLookup)}
-    cheater_ids = history.list_member_ids(lambda behavior: not behavior.startswith("tamper"))
+    cheater_ids = history.list_member_ids(can_alter_answers)
     load_reference = functools.cache(lambda directory: ReferenceModel(Path(directory)))
     for request in history.list_events(Request):
         lookup = lookups.get(request.request_id)
@@ -164,6 +165,6 @@ def _get_revocation_times_s(history: History) -> dict[str, float]:
     return {manifest_id: event.acknowledged_at_s for event in revocations for manifest_id in event.manifest_ids}
 
 
-def _skips_enough(behavior: str) -> bool:
+def _has_minimum_skip_share(behavior: str) -> bool:
     name, _, share = behavior.partition("=")
     return name == "skip" and float(share or MIN_SKIPPED_SHARE) >= MIN_SKIPPED_SHARE

@@ -45,7 +45,7 @@ class Injector:
             fault.api_url = load_config(Path(node.data_dir)).get_api_url()
         self._faulted_ids.add(node.id)
         try:
-            await self._disturb_node(planned, node, fault)
+            await self._inject_fault(planned, node, fault)
             if not await _wait_until(lambda: self._is_serving(node), RECOVERY_TIMEOUT_S):
                 self._record_incident(node, f"did not serve within {RECOVERY_TIMEOUT_S:g} s after {planned.kind}")
         finally:
@@ -64,7 +64,7 @@ class Injector:
         """Return False too if the node cannot answer a linearizable read."""
         return bool(await self._query_store_node(node))
 
-    async def _disturb_node(self, planned: PlannedFault, node: NodeDescription, fault: Fault) -> None:
+    async def _inject_fault(self, planned: PlannedFault, node: NodeDescription, fault: Fault) -> None:
         directory, generator = Path(node.data_dir), random.Random(planned.seed)
         match planned.kind:
             case FaultKind.PAUSE:

@@ -27,62 +27,62 @@ def partition_node(node_pids: list[int], other_pids: list[int], exempt_port: int
     """Block for `duration_s`. Connections with this process, and those on `exempt_port`, stay usable."""
     handled_inodes: set[str] = set()
     filtered_endpoints = set()
-    observer_endpoints = {_get_endpoints(each)[::-1] for each in _borrow_sockets([os.getpid()], set())}
+    observer_endpoints = {_get_endpoints(each)[::-1] for each in _iterate_sockets([os.getpid()], set())}
 
     def filter_new_sockets() -> None:
-        for borrowed in _borrow_sockets(node_pids, handled_inodes):
-            endpoints = _get_endpoints(borrowed)
+        for duplicate in _iterate_sockets(node_pids, handled_inodes):
+            endpoints = _get_endpoints(duplicate)
             if endpoints[0][1] != exempt_port and endpoints not in observer_endpoints:
-                _attach_filter(borrowed)
+                _attach_filter(duplicate)
                 filtered_endpoints.add(endpoints)
 
     try:
         end_s = time.monotonic() + duration_s
         filter_new_sockets()
-        for borrowed in _borrow_sockets(other_pids, set()):
-            if _get_endpoints(borrowed)[::-1] in filtered_endpoints:
-                _attach_filter(borrowed)
+        for duplicate in _iterate_sockets(other_pids, set()):
+            if _get_endpoints(duplicate)[::-1] in filtered_endpoints:
+                _attach_filter(duplicate)
         while time.monotonic() < end_s:
             filter_new_sockets()
             time.sleep(POLL_INTERVAL_S)
     finally:
-        for borrowed in _borrow_sockets(node_pids, set()):
-            _detach_filter(borrowed)
-        for borrowed in _borrow_sockets(other_pids, set()):
-            if _get_endpoints(borrowed)[::-1] in filtered_endpoints:
-                _detach_filter(borrowed)
+        for duplicate in _iterate_sockets(node_pids, set()):
+            _detach_filter(duplicate)
+        for duplicate in _iterate_sockets(other_pids, set()):
+            if _get_endpoints(duplicate)[::-1] in filtered_endpoints:
+                _detach_filter(duplicate)
 
 
-def _attach_filter(borrowed: socket.socket) -> None:
-    borrowed.setsockopt(socket.SOL_SOCKET, _SO_ATTACH_FILTER, struct.pack("HP", 1, ctypes.addressof(_DROP_PROGRAM)))
+def _attach_filter(duplicate: socket.socket) -> None:
+    duplicate.setsockopt(socket.SOL_SOCKET, _SO_ATTACH_FILTER, struct.pack("HP", 1, ctypes.addressof(_DROP_PROGRAM)))
 
 
-def _detach_filter(borrowed: socket.socket) -> None:
+def _detach_filter(duplicate: socket.socket) -> None:
     with contextlib.suppress(FileNotFoundError):  # It has none.
-        borrowed.setsockopt(socket.SOL_SOCKET, _SO_DETACH_FILTER, 0)
+        duplicate.setsockopt(socket.SOL_SOCKET, _SO_DETACH_FILTER, 0)
 
 
-def _get_endpoints(borrowed: socket.socket) -> tuple[Any, ...]:
+def _get_endpoints(duplicate: socket.socket) -> tuple[Any, ...]:
     """Return the local and remote (host, port); the latter is None unless the socket is connected."""
 
     def normalize(address: Any) -> tuple[str, int]:
         return address[0].removeprefix("::ffff:"), address[1]
 
     try:
-        return normalize(borrowed.getsockname()), normalize(borrowed.getpeername())
+        return normalize(duplicate.getsockname()), normalize(duplicate.getpeername())
     except OSError:
-        return normalize(borrowed.getsockname()), None
+        return normalize(duplicate.getsockname()), None
 
 
-def _borrow_sockets(pids: Iterable[int], handled_inodes: set[str]) -> Iterator[socket.socket]:
+def _iterate_sockets(pids: Iterable[int], handled_inodes: set[str]) -> Iterator[socket.socket]:
     """Yield a duplicate of each IP socket of `pids` that is not in `handled_inodes`, and add it to that set."""
     for pid in pids:
         for descriptor, inode in _list_sockets(pid, handled_inodes):
-            if borrowed := _duplicate_socket(pid, descriptor):
-                with borrowed:
+            if duplicate := _duplicate_socket(pid, descriptor):
+                with duplicate:
                     handled_inodes.add(inode)
-                    if borrowed.family in (socket.AF_INET, socket.AF_INET6):
-                        yield borrowed
+                    if duplicate.family in (socket.AF_INET, socket.AF_INET6):
+                        yield duplicate
 
 
 def _list_sockets(pid: int, excluded_inodes: Collection[str]) -> list[tuple[int, str]]:
@@ -101,13 +101,13 @@ def _duplicate_socket(pid: int, descriptor: int) -> socket.socket | None:
         process_descriptor = os.pidfd_open(pid)
     except (ProcessLookupError, FileNotFoundError):  # The latter while it is being reaped.
         return None
-    duplicate = ctypes.CDLL(None, use_errno=True).syscall(_PIDFD_GETFD_SYSCALL, process_descriptor, descriptor, 0)
+    new_descriptor = ctypes.CDLL(None, use_errno=True).syscall(_PIDFD_GETFD_SYSCALL, process_descriptor, descriptor, 0)
     error = OSError(ctypes.get_errno(), "pidfd_getfd")
     os.close(process_descriptor)
-    if duplicate < 0 and isinstance(error, PermissionError):
+    if new_descriptor < 0 and isinstance(error, PermissionError):
         raise UnavailableError(f"a partition needs permission to trace pid={pid}; omit that kind of fault")
     try:
-        return socket.socket(fileno=duplicate) if duplicate >= 0 else None
+        return socket.socket(fileno=new_descriptor) if new_descriptor >= 0 else None
     except OSError:
-        os.close(duplicate)
+        os.close(new_descriptor)
         return None

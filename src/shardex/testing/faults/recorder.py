@@ -18,7 +18,7 @@ from shardex.errors import NotFoundError, ShardexError, UnavailableError
 from shardex.ledger.views import JobView
 from shardex.testing.faults import history
 from shardex.testing.faults.history import Model, RecordEvent, Request
-from shardex.testing.workloads import Arrival, create_prompt, generate_arrivals
+from shardex.testing.workloads import Arrival, create_request_body, generate_arrivals
 
 REQUEST_TIMEOUT_S = 120.0
 QUERY_TIMEOUT_S = 60.0
@@ -146,16 +146,7 @@ class Recorder:
 
     async def _post_request(self, model: Model, request: Request, request_index: int) -> aiohttp.ClientResponse:
         """Like a load balancer, skip a gateway that accepts no connection. Never send a request twice."""
-        body = {
-            "model": model.name,
-            "prompt": create_prompt(request.arrival, model.vocabulary_size),
-            "max_tokens": request.arrival.output_tokens,
-            "temperature": request.temperature,
-            "seed": request.arrival.seed,
-            "stream": True,
-            "ignore_eos": True,
-            "return_token_ids": True,
-        }
+        body = create_request_body(request.arrival, model.name, model.vocabulary_size, request.temperature)
         for offset in range(len(self._api_urls)):
             request.api_url = self._api_urls[(request_index + offset) % len(self._api_urls)]
             with contextlib.suppress(aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError):
@@ -188,9 +179,8 @@ async def _read_response(request: Request, response: aiohttp.ClientResponse) -> 
         if line.startswith(b"data: {") and line.endswith(b"\n"):
             event = msgspec.json.decode(line.removeprefix(b"data: "))
             request.request_id = event.get("id", request.request_id)
-            if token_ids := [
-                token_id for choice in event.get("choices", []) for token_id in choice.get("token_ids") or []
-            ]:
+            choices = event.get("choices", [])
+            if token_ids := [token_id for choice in choices for token_id in choice.get("token_ids") or []]:
                 request.token_ids += token_ids
                 request.last_token_at_s = time.time()
             if "shardex" in event:
