@@ -30,7 +30,7 @@ from shardex.accounting.history import History
 from shardex.accounting.log import HEADS_SELECTOR, decode_heads
 from shardex.accounting.operations import grant_credit
 from shardex.accounting.reader import LedgerReader
-from shardex.accounting.service import run_settler
+from shardex.accounting.service import Settlement
 from shardex.errors import UnavailableError
 from shardex.ledger.receipt import Receipt, SignedReceipt
 from shardex.ledger.records import Disposition, JobRecord, Outcome, RequestRecord, Resolution
@@ -113,7 +113,7 @@ def run_load_process(options, connect_store):
 def run_settler_process(connect_store, directory):
     async def run_settlement():
         store, archive = connect_store(), create_archive_client(directory)
-        await run_settler(store, Table(store, "convictions", str), archive, "settler", math.inf, lambda *_: None)
+        await Settlement(store, Table(store, "convictions", str), archive, "settler", math.inf).run()
 
     uvloop.run(run_settlement())
 

@@ -11,7 +11,7 @@ from shardex.accounting.archive_client import ArchiveClient
 from shardex.accounting.archive_host import ArchiveHost
 from shardex.accounting.history import History
 from shardex.accounting.reader import LedgerReader
-from shardex.accounting.service import run_settler
+from shardex.accounting.service import Settlement
 from shardex.accounting.writer import LedgerWriter
 from shardex.errors import UnavailableError
 from shardex.ledger.records import RequestRecord
@@ -177,13 +177,8 @@ class Coordinator:
     def __init__(self, cooperative, node_id, retention_s):
         self.store = cooperative.create_client()
         convictions, archive = Table(self.store, "convictions", str), cooperative.create_archive_client()
-        self.metrics = {}
-        self.task = asyncio.create_task(
-            run_settler(self.store, convictions, archive, node_id, retention_s, self._add_metric)
-        )
-
-    def _add_metric(self, name, _, get_value):
-        self.metrics[name] = get_value
+        self.settlement = Settlement(self.store, convictions, archive, node_id, retention_s)
+        self.task = asyncio.create_task(self.settlement.run())
 
 
 class Cooperative:

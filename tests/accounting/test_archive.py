@@ -67,13 +67,12 @@ async def test_backlog_of_many_segments_is_archived_in_order(cooperative):
 
 @simulate
 async def test_other_coordinator_archives_only_when_the_leader_falls_behind(cooperative):
-    seal_when_due = archiver.Archiver.seal_when_due
+    is_due = archiver.Archiver.is_due
 
-    async def seal_unless_leader(instance, is_leader, backlog_batch_count):
-        if not is_leader:
-            await seal_when_due(instance, is_leader, backlog_batch_count)
+    def is_due_unless_leader(instance, is_leader, backlog_batch_count):
+        return not is_leader and is_due(instance, is_leader, backlog_batch_count)
 
-    with mock.patch.object(archiver.Archiver, "seal_when_due", seal_unless_leader):
+    with mock.patch.object(archiver.Archiver, "is_due", is_due_unless_leader):
         request_ids = await archive_requests(cooperative)
         cooperative.start_coordinator("follower")
         await asyncio.sleep(11)
@@ -120,16 +119,16 @@ async def test_lost_host_is_replaced_after_the_timeout(cooperative):
 async def test_unreachable_host_is_replaced_at_once_only_below_two_copies(cooperative):
     await archive_requests(cooperative)
     first, second, *others = cooperative.hosts.values()
-    get_degraded_count = cooperative.nodes[0].metrics["degraded_segments"]
+    get_metrics = cooperative.nodes[0].settlement.get_metrics
     first.is_down = True
     await asyncio.sleep(2)
-    assert get_degraded_count() == len(list(first.directory.glob("*"))) > 0
+    assert get_metrics().degraded_segments == len(list(first.directory.glob("*"))) > 0
     second.is_down = True
     await asyncio.sleep(2)
     assert count_copies(others) == {2}
     second.is_down = False
     await asyncio.sleep(HOST_REPLACEMENT_TIMEOUT_S + 20)
-    assert (count_copies([second, *others]), get_degraded_count()) == ({3}, 0)
+    assert (count_copies([second, *others]), get_metrics().degraded_segments) == ({3}, 0)
 
 
 @simulate
@@ -142,7 +141,7 @@ async def test_lost_segment_does_not_block_the_other_refunds(cooperative):
     await asyncio.sleep(20)
     assert await cooperative.get_balance() == 10**6 - 100 + 40
     assert (await cooperative.reader.get_balance("treasury")).refunded_credit == 10
-    assert cooperative.nodes[0].metrics["unreachable_segments"]() == 1
+    assert cooperative.nodes[0].settlement.get_metrics().unreachable_segments == 1
     with pytest.raises(UnavailableError, match="is lost"):
         await cooperative.reader.get_request(lost_id)
 

@@ -19,10 +19,8 @@ from shardex.model.safetensors_format import read_tensors
 from shardex.model.standin import write_standin
 from shardex.node.directory import NodeDirectory
 from shardex.replica.judging import MAX_EVIDENCE_COUNT
-from shardex.swarm.tracker import Tracker
 from shardex.transport.endpoint import Endpoint
 from shardex.trust.identity import Identity, Role
-from shardex.trust.state import TrustState
 from tests.support import run_shardex
 
 BLOCK_INDEX = 1
@@ -50,7 +48,6 @@ class Harness:
     async def call_replica(self, request, role=Role.GATEWAY):
         (replica,) = self.registry.list_services(Role.REPLICA)
         endpoint = Endpoint(self.directories[role].load_credentials())
-        Tracker(endpoint, TrustState())  # The replica announces its files to every coordinator.
         try:
             return await (await endpoint.connect(replica.address.host, replica.address.port)).call(request, 60)
         finally:

@@ -40,14 +40,12 @@ class Archiver:
         self._retention_s = retention_s
         self._backoff_until_s = 0.0
 
-    async def seal_when_due(self, is_leader: bool, backlog_batch_count: int) -> None:
-        """Archive all that can be archived, if this coordinator leads or the leader has fallen behind."""
-        is_due = is_leader or backlog_batch_count > MAX_BACKLOG_BATCH_COUNT
-        if is_due and get_monotonic_s() >= self._backoff_until_s:
-            while await self.seal_segment():
-                pass
+    def is_due(self, is_leader: bool, backlog_batch_count: int) -> bool:
+        """Return whether to archive: this coordinator leads, or the leader has fallen behind."""
+        is_needed = is_leader or backlog_batch_count > MAX_BACKLOG_BATCH_COUNT
+        return is_needed and get_monotonic_s() >= self._backoff_until_s
 
-    async def seal_segment(self) -> bool:
+    async def seal_segments(self) -> bool:
         """Archive the oldest batches that are applied and hold no open check. Return whether more may remain."""
         snapshot = await self._store.read(HEADS_SELECTOR, Selector(layout.SUMMARY_KEY), Selector(layout.ARCHIVE_KEY))
         state = layout.decode_entry(snapshot, layout.ARCHIVE_KEY, layout.ArchiveState)
@@ -101,7 +99,7 @@ class Archiver:
             await self._store.transact({}, {}, keys[start : start + MAX_DELETE_COUNT])
 
     async def _write_segment(self, batches: list[StoredBatch]) -> layout.Segment:
-        name, span, content = await asyncio.to_thread(build_segment, batches)
+        name, span, content = build_segment(batches)  # In a thread, it would only contend for the GIL.
         host_ids = self._archive.list_host_ids()
         reachable_count = sum(map(self._archive.is_reachable, host_ids))
         copy_count = min(max(reachable_count, MIN_COPY_COUNT), TARGET_COPY_COUNT)

@@ -1,8 +1,10 @@
 """The ledger's parts as each role runs them."""
 
-from collections.abc import Callable, Mapping
+from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
+
+from msgspec import Struct
 
 from shardex.accounting.archive_client import ArchiveClient
 from shardex.accounting.archive_host import ArchiveHost
@@ -19,85 +21,76 @@ from shardex.transport.endpoint import Endpoint
 from shardex.transport.messages import NodeAddress
 from shardex.trust.identity import Role
 
-SETTLEMENT_INTERVAL_S = 0.4
+SETTLEMENT_INTERVAL_S = 0.5
 ARCHIVE_INTERVAL_S = 5.0
 EXPIRY_INTERVAL_S = 15.0
 PROBE_INTERVAL_S = 0.5
 
-AddMetric = Callable[[str, str, Callable[[], float]], None]  # Name, description, getter.
 
-
-def serve_archive(endpoint: Endpoint, data_directory: Path) -> ArchiveHost:
-    """Hold archive segments on this node. Every replica calls this; `run_settlement` does for a coordinator."""
-    host = ArchiveHost(data_directory)
-    host.register_handlers(endpoint)
-    return host
+def serve_archive(endpoint: Endpoint, data_directory: Path) -> None:
+    """Hold archive segments on this node, a coordinator or a replica."""
+    ArchiveHost(data_directory).register_handlers(endpoint)
 
 
 def create_reader(store: Store, registry: Registry, endpoint: Endpoint) -> LedgerReader:
-    return LedgerReader(store, registry.convictions, History(store, _create_archive_client(registry, endpoint, {})))
+    return LedgerReader(store, registry.convictions, History(store, create_archive_client(registry, endpoint, {})))
 
 
-async def run_settlement(
-    store: Store,
-    registry: Registry,
-    endpoint: Endpoint,
-    node_id: str,
-    data_directory: Path,
-    retention_s: float,
-    add_metric: AddMetric,
-) -> None:
-    """Settle and archive whenever this coordinator is the leader, and hold archive segments, until cancelled."""
-    archive = _create_archive_client(registry, endpoint, {node_id: serve_archive(endpoint, data_directory)})
-    await run_settler(store, registry.convictions, archive, node_id, retention_s, add_metric)
+class SettlementMetrics(Struct, frozen=True):
+    settlement_leader: bool = False
+    unsettled_batches: int = 0
+    unarchived_batches: int = 0
+    degraded_segments: int = 0
+    unreachable_segments: int = 0
 
 
-async def run_settler(
-    store: Store,
-    convictions: Table[Any],
-    archive: ArchiveClient,
-    node_id: str,
-    retention_s: float,
-    add_metric: AddMetric,
-) -> None:
-    settler = Settler(store, convictions, History(store, archive), node_id)
-    archiver, repairer = Archiver(store, archive, retention_s), Repairer(store, archive)
-    add_metric("settlement_leader", "1 if this coordinator settles and archives.", lambda: settler.is_leader)
-    add_metric(
-        "degraded_segments",
-        "Archive segments with fewer reachable copies than the target; reported by the settlement leader.",
-        lambda: repairer.degraded_segment_count,
-    )
-    add_metric(
-        "unreachable_segments",
-        "Archive segments with no reachable copy; reported by the settlement leader.",
-        lambda: repairer.unreachable_segment_count,
-    )
+class Settlement:
+    """Settles, archives and repairs whenever this coordinator is the leader."""
 
-    async def seal_segments() -> None:
-        await archiver.seal_when_due(settler.is_leader, settler.unarchived_batch_count)
+    def __init__(
+        self, store: Store, convictions: Table[Any], archive: ArchiveClient, node_id: str, retention_s: float
+    ) -> None:
+        self._settler = Settler(store, convictions, History(store, archive), node_id)
+        self._archiver = Archiver(store, archive, retention_s)
+        self._repairer = Repairer(store, archive)
 
-    async def expire_segments() -> None:
-        if settler.is_leader:
-            await archiver.expire_segments()
+    async def run(self) -> None:
+        await run_together(
+            run_periodically(self._settler.settle_when_due, SETTLEMENT_INTERVAL_S, is_aligned=True),
+            run_periodically(self._settler.compute_refunds, SETTLEMENT_INTERVAL_S),
+            run_periodically(self._seal_segments, ARCHIVE_INTERVAL_S),
+            run_periodically(self._expire_segments, EXPIRY_INTERVAL_S),
+            run_periodically(self._probe_hosts, PROBE_INTERVAL_S),
+            run_periodically(self._repairer.repair_when_due, PROBE_INTERVAL_S),
+        )
 
-    async def probe_hosts() -> None:
-        if settler.is_leader:
-            await repairer.probe_hosts()
+    def get_metrics(self) -> SettlementMetrics:
+        return SettlementMetrics(
+            self._settler.is_leader,
+            self._settler.unsettled_batch_count,
+            self._settler.unarchived_batch_count,
+            self._repairer.degraded_segment_count,
+            self._repairer.unreachable_segment_count,
+        )
+
+    async def _seal_segments(self) -> None:
+        if self._archiver.is_due(self._settler.is_leader, self._settler.unarchived_batch_count):
+            # Queries wait for settlement and not for the archive, so settlement goes first.
+            while not self._settler.is_catching_up and await self._archiver.seal_segments():
+                pass
+
+    async def _expire_segments(self) -> None:
+        if self._settler.is_leader:
+            await self._archiver.expire_segments()
+
+    async def _probe_hosts(self) -> None:
+        if self._settler.is_leader:
+            await self._repairer.probe_hosts()
         else:
-            repairer.reset_state()
-
-    await run_together(
-        run_periodically(settler.run_round, SETTLEMENT_INTERVAL_S),
-        run_periodically(settler.compute_refunds, SETTLEMENT_INTERVAL_S),
-        run_periodically(seal_segments, ARCHIVE_INTERVAL_S),
-        run_periodically(expire_segments, EXPIRY_INTERVAL_S),
-        run_periodically(probe_hosts, PROBE_INTERVAL_S),
-        run_periodically(repairer.repair_when_due, PROBE_INTERVAL_S),
-    )
+            self._repairer.reset_state()
 
 
-def _create_archive_client(
+def create_archive_client(
     registry: Registry, endpoint: Endpoint, local_hosts: Mapping[str, ArchiveHost]
 ) -> ArchiveClient:
     def get_addresses() -> dict[str, NodeAddress]:

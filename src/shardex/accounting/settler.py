@@ -20,7 +20,10 @@ TAKEOVER_TIMEOUT_S = 3.0
 BACKLOG_TAKEOVER_TIMEOUT_S = 10.0
 BACKLOG_BATCH_COUNT = 1000
 IDLE_CHECKPOINT_INTERVAL_S = 60.0  # Credit also settles by age.
-MAX_ROUND_SIZE_BYTES = 16 << 20
+MAX_ROUND_SIZE_BYTES = 32 << 20
+# A busy co-op rewrites its whole checkpoint in every round, so a large one is followed by a pause.
+CHECKPOINT_BYTES_PER_S = 500_000
+MAX_PAUSE_S = 1.0
 MAX_LIFT_COUNT = 500  # Per round.
 
 
@@ -32,6 +35,8 @@ class Settler:
 
     def __init__(self, store: Store, convictions: Table[Any], history: History, settler_id: str) -> None:
         self.is_leader = False
+        self.is_catching_up = False  # The latest round ended at MAX_ROUND_SIZE_BYTES.
+        self.unsettled_batch_count = 0
         self.unarchived_batch_count = 0  # Applied to the books, and still in the store.
         self._store = store
         self._convictions = convictions
@@ -40,18 +45,26 @@ class Settler:
         self._books: Books | None = None  # Equal to the checkpoint at `_summary_revision`.
         self._stored_values: dict[str, bytes] = {}
         self._summary_revision = -1
-        self._summary_changed_at_s = self._idle_at_s = 0.0
+        self._summary_changed_at_s = self._idle_at_s = self._paused_until_s = 0.0
         self._voided_ranges: list[VoidedRange] = []
         self._refunds: dict[str, dict[str, int]] = {}  # By member ID, then account ID.
 
-    async def run_round(self) -> None:
+    async def settle_when_due(self) -> None:
         """Apply the new batches, convictions, refunds and operator orders, if this settler leads or should."""
+        try:
+            while (self.is_catching_up or get_monotonic_s() >= self._paused_until_s) and await self._run_round():
+                self.is_catching_up = True
+        finally:
+            self.is_catching_up = False
+
+    async def _run_round(self) -> bool:
+        """Return whether batches remain."""
         lifts = Selector(layout.LIFT_PREFIX, is_prefix=True, limit=MAX_LIFT_COUNT)
         roots = Selector(layout.SUMMARY_KEY), Selector(layout.ARCHIVE_KEY)
         snapshot = await self._store.read(HEADS_SELECTOR, *roots, lifts)
         await self._convictions.refresh()
         if not self._is_round_due(snapshot):
-            return
+            return False
         # A round that fails leaves the books ahead of the checkpoint, so the next one loads them again.
         books, self._books = self._books or await self._load_books(), None
         size_bytes = 0
@@ -70,6 +83,7 @@ class Settler:
             books.refund_voided_credit(member_id, refunds)
         books.settle_members(get_agreed_time_s(snapshot))
         await self._write_checkpoint(books, transaction)
+        return size_bytes >= MAX_ROUND_SIZE_BYTES
 
     async def compute_refunds(self) -> None:
         """Find who paid for the voided jobs of convicted members; the next round refunds them."""
@@ -92,6 +106,7 @@ class Settler:
             self._books, self._summary_revision, self._summary_changed_at_s = None, summary_revision, now_s
         self.is_leader = summary.settler_id in (self._settler_id, "")
         archive = layout.decode_entry(snapshot, layout.ARCHIVE_KEY, layout.ArchiveState)
+        self.unsettled_batch_count = sum(get_last_sequences(snapshot).values()) - sum(summary.sequences.values())
         self.unarchived_batch_count = sum(summary.sequences.values()) - sum(archive.sequences.values())
         has_work = (
             get_last_sequences(snapshot) != summary.sequences
@@ -103,8 +118,9 @@ class Settler:
         if not has_work:
             self._idle_at_s = now_s
             return False
-        batch_count = sum(get_last_sequences(snapshot).values()) - sum(summary.sequences.values())
-        timeout_s = BACKLOG_TAKEOVER_TIMEOUT_S if batch_count > BACKLOG_BATCH_COUNT else TAKEOVER_TIMEOUT_S
+        timeout_s = (
+            BACKLOG_TAKEOVER_TIMEOUT_S if self.unsettled_batch_count > BACKLOG_BATCH_COUNT else TAKEOVER_TIMEOUT_S
+        )
         return self.is_leader or now_s >= max(self._idle_at_s, self._summary_changed_at_s) + timeout_s
 
     async def _load_books(self) -> Books:
@@ -133,6 +149,8 @@ class Settler:
         self.is_leader = True
         self._books, self._stored_values = books, values
         self._summary_revision, self._summary_changed_at_s = revision, get_monotonic_s()
+        pause_s = min(sum(map(len, transaction.puts.values())) / CHECKPOINT_BYTES_PER_S, MAX_PAUSE_S)
+        self._paused_until_s = get_monotonic_s() + pause_s
         self._voided_ranges = [
             VoidedRange(member_id, member.settled_revision + 1, member.voided_revision)
             for member_id, member in books.members.items()

@@ -1,6 +1,6 @@
 """Wires up the coordinator."""
 
-from shardex.accounting.service import create_reader, run_settlement
+from shardex.accounting.service import create_reader, serve_archive
 from shardex.coordinator.accounts import AccountService
 from shardex.coordinator.admission import AdmissionService
 from shardex.coordinator.catalog import CatalogService
@@ -9,6 +9,7 @@ from shardex.coordinator.leases import LeaseService
 from shardex.coordinator.member_rows import MemberRowWriter
 from shardex.coordinator.members import MemberService
 from shardex.coordinator.placement.service import PlacementService
+from shardex.coordinator.settler_process import SettlerProcess
 from shardex.node.directory import load_key
 from shardex.node.runtime import Node
 from shardex.swarm.tracker import Tracker
@@ -38,6 +39,8 @@ async def run_coordinator(node: Node) -> None:
     admission = AdmissionService(registry, writer, replicas)
     MemberService(endpoint, registry, writer, admission)
     placement = PlacementService(node, leases)
+    serve_archive(endpoint, node.data_directory)
+    settler = SettlerProcess(node.config, node.data_directory, node.node_id, node.metrics)
 
     add_metric = node.metrics.add
     add_metric("leases_granted_total", "Trust leases granted.", lambda: leases.granted_count)
@@ -51,13 +54,12 @@ async def run_coordinator(node: Node) -> None:
         "Blocks of a cell that have no online holder; reported by the placement leader.",
         lambda: planner.uncovered_slot_count if (planner := placement.planner) else 0,
     )
-    retention_s = node.config.receipt_retention_days * 24 * 3600
     try:
         await run_together(
             leases.run(list(node.trust.revocations.values())),
             writer.run(),
             placement.run(),
-            run_settlement(node.store, registry, endpoint, node.node_id, node.data_directory, retention_s, add_metric),
+            settler.run(),
         )
     finally:
         replicas.close()

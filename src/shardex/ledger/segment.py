@@ -134,7 +134,7 @@ def search_segment(name: str, file: BinaryIO, query: RequestQuery) -> list[Logge
 
 def verify_segment(name: str, content: bytes) -> None:
     file = io.BytesIO(content)
-    header = _read_header(name, file, _Header)
+    header = _read_header(name, file, _HeaderPrefix)
     header_end = file.tell()
     for entry in header.batches:
         _read_batch(name, file, header_end, entry)

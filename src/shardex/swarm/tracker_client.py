@@ -50,7 +50,8 @@ class TrackerClient:
         return await random.choice(self._connections).call(request, TRACKER_TIMEOUT_S)
 
     def _add_connection(self, connection: Connection) -> None:
-        if connection.peer_role == Role.COORDINATOR:
+        # A coordinator that dials may be its settler process, which has no tracker.
+        if connection.peer_role == Role.COORDINATOR and not connection.is_server:
             self._connections.append(connection)
             connection.on_close(self._connections.remove)
             self._announce_all_files(connection)

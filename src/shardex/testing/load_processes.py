@@ -70,7 +70,7 @@ def _read_cpu_times(nodes: Sequence[NodeDescription]) -> dict[int, float]:
     for node in nodes:
         with contextlib.suppress(psutil.NoSuchProcess):
             process = psutil.Process(node.pid)
-            children = process.children() if node.role == "store" else []  # A store node runs etcd as its child.
+            children = process.children() if node.role in ("store", "coordinator") else []  # etcd; the settler.
             cpu_times_s[node.pid] = sum(sum(each.cpu_times()[:2]) for each in (process, *children))
     return cpu_times_s
 

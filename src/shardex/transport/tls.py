@@ -62,8 +62,8 @@ class TlsStream(asyncio.Protocol):
         self.close_reason = "closed by the peer"
         self._loop = asyncio.get_running_loop()
         self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
-        is_server = context.protocol == ssl.PROTOCOL_TLS_SERVER
-        self._tls = context.wrap_bio(self._incoming, self._outgoing, server_side=is_server)
+        self.is_server = context.protocol == ssl.PROTOCOL_TLS_SERVER  # The peer dialled this node.
+        self._tls = context.wrap_bio(self._incoming, self._outgoing, server_side=self.is_server)
         self._handshake_timer: asyncio.TimerHandle | None = None
 
     def close(self, reason: str = "closed locally") -> None:

@@ -154,10 +154,10 @@ def _find_process(node: NodeDescription) -> psutil.Process | None:
 
 
 def _list_processes(node: NodeDescription) -> list[psutil.Process]:
-    """Return the node's process and, for a store node, its etcd."""
+    """Return the node's process, and a store node's etcd or a coordinator's settler."""
     with contextlib.suppress(psutil.NoSuchProcess):
         if process := _find_process(node):
-            return [process, *(process.children() if node.role == Role.STORE else [])]
+            return [process, *(process.children() if node.role in (Role.STORE, Role.COORDINATOR) else [])]
     return []
 
 
