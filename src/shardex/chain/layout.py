@@ -1,7 +1,7 @@
 """Sizes and costs of the tensors on a chain's edges. Edge `i` is the input of block `i`."""
 
 from shardex.manifest.schema import Manifest
-from shardex.model.job import TOKEN_SIZE_BYTES, VALUE_SIZE_BYTES
+from shardex.model.job import VALUE_SIZE_BYTES, list_row_sizes_bytes
 
 BlockKey = tuple[str, int]  # Manifest ID and block index.
 
@@ -14,11 +14,7 @@ class ChainLayout:
         architecture = manifest.architecture
         self.block_count = len(manifest.blocks)
         hidden_size_bytes = architecture.hidden_size * VALUE_SIZE_BYTES
-        self.row_sizes_bytes = [
-            TOKEN_SIZE_BYTES,
-            *[hidden_size_bytes] * (self.block_count - 1),
-            hidden_size_bytes + TOKEN_SIZE_BYTES,
-        ]
+        self.row_sizes_bytes = list_row_sizes_bytes(manifest)
         self.prefill_step_token_count = max(
             1, min(MAX_PREFILL_STEP_TOKEN_COUNT, _MAX_STEP_SIZE_BYTES // hidden_size_bytes)
         )

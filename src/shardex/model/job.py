@@ -7,6 +7,8 @@ the last block has one row per sampled position: the hidden state before the fin
 
 from msgspec import Struct
 
+from shardex.manifest.schema import Manifest
+
 TOKEN_SIZE_BYTES = 4
 VALUE_SIZE_BYTES = 4
 
@@ -25,3 +27,9 @@ class JobInput(Struct, frozen=True, array_like=True, gc=False):
     payload: bytes  # The inputs of all positions.
     prompt_token_count: int
     sampling: Sampling
+
+
+def list_row_sizes_bytes(manifest: Manifest) -> list[int]:
+    """Return the size of one row of each block's input, followed by that of the last block's output."""
+    state_size_bytes = manifest.architecture.hidden_size * VALUE_SIZE_BYTES
+    return [TOKEN_SIZE_BYTES, *[state_size_bytes] * (len(manifest.blocks) - 1), state_size_bytes + TOKEN_SIZE_BYTES]

@@ -4,7 +4,7 @@ import numpy as np
 
 from shardex.manifest.schema import Manifest
 from shardex.model.arrays import TOKEN_DTYPE, VALUE_DTYPE, Array
-from shardex.model.job import TOKEN_SIZE_BYTES, VALUE_SIZE_BYTES, JobInput
+from shardex.model.job import JobInput, list_row_sizes_bytes
 
 
 class BlockLayout:
@@ -14,9 +14,8 @@ class BlockLayout:
         self.hidden_size = manifest.architecture.hidden_size
         self.is_first = block_index == 0
         self.is_last = block_index == len(manifest.blocks) - 1
-        state_size_bytes = self.hidden_size * VALUE_SIZE_BYTES
-        self.input_row_size_bytes = TOKEN_SIZE_BYTES if self.is_first else state_size_bytes
-        self.output_row_size_bytes = state_size_bytes + (TOKEN_SIZE_BYTES if self.is_last else 0)
+        row_sizes_bytes = list_row_sizes_bytes(manifest)
+        self.input_row_size_bytes, self.output_row_size_bytes = row_sizes_bytes[block_index : block_index + 2]
 
     def count_positions(self, payload: bytes) -> int:
         return len(payload) // self.input_row_size_bytes
