@@ -17,6 +17,7 @@ from shardex.store.etcd import open_channel
 from shardex.store.server.config import StoreNodeAddress
 from shardex.store.server.process import find_etcd
 from shardex.store.server.provisioning import create_store_cluster
+from tests.support import COMMAND
 
 START_TIMEOUT_S = 90
 
@@ -63,7 +64,8 @@ class EtcdCluster:
 
     def start_nodes(self, *indexes, arguments=()):
         for index in indexes:
-            command = [*self.cluster.get_command(index, self.get_data_directory(index)), *arguments]
+            command = [*COMMAND, "store", "run", "--config-dir", self.cluster.config_directories[index]]
+            command += ["--data-dir", self.get_data_directory(index), *arguments]
             with open(self.directory / f"node-{index}.log", "w") as log_file:
                 self.processes[index] = subprocess.Popen(command, stdout=log_file, stderr=log_file)
 

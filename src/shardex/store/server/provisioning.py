@@ -2,7 +2,6 @@
 
 import datetime
 import ipaddress
-import sys
 from collections.abc import Sequence
 from pathlib import Path
 from typing import NamedTuple
@@ -27,11 +26,6 @@ class StoreCluster(NamedTuple):
     url: str
     credentials: StoreCredentials
     config_directories: list[Path]
-
-    def get_command(self, index: int, data_directory: Path) -> list[str]:
-        """Return the command that runs store node `index`."""
-        arguments = ["--config-dir", str(self.config_directories[index]), "--data-dir", str(data_directory)]
-        return [sys.executable, "-m", "shardex", "store", "run", *arguments]
 
 
 def create_store_cluster(directory: Path, addresses: Sequence[StoreNodeAddress]) -> StoreCluster:
