@@ -26,7 +26,7 @@ async def wait_until(condition, timeout_s=90):
 
 def run_shardex(*arguments, expected_status=0):
     """Run a command, and return its standard output or, if it is expected to fail, its standard error."""
-    result = subprocess.run([*COMMAND, *map(str, arguments)], capture_output=True, text=True, check=False)
+    result = subprocess.run([*COMMAND, *map(str, arguments)], input="", capture_output=True, text=True, check=False)
     assert result.returncode == expected_status, f"arguments={arguments}:\n{result.stdout}\n{result.stderr}"
     assert "Traceback" not in result.stderr, result.stderr
     return result.stderr if expected_status else result.stdout

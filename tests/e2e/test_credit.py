@@ -47,7 +47,6 @@ async def test_grant_is_spent_exactly_across_gateways(start_cluster):
         assert json.loads(output)["balance"] == 10 * REQUEST_CREDIT
     error = await run_command(cluster, "grant", "alice", 1, "--grant-id", "first", expected_status=1)
     assert "grant_id=first was already used" in error
-    assert "'alcie' has no API key" in await run_command(cluster, "grant", "alcie", 1, expected_status=1)
     results = await asyncio.gather(*(send_request(api_url, api_key) for api_url in 10 * api_urls))
     assert [result for result in results if isinstance(result, int)] == [402] * 10
     report = json.loads(await run_command(cluster, "check-ledger", "--json"))

@@ -2,6 +2,7 @@
 
 import datetime
 import secrets
+import sys
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Annotated, Any
@@ -12,7 +13,7 @@ import typer
 from shardex.cli.options import ClusterOption, JsonOption, print_json, run_async
 from shardex.cluster.api_client import ApiClient, ApiError
 from shardex.cluster.description import read_cluster_file
-from shardex.errors import InvalidInputError, NotFoundError, UnavailableError, VerificationError
+from shardex.errors import InvalidInputError, UnavailableError, VerificationError
 
 MemberArgument = Annotated[str, typer.Argument(metavar="MEMBER_ID")]
 
@@ -22,23 +23,19 @@ def grant_credit(
     credit: Annotated[int, typer.Argument(metavar="CREDIT", min=1)],
     cluster_path: ClusterOption,
     grant_id: Annotated[str | None, typer.Option(help="A repeated grant with the same ID has no effect.")] = None,
-    force: Annotated[bool, typer.Option("--force", help="Grant to an account that has no API key yet.")] = False,
     is_json: JsonOption = False,
 ) -> None:
-    """Transfer credit from the treasury to an account. A grant cannot be undone."""
+    """Transfer credit from the treasury to an account. It cannot be undone, so a terminal confirms an unknown one."""
     body = {"account_id": account_id, "credit": credit, "grant_id": grant_id or secrets.token_hex(8)}
-    if not force:
-        body["require_known_account"] = True
     try:
-        balance = run_async(_call_api(cluster_path, "/v1/grants", body))
-    except (ApiError, UnavailableError) as error:
-        if isinstance(error, ApiError) and error.status == 404:
-            raise NotFoundError(f"{error}; --force grants to it regardless") from None
-        if isinstance(error, ApiError) and error.status < 500:
+        balance = _post_grant(cluster_path, {**body, "require_known_account": True})
+    except ApiError as error:
+        if error.code != "not_found":
             raise
-        raise UnavailableError(
-            f"{error}; the grant may have been made, so repeat it with --grant-id {body['grant_id']}"
-        ) from None
+        typer.echo(f"warning: account {account_id!r} has no API key and is not a member", err=True)
+        if sys.stdin.isatty():  # A script may grant credit before it creates the key.
+            typer.confirm("Grant the credit regardless?", abort=True, err=True)
+        balance = _post_grant(cluster_path, body)
     if is_json:
         print_json(balance)
     else:
@@ -73,6 +70,17 @@ def check_ledger(cluster_path: ClusterOption, is_json: JsonOption = False) -> No
             print(f"{name:<12}{credit:>28,}")
     if not report["is_conserved"]:
         raise VerificationError(f"credit is not conserved: {'; '.join(report['violations'])}")
+
+
+def _post_grant(cluster_path: Path, body: Mapping[str, Any]) -> Any:
+    try:
+        return run_async(_call_api(cluster_path, "/v1/grants", body))
+    except (ApiError, UnavailableError) as error:
+        if isinstance(error, ApiError) and error.status < 500:
+            raise
+        raise UnavailableError(
+            f"{error}; the grant may have been made, so repeat it with --grant-id {body['grant_id']}"
+        ) from None
 
 
 async def _call_api(cluster_path: Path, path: str, body: Mapping[str, Any] | None = None) -> Any:
