@@ -87,11 +87,10 @@ class ModelTokenizer:
     def encode_text(self, text: str, add_special_tokens: bool = True) -> list[int]:
         self.require_vocabulary()
         try:
-            token_ids: list[int] = self._tokenizer.encode_batch_fast([text], add_special_tokens=add_special_tokens)[
-                0
-            ].ids
+            (encoding,) = self._tokenizer.encode_batch_fast([text], add_special_tokens=add_special_tokens)
         except BaseException as error:
             _raise_tokenizer_error(error, "cannot encode the prompt")
+        token_ids: list[int] = encoding.ids
         return token_ids
 
     def encode_chat(self, messages: Sequence[Mapping[str, str]]) -> list[int]:

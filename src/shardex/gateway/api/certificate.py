@@ -10,13 +10,13 @@ logger = logging.getLogger(__name__)
 
 
 class ApiCertificate:
-    """`server_context` is None without `api_certificate_file`."""
+    """Both contexts are None without `api_certificate_file`."""
 
     def __init__(self, file_name: str) -> None:
         self.server_context: ssl.SSLContext | None = None
-        self.client_context = ssl.create_default_context()  # For forwarding.
-        self._path = Path(file_name) if file_name else None
-        self._content = b""
+        self.client_context = ssl.create_default_context() if file_name else None  # For forwarding.
+        self._path = Path(file_name)
+        self._content: bytes | None = None
         self._last_error = ""
         self._load_if_changed()
 
@@ -31,8 +31,10 @@ class ApiCertificate:
             self._last_error = str(error)
 
     def _load_if_changed(self) -> None:
+        if self.client_context is None:
+            return
         try:
-            if self._path is None or ((content := self._path.read_bytes()) == self._content and self.server_context):
+            if (content := self._path.read_bytes()) == self._content:
                 return
             context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
             context.load_cert_chain(self._path, password="")  # An encrypted key must fail, not prompt.

@@ -7,6 +7,7 @@ between requests. While an authenticated request is in progress, AccountLimiter 
 import asyncio
 import collections
 import contextlib
+import heapq
 import ipaddress
 import itertools
 import socket
@@ -49,7 +50,7 @@ class ConnectionLimiter:
 
     def add_connection(self, connection: socket.socket, host: str) -> None:
         if self._accepted_count >= MAX_KEYLESS_CONNECTION_COUNT:
-            self._make_room()
+            self._evict_largest_groups()
         self._accepted_count += 1
         self._add_to_group(connection, self._addresses[_get_address_prefix(host)])
 
@@ -96,14 +97,16 @@ class ConnectionLimiter:
             if not times_s and group.next_request_at_s < cutoff_s:
                 del groups[name]
 
-    def _make_room(self) -> None:
+    def _evict_largest_groups(self) -> None:
         """Close connections of the addresses that have the most, until an eighth of the limit is free."""
         self.evict_excess()
+        heap = [(-len(group.added_at_s), name) for name, group in self._addresses.items()]
+        heapq.heapify(heap)
         while self._accepted_count > MAX_KEYLESS_CONNECTION_COUNT * 7 // 8:
-            largest = max(self._addresses.values(), key=lambda group: len(group.added_at_s))
-            count = 1 + len(largest.added_at_s) // 8
-            self._evict_oldest(largest, count)
-            self._accepted_count -= count
+            negative_count, name = heap[0]
+            self._evict_oldest(self._addresses[name], 1)
+            heapq.heapreplace(heap, (negative_count + 1, name))
+            self._accepted_count -= 1
 
     def _evict_oldest(self, group: _Group, count: int) -> None:
         for connection in list(itertools.islice(group.added_at_s, max(0, count))):

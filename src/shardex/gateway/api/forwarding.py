@@ -25,13 +25,13 @@ READ_TIMEOUT_S = 300.0
 
 
 class Forwarder:
-    def __init__(self, node: Node, coverage: Coverage, tls_context: ssl.SSLContext) -> None:
+    def __init__(self, node: Node, coverage: Coverage, tls_context: ssl.SSLContext | None) -> None:
         self.forwarded_count = 0
         self._node = node
         self._coverage = coverage
         self._healths: dict[str, TargetHealth] = {}  # By URL.
         self._session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(limit=0, ssl=tls_context),
+            connector=aiohttp.TCPConnector(limit=0, ssl=tls_context or True),
             cookie_jar=aiohttp.DummyCookieJar(),
             timeout=aiohttp.ClientTimeout(connect=CONNECT_TIMEOUT_S, sock_read=READ_TIMEOUT_S),
         )

@@ -100,11 +100,8 @@ class Api:
         ]
         application = web.Application(client_max_size=MAX_BODY_SIZE_BYTES)
         routes = [
-            (
-                "GET",
-                "/healthz",
-                self._get_health,
-            ),  # Never delayed: a late answer would take the gateway out of service.
+            # Never delayed: a late answer would take the gateway out of service.
+            ("GET", "/healthz", self._get_health),
             *((method, path, self._require_key(handler)) for method, path, handler in keyed_routes),
             *((method, path, self._pace_requests(handler)) for method, path, handler in public_routes),
         ]
