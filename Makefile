@@ -1,6 +1,7 @@
 PYTHON ?= python3
 BIN := .venv/bin
-INSTALL := $(BIN)/python -m pip install --quiet --disable-pip-version-check --constraint constraints.txt
+# Modules are compiled at their first import; most of torch and transformers never are.
+INSTALL := $(BIN)/python -m pip install --quiet --disable-pip-version-check --no-compile --constraint constraints.txt
 # Extra pytest arguments, for example: make test PYTEST_ARGS="tests/store -k backup"
 PYTEST_ARGS ?=
 # Extra arguments of `shardex faults run`, for example: make soak SOAK_ARGS="--seed 7"
@@ -8,6 +9,8 @@ SOAK_ARGS ?=
 # One test process per usable core, up to 8.
 WORKER_COUNT ?= $(shell count=$$(nproc 2>/dev/null || echo 2); echo $$((count < 8 ? count : 8)))
 
+# Otherwise each of the tests' thousands of processes would compile its modules again.
+unexport PYTHONDONTWRITEBYTECODE
 # The reference model's matrices are small; more BLAS threads only spin against the nodes under test.
 test soak: export OPENBLAS_NUM_THREADS := 1
 
@@ -19,7 +22,7 @@ demo: .venv/runtime.stamp
 # Without etcd, the tests that need it are skipped.
 test: .venv/dev.stamp
 	-tools/install-etcd
-	$(BIN)/pytest -ra --numprocesses $(WORKER_COUNT) --dist loadfile $(PYTEST_ARGS)
+	$(BIN)/pytest -ra --numprocesses $(WORKER_COUNT) --dist loadfile --no-loadscope-reorder $(PYTEST_ARGS)
 
 lint: .venv/dev.stamp
 	$(BIN)/ruff format --check .

@@ -1,4 +1,4 @@
-"""Fixtures that run a local co-op."""
+"""Fixtures that run a local co-op, and the order of the tests."""
 
 import contextlib
 
@@ -6,6 +6,14 @@ import pytest
 
 from shardex.cluster.local import LocalClusterOptions, start_local_cluster
 from tests.support import run_up_command
+
+SLOW_DIRECTORY_NAMES = ("faults", "e2e", "store")
+
+
+def pytest_collection_modifyitems(items):
+    """Run the slowest files first, so that the quick ones keep every worker busy until the end."""
+    ranks = {name: rank for rank, name in enumerate(SLOW_DIRECTORY_NAMES)}
+    items.sort(key=lambda item: ranks.get(item.path.parent.name, len(ranks)))
 
 
 @pytest.fixture
