@@ -34,7 +34,7 @@ class Exchange:
     discarded_request_ids: list[str] = dataclasses.field(default_factory=list)
 
     @property
-    def charged_request_ids(self) -> list[str]:
+    def recorded_request_ids(self) -> list[str]:
         return [self.request_id, *self.discarded_request_ids] if self.request_id else []
 
     @property

@@ -27,7 +27,7 @@ async def wait_for_checks(report: Report, client: Client) -> None:
 
 async def fetch_records(client: Client) -> dict[str, Json]:
     """Return the ledger's record of each request whose ID the client saw, if it has one."""
-    request_ids = [request_id for exchange in client.exchanges for request_id in exchange.charged_request_ids]
+    request_ids = [request_id for exchange in client.exchanges for request_id in exchange.recorded_request_ids]
     slots = asyncio.Semaphore(8)
 
     async def fetch_record(request_id: str) -> Json:
@@ -95,6 +95,11 @@ async def check_requests(report: Report, client: Client, records: dict[str, Json
     report.check_violations("P5: every acknowledged receipt is in the ledger", lost)
     report.check_violations("P5: each position of each block is paid once", mispriced)
     report.check_violations("P5: exactly the convicted members' jobs are voided, and taint their requests", misstated)
+    if discarded_ids := [each for exchange in client.exchanges for each in exchange.discarded_request_ids]:
+        report.check_violations(
+            f"{len(discarded_ids)} withheld answers cost nothing",
+            [each for each in discarded_ids if any(job["credit"] for job in records[each]["jobs"])],
+        )
 
 
 def _is_priced_once(exchange: Exchange, jobs: list[Json], block_count: int) -> bool:
@@ -119,9 +124,11 @@ async def check_balances(
         body = exchange.body
         factor = FULL_VERIFICATION_PRICE_FACTOR if body.get("verification") == "full" else 1
         was_sent = not exchange.error.startswith("ClientConnectorError")
-        if was_sent and not exchange.request_id and (exchange.status == 0 or exchange.status >= 500):
+        is_withheld = "did not pass its check" in exchange.error  # Such an answer costs nothing.
+        has_unknown_outcome = not exchange.request_id and (exchange.status == 0 or exchange.status >= 500)
+        if was_sent and has_unknown_outcome and not is_withheld:
             unknown_credit += factor * (len(body["prompt"]) + body["max_tokens"]) * block_counts[body["model"]]
-        for job in (job for each in exchange.charged_request_ids if each in records for job in records[each]["jobs"]):
+        for job in (job for each in exchange.recorded_request_ids if each in records for job in records[each]["jobs"]):
             earned[job["member_id"]] += job["credit"] * (job["state"] in PAID_STATES)
             fees += (factor - 1) * job["credit"]
     balance = await client.get_json("/v1/balance")
