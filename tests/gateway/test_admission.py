@@ -55,10 +55,10 @@ def test_queueing_prompts_are_congestion_although_decode_steps_are_fast(
     assert (admission.limit <= admission.running_count) == is_refused
 
 
-def test_light_load_is_admitted_whatever_the_limit():
+def test_congestion_with_a_light_load_lowers_no_limit():
     admission = AdmissionControl()
-    admission.limit = 4
-    for _ in range(LIGHT_LOAD_REQUEST_COUNT):
+    run_intervals(admission, 1, 0.01)
+    for _ in range(LIGHT_LOAD_REQUEST_COUNT - 1):
         admission.enter(24)
-    with pytest.raises(OverloadedError):
-        admission.enter(24)
+    run_intervals(admission, 30, 0.5)
+    assert admission.limit == BURST_CONCURRENCY

@@ -42,7 +42,7 @@ class AdmissionControl:
         self._congested_s = 0.0
 
     def enter(self, prompt_token_count: int) -> None:
-        if self.running_count >= self.limit and not self._has_light_load():
+        if self.running_count >= self.limit:
             raise OverloadedError(f"the gateway is at its limit of {int(self.limit)} running requests")
         self.running_count += 1
         self._prompt_token_count += prompt_token_count
@@ -82,16 +82,18 @@ class AdmissionControl:
         self._step_count = self._delayed_count = 0
         if is_congested or self._is_prefill_delayed:
             self._congested_s = min(BURST_DURATION_S, self._congested_s + elapsed_s)
-            if self._congested_s == BURST_DURATION_S and not self._has_light_load():
+            min_limit = self._compute_min_limit()
+            if self._congested_s == BURST_DURATION_S and self.running_count >= min_limit:
                 factor = _DECREASE_FACTOR ** (min(elapsed_s, 0.5) / INTERVAL_S)
-                self.limit = max(MIN_CONCURRENCY, min(self.limit * factor, self.running_count))
+                self.limit = max(min_limit, min(self.limit * factor, self.running_count))
         else:
             self._congested_s = max(0.0, self._congested_s - elapsed_s)
             ceiling = min(MAX_CONCURRENCY, max(BURST_CONCURRENCY, 2 * self.running_count))
             self.limit = min(ceiling, _INCREASE_FACTOR * self.limit)
 
-    def _has_light_load(self) -> bool:
-        return self.running_count < LIGHT_LOAD_REQUEST_COUNT and self._prompt_token_count < LIGHT_LOAD_TOKEN_COUNT
+    def _compute_min_limit(self) -> float:
+        request_count = LIGHT_LOAD_TOKEN_COUNT * self.running_count / max(1, self._prompt_token_count)
+        return max(MIN_CONCURRENCY, min(LIGHT_LOAD_REQUEST_COUNT, request_count))
 
 
 def _estimate_step_time_s(base_latency_s: float, token_count: int) -> float:
