@@ -29,7 +29,7 @@ def fill_cache(cache, sample, on_commit=lambda key: None):
         for shard_index, shard in enumerate(shards):
             shard.set_leaves(b"".join(sample.leaves[shard.key.root]))
             for chunk_index in (2, 0, 1):
-                shard.write_chunk(chunk_index, HashedChunk(get_chunk(sample, shard_index, chunk_index)))
+                shard.write_chunks({chunk_index: HashedChunk(get_chunk(sample, shard_index, chunk_index))})
             shard.commit()
             assert shard.is_complete
             on_commit(shard.key)

@@ -28,7 +28,7 @@ class SimulatedDisk:
         self._synced_entries = {}  # File number by path.
         self._entries = {}
         self._contents = {}
-        for name in ("pwrite", "fsync", "replace", "truncate"):
+        for name in ("pwritev", "fsync", "replace", "truncate"):
             monkeypatch.setattr(os, name, self._intercept(name, getattr(os, name)))
         for name in ("write_bytes", "unlink"):
             monkeypatch.setattr(Path, name, self._intercept(name, getattr(Path, name)))
@@ -83,8 +83,11 @@ class SimulatedDisk:
         return run_operation
 
     def _inject_fault(self, name, function, arguments):
-        if name in ("pwrite", "write_bytes"):
-            function(arguments[0], arguments[1][: len(arguments[1]) // 2], *arguments[2:])
+        if name == "write_bytes":
+            function(arguments[0], arguments[1][: len(arguments[1]) // 2])
+        elif name == "pwritev":
+            content = b"".join(arguments[1])
+            function(arguments[0], [content[: len(content) // 2]], arguments[2])
         if self.fault == "crash":
             self._has_crashed = True
             raise Crash

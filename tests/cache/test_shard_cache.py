@@ -8,7 +8,7 @@ from shardex.cache.shard_cache import ShardCache
 from shardex.cache.stored_shard import HashedChunk
 from shardex.cache.verification import verify_cache
 from shardex.errors import OverloadedError, UnavailableError, VerificationError
-from shardex.swarm.stream import BufferPool
+from shardex.swarm.buffers import BufferPool
 from tests.cache.filling import CHUNK_SIZE_BYTES, SHARD_SIZE_BYTES, create_sample, fill_cache, get_chunk, get_keys
 from tests.support import run_shardex
 from tests.swarm.harness import Sample, corrupt_file, flip_first_bit
@@ -43,7 +43,7 @@ def staged_shard(tmp_path):
 
 def test_complete_shards_are_plain_files(cache, shard_path):
     assert shard_path.read_bytes() == SAMPLE.content[:SHARD_SIZE_BYTES]
-    assert b"".join(cache.iterate_chunks(SAMPLE.manifest, SAMPLE.file)) == SAMPLE.content
+    assert cache.read_file(SAMPLE.manifest, SAMPLE.file) == SAMPLE.content
 
 
 def test_editing_a_file_does_not_change_what_was_loaded(cache, shard_path):
@@ -94,8 +94,21 @@ def test_rotten_leaves_are_recomputed(tmp_path, cache, shard_path):
 )
 def test_wrong_chunk_is_never_written(tmp_path, staged_shard, content):
     with pytest.raises(VerificationError):
-        staged_shard.write_chunk(0, HashedChunk(content))
+        staged_shard.write_chunks({1: HashedChunk(get_chunk(SAMPLE, 0, 1)), 0: HashedChunk(content)})
     assert not list((tmp_path / "staging").iterdir())
+
+
+@pytest.mark.parametrize("batches", [[(0, 1, 2)], [(2, 0), (1,)], [(1,), (2, 1, 0)]])
+@pytest.mark.parametrize("max_write_bytes", [700, CHUNK_SIZE_BYTES, SHARD_SIZE_BYTES])
+def test_batch_survives_any_order_and_short_writes(staged_shard, monkeypatch, batches, max_write_bytes):
+    def write_partially(descriptor, views, offset):
+        return os.pwrite(descriptor, b"".join(views)[:max_write_bytes], offset)
+
+    monkeypatch.setattr(os, "pwritev", write_partially)
+    for indices in batches:
+        staged_shard.write_chunks({index: HashedChunk(get_chunk(SAMPLE, 0, index)) for index in indices})
+    staged_shard.commit()
+    assert staged_shard.cache_path.read_bytes() == SAMPLE.content[:SHARD_SIZE_BYTES]
 
 
 def test_leaves_of_another_shard_are_refused(tmp_path):
@@ -106,7 +119,7 @@ def test_leaves_of_another_shard_are_refused(tmp_path):
 
 def test_staged_chunks_are_hashed_again_after_a_restart(tmp_path, staged_shard):
     for chunk_index in (0, 1):
-        staged_shard.write_chunk(chunk_index, HashedChunk(get_chunk(SAMPLE, 0, chunk_index)))
+        staged_shard.write_chunks({chunk_index: HashedChunk(get_chunk(SAMPLE, 0, chunk_index))})
     corrupt_file(tmp_path / "staging" / staged_shard.key.file_name, CHUNK_SIZE_BYTES)
     assert ShardCache(tmp_path).pin_shards(get_keys(SAMPLE))[0].chunk_mask == 0b001
 
@@ -114,7 +127,7 @@ def test_staged_chunks_are_hashed_again_after_a_restart(tmp_path, staged_shard):
 def test_staging_file_deleted_during_a_download_is_not_committed(tmp_path, staged_shard):
     for chunk_index in range(3):
         (tmp_path / "staging" / staged_shard.key.file_name).unlink(missing_ok=True)
-        staged_shard.write_chunk(chunk_index, HashedChunk(get_chunk(SAMPLE, 0, chunk_index)))
+        staged_shard.write_chunks({chunk_index: HashedChunk(get_chunk(SAMPLE, 0, chunk_index))})
     staged_shard.commit()
     assert (staged_shard.is_complete, staged_shard.chunk_mask) == (False, 0b100)
 
@@ -122,7 +135,7 @@ def test_staging_file_deleted_during_a_download_is_not_committed(tmp_path, stage
 def test_write_that_follows_an_eviction_is_not_mistaken_for_tampering(tmp_path, staged_shard):
     staged_shard.delete()
     with pytest.raises(UnavailableError, match="deleted"):
-        staged_shard.write_chunk(0, HashedChunk(get_chunk(SAMPLE, 0, 0)))
+        staged_shard.write_chunks({0: HashedChunk(get_chunk(SAMPLE, 0, 0))})
     assert not list((tmp_path / "staging").iterdir())
 
 
@@ -158,7 +171,7 @@ def test_direct_and_buffered_writes_mix_in_one_shard(tmp_path, monkeypatch):
         shard.set_leaves(b"".join(sample.leaves[shard.key.root]))
         for chunk_index in range(shard.key.chunk_count):  # The file's last chunk has an unaligned size.
             sample.read_into(chunk := buffers.acquire(shard.key.get_chunk_size(chunk_index)), offset)
-            shard.write_chunk(chunk_index, HashedChunk(chunk))
+            shard.write_chunks({chunk_index: HashedChunk(chunk)})
             offset += len(chunk)
             if (shard_index, chunk_index) == (0, 3):
                 shard.read_chunk(0, chunk)

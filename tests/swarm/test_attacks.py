@@ -9,6 +9,7 @@ from shardex.cache.verification import verify_cache
 from shardex.errors import OverloadedError, ProtocolError, UnavailableError, VerificationError
 from shardex.manifest.merkle import hash_leaf
 from shardex.swarm import peers, tracker
+from shardex.swarm.buffers import BufferPool
 from shardex.swarm.connector import Connector
 from shardex.swarm.messages import (
     MAX_WINDOW_COUNT,
@@ -26,7 +27,7 @@ from shardex.swarm.messages import (
     Welcome,
 )
 from shardex.swarm.sampling import sample_source
-from shardex.swarm.stream import BufferPool, FrameStream
+from shardex.swarm.stream import FrameStream
 from shardex.testing.storm.faults import start_stalling, start_tampering
 from shardex.transport.endpoint import Endpoint
 from shardex.transport.messages import NodeAddress
@@ -98,6 +99,33 @@ async def test_tampering_source_is_banned_and_reported(network, sample, alter_ch
     assert not verify_cache(member.directory.path).failures
     await wait_until(lambda: requests)
     assert (requests[0].report.source_id, requests[0].address) == (source.node_id, source.address)
+
+
+@pytest.mark.parametrize("chunk_index", range(4))
+async def test_report_names_the_tampered_chunk_of_a_batch(network, chunk_index):
+    sample, requests = Sample(os.urandom(4 * CHUNK_SIZE_BYTES)), await add_auditing_replica(network)
+    original = sample.content[chunk_index * CHUNK_SIZE_BYTES :][:CHUNK_SIZE_BYTES]
+    source = await network.add_source(sample)
+    source.swarm.alter_chunk = lambda chunk: flip_first_bit(chunk) if chunk == original else chunk
+    task = asyncio.create_task((await network.add_peer()).fetch(sample))
+    await wait_until(lambda: requests)
+    task.cancel()
+    assert requests[0].report.chunk_index == chunk_index
+
+
+async def test_chunk_is_stored_although_the_rest_of_its_batch_never_arrives(network, sample):
+    member = await network.add_peer()
+    task = asyncio.create_task(member.fetch(sample))
+    await wait_until(lambda: member.swarm.exchange.transfers)
+    stream, messages = await open_link(create_connector(network)[1], member.address, sample)
+    for chunk_index in (0, 1):
+        stream.send(Offer((), (chunk_index,)))
+    await wait_until(lambda: sum(isinstance(message, Answer) for message in messages) == 2)
+    leaves = sample.leaves[sample.file.shards[0].root]
+    stream.send(Chunk(0, leaves[0], b"".join(leaves)), memoryview(sample.content)[:CHUNK_SIZE_BYTES])
+    await wait_until(lambda: member.swarm.counters.downloaded_bytes == CHUNK_SIZE_BYTES)
+    assert not stream.is_closed
+    task.cancel()
 
 
 async def test_valid_chunk_at_the_wrong_index(network, sample):

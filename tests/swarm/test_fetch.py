@@ -4,14 +4,22 @@ import os
 
 import pytest
 
+from shardex.cache import stored_shard
 from shardex.cache.verification import verify_cache
 from shardex.clock import get_monotonic_s
-from shardex.errors import LeaseExpiredError, OverloadedError, RevokedError, UnavailableError, VerificationError
+from shardex.errors import (
+    InvalidInputError,
+    LeaseExpiredError,
+    OverloadedError,
+    RevokedError,
+    UnavailableError,
+    VerificationError,
+)
 from shardex.swarm import peers, scheduler
 from shardex.trust.identity import Role
 from shardex.trust.revocation import RevocationKind
 from tests.support import wait_until
-from tests.swarm.harness import CHUNK_SIZE_BYTES, Sample, corrupt_file
+from tests.swarm.harness import CHUNK_SIZE_BYTES, Sample, corrupt_file, flip_first_bit
 
 SLOW_BYTES_PER_S = 10 * CHUNK_SIZE_BYTES
 
@@ -46,6 +54,52 @@ async def test_fetch_handles_full_size_chunks(network):
     sample = Sample(os.urandom(9 << 20), 4 << 20, 1 << 20)
     await network.add_source(sample)
     assert (await (await network.add_peer()).fetch(sample)).verified_bytes == 9 << 20
+
+
+@pytest.fixture
+def output_path(tmp_path):
+    (path := tmp_path / "output").touch()
+    return path
+
+
+async def test_export_bypasses_the_cache_and_rejects_tampered_chunks(network, output_path, monkeypatch):
+    monkeypatch.setattr(stored_shard, "MIN_DIRECT_SHARD_SIZE_BYTES", 0)
+    sample = Sample(os.urandom(8 * CHUNK_SIZE_BYTES) * 3 + b"unaligned")
+    await network.add_source(sample, Role.REPLICA)
+    tamperer, member = await network.add_source(sample), await network.add_peer()
+    tamperer.swarm.alter_chunk = flip_first_bit
+    await member.swarm.export(sample.manifest, {sample.file: output_path})
+    assert output_path.read_bytes() == sample.content
+    assert member.swarm.banned_ids == {tamperer.node_id}
+    assert not [path for directory in member.cache.layout.directories for path in directory.iterdir()]
+    await member.fetch(sample)
+    with pytest.raises(InvalidInputError, match="serves it"):
+        await member.swarm.export(sample.manifest, {sample.file: output_path})
+
+
+async def test_export_fails_if_its_file_is_deleted(network, sample, output_path):
+    await network.add_source(sample, upload_bytes_per_s=SLOW_BYTES_PER_S)
+    member = await network.add_peer()
+    task = asyncio.create_task(member.swarm.export(sample.manifest, {sample.file: output_path}))
+    await wait_until(lambda: member.swarm.counters.downloaded_bytes)
+    output_path.unlink()
+    with pytest.raises(UnavailableError, match="No such file"):
+        await task
+    assert not member.swarm.exchange.transfers
+
+
+async def test_exporting_node_serves_its_verified_chunks(network, sample, output_path):
+    source = await network.add_source(sample, Role.REPLICA, upload_bytes_per_s=4 * SLOW_BYTES_PER_S)
+    exporter, member = await network.add_peer(), await network.add_peer()
+    task = asyncio.create_task(exporter.swarm.export(sample.manifest, {sample.file: output_path}))
+    await wait_until(lambda: exporter.swarm.counters.downloaded_bytes > 9 * CHUNK_SIZE_BYTES)
+    source.swarm.release(sample.manifest.manifest_id, [sample.file])
+    fetch_task = asyncio.create_task(member.fetch(sample))
+    await wait_until(lambda: member.swarm.counters.downloaded_bytes > 9 * CHUNK_SIZE_BYTES)
+    source.seed(sample)
+    _, progress = await asyncio.gather(task, fetch_task)
+    assert exporter.node_id in progress.source_ids
+    assert output_path.read_bytes() == sample.content
 
 
 async def test_fetch_handles_a_shard_that_occurs_twice(network):
@@ -192,7 +246,7 @@ async def test_cancelled_fetch_releases_its_quota(network, sample):
     await member.fetch(other)
 
 
-@pytest.mark.parametrize("function_name", ["pwrite", "fsync"])
+@pytest.mark.parametrize("function_name", ["pwritev", "fsync"])
 async def test_full_disk_fails_the_fetch_and_blames_no_source(network, sample, monkeypatch, function_name):
     def fail(*_):
         raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))

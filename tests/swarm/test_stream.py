@@ -7,8 +7,9 @@ from hypothesis import strategies as st
 
 from shardex.manifest.schema import CHUNK_SIZE_BYTES
 from shardex.swarm.bitmaps import iterate_indices, select_rarest
+from shardex.swarm.buffers import BufferPool
 from shardex.swarm.messages import Answer, Chunk, Offer, Update
-from shardex.swarm.stream import MAX_MESSAGE_SIZE_BYTES, BufferPool, FrameStream
+from shardex.swarm.stream import MAX_MESSAGE_SIZE_BYTES, FrameStream
 
 KEY = b"k" * 32
 FRAMES = [
@@ -24,8 +25,11 @@ class RecordingTransport(asyncio.Transport):
     def __init__(self):
         self.writes = []
 
-    def write(self, data):
-        self.writes.append(bytes(data))
+    def writelines(self, parts):
+        self.writes.append(b"".join(parts))
+
+    def abort(self):
+        pass
 
     def is_closing(self):
         return False
@@ -37,12 +41,24 @@ class RecordingTransport(asyncio.Transport):
         pass
 
 
-def encode_frames(frames):
+def open_recorded_stream():
     stream, transport = FrameStream(BufferPool()), RecordingTransport()
     stream.connection_made(transport)
     stream.set_keys(KEY, b"r" * 32)
-    for message, payload in frames:
-        stream.send(message, memoryview(payload))
+    return stream, transport
+
+
+def encode_frames(frames):
+    """Return the bytes of each frame."""
+
+    async def send_frames():
+        for message, payload in frames:
+            stream.send(message, memoryview(payload))
+            await stream.drain()
+
+    stream, transport = open_recorded_stream()
+    with asyncio.Runner(loop_factory=asyncio.new_event_loop) as runner:
+        runner.run(send_frames())
     return transport.writes
 
 
@@ -79,6 +95,27 @@ def test_altered_bit_never_changes_a_delivered_message(data):
 @given(st.binary(max_size=200))
 def test_random_bytes_deliver_nothing(data):
     assert decode_frames(data)[0] == []
+
+
+@pytest.mark.parametrize("is_closed_at_once", [False, True])
+async def test_frames_of_one_loop_iteration_share_a_write(is_closed_at_once):
+    stream, transport = open_recorded_stream()
+    for message, payload in FRAMES:
+        stream.send(message, memoryview(payload))
+    if is_closed_at_once:
+        stream.close("test")
+    await asyncio.sleep(0)
+    assert [decode_frames(data) for data in transport.writes] == [(FRAMES, False)]
+
+
+def test_pooled_buffers_never_overlap():
+    pool, sizes = BufferPool(), [CHUNK_SIZE_BYTES] * 3 + [0, 100, 100]
+    for _ in range(2):
+        buffers = [pool.acquire(size_bytes) for size_bytes in sizes]
+        for index, buffer in enumerate(buffers):
+            buffer[:] = bytes([index]) * len(buffer)
+        assert list(map(bytes, buffers)) == [bytes([index]) * size_bytes for index, size_bytes in enumerate(sizes)]
+        pool.release(buffers)
 
 
 def test_replayed_frame():

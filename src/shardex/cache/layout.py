@@ -1,5 +1,6 @@
 """The names and locations of a cache's files."""
 
+import itertools
 import re
 from pathlib import Path
 from typing import NamedTuple
@@ -44,6 +45,12 @@ def parse_file_name(file_name: str) -> ShardKey | None:
 
 def get_shard_keys(manifest: VerifiedManifest, file_entry: FileEntry) -> list[ShardKey]:
     return [ShardKey(shard.root, shard.size_bytes, manifest.content.chunk_size_bytes) for shard in file_entry.shards]
+
+
+def locate_shards(manifest: VerifiedManifest, file_entry: FileEntry) -> list[tuple[ShardKey, int]]:
+    """Return each shard's key with its offset in the file."""
+    keys = get_shard_keys(manifest, file_entry)
+    return list(zip(keys, itertools.accumulate((key.size_bytes for key in keys), initial=0), strict=False))
 
 
 class CacheLayout:

@@ -5,7 +5,7 @@ import contextlib
 import mmap
 import os
 import threading
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 from shardex.cache.layout import CacheLayout, ShardKey, get_shard_keys, parse_file_name
@@ -73,22 +73,17 @@ class ShardCache:
         """
         size_bytes = sum(shard.size_bytes for shard in file_entry.shards)
         content = memoryview(mmap.mmap(-1, max(size_bytes, 1), flags=mmap.MAP_PRIVATE))[:size_bytes]
-        offset = 0
-        with self._pin_file(manifest, file_entry) as chunks:
-            for shard, chunk_index in chunks:
-                stop = offset + shard.key.get_chunk_size(chunk_index)
-                shard.read_chunk(chunk_index, content[offset:stop])
-                offset = stop
+        keys, offset = get_shard_keys(manifest, file_entry), 0
+        shards = self.pin_shards(keys)
+        try:
+            for shard in shards:
+                for chunk_index in range(shard.key.chunk_count):
+                    stop = offset + shard.key.get_chunk_size(chunk_index)
+                    shard.read_chunk(chunk_index, content[offset:stop])
+                    offset = stop
+        finally:
+            self.unpin_shards(keys)
         return content
-
-    def iterate_chunks(self, manifest: VerifiedManifest, file_entry: FileEntry) -> Iterator[bytes]:
-        """Yield the file's verified chunks in order. Fails as `read_file` does."""
-        buffer = memoryview(bytearray(manifest.content.chunk_size_bytes))
-        with self._pin_file(manifest, file_entry) as chunks:
-            for shard, chunk_index in chunks:
-                chunk = buffer[: shard.key.get_chunk_size(chunk_index)]
-                shard.read_chunk(chunk_index, chunk)
-                yield bytes(chunk)
 
     def list_keys(self) -> list[ShardKey]:
         with self._lock:
@@ -105,17 +100,6 @@ class ShardCache:
         with contextlib.suppress(VerificationError):
             for chunk_index in range(key.chunk_count if shard.is_complete else 0):
                 shard.read_chunk(chunk_index, buffer[: key.get_chunk_size(chunk_index)])
-
-    @contextlib.contextmanager
-    def _pin_file(
-        self, manifest: VerifiedManifest, file_entry: FileEntry
-    ) -> Iterator[Iterator[tuple[StoredShard, int]]]:
-        keys = get_shard_keys(manifest, file_entry)
-        shards = self.pin_shards(keys)
-        try:
-            yield ((shard, index) for shard in shards for index in range(shard.key.chunk_count))
-        finally:
-            self.unpin_shards(keys)
 
     def _scan_directories(self) -> None:
         paths = [path for directory in self.layout.directories for path in directory.iterdir()]

@@ -20,11 +20,11 @@ class SourceShard(StoredShard):
         verify_leaves(key, leaves)
         self.leaves = leaves
         self._read_into = read_into
-        self._offset = offset
+        self._file_offset = offset
         self._mark_complete()
 
     def read_chunk(self, chunk_index: int, destination: memoryview) -> bytes:
-        self._read_into(destination, self._offset + chunk_index * self.key.chunk_size_bytes)
+        self._read_into(destination, self._get_offset(chunk_index))
         if (leaf := hash_leaf(destination)) != get_leaf(self.leaves, chunk_index):
             message = f"the source of root={self.key.root} has changed at {chunk_index=} since it was hashed"
             logger.error("%s", message)

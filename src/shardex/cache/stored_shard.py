@@ -5,10 +5,12 @@ The methods block and are thread-safe.
 
 import contextlib
 import errno
+import itertools
 import logging
+import mmap
 import os
 import threading
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 
 from shardex.cache.layout import CacheLayout, ShardKey
@@ -67,6 +69,16 @@ def verify_chunk(key: ShardKey, leaves: bytes, chunk_index: int, chunk: HashedCh
         raise VerificationError(f"chunk_index={chunk_index} of root={key.root} does not match its leaf")
 
 
+def _write_all(descriptor: int, views: list[memoryview], offset: int) -> None:
+    while views:
+        written_bytes = os.pwritev(descriptor, views, offset)
+        offset += written_bytes
+        while views and written_bytes >= len(views[0]):
+            written_bytes -= len(views.pop(0))
+        if written_bytes:
+            views[0] = views[0][written_bytes:]
+
+
 class StoredShard:
     def __init__(self, layout: CacheLayout, key: ShardKey) -> None:
         self.key = key
@@ -74,6 +86,7 @@ class StoredShard:
         self.chunk_mask = 0  # Bit i is set if chunk i is on disk.
         self.is_complete = False  # Durable in cache/.
         self._layout = layout
+        self._file_offset = 0  # Of the shard's first byte, in the file that holds it.
         self._is_loaded = False
         self._is_deleted = False
         # A large shard bypasses the page cache until it is first read, which means that a peer needs it.
@@ -126,28 +139,40 @@ class StoredShard:
             if not self.leaves:
                 self._save_leaves(leaves)
 
-    def write_chunk(self, chunk_index: int, chunk: HashedChunk) -> None:
-        """Stage `chunk`, or raise VerificationError if it does not match its leaf. Call `set_leaves` first."""
+    def write_chunks(self, chunks: Mapping[int, HashedChunk]) -> None:
+        """Stage `chunks`, by index, or raise VerificationError and write none. Call `set_leaves` first."""
         with self._lock, translate_disk_errors(self._staging_path):
             self._require_not_deleted()
-            verify_chunk(self.key, self.leaves, chunk_index, chunk)
-            if self.chunk_mask >> chunk_index & 1:
+            for chunk_index, chunk in chunks.items():
+                verify_chunk(self.key, self.leaves, chunk_index, chunk)
+            contents = {
+                index: memoryview(chunks[index].content) for index in chunks if not self.chunk_mask >> index & 1
+            }
+            if not contents:
                 return
-            offset = chunk_index * self.key.chunk_size_bytes
             try:
-                self._write_staged(chunk.content, offset)
+                self._write_staged(contents)
             except OSError as error:
                 if error.errno != errno.EINVAL or not self._direct_flag:
                     raise
-                self._direct_flag = 0  # The file system refuses direct I/O, or this chunk is not aligned.
-                self._write_staged(chunk.content, offset)
-            self.chunk_mask |= 1 << chunk_index
+                self._direct_flag = 0  # The file system refuses direct I/O, or needs a larger alignment.
+                self._write_staged(contents)
+            self.chunk_mask |= sum(1 << index for index in contents)
 
     def commit(self) -> None:
         """Move the shard to cache/ durably, if all its chunks are staged."""
         with self._lock, translate_disk_errors(self._staging_path):
-            if self.has_all_chunks and not self.is_complete:
+            if not self.has_all_chunks or self.is_complete:
+                return
+            try:
+                with open(self._staging_path, "rb") as file:
+                    os.fsync(file.fileno())
                 self._move_to_cache()
+            except OSError:
+                # After a failed fsync the kernel may have dropped the data, and a second fsync would report success.
+                self._delete_content()
+                raise
+            self._mark_complete()
 
     def read_chunk(self, chunk_index: int, destination: memoryview) -> bytes:
         """Fill `destination` with a verified chunk and return its leaf.
@@ -183,7 +208,7 @@ class StoredShard:
         try:
             descriptor = os.open(self.cache_path if self.is_complete else self._staging_path, os.O_RDONLY)
             try:
-                size_bytes = os.preadv(descriptor, [destination], chunk_index * self.key.chunk_size_bytes)
+                size_bytes = os.preadv(descriptor, [destination], self._get_offset(chunk_index))
             finally:
                 os.close(descriptor)
         except OSError as error:
@@ -211,20 +236,32 @@ class StoredShard:
             if get_leaf(actual_leaves, index) == get_leaf(self.leaves, index):
                 self.chunk_mask |= 1 << index
 
-    def _write_staged(self, content: bytes | memoryview, offset: int) -> None:
-        flags = os.O_WRONLY | self._direct_flag
+    def _write_staged(self, contents: Mapping[int, memoryview]) -> None:
+        """Write each run of consecutive chunks with one system call."""
+        runs = {
+            self._get_offset(start_index): [
+                contents[index] for index in itertools.takewhile(contents.__contains__, itertools.count(start_index))
+            ]
+            for start_index in contents
+            if start_index - 1 not in contents
+        }
+        is_aligned = not any(value % mmap.PAGESIZE for value in (*runs, *map(len, contents.values())))
+        descriptor = self._open_staged(os.O_WRONLY | (self._direct_flag if is_aligned else 0))
         try:
-            descriptor = os.open(self._staging_path, flags)
-        except FileNotFoundError:
-            self.chunk_mask = 0
-            descriptor = os.open(self._staging_path, flags | os.O_CREAT, 0o600)
-        try:
-            view = memoryview(content)
-            while view:
-                written_bytes = os.pwrite(descriptor, view, offset)
-                view, offset = view[written_bytes:], offset + written_bytes
+            for offset, views in runs.items():
+                _write_all(descriptor, views, offset)
         finally:
             os.close(descriptor)
+
+    def _get_offset(self, chunk_index: int) -> int:
+        return self._file_offset + chunk_index * self.key.chunk_size_bytes
+
+    def _open_staged(self, flags: int) -> int:
+        try:
+            return os.open(self._staging_path, flags)
+        except FileNotFoundError:
+            self.chunk_mask = 0
+            return os.open(self._staging_path, flags | os.O_CREAT, 0o600)
 
     def _save_leaves(self, leaves: bytes) -> None:
         # No fsync: `load` detects a torn file, and recomputes or refetches the leaves.
@@ -232,16 +269,8 @@ class StoredShard:
         self.leaves = leaves
 
     def _move_to_cache(self) -> None:
-        try:
-            with open(self._staging_path, "rb") as file:
-                os.fsync(file.fileno())
-            os.replace(self._staging_path, self.cache_path)
-            sync_directory(self._layout.cache_directory)
-        except OSError:
-            # After a failed fsync the kernel may have dropped the data, and a second fsync would report success.
-            self._delete_content()
-            raise
-        self._mark_complete()
+        os.replace(self._staging_path, self.cache_path)
+        sync_directory(self._layout.cache_directory)
 
     def _mark_complete(self) -> None:
         self.chunk_mask, self.is_complete = (1 << self.key.chunk_count) - 1, True

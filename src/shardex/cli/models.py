@@ -55,8 +55,7 @@ def run_fetch(
     """Download a model from its peers, verified, into a directory that transformers loads."""
 
     async def fetch_model() -> VerifiedManifest:
-        # The temporary cache is as large as the model, so it goes on the output's file system.
-        async with open_client_node(cluster_path, parent_directory) as node:
+        async with open_client_node(cluster_path) as node:
             manifest = await node.resolve_model(model)
             with _create_progress_bar() as bar:
                 task_id = bar.add_task("downloading", total=None)
@@ -68,8 +67,6 @@ def run_fetch(
                 )
             return manifest
 
-    parent_directory = output_directory.resolve().parent
-    parent_directory.mkdir(parents=True, exist_ok=True)
     _print_manifest("Fetched", run_async(fetch_model()), is_json)
 
 

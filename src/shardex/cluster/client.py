@@ -50,14 +50,14 @@ async def open_publisher_node(cluster_path: Path) -> AsyncIterator[Node]:
 
 
 @contextlib.asynccontextmanager
-async def open_client_node(cluster_path: Path, parent_directory: Path | None = None) -> AsyncIterator[Node]:
-    """Run a node that can download. An operator's has a temporary identity and cache under `parent_directory`."""
+async def open_client_node(cluster_path: Path) -> AsyncIterator[Node]:
+    """Run a node that can download. An operator's has a temporary identity and cache."""
     if not read_cluster_file(cluster_path).operator_dir:
         async with open_publisher_node(cluster_path) as node:
             yield node
         return
     operator = Operator.from_cluster_file(cluster_path)
-    with tempfile.TemporaryDirectory(prefix=".shardex-", dir=parent_directory) as directory:
+    with tempfile.TemporaryDirectory(prefix="shardex-") as directory:
         _, config = operator.provision_node(Path(directory), Role.MEMBER, {"outbound_only": True})
         async with connect_node(config, Path(directory)) as node:
             yield node

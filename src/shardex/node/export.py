@@ -1,18 +1,15 @@
 """Exporting a published model as a Hugging Face directory."""
 
-import functools
 import json
-import os
 import tempfile
 from pathlib import Path
 
-from shardex.cache.shard_cache import ShardCache
 from shardex.errors import InvalidInputError
 from shardex.files import sync_directory, write_atomically
-from shardex.manifest.schema import FileEntry, Manifest, VerifiedManifest
+from shardex.manifest.schema import Manifest, VerifiedManifest
 from shardex.model.checkpoint import INDEX_FILE_NAME
 from shardex.model.layout import get_tensor_shapes
-from shardex.node.loading import ProgressCallback, consume_file
+from shardex.node.loading import ProgressCallback
 from shardex.node.runtime import Node
 
 # A signed model must not be able to place code or a pickle where transformers would find it.
@@ -28,25 +25,18 @@ async def export_model(
         raise InvalidInputError(f"output_directory={output_directory} exists and is not an empty directory")
     output_directory.parent.mkdir(parents=True, exist_ok=True)
     files = [file for file in manifest.content.files if file.path.endswith(_EXPORTED_SUFFIXES)]
-    await node.swarm.fetch(manifest, files, on_progress)
     with tempfile.TemporaryDirectory(dir=output_directory.parent, prefix=f".{output_directory.name}.") as parent:
         directory = Path(parent) / "model"  # Unlike its parent, it gets the user's default permissions.
         directory.mkdir()
-        for file in files:
-            await consume_file(
-                node, manifest, file, functools.partial(_copy_file, node.cache, manifest, file, directory)
-            )
+        output_paths = {file: directory / file.path for file in files}
+        for path in output_paths.values():
+            path.touch()
+        await node.swarm.export(manifest, output_paths, on_progress)
+        node.trust.require(manifest)
         write_atomically(directory / INDEX_FILE_NAME, _encode_index(manifest.content))
         (directory / INDEX_FILE_NAME).chmod((directory / files[0].path).stat().st_mode)
         directory.rename(output_directory)
     sync_directory(output_directory.parent)
-
-
-def _copy_file(cache: ShardCache, manifest: VerifiedManifest, file: FileEntry, directory: Path) -> None:
-    with (directory / file.path).open("wb") as output:
-        output.writelines(cache.iterate_chunks(manifest, file))
-        output.flush()
-        os.fsync(output.fileno())
 
 
 def _encode_index(manifest: Manifest) -> bytes:

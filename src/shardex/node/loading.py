@@ -35,15 +35,15 @@ async def load_block(
         tensors = read_tensors(node.cache.read_file(manifest, file))
         return Block(manifest.content, block_index, tensors, drift, thread_count)
 
-    return await consume_file(node, manifest, file, read_block, on_progress)
+    return await _consume_file(node, manifest, file, read_block, on_progress)
 
 
 async def read_file(node: Node, manifest: VerifiedManifest, file: FileEntry) -> memoryview:
     """Fetch a file and return its verified bytes. The node serves its shards until `swarm.release`."""
-    return await consume_file(node, manifest, file, lambda: node.cache.read_file(manifest, file))
+    return await _consume_file(node, manifest, file, lambda: node.cache.read_file(manifest, file))
 
 
-async def consume_file(
+async def _consume_file(
     node: Node,
     manifest: VerifiedManifest,
     file: FileEntry,

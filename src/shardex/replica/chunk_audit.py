@@ -11,10 +11,11 @@ from pathlib import Path
 
 from shardex.errors import NotFoundError, UnavailableError, VerificationError
 from shardex.node.runtime import Node
+from shardex.swarm.buffers import BufferPool
 from shardex.swarm.connector import HANDSHAKE_TIMEOUT_S, Connector
 from shardex.swarm.messages import AuditSource, ReportTampering, RequestIntroduction
 from shardex.swarm.sampling import sample_source
-from shardex.swarm.stream import BufferPool, FrameStream
+from shardex.swarm.stream import FrameStream
 from shardex.transport.connection import Connection
 from shardex.transport.endpoint import Credentials, Endpoint
 from shardex.transport.messages import NodeAddress

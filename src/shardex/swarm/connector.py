@@ -15,6 +15,7 @@ from blake3 import blake3
 
 from shardex.clock import get_monotonic_s
 from shardex.errors import ProtocolError, ShardexError, UnauthorizedError, UnavailableError
+from shardex.swarm.buffers import BufferPool
 from shardex.swarm.messages import (
     NONCE_SIZE_BYTES,
     PROTOCOL_VERSION,
@@ -25,7 +26,7 @@ from shardex.swarm.messages import (
     LinkTicket,
     Welcome,
 )
-from shardex.swarm.stream import BufferPool, FrameStream
+from shardex.swarm.stream import FrameStream
 from shardex.transport.connection import Connection
 from shardex.transport.endpoint import Endpoint
 from shardex.transport.messages import NodeAddress

@@ -4,19 +4,22 @@ import collections
 import statistics
 from typing import Protocol
 
-from shardex.cache.stored_shard import HashedChunk, StoredShard
+from shardex.cache.stored_shard import StoredShard
 from shardex.clock import get_monotonic_s
 from shardex.errors import ProtocolError, ShardexError, UnavailableError, VerificationError
-from shardex.swarm.limits import RateLimiter
+from shardex.swarm.limits import MAX_BATCH_CHUNK_COUNT, SHARED_WINDOW_COUNT, RateLimiter, is_window_open
 from shardex.swarm.messages import MAX_WINDOW_COUNT, Answer, Chunk, Offer
-from shardex.swarm.resources import SHARED_WINDOW_COUNT, Resources, Trigger, is_window_open
+from shardex.swarm.received_batch import ReceivedBatch, TamperingError
+from shardex.swarm.resources import Resources
 from shardex.swarm.transfer import Link, Transfer
+from shardex.swarm.trigger import Trigger
 from shardex.tasks import start_task
 from shardex.trust.state import TrustState
 
 # A chunk is overdue, and is accepted from another source, after this multiple of the median delivery time.
 OVERDUE_FACTOR = 4
 MIN_OVERDUE_TIMEOUT_S = 1.0
+MAX_BATCH_DELAY_S = 0.02  # How long a received chunk may wait for the rest of its batch.
 _DELIVERY_SAMPLE_COUNT = 16
 
 
@@ -28,24 +31,6 @@ class DownloadObserver(Protocol):
     def handle_faulty_link(self, link: Link, error: ShardexError) -> None: ...
 
     def handle_disk_error(self, transfer: Transfer, error: ShardexError) -> None: ...
-
-
-def authenticate_chunk(message: Chunk, payload: memoryview) -> HashedChunk:
-    """Hash `payload`, and raise ProtocolError unless it is what the source sent.
-
-    Only a chunk that passes this check can be held against its source.
-    """
-    chunk = HashedChunk(payload)
-    if chunk.leaf != message.leaf:
-        raise ProtocolError(f"chunk_index={message.chunk_index} was corrupted in transit")
-    return chunk
-
-
-def _store_chunk(shard: StoredShard, index_in_shard: int, message: Chunk, payload: memoryview) -> None:
-    chunk = authenticate_chunk(message, payload)
-    if not shard.leaves:
-        shard.set_leaves(message.leaves)
-    shard.write_chunk(index_in_shard, chunk)
 
 
 class Downloader:
@@ -61,6 +46,8 @@ class Downloader:
         self._storing_count = 0
         self._delivery_times_s = collections.deque([0.0], _DELIVERY_SAMPLE_COUNT)
         self._trigger = Trigger(self._answer_offers)
+        self._open_batches: dict[Link, ReceivedBatch] = {}
+        self._batch_trigger = Trigger(self._close_batches)
 
     def handle_offer(self, link: Link, offer: Offer) -> None:
         if len(link.received_offers) + len(link.accepted_at_s) >= MAX_WINDOW_COUNT:
@@ -81,7 +68,7 @@ class Downloader:
         link.claimed_mask &= ~(1 << message.chunk_index)
         self._accepted_count -= 1
         self._storing_count += 1
-        start_task(self._receive_chunk(link, message, payload))
+        self._add_to_batch(link, message, payload)
 
     def expire_claims(self, transfer: Transfer) -> None:
         """Let other sources supply the chunks of each link that has fallen behind."""
@@ -143,30 +130,50 @@ class Downloader:
             needs_leaves = not transfer.locate_chunk(chunk_index)[0].leaves
         link.stream.send(Answer(link.take_toggles(), chunk_index, needs_leaves))
 
-    async def _receive_chunk(self, link: Link, message: Chunk, payload: memoryview) -> None:
-        transfer = link.transfer
-        shard, index_in_shard = transfer.locate_chunk(message.chunk_index)
+    def _add_to_batch(self, link: Link, message: Chunk, payload: memoryview) -> None:
+        """Collect the chunks that arrive in quick succession. A batch never waits for a chunk that was not accepted."""
+        shard, index_in_shard = link.transfer.locate_chunk(message.chunk_index)
+        batch = self._open_batches.get(link)
+        if batch and batch.shard is not shard:
+            self._close_batch(link, batch)
+        batch = self._open_batches.setdefault(link, ReceivedBatch(shard))
+        batch.add_chunk(index_in_shard, message, payload)
+        if batch.chunk_mask.bit_count() == MAX_BATCH_CHUNK_COUNT or not link.accepted_at_s:
+            self._close_batch(link, batch)
+        else:
+            self._batch_trigger.schedule(MAX_BATCH_DELAY_S)
+
+    def _close_batches(self) -> None:
+        for link, batch in list(self._open_batches.items()):
+            self._close_batch(link, batch)
+
+    def _close_batch(self, link: Link, batch: ReceivedBatch) -> None:
+        del self._open_batches[link]
+        start_task(self._store_batch(link, batch))
+
+    async def _store_batch(self, link: Link, batch: ReceivedBatch) -> None:
+        transfer, payloads = link.transfer, batch.payloads
         try:
-            await self._resources.chunk_workers.run(_store_chunk, shard, index_in_shard, message, payload)
-        except VerificationError as error:
-            self._observer.handle_tampering(link, message.chunk_index, error)
+            await self._resources.chunk_workers.run(batch.store_chunks)
+        except TamperingError as error:
+            self._observer.handle_tampering(link, error.chunk_index, error)
         except ProtocolError as error:
             self._resources.counters.corrupted_chunk_count += 1
             self._observer.handle_faulty_link(link, error)
         except UnavailableError as error:
             self._observer.handle_disk_error(transfer, error)
         else:
-            transfer.held_mask |= 1 << message.chunk_index
+            transfer.held_mask |= batch.chunk_mask
             transfer.received_at_s = get_monotonic_s()
             transfer.source_ids.add(link.peer_id)
-            self._resources.counters.downloaded_bytes += len(payload)
-            self.commit_shard(transfer, shard)
+            self._resources.counters.downloaded_bytes += sum(map(len, payloads))
+            self.commit_shard(transfer, batch.shard)
             self._observer.handle_progress(transfer)
         finally:
-            transfer.claimed_mask &= ~(1 << message.chunk_index)
-            link.accepted_mask &= ~(1 << message.chunk_index)
-            self._storing_count -= 1
-        self._resources.buffers.release(payload)
+            transfer.claimed_mask &= ~batch.chunk_mask
+            link.accepted_mask &= ~batch.chunk_mask
+            self._storing_count -= len(payloads)
+        self._resources.buffers.release(payloads)
         self._answer_offers()
 
     async def _run_commit(self, transfer: Transfer, shard: StoredShard) -> None:

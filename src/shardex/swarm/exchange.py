@@ -11,8 +11,9 @@ from shardex.swarm.downloader import Downloader
 from shardex.swarm.limits import TransferLimits
 from shardex.swarm.messages import Answer, Bitmap, Chunk, FileId, LinkMessage, Offer, ReportTampering, Update
 from shardex.swarm.peers import PeerManager
-from shardex.swarm.resources import Resources, Trigger
+from shardex.swarm.resources import Resources
 from shardex.swarm.transfer import Link, Transfer
+from shardex.swarm.trigger import Trigger
 from shardex.swarm.uploader import Uploader
 from shardex.tasks import start_task
 from shardex.transport.endpoint import Endpoint

@@ -1,11 +1,25 @@
-"""Bandwidth limits."""
+"""Limits on bandwidth, and on the chunks in flight."""
 
 from typing import NamedTuple
 
 from shardex.clock import get_monotonic_s
+from shardex.swarm.messages import MAX_WINDOW_COUNT
 
+GUARANTEED_WINDOW_COUNT = 2
+SHARED_WINDOW_COUNT = 16
+# Chunks per call to a worker. Each call wakes two threads with cold CPU caches, which costs more than hashing a chunk.
+MAX_BATCH_CHUNK_COUNT = MAX_WINDOW_COUNT // 2
 # Unused allowance accumulates for this long, which absorbs the event loop's scheduling delays.
 _BURST_DURATION_S = 0.25
+
+
+def is_window_open(link_chunk_count: int, node_chunk_count: int) -> bool:
+    """Return whether a link may have one more chunk in flight.
+
+    Every link may have a few, so stalled peers cannot block the others; more only while the node has few in all.
+    """
+    limit = MAX_WINDOW_COUNT if node_chunk_count < SHARED_WINDOW_COUNT else GUARANTEED_WINDOW_COUNT
+    return link_chunk_count < limit
 
 
 class TransferLimits(NamedTuple):

@@ -9,10 +9,11 @@ from collections.abc import Callable, Mapping
 
 from shardex.clock import get_monotonic_s
 from shardex.errors import NotFoundError, OverloadedError, ShardexError, UnauthorizedError
+from shardex.swarm.buffers import BufferPool
 from shardex.swarm.connector import Connector
 from shardex.swarm.messages import MAX_EXCLUDED_COUNT, Bitmap, FileId, FindPeers, IntroducePeer
 from shardex.swarm.scheduler import STARVATION_TIMEOUT_S
-from shardex.swarm.stream import BufferPool, FrameStream
+from shardex.swarm.stream import FrameStream
 from shardex.swarm.tracker_client import TrackerClient
 from shardex.swarm.transfer import Link, Transfer
 from shardex.tasks import start_task

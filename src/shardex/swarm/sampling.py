@@ -9,8 +9,8 @@ from shardex.cache.stored_shard import verify_chunk, verify_leaves
 from shardex.errors import ProtocolError, UnavailableError
 from shardex.manifest.schema import FileEntry, VerifiedManifest
 from shardex.swarm.bitmaps import encode_mask
-from shardex.swarm.downloader import authenticate_chunk
 from shardex.swarm.messages import Answer, Bitmap, Chunk, FileId, LinkMessage, Offer
+from shardex.swarm.received_batch import authenticate_chunk
 from shardex.swarm.stream import FrameStream
 from shardex.swarm.transfer import ChunkMap
 

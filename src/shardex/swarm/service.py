@@ -2,14 +2,15 @@
 
 import asyncio
 import collections
-import itertools
 from collections.abc import Callable, Iterable, Mapping
+from pathlib import Path
 
-from shardex.cache.layout import get_shard_keys
+from shardex.cache.layout import get_shard_keys, locate_shards
+from shardex.cache.output_shard import OutputShard
 from shardex.cache.shard_cache import ShardCache
 from shardex.cache.source_shard import ReadInto, SourceShard
 from shardex.clock import get_monotonic_s
-from shardex.errors import UnavailableError
+from shardex.errors import InvalidInputError, UnavailableError
 from shardex.manifest.schema import FileEntry, VerifiedManifest
 from shardex.swarm.exchange import Exchange
 from shardex.swarm.limits import TransferLimits
@@ -90,6 +91,31 @@ class Swarm:
             self._fetch_counts -= collections.Counter(entries.keys())
             self._close_unused(entries)
 
+    async def export(
+        self,
+        manifest: VerifiedManifest,
+        output_paths: Mapping[FileEntry, Path],
+        on_progress: Callable[[Progress], None] | None = None,
+    ) -> None:
+        """Download each file into its existing, empty output path, bypassing the cache. Return once all are durable.
+
+        Fails as `fetch` does, and leaves the files incomplete. Do not fetch or seed the same files meanwhile.
+        """
+        self._check_revocation(manifest)
+        transfers = []
+        for file, path in output_paths.items():
+            if (file_id := FileId(manifest.manifest_id, file.path)) in self.exchange.transfers:
+                raise InvalidInputError(f"path={file.path} cannot be exported while this node fetches or serves it")
+            layout = self._cache.layout
+            shards = [OutputShard(layout, key, path, offset) for key, offset in locate_shards(manifest, file)]
+            transfers.append(Transfer(file_id, manifest, shards))
+        try:
+            for transfer in transfers:
+                self.exchange.add_transfer(transfer)
+            await self._wait_until_durable(manifest, transfers, on_progress, STALL_TIMEOUT_S)
+        finally:
+            self._close_unused(transfer.file_id for transfer in transfers)
+
     def seed(
         self, manifest: VerifiedManifest, file: FileEntry, leaves: Mapping[str, list[bytes]], read_into: ReadInto
     ) -> None:
@@ -98,11 +124,9 @@ class Swarm:
         file_id = FileId(manifest.manifest_id, file.path)
         self._retained_ids.add(file_id)
         if file_id not in self.exchange.transfers:
-            keys = get_shard_keys(manifest, file)
-            offsets = itertools.accumulate((key.size_bytes for key in keys), initial=0)
             shards = [
                 SourceShard(self._cache.layout, key, b"".join(leaves[key.root]), read_into, offset)
-                for key, offset in zip(keys, offsets, strict=False)
+                for key, offset in locate_shards(manifest, file)
             ]
             self.exchange.add_transfer(Transfer(file_id, manifest, shards))
 
@@ -178,7 +202,7 @@ class Swarm:
     def _close_transfer(self, transfer: Transfer) -> None:
         self._retained_ids.discard(transfer.file_id)
         self.exchange.remove_transfer(transfer)
-        if not isinstance(transfer.shards[0], SourceShard):
+        if not isinstance(transfer.shards[0], SourceShard | OutputShard):
             self._start_unpinning(transfer)
 
     def _start_unpinning(self, transfer: Transfer) -> None:

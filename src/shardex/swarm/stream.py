@@ -8,7 +8,6 @@ leaf hash, which both ends compute anyway, so authentication costs nothing per p
 import asyncio
 import hmac
 import logging
-import mmap
 import struct
 from collections.abc import Callable
 from typing import cast
@@ -18,6 +17,7 @@ from blake3 import blake3
 
 from shardex.errors import ProtocolError, ShardexError, TooLargeError
 from shardex.manifest.schema import CHUNK_SIZE_BYTES
+from shardex.swarm.buffers import BufferPool
 from shardex.swarm.messages import Chunk, LinkMessage
 
 logger = logging.getLogger(__name__)
@@ -28,34 +28,10 @@ MAX_UNSENT_SIZE_BYTES = 16 << 20
 HANDSHAKE_KEY = bytes(32)
 _MAC_SIZE_BYTES = 16
 _READ_SIZE_BYTES = 2048
-_MAX_FREE_BUFFER_COUNT = 32
 _HEADER = struct.Struct(">II")
 _NO_PAYLOAD = memoryview(b"")
 _encoder = msgspec.msgpack.Encoder()
 _decoder: msgspec.msgpack.Decoder[LinkMessage] = msgspec.msgpack.Decoder(LinkMessage)
-
-
-class BufferPool:
-    """Reuses chunk buffers, because faulting in new pages costs more than hashing them.
-
-    They are page-aligned, as direct I/O requires.
-    """
-
-    def __init__(self) -> None:
-        self._free_buffers: list[mmap.mmap] = []
-
-    def acquire(self, size_bytes: int) -> memoryview:
-        while self._free_buffers:
-            if len(buffer := self._free_buffers.pop()) >= size_bytes:
-                return memoryview(buffer)[:size_bytes]
-        return memoryview(mmap.mmap(-1, max(size_bytes, 1), flags=mmap.MAP_PRIVATE))[:size_bytes]
-
-    def release(self, view: memoryview) -> None:
-        if isinstance(view.obj, mmap.mmap) and len(self._free_buffers) < _MAX_FREE_BUFFER_COUNT:
-            self._free_buffers.append(view.obj)
-
-    def clear(self) -> None:
-        self._free_buffers.clear()
 
 
 def _compute_mac(key: bytes, sequence_number: int, content: bytes | bytearray) -> bytes:
@@ -80,6 +56,7 @@ class FrameStream(asyncio.BufferedProtocol):
         self._chunk: Chunk | None = None  # The message whose payload is being received.
         self._payload = _NO_PAYLOAD
         self._payload_offset = 0
+        self._queued_parts: list[bytes | memoryview] = []
         self._is_flushed = asyncio.Event()
         self._is_flushed.set()
 
@@ -92,7 +69,10 @@ class FrameStream(asyncio.BufferedProtocol):
         self._max_message_size_bytes = MAX_MESSAGE_SIZE_BYTES
 
     def send(self, message: LinkMessage, payload: memoryview = _NO_PAYLOAD) -> None:
-        """Write one frame. `payload` must not change until `drain` returns."""
+        """Queue one frame. `payload` must not change until `drain` returns.
+
+        The frames of one iteration of the event loop are written together, so that the peer wakes once.
+        """
         if not self._transport or self._transport.is_closing():
             return
         if self._transport.get_write_buffer_size() > MAX_UNSENT_SIZE_BYTES:
@@ -102,23 +82,24 @@ class FrameStream(asyncio.BufferedProtocol):
         head = _HEADER.pack(len(body), len(payload)) + body
         head += _compute_mac(self._send_key, self._sent_count, head)
         self._sent_count += 1
-        if payload:
-            self._transport.writelines((head, payload))
-        else:
-            self._transport.write(head)
+        if not self._queued_parts:
+            asyncio.get_running_loop().call_soon(self._write_queued)
+        self._queued_parts += (head, payload) if payload else (head,)
 
     async def drain(self) -> None:
         """Wait until the kernel has taken everything that was sent, or the stream is closed."""
+        self._write_queued()
         while self._transport and self._transport.get_write_buffer_size():
             self._is_flushed.clear()
             await self._is_flushed.wait()
 
     def close(self, reason: object) -> None:
-        """Close the stream and discard unsent data."""
+        """Close the stream, and discard the data that the kernel does not take at once."""
         if self.is_closed:
             return
         logger.debug("link to peer_id=%s closed: %s", self.peer_id[:12], reason)
         self.is_closed = True
+        self._write_queued()
         if self._transport:
             self._transport.abort()
         self._transport = None
@@ -151,6 +132,11 @@ class FrameStream(asyncio.BufferedProtocol):
                 pass
         except ShardexError as error:
             self.close(error)
+
+    def _write_queued(self) -> None:
+        parts, self._queued_parts = self._queued_parts, []
+        if parts and self._transport and not self._transport.is_closing():
+            self._transport.writelines(parts)
 
     def _parse_frame(self) -> bool:
         """Consume one frame up to its payload. Return False if more bytes are needed."""

@@ -98,6 +98,12 @@ class SentOffer(NamedTuple):
     due_at_s: float  # When the upload limit has paid for the chunk.
 
 
+class AcceptedOffer(NamedTuple):
+    chunk_index: int
+    needs_leaves: bool
+    due_at_s: float
+
+
 class Link:
     """One peer's stream for one file. Both ends upload and download over it, whichever of them dialled."""
 
@@ -115,6 +121,7 @@ class Link:
 
         # Uploading.
         self.sent_offers: collections.deque[SentOffer] = collections.deque()
+        self.accepted_offers: list[AcceptedOffer] = []  # Until the end of this iteration of the event loop.
         self.offered_mask = 0  # The first candidate of each unanswered offer.
         self.upload_count = 0  # Chunks offered and not yet written.
         self.supplied_at_s = self.active_at_s  # When the peer last reported a chunk from another source.

@@ -7,13 +7,24 @@ from collections.abc import Callable
 from shardex.clock import get_monotonic_s
 from shardex.errors import ProtocolError, ShardexError, VerificationError
 from shardex.manifest.merkle import hash_leaf
-from shardex.swarm.limits import RateLimiter
+from shardex.swarm.limits import MAX_BATCH_CHUNK_COUNT, RateLimiter, is_window_open
 from shardex.swarm.messages import Answer, Chunk, Offer
-from shardex.swarm.resources import Resources, Trigger, is_window_open
+from shardex.swarm.resources import Resources
 from shardex.swarm.scheduler import select_offer
-from shardex.swarm.transfer import Link, SentOffer, Transfer
+from shardex.swarm.transfer import AcceptedOffer, Link, SentOffer, Transfer
+from shardex.swarm.trigger import Trigger
 from shardex.tasks import start_task
 from shardex.trust.state import TrustState
+
+
+def _read_chunks(transfer: Transfer, offers: list[AcceptedOffer], destinations: list[memoryview]) -> list[Chunk]:
+    """Fill `destinations` with verified chunks, and return the message that precedes each."""
+    messages = []
+    for offer, destination in zip(offers, destinations, strict=True):
+        shard, index_in_shard = transfer.locate_chunk(offer.chunk_index)
+        leaf = shard.read_chunk(index_in_shard, destination)
+        messages.append(Chunk(offer.chunk_index, leaf, shard.leaves if offer.needs_leaves else b""))
+    return messages
 
 
 class Uploader:
@@ -51,10 +62,12 @@ class Uploader:
         link.offered_mask &= ~(1 << first_index)
         self._limiter.charge(-link.transfer.get_chunk_size(first_index))
         if answer.chunk_index is None:
-            self._finish_upload(link)
+            self._finish_uploads(link, 1)
         else:
             self._limiter.charge(link.transfer.get_chunk_size(answer.chunk_index))
-            start_task(self.upload_chunk(link, answer.chunk_index, answer.needs_leaves, due_at_s))
+            if not link.accepted_offers:  # The answers that arrived together form batches.
+                asyncio.get_running_loop().call_soon(self._start_uploads, link)
+            link.accepted_offers.append(AcceptedOffer(answer.chunk_index, answer.needs_leaves, due_at_s))
 
     def remove_link(self, link: Link) -> None:
         self._upload_count -= len(link.sent_offers)
@@ -87,31 +100,40 @@ class Uploader:
         link.stream.send(Offer(link.take_toggles(), candidates))
         return True
 
-    async def upload_chunk(self, link: Link, chunk_index: int, needs_leaves: bool, due_at_s: float) -> None:
-        shard, index_in_shard = link.transfer.locate_chunk(chunk_index)
-        content = self._resources.buffers.acquire(shard.key.get_chunk_size(index_in_shard))
+    def _start_uploads(self, link: Link) -> None:
+        while offers := link.accepted_offers[:MAX_BATCH_CHUNK_COUNT]:
+            del link.accepted_offers[:MAX_BATCH_CHUNK_COUNT]
+            start_task(self.upload_chunks(link, offers))
+
+    async def upload_chunks(self, link: Link, offers: list[AcceptedOffer]) -> None:
+        transfer, buffers = link.transfer, self._resources.buffers
+        contents = [buffers.acquire(transfer.get_chunk_size(offer.chunk_index)) for offer in offers]
         try:
-            leaf = await self._resources.chunk_workers.run(shard.read_chunk, index_in_shard, content)
-            if (delay_s := due_at_s - get_monotonic_s()) > 0:
-                await asyncio.sleep(delay_s)
-            self._trust.require(link.transfer.manifest)
-            if self.alter_chunk:
-                content = memoryview(self.alter_chunk(bytes(content)))
-                leaf = hash_leaf(content)
-            link.stream.send(Chunk(chunk_index, leaf, shard.leaves if needs_leaves else b""), content)
+            messages = await self._resources.chunk_workers.run(_read_chunks, transfer, offers, contents)
+            for offer, message, content in zip(offers, messages, contents, strict=True):
+                if (delay_s := offer.due_at_s - get_monotonic_s()) > 0:
+                    await asyncio.sleep(delay_s)
+                self._send_chunk(link, message, content)
             await link.stream.drain()
             if not link.stream.is_closed:
-                self._resources.buffers.release(content)
-                self._resources.counters.uploaded_bytes += len(content)
+                buffers.release(contents)
+                self._resources.counters.uploaded_bytes += sum(map(len, contents))
                 link.active_at_s = get_monotonic_s()
         except VerificationError:
-            self._on_corruption(link.transfer)
+            self._on_corruption(transfer)
         except ShardexError as error:
             link.stream.close(error)
         finally:
-            self._finish_upload(link)
+            self._finish_uploads(link, len(offers))
 
-    def _finish_upload(self, link: Link) -> None:
-        link.upload_count -= 1
-        self._upload_count -= 1
+    def _send_chunk(self, link: Link, message: Chunk, content: memoryview) -> None:
+        self._trust.require(link.transfer.manifest)
+        if self.alter_chunk:
+            content = memoryview(self.alter_chunk(bytes(content)))
+            message = Chunk(message.chunk_index, hash_leaf(content), message.leaves)
+        link.stream.send(message, content)
+
+    def _finish_uploads(self, link: Link, chunk_count: int) -> None:
+        link.upload_count -= chunk_count
+        self._upload_count -= chunk_count
         self.reconsider(link.transfer)

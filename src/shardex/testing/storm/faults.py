@@ -18,7 +18,7 @@ def start_tampering(swarm: Swarm, probability: float) -> None:
 def start_stalling(swarm: Swarm) -> None:
     """Keep downloading and offering, but never send an accepted chunk."""
 
-    async def withhold_chunk(*_: object) -> None:
+    async def withhold_chunks(*_: object) -> None:
         await asyncio.Future()
 
-    swarm.exchange.uploader.upload_chunk = withhold_chunk  # type: ignore[assignment]
+    swarm.exchange.uploader.upload_chunks = withhold_chunks  # type: ignore[assignment]
