@@ -80,12 +80,15 @@ def run_phase(cluster_path, cluster, phase, bench_arguments):
     ]
     member_pids = [node["pid"] for node in cluster["nodes"] if node["role"] == "member"]
     failed_pids = random.sample(member_pids, len(member_pids) // 10) if fault else []
+    started_at_s, steal_s = time.monotonic(), psutil.cpu_times().steal
     with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as process:
         if fault:
             time.sleep(duration_s / 2)
             for pid in filter(psutil.pid_exists, failed_pids):
                 os.kill(pid, FAULT_SIGNALS[fault[0]])
         report = json.load(process.stdout)
+    # The cores that a VM's host gave to other tenants while they had work to do.
+    report["stolen_core_count"] = (psutil.cpu_times().steal - steal_s) / (time.monotonic() - started_at_s)
     for pid in filter(psutil.pid_exists, failed_pids):
         os.kill(pid, signal.SIGCONT)
     return report
@@ -99,7 +102,8 @@ def format_report(phase, report):
         f"late {report['late_count']}, refused {report['refused_count']}, failed {report['failed_count']}, "
         f"wrong from honest chains {report['wrong_honest_chain_count']} of {report['checked_count']}; "
         f"first token p50 {report['first_token_ms'].get('p50')} p99 {report['first_token_ms'].get('p99')} ms; "
-        f"send delay p99 {report['send_delay_ms'].get('p99')} ms; CPU ms {cpu_ms}"
+        f"send delay p99 {report['send_delay_ms'].get('p99')} ms; CPU ms {cpu_ms}; "
+        f"stolen cores {report['stolen_core_count']:.1f}"
     )
 
 
