@@ -5,21 +5,23 @@ times follow the time of day, so all gateways agree on them. journal/audit-cost.
 """
 
 import asyncio
+import bisect
+import math
 import time
 import zlib
 from collections.abc import Callable, Iterable
 
 from shardex.audit.lag import LagWindow
 
-MAX_CHECK_DELAY_S = 1.0
-URGENT_CHECK_DELAY_S = 0.125
-_URGENT_LAG_FRACTION = 1 / 3  # Of a gateway's share of the lag bound.
+MAX_CHECK_DELAY_S = 2.0
+# The interval between start times halves at each of these fractions of a gateway's share of the lag bound.
+_LAG_FRACTIONS = (0.25, 0.33, 0.42, 0.5)
 
 
 class _Batch:
     def __init__(self) -> None:
         self.started = asyncio.Event()
-        self.is_urgent = False
+        self.interval_s = math.inf
 
 
 class CheckBatches:
@@ -29,25 +31,21 @@ class CheckBatches:
 
     async def wait_for_batch(self, manifest_id: str, window: LagWindow) -> None:
         """Wait until the model's next batch starts. `window` is that of the member under check."""
-        if manifest_id not in self._batches:
-            self._batches[manifest_id] = _Batch()
-            self._schedule_start(manifest_id, MAX_CHECK_DELAY_S)
+        batch = self._batches.get(manifest_id) or self._batches.setdefault(manifest_id, _Batch())
         self.observe_lags(manifest_id, [window])
-        await self._batches[manifest_id].started.wait()
+        await batch.started.wait()
 
     def observe_lags(self, manifest_id: str, windows: Iterable[LagWindow]) -> None:
-        """Start the model's batch within URGENT_CHECK_DELAY_S if a member could otherwise reach its lag bound."""
-        batch = self._batches.get(manifest_id)
-        if batch and not batch.is_urgent:
-            batch.is_urgent = max(map(LagWindow.get_lag, windows)) >= _URGENT_LAG_FRACTION * self._get_lag_share()
-            if batch.is_urgent:
-                self._schedule_start(manifest_id, URGENT_CHECK_DELAY_S)
-
-    def _schedule_start(self, manifest_id: str, interval_s: float) -> None:
-        # Each model has its own phase, so that the co-op's checks do not all compete with requests at one instant.
-        phase_s = MAX_CHECK_DELAY_S * zlib.crc32(manifest_id.encode()) / (1 << 32)
-        delay_s = (phase_s - time.time()) % interval_s
-        asyncio.get_running_loop().call_later(delay_s, self._start_batch, manifest_id, self._batches[manifest_id])
+        """Start the model's batch earlier if a member could otherwise reach its lag bound."""
+        if batch := self._batches.get(manifest_id):
+            lag_fraction = max(map(LagWindow.get_lag, windows)) / self._get_lag_share()
+            interval_s = MAX_CHECK_DELAY_S / (1 << bisect.bisect(_LAG_FRACTIONS, lag_fraction))
+            if interval_s < batch.interval_s:
+                batch.interval_s = interval_s
+                # Each model has its own phase, so that the checks of all models do not delay requests at one instant.
+                phase_s = MAX_CHECK_DELAY_S * zlib.crc32(manifest_id.encode()) / (1 << 32)
+                delay_s = (phase_s - time.time()) % interval_s
+                asyncio.get_running_loop().call_later(delay_s, self._start_batch, manifest_id, batch)
 
     def _start_batch(self, manifest_id: str, batch: _Batch) -> None:
         if not batch.started.is_set():
