@@ -42,7 +42,7 @@ MAX_QUEUED_REQUEST_COUNT = 20_000
 
 class _QueuedRequest(NamedTuple):
     record: RequestRecord
-    future: asyncio.Future[None]
+    future: asyncio.Future[None] | None
 
 
 class LedgerWriter:
@@ -72,6 +72,7 @@ class LedgerWriter:
         self._wakeup = asyncio.Event()
         self._allowances = Allowances(store, self._wakeup.set)
         self._queue: collections.deque[_QueuedRequest] = collections.deque()
+        self._deferred_records: list[RequestRecord] = []
         self._resolutions: dict[CheckId, Resolution] = {}
         self._check_counts = CheckCounts()
         self._fault_sequences: dict[str, int] = {}  # By member ID: own batches with a fault, until settled.
@@ -147,6 +148,12 @@ class LedgerWriter:
         self._queue.append(_QueuedRequest(record, future))
         await future
 
+    def defer_screen(self, record: RequestRecord) -> None:
+        """Count a screen that opens no check, and write its record with the next batch. Nobody waits for it."""
+        self._validate_record(record)
+        self._deferred_records.append(record)
+        self.count_checks(screen_count=1)
+
     def resolve(self, resolution: Resolution) -> None:
         """End an open check, in a later batch. Any other check, and a second resolution, are ignored."""
         check_id = get_check_id(resolution)
@@ -217,12 +224,14 @@ class LedgerWriter:
         for closed in batch.closed_checks:
             del self._resolutions[get_check_id(closed.resolution)]
         for _ in batch.requests:
-            if not (future := self._queue.popleft().future).done():
+            if (future := self._queue.popleft().future) and not future.done():
                 future.set_result(None)
 
     def _build_batch(self) -> Batch:
         batch = Batch(check_counts=self._check_counts)
         self._check_counts = CheckCounts()
+        self._queue.extend(_QueuedRequest(record, None) for record in self._deferred_records)
+        self._deferred_records.clear()
         job_count = 0
         for record, _ in self._queue:
             job_count += len(record.jobs) or 1
@@ -302,5 +311,5 @@ class LedgerWriter:
         self._appender.open_checks.entries.clear()
         self._resolutions.clear()
         while self._queue:
-            if not (future := self._queue.popleft().future).done():
+            if (future := self._queue.popleft().future) and not future.done():
                 future.set_exception(error)

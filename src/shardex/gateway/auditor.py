@@ -157,10 +157,11 @@ class Auditor:
             disposition = Disposition.ESCALATION
         job = JobRecord(signed, receipt.token_count * content.credit_per_token, disposition)
         record = RequestRecord(self._writer.create_request_id(), TREASURY_ACCOUNT_ID, time.time(), [job], True)
+        if not disposition.opens_check:
+            self._writer.defer_screen(record)
+            return True
         self._writer.count_checks(screen_count=1)
         await self._writer.commit(record, None)
-        if not disposition.opens_check:
-            return True
         outcome = Outcome.EXCUSED
         try:
             verdict = await self._judge_job(model, screen.evidence, screen.is_drawn)
