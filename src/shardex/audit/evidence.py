@@ -37,6 +37,11 @@ class EvidenceFile(_FileHeader, forbid_unknown_fields=True):
 def verify_evidence(evidence: Evidence) -> None:
     """Raise VerificationError unless the receipt's signature is valid and its digests are those of the tensors."""
     verify_receipt(evidence.signed_receipt)
+    verify_digests(evidence)
+
+
+def verify_digests(evidence: Evidence) -> None:
+    """Raise VerificationError unless the receipt's digests are those of the tensors."""
     receipt = evidence.signed_receipt.receipt
     if compute_digest(evidence.input) != receipt.input_digest:
         raise VerificationError(f"the input does not match input_digest={receipt.input_digest[:32].hex()}")

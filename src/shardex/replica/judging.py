@@ -3,12 +3,12 @@
 import asyncio
 import logging
 
-from shardex.audit.evidence import Evidence, encode_evidence_file, verify_evidence
+from shardex.audit.evidence import Evidence, encode_evidence_file, verify_digests
 from shardex.audit.probe import create_probe_input
 from shardex.audit.verdict import Verdict
 from shardex.chain.checks import JudgeJobs, JudgeProbe
 from shardex.errors import TooLargeError, UnauthorizedError
-from shardex.ledger.receipt import compute_digest
+from shardex.ledger.receipt import compute_digest, verify_receipt
 from shardex.manifest.schema import VerifiedManifest
 from shardex.node.loading import get_block_file
 from shardex.node.runtime import Node
@@ -19,8 +19,7 @@ from shardex.trust.identity import Role
 logger = logging.getLogger(__name__)
 
 MAX_EVIDENCE_COUNT = 1024
-# Below both limits, verification takes a few milliseconds at most, and a thread would only add to its cost.
-_MAX_INLINE_EVIDENCE_COUNT = 32
+# Below this, hashing takes a few milliseconds at most, and a thread would only add to its cost.
 _MAX_INLINE_SIZE_BYTES = 4 << 20
 
 
@@ -32,7 +31,10 @@ class Judge:
         self._conviction_lock = asyncio.Lock()  # Concurrent convictions of one member would each store evidence.
 
     async def answer_jobs(self, connection: Connection, request: JudgeJobs) -> list[Verdict]:
-        """Judge nothing unless every item is authentic. Convict the member of each mismatch before returning."""
+        """Convict the member of each mismatch before returning, or nobody if a mismatch is not authentic.
+
+        The gateway has verified the signatures, and a pass proves nothing to others, so only a mismatch's is verified.
+        """
         if len(request.evidence) > MAX_EVIDENCE_COUNT:
             raise TooLargeError(f"evidence count={len(request.evidence)} exceeds {MAX_EVIDENCE_COUNT}")
         for evidence in request.evidence:
@@ -40,10 +42,12 @@ class Judge:
         await _verify_batch(request.evidence)
         claims = [await self._create_claim(evidence) for evidence in request.evidence]
         verdicts = await self._queue.judge_claims(claims)
-        for evidence, claim, verdict in zip(request.evidence, claims, verdicts, strict=True):
-            if verdict.is_mismatch:
-                async with self._conviction_lock:
-                    await self._convict_member(claim.manifest, evidence, verdict)
+        mismatch_indices = [index for index, verdict in enumerate(verdicts) if verdict.is_mismatch]
+        for index in mismatch_indices:
+            verify_receipt(request.evidence[index].signed_receipt)
+        for index in mismatch_indices:
+            async with self._conviction_lock:
+                await self._convict_member(claims[index].manifest, request.evidence[index], verdicts[index])
         return verdicts
 
     async def answer_probe(self, connection: Connection, request: JudgeProbe) -> Verdict:
@@ -86,10 +90,10 @@ class Judge:
 async def _verify_batch(batch: list[Evidence]) -> None:
     def verify_each() -> None:
         for evidence in batch:
-            verify_evidence(evidence)
+            verify_digests(evidence)
 
     size_bytes = sum(len(evidence.input) + len(evidence.output) for evidence in batch)
-    if len(batch) <= _MAX_INLINE_EVIDENCE_COUNT and size_bytes <= _MAX_INLINE_SIZE_BYTES:
+    if size_bytes <= _MAX_INLINE_SIZE_BYTES:
         verify_each()
     else:
         await asyncio.to_thread(verify_each)
