@@ -17,6 +17,8 @@ from shardex.tasks import start_task
 
 MAX_QUEUED_JOB_COUNT = 8192
 MAX_QUEUED_SIZE_BYTES = 512 << 20  # An empty queue accepts any one call.
+# Gateways start a model's checks at one instant, and their calls then arrive within about this time.
+BATCH_DELAY_S = 0.03
 MAX_BATCH_JOB_COUNT = 64
 MAX_BATCH_SIZE_BYTES = 2 << 20  # A larger job is a batch by itself.
 MAX_CACHED_VERDICT_COUNT = 4096
@@ -96,6 +98,7 @@ class JudgeQueue:
 
     async def _drain_queue(self, block_key: tuple[str, int]) -> None:
         queue = self._queues[block_key]
+        await asyncio.sleep(BATCH_DELAY_S)
         while queue:
             batch = _take_batch(queue)
             try:
