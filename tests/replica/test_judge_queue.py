@@ -57,19 +57,23 @@ async def queue(model):
     queue.close()
 
 
-async def test_concurrent_calls_share_one_batch_per_block_outside_the_event_loop(model, queue):
+@pytest.mark.parametrize("is_large", [False, True])
+async def test_concurrent_calls_share_one_batch_per_block(model, queue, monkeypatch, is_large):
+    if is_large:
+        monkeypatch.setattr(judge_queue, "MAX_INLINE_MULTIPLICATION_COUNT", 0)
     calls = [[model.create_claim(1, seed, is_honest=seed != 3), model.create_claim(2, seed)] for seed in range(5)]
     results = await asyncio.gather(*map(queue.judge_claims, calls))
     assert [[verdict.is_mismatch for verdict in result] for result in results] == [
         [index == 3, False] for index in range(5)
     ]
     assert [batch[:2] for batch in model.batches] == [(1, 5), (2, 5)]
-    assert threading.current_thread() not in [batch[2] for batch in model.batches]
+    assert [batch[2] is not threading.current_thread() for batch in model.batches] == [is_large] * 2
     assert (queue.queued_count, queue.queued_size_bytes) == (0, 0)
 
 
 async def test_busy_block_does_not_starve_another(model, queue, monkeypatch):
     monkeypatch.setattr(judge_queue, "MAX_BATCH_JOB_COUNT", 2)
+    monkeypatch.setattr(judge_queue, "BATCH_DELAY_S", 0)
     await queue.judge_claims([*(model.create_claim(1, seed) for seed in range(6)), model.create_claim(2, 0)])
     assert [batch[:2] for batch in model.batches] == [(1, 2), (2, 1), (1, 2), (1, 2)]
 

@@ -1,4 +1,4 @@
-"""A bounded queue of jobs to judge. Jobs of one block are replayed together, outside the event loop."""
+"""A bounded queue of jobs to judge. Jobs of one block are replayed together, in a thread if they are large."""
 
 import asyncio
 import collections
@@ -9,6 +9,7 @@ from typing import NamedTuple
 
 from shardex.audit.judge import judge_jobs
 from shardex.audit.verdict import Verdict
+from shardex.chain.layout import ChainLayout
 from shardex.errors import OverloadedError
 from shardex.manifest.schema import VerifiedManifest
 from shardex.model.block import Block
@@ -22,6 +23,8 @@ BATCH_DELAY_S = 0.03
 MAX_BATCH_JOB_COUNT = 64
 MAX_BATCH_SIZE_BYTES = 2 << 20  # A larger job is a batch by itself.
 MAX_CACHED_VERDICT_COUNT = 4096
+# A smaller batch runs on the event loop, for about 4 ms, or 35 times that to convict. See journal/audit-cost.md.
+MAX_INLINE_MULTIPLICATION_COUNT = 100_000_000
 
 HoldBlock = Callable[[VerifiedManifest, int], AbstractAsyncContextManager[Block]]
 
@@ -114,6 +117,9 @@ class JudgeQueue:
     async def _judge_batch(self, batch: list[Claim]) -> list[Verdict]:
         jobs = [(claim.job, claim.output) for claim in batch]
         async with self._hold_block(batch[0].manifest, batch[0].block_index) as block:
+            if _count_multiplications(block, batch) <= MAX_INLINE_MULTIPLICATION_COUNT:
+                await asyncio.sleep(0)  # Other blocks and the sockets get their turn.
+                return judge_jobs(block, jobs)
             return await asyncio.get_running_loop().run_in_executor(self._executor, judge_jobs, block, jobs)
 
     def _remove_claim(self, claim: Claim) -> asyncio.Future[Verdict]:
@@ -126,6 +132,11 @@ class JudgeQueue:
         future.set_result(verdict)
         if len(self._finished) > MAX_CACHED_VERDICT_COUNT:
             self._finished.popitem(last=False)
+
+
+def _count_multiplications(block: Block, batch: list[Claim]) -> int:
+    position_count = sum(block.layout.count_positions(claim.job.payload) for claim in batch)
+    return position_count * ChainLayout(block.manifest).parameter_counts[block.block_index]
 
 
 def _take_batch(queue: collections.deque[Claim]) -> list[Claim]:
