@@ -267,3 +267,12 @@ async def test_repeated_grant_is_applied_once_despite_timeouts(cooperative):
     for arguments in [("a", 2, "g0"), ("a", 0), ("a", 2**60), ("a/b", 1), ("", 1), (TREASURY_ACCOUNT_ID, 1)]:
         with pytest.raises(InvalidInputError):
             await grant_credit(cooperative.store, *arguments)
+
+
+@simulate
+async def test_deferred_screen_is_paid_by_a_later_batch(cooperative):
+    (gateway,) = await start_gateways(cooperative, 1)
+    request_id = gateway.writer.create_request_id()
+    gateway.writer.defer_screen(RequestRecord(request_id, TREASURY_ACCOUNT_ID, 0.0, [create_job("screener")], True))
+    await gateway.writer.close()
+    assert (await cooperative.reader.list_members())["screener"].pending_credit == 10
