@@ -2,6 +2,7 @@
 
 import enum
 import re
+from pathlib import Path
 from typing import Annotated
 
 import msgspec
@@ -10,10 +11,11 @@ import typer
 from shardex.audit.rates import derive_rates
 from shardex.cli.options import ClusterOption, JsonOption, print_json, print_rows
 from shardex.cli.registry_access import run_with_registry
+from shardex.cluster.description import locate_cluster_file, read_cluster_file, write_cluster_file
 from shardex.cluster.operator import Operator
 from shardex.errors import InvalidInputError, NotFoundError
 from shardex.node.config import format_address
-from shardex.registry.records import Settings
+from shardex.registry.records import ServiceRecord, Settings
 from shardex.registry.registry import Registry
 from shardex.trust.identity import SERVICE_ROLES, Role
 from shardex.trust.revocation import Revocation, RevocationKind
@@ -72,13 +74,13 @@ def revoke_subject(
     if len(revocations) != 1:
         raise InvalidInputError("give exactly one of --manifest, --signer, --member and --service")
     (revocation,) = revocations
-    run_with_registry(cluster_path, lambda registry: _write_revocation(registry, revocation, force))
+    run_with_registry(cluster_path, lambda registry: _write_revocation(registry, cluster_path, revocation, force))
     print(f"Revoked {revocation.kind} {revocation.subject_id}")
     if service_id:
         print("Its store credentials stay valid: block its machine at the store's firewall.")
 
 
-async def _write_revocation(registry: Registry, revocation: Revocation, force: bool) -> None:
+async def _write_revocation(registry: Registry, cluster_path: Path, revocation: Revocation, force: bool) -> None:
     kind, subject_id = revocation.kind, revocation.subject_id
     known_ids = {
         RevocationKind.MANIFEST: registry.manifests.rows.keys(),
@@ -96,7 +98,18 @@ async def _write_revocation(registry: Registry, revocation: Revocation, force: b
         )
     await registry.revoke(revocation, "revoked by the operator")
     if service:
-        await registry.services.delete(subject_id)
+        await _delete_service(registry, cluster_path, service)
+
+
+async def _delete_service(registry: Registry, cluster_path: Path, service: ServiceRecord) -> None:
+    """Also drop a gateway's URL from the cluster file, so that commands no longer send it their key."""
+    node_id = service.address.node_id
+    await registry.services.delete(node_id)
+    remaining_urls = {other.api_url for other_id, other in registry.services.rows.items() if other_id != node_id}
+    description = read_cluster_file(cluster_path)
+    if service.api_url in description.api_urls and service.api_url not in remaining_urls:
+        description.api_urls.remove(service.api_url)
+        write_cluster_file(locate_cluster_file(cluster_path), description)
 
 
 def configure_cooperative(
@@ -149,7 +162,7 @@ def remove_service(node_id: str, cluster_path: ClusterOption) -> None:
     async def delete_service(registry: Registry) -> None:
         if node_id not in registry.services.rows:
             raise NotFoundError(f"node_id={node_id} is not a service; see `shardex service list`")
-        await registry.services.delete(node_id)
+        await _delete_service(registry, cluster_path, registry.services.rows[node_id])
 
     run_with_registry(cluster_path, delete_service)
     print(f"Removed {node_id}")

@@ -34,6 +34,7 @@ class Operator:
         directory = NodeDirectory(path)
         directory.create()
         if not directory.authority_key_path.exists():
+            path.chmod(0o700)  # `store init` may have created it as a parent directory.
             authority = Authority.generate()
             write_atomically(directory.authority_path, authority.create_root_pem().encode())
             save_key(directory.authority_key_path, authority.identity)

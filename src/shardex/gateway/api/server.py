@@ -1,6 +1,7 @@
 """The HTTP server and its routing table."""
 
 import contextlib
+import logging
 from collections.abc import AsyncIterator, Awaitable, Callable
 from importlib import resources
 from typing import NoReturn, cast
@@ -29,6 +30,8 @@ from shardex.gateway.engine import Engine
 from shardex.node.runtime import Node
 from shardex.registry.records import ApiKeyRecord
 from shardex.tasks import run_periodically
+
+logger = logging.getLogger(__name__)
 
 REFRESH_INTERVAL_S = 0.5
 REFRESHES_PER_HISTORY_POINT = 4
@@ -212,6 +215,7 @@ async def serve_api(node: Node, engine: Engine, ledger_reader: LedgerReader) -> 
         except OSError as error:
             raise UnavailableError(f"cannot listen on api_port={config.api_port}: {error}") from None
         resources.callback(listener.close)
+        logger.info("API is serving at %s", config.get_api_url())
         yield api
 
 
