@@ -1,5 +1,6 @@
 """The `shardex` command."""
 
+import gc
 import importlib
 import sys
 from typing import Annotated
@@ -74,7 +75,12 @@ def create_app(command_names: list[str]) -> typer.Typer:
 
 def main() -> None:
     invoked_names = [name for name in sys.argv[1:2] if name in COMMANDS]
+    # Modules are never garbage, so no collection needs to scan them, during their import or at exit.
+    gc.disable()
+    app = create_app(invoked_names or list(COMMANDS))
+    gc.freeze()
+    gc.enable()
     try:
-        create_app(invoked_names or list(COMMANDS))(prog_name="shardex")
+        app(prog_name="shardex")
     except (ShardexError, OSError) as error:
         sys.exit(f"error: {error}")
