@@ -23,11 +23,11 @@ REPORT_INTERVAL_MINUTES = 3
 
 
 def measure_memory_mib(nodes):
-    """Return the mean (PSS, anonymous RSS) by role. A store node includes its etcd process."""
+    """Return the mean (PSS, anonymous RSS) by role. A store node or coordinator includes its child process."""
     sizes = defaultdict(list)
     for node in nodes:
         parent = psutil.Process(node.pid)
-        processes = [parent, *parent.children()] if node.role == "store" else [parent]
+        processes = [parent] if node.role == "member" else [parent, *parent.children()]
         usages = [process.memory_full_info() for process in processes]
         sizes[node.role].append([sum(usage.pss for usage in usages), sum(usage.rss - usage.shared for usage in usages)])
     return {

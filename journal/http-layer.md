@@ -44,8 +44,44 @@ long after the load has ended. The accept loop was kept, because overload must b
 the load does. Its price is the CPU of the refusals, and that admission control alone now decides the on-time rate.
 Setting `MAX_ACCEPT_COUNT_PER_ITERATION` to 1 reproduces the other design.
 
+## Tokens are written from the engine's callback
+
+Each token set an event, which woke the handler's task, which called aiohttp's `write`. The benchmark hid that cost: its
+engine produced tokens with no delay, so several shared one write. With 5 ms between tokens (`--step-ms`, now the
+default), a token cost about 70 us. After the first token, the callback now frames the chunk and writes to the transport.
+
+| Server CPU ms per request, 3 alternated runs on 2 busy cores | Before (`2f2fa7d`) | After, with the connection limits (`e2b49e2`) |
+|---|---|---|
+| `medium`, 150 requests/s | 4.68, 4.81, 4.80 | 4.01, 4.27, 4.15 |
+| `short`, 1,000 requests/s | 0.732, 0.710, 0.726 | 0.664, 0.746, 0.674 |
+
+A first comparison had `short` 7% worse. The scripted engine returned right after its last token, which let the old code
+merge two writes that a real commit separates; the engine now waits there too.
+
+In a profile of `medium`, the socket write and the event loop take about half of what remains, encoding the event 6% and
+detokenizing 7%. Fewer writes are the only large lever: holding tokens for 100 ms might halve them, which is under 1% of a
+`medium` request's CPU over all processes, and would make every stream stutter. It was not built, nor were pre-encoded
+event templates.
+
+## Limits on connections
+
+Anyone could hold a gateway's descriptors for 120 s each, and its member connections share them.
+
+| Option | Why not |
+|---|---|
+| Refuse an address beyond N connections | A load generator, a proxy or a forwarding gateway opens thousands from one address. |
+| Refuse beyond N connections that have no key yet | A burst is accepted 512 at a time, several iterations before its headers are read. |
+| Answer 429 to excess keyless requests | The refusal costs about as much as the answer, and would break dashboards. |
+
+So a connection counts against its address only until it presents a key, the oldest are closed rather than the newest
+refused, none is closed in its first 2 s unless the whole gateway is full, and keyless requests wait their turn. Of 3,000
+silent connections from one host, the gateway closed 2,744, while a chat from another host succeeded. The first version
+scanned every address for each eviction, which blocked the loop for 0.77 s with 8,192 addresses; it now uses a heap.
+
 ## Smaller decisions
 
+- **Tokenizer panics.** A Rust panic in `tokenizers` is a `BaseException`, so it passed every `except Exception`. A
+  malformed `precompiled_charsmap` causes one while loading, and a `Strip` decoder while decoding.
 - **The status line waits for the first token.** Otherwise no credit, overload and revocation would be errors inside a
   200 response, which clients and load balancers do not retry.
 - **Detokenizing.** The `DecodeStream` of `tokenizers` has no flush, so an incomplete last character would make the
