@@ -1,4 +1,6 @@
 import asyncio
+import io
+import json
 
 import aiohttp
 import pytest
@@ -12,8 +14,10 @@ from shardex.gateway.api import access, ledger_routes
 from shardex.gateway.api.access import FairShare
 from shardex.gateway.api.shared_query import SharedQuery
 from shardex.registry.records import Settings
-from tests.api.harness import API_KEYS, MEMBER_ID
+from tests.api.harness import API_KEYS, BLOCK, MEMBER_ID, MODEL_NAME
 from tests.support import wait_until
+
+COMPLETION_BODY = {"model": MODEL_NAME, "prompt": [5], "max_tokens": 1}
 
 
 @pytest.mark.parametrize(
@@ -71,6 +75,29 @@ async def test_stalled_body_times_out(monkeypatch, gateway):
     writer.write(b"Content-Length: 9\r\n\r\n{")
     assert b" 408 " in await reader.readline()
     writer.close()
+
+
+@pytest.mark.parametrize("is_chunked", [False, True])
+@pytest.mark.parametrize(("padding_bytes", "expected_status"), [(1_000_000, 200), (1 << 20, 413)])
+async def test_body_size_limit(gateway, is_chunked, padding_bytes, expected_status):
+    body = io.BytesIO(b" " * padding_bytes + json.dumps(COMPLETION_BODY).encode())
+    options = {"headers": {"Authorization": "Bearer bob-key"}, "data": body, "chunked": is_chunked or None}
+    async with aiohttp.request("POST", gateway.url + "/v1/completions", **options) as response:
+        assert response.status == expected_status
+
+
+async def test_open_bodies_of_an_account_are_bounded(monkeypatch, gateway, client):
+    monkeypatch.setattr(access, "MAX_OPEN_BODY_BYTES_PER_ACCOUNT", len(json.dumps(COMPLETION_BODY)))
+    gateway.engine.scripts = [[BLOCK, 400]]
+    blocked = asyncio.create_task(client.post_json("/v1/completions", COMPLETION_BODY))
+    await wait_until(lambda: gateway.engine.requests)
+    with pytest.raises(ApiError, match=r"bytes \(HTTP 429"):
+        await client.post_json("/v1/completions", COMPLETION_BODY)
+    async with ApiClient([gateway.url], API_KEYS["bob"]) as bob:
+        await bob.post_json("/v1/completions", COMPLETION_BODY)
+    gateway.engine.unblocked.set()
+    await blocked
+    await client.post_json("/v1/completions", COMPLETION_BODY)
 
 
 def test_account_that_fills_model_is_held_to_its_share(monkeypatch):

@@ -14,6 +14,7 @@ from shardex.registry.records import ApiKeyRecord
 from shardex.registry.registry import Registry
 
 BODY_TIMEOUT_S = 30.0
+MAX_OPEN_BODY_BYTES_PER_ACCOUNT = 128 << 20
 MAX_RUNNING_QUERY_COUNT = 8
 CONTENTION_DURATION_S = 3.0  # Longer than Retry-After.
 
@@ -33,42 +34,62 @@ def require_admin(caller: ApiKeyRecord) -> None:
 
 
 async def read_body(request: web.Request) -> bytes:
+    """Unlike `request.read`, this does not keep the body for as long as the connection stays idle afterwards."""
     if "Content-Encoding" in request.headers:
         raise InvalidInputError("Content-Encoding is not supported")
+    _check_body_size(request.content_length or 0)
     try:
-        if (request.content_length or 0) > MAX_BODY_SIZE_BYTES:
-            raise web.HTTPRequestEntityTooLarge(MAX_BODY_SIZE_BYTES, request.content_length or 0)
-        if request.content.is_eof():  # The usual case, which needs no timer.
-            return await request.read()
+        if request.content_length and request.content.is_eof():  # The usual case, which needs no timer.
+            return request.content.read_nowait()
+        body = bytearray()
         async with asyncio.timeout(BODY_TIMEOUT_S):
-            return await request.read()
-    except web.HTTPRequestEntityTooLarge:
-        raise TooLargeError(f"the request body exceeds {MAX_BODY_SIZE_BYTES} bytes") from None
+            async for chunk in request.content.iter_any():
+                body += chunk
+                _check_body_size(len(body))
+        return bytes(body)
     except web.RequestPayloadError as error:
         raise InvalidInputError(f"the request body is malformed: {error}") from None
     except TimeoutError:
         raise BodyTimeoutError(f"the request body did not arrive within {BODY_TIMEOUT_S:g} s") from None
 
 
+def get_max_body_size_bytes(request: web.Request) -> int:
+    if not request.body_exists:
+        return 0
+    return min(request.content_length or MAX_BODY_SIZE_BYTES, MAX_BODY_SIZE_BYTES)
+
+
+def _check_body_size(size_bytes: int) -> None:
+    if size_bytes > MAX_BODY_SIZE_BYTES:
+        raise TooLargeError(f"the request body exceeds {MAX_BODY_SIZE_BYTES} bytes")
+
+
 class AccountLimiter:
-    """Bounds the open HTTP requests of each account. Keys of one account share its limit."""
+    """Bounds the open HTTP requests of each account, and their bodies. Keys of one account share its limits."""
 
     def __init__(self, max_open_count: int) -> None:
         self.open_count = 0
         self._max_open_count = max_open_count
         self._open_counts = Counter[str]()
+        self._body_sizes_bytes = Counter[str]()
         # Queries read the store, which every gateway shares, so an account's queries take turns.
         self.query_semaphores: defaultdict[str, asyncio.Semaphore] = defaultdict(
             lambda: asyncio.Semaphore(MAX_RUNNING_QUERY_COUNT)
         )
 
-    def acquire(self, account_id: str) -> None:
+    def acquire(self, account_id: str, body_size_bytes: int) -> None:
         if self._open_counts[account_id] >= self._max_open_count:
             raise OverloadedError(f"account_id={account_id} has {self._max_open_count} open requests at this gateway")
+        if self._body_sizes_bytes[account_id] + body_size_bytes > MAX_OPEN_BODY_BYTES_PER_ACCOUNT:
+            raise OverloadedError(
+                f"the open requests of account_id={account_id} would exceed {MAX_OPEN_BODY_BYTES_PER_ACCOUNT} bytes"
+            )
+        self._body_sizes_bytes[account_id] += body_size_bytes
         self._open_counts[account_id] += 1
         self.open_count += 1
 
-    def release(self, account_id: str) -> None:
+    def release(self, account_id: str, body_size_bytes: int) -> None:
+        _decrement_count(self._body_sizes_bytes, account_id, body_size_bytes)
         _decrement_count(self._open_counts, account_id)
         self.open_count -= 1
 
@@ -101,7 +122,7 @@ class FairShare:
         _decrement_count(counts, account_id)
 
 
-def _decrement_count(counts: Counter[str], key: str) -> None:
-    counts[key] -= 1
+def _decrement_count(counts: Counter[str], key: str, amount: int = 1) -> None:
+    counts[key] -= amount
     if not counts[key]:
         del counts[key]

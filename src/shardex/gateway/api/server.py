@@ -12,7 +12,7 @@ from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 
 from shardex.accounting.reader import LedgerReader
 from shardex.errors import NotFoundError, UnauthorizedError, UnavailableError
-from shardex.gateway.api.access import AccountLimiter, authenticate_request
+from shardex.gateway.api.access import AccountLimiter, authenticate_request, get_max_body_size_bytes
 from shardex.gateway.api.certificate import ApiCertificate
 from shardex.gateway.api.completions import CompletionRoutes
 from shardex.gateway.api.connections import ConnectionLimiter, LimitedListener
@@ -22,7 +22,6 @@ from shardex.gateway.api.forwarding import Forwarder
 from shardex.gateway.api.ledger_routes import LedgerRoutes
 from shardex.gateway.api.metrics import ApiMetrics
 from shardex.gateway.api.model_routes import ModelRoutes
-from shardex.gateway.api.parameters import MAX_BODY_SIZE_BYTES
 from shardex.gateway.api.responses import create_json_response
 from shardex.gateway.api.status_route import StatusRoute
 from shardex.gateway.api.tokenizer_cache import TokenizerCache
@@ -101,7 +100,7 @@ class Api:
             *(("GET", path, _create_static_handler(*file)) for path, file in _STATIC_FILES.items()),
             ("*", "/{path:.*}", _refuse_unknown_route),
         ]
-        application = web.Application(client_max_size=MAX_BODY_SIZE_BYTES)
+        application = web.Application()
         routes = [
             # Never delayed: a late answer would take the gateway out of service.
             ("GET", "/healthz", self._get_health),
@@ -145,14 +144,15 @@ class Api:
     async def _serve_account(
         self, handler: _KeyedHandler, request: web.Request, caller: ApiKeyRecord
     ) -> web.StreamResponse:
-        self._limiter.acquire(caller.account_id)
+        body_size_bytes = get_max_body_size_bytes(request)
+        self._limiter.acquire(caller.account_id, body_size_bytes)
         try:
             if request.method == "POST":
                 return await handler(request, caller)
             async with self._limiter.query_semaphores[caller.account_id]:
                 return await handler(request, caller)
         finally:
-            self._limiter.release(caller.account_id)
+            self._limiter.release(caller.account_id, body_size_bytes)
 
     def _pace_requests(self, handler: Handler) -> Handler:
         async def handle_request(request: web.Request) -> web.StreamResponse:
