@@ -20,6 +20,10 @@ MAX_BATCH_TOKEN_COUNT = 256
 MAX_INLINE_MULTIPLICATION_COUNT = 200_000_000
 # A smaller block's pass costs little more than a hop, so dividing its batches would only add passes.
 MIN_PIPELINED_PARAMETER_COUNT = 1_000_000
+# Batches are not divided below these sizes, at which reading the weights dominates a pass.
+MIN_PIPELINED_JOB_COUNT = 4
+MIN_PIPELINED_PREFILL_TOKEN_COUNT = 64
+_TOKENS_PER_WEIGHT_READ = 8  # A pass of up to this many tokens takes about as long as a pass of one.
 
 
 class Batcher:
@@ -68,7 +72,8 @@ class Batcher:
         self._step_interval_s += 0.25 * (step_interval_s - self._step_interval_s)
         self._started_at_s = now_s
         _, block_index, _, layout = jobs[0].loaded
-        if token_count * layout.parameter_counts[block_index] > MAX_INLINE_MULTIPLICATION_COUNT:
+        read_count = max(1, token_count / _TOKENS_PER_WEIGHT_READ)
+        if read_count * layout.parameter_counts[block_index] > MAX_INLINE_MULTIPLICATION_COUNT:
             start_task(self._run_in_thread(jobs, steps))
             return
         with self._complete_batch(jobs):
@@ -87,8 +92,11 @@ class Batcher:
         for job in list(self._waiting_jobs):
             if job.cache is not None and job.pending_steps:
                 token_count = job.pending_steps[0].token_count
-                is_full = token_count > 1 and batch_token_count + token_count > MAX_BATCH_TOKEN_COUNT
-                if jobs and (is_full or len(jobs) >= max_job_count or job.block is not jobs[0].block):
+                is_full = len(jobs) >= max_job_count
+                if token_count > 1:
+                    max_token_count = MIN_PIPELINED_PREFILL_TOKEN_COUNT if is_full else MAX_BATCH_TOKEN_COUNT
+                    is_full = batch_token_count + token_count > max_token_count
+                if jobs and (is_full or job.block is not jobs[0].block):
                     continue
                 jobs.append(job)
                 steps.append(job.create_block_step(job.cache))
@@ -106,7 +114,7 @@ class Batcher:
         if layout.parameter_counts[block_index] < MIN_PIPELINED_PARAMETER_COUNT:
             return len(self._waiting_jobs)
         self._pipelined_jobs = {job for job in (*self._pipelined_jobs, *self._waiting_jobs) if job.cache is not None}
-        return -(-len(self._pipelined_jobs) // layout.block_count)
+        return max(MIN_PIPELINED_JOB_COUNT, -(-len(self._pipelined_jobs) // layout.block_count))
 
     @contextlib.contextmanager
     def _complete_batch(self, jobs: list[Job]) -> Iterator[None]:
