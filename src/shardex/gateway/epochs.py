@@ -49,7 +49,7 @@ class Epochs:
         self._table = _open_table(registry.store)
         self._open_epochs: list[AuditEpoch] = []  # The current one is last.
         self._ticket_counts: collections.Counter[bytes] = collections.Counter()  # By seed.
-        self._expiry_s = 0.0
+        self._expiry_s = self._pruning_due_s = 0.0
 
     async def start(self) -> None:
         """Close the epochs of this gateway's previous process, whose jobs ended with it, and open one."""
@@ -81,10 +81,14 @@ class Epochs:
                 await self._table.put(_get_key(epoch), replace(epoch, is_closed=True))
                 self._open_epochs.remove(epoch)
                 del self._ticket_counts[epoch.seed]
-        if is_expired:
-            oldest_key = _get_key(replace(self.current, started_at_s=time.time() - EPOCH_RETENTION_S))
-            keys = await _list_keys(self._table, self._gateway_id)
-            await self._table.write({}, [key for key in keys if key < oldest_key])
+        if get_monotonic_s() >= self._pruning_due_s:  # No epoch expires while modes keep changing.
+            await self._delete_old_epochs()
+
+    async def _delete_old_epochs(self) -> None:
+        oldest_key = _get_key(replace(self.current, started_at_s=time.time() - EPOCH_RETENTION_S))
+        keys = await _list_keys(self._table, self._gateway_id)
+        await self._table.write({}, [key for key in keys if key < oldest_key])
+        self._pruning_due_s = get_monotonic_s() + EPOCH_DURATION_S
 
     def _list_screened_blocks(self) -> dict[str, tuple[int, ...]]:
         screened_blocks: dict[str, tuple[int, ...]] = {}
