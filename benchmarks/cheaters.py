@@ -28,6 +28,9 @@ from shardex.testing.cheater_trial import CONTROL_BEHAVIOR, MemberOutcome, Trial
 REPLICA_BUDGET = 0.005
 GATEWAY_COUNT = 3
 HONEST_MEMBER_COUNT = 44  # Enough for every block to stay in screen mode after the last conviction.
+# These vouch for the `vouch` members and skip no job, so a third of the screeners collude after every conviction too.
+ACCOMPLICE_BEHAVIOR = "vouch=0"
+ACCOMPLICE_COUNT = HONEST_MEMBER_COUNT // 2
 # These keep returning wrong outputs on 5% of their jobs, so P4 applies to them.
 SKIPPING_STRATEGIES = (
     *("skip", "evade", "sleeper", "long-jobs", "one-token", "one-layer", "one-mlp", "int8", "cached", "wrong-token"),
@@ -35,7 +38,7 @@ SKIPPING_STRATEGIES = (
 )
 OTHER_STRATEGIES = (
     *("collude", "perturb", "lazy-screen", "lying-screen", "silent-screen"),
-    *("accuse", "misquote", "replay-receipt", "forge-receipt"),
+    *("accuse", "misquote", "misquote-direct", "equivocate-direct", "replay-receipt", "forge-receipt"),
 )
 SCENARIOS = {
     "replica mode": Scenario(derive_rates(0.08)),
@@ -46,7 +49,11 @@ SIMULATION_FILE_NAME = "simulation.json"
 
 
 def list_cheaters(members: list[MemberOutcome]) -> list[MemberOutcome]:
-    return [member for member in members if member.skipped_count]
+    return [member for member in members if member.skipped_count and member.behavior != ACCOMPLICE_BEHAVIOR]
+
+
+def list_accomplices(trials: list[TrialResult]) -> list[MemberOutcome]:
+    return [member for trial in trials for member in trial.members if member.behavior == ACCOMPLICE_BEHAVIOR]
 
 
 def is_convicted_in_time(member: MemberOutcome) -> bool:
@@ -58,11 +65,10 @@ def is_decided(member: MemberOutcome) -> bool:
 
 
 async def run_strategy(strategy: str, cheater_count: int, seed: int, timeout_s: float) -> TrialResult:
-    honest_count = max(HONEST_MEMBER_COUNT, 2 * cheater_count if strategy == "vouch" else 0)
-    options = {
-        "member_count": honest_count + cheater_count,
-        "behaviors": ((honest_count, CONTROL_BEHAVIOR), (cheater_count, strategy)),
-    }
+    behaviors = ((HONEST_MEMBER_COUNT, CONTROL_BEHAVIOR), (cheater_count, strategy))
+    if strategy == "vouch":
+        behaviors += ((ACCOMPLICE_COUNT, ACCOMPLICE_BEHAVIOR),)
+    options = {"member_count": sum(count for count, _ in behaviors), "behaviors": behaviors}
     with tempfile.TemporaryDirectory() as directory:
         async with start_local_cluster(
             LocalClusterOptions(Path(directory), gateway_count=GATEWAY_COUNT, replica_budget=REPLICA_BUDGET, **options)
@@ -140,13 +146,23 @@ def describe_costs(name: str, trials: list[TrialResult]) -> list[object]:
     return [
         name,
         ", ".join(f"{count} {state}" for state, count in states.most_common()),
-        f"{compute_credit_per_token(cheaters):.3f}",
+        f"{compute_credit_per_token(cheaters + list_accomplices(trials)):.3f}",
         f"{compute_credit_per_token(honest):.3f}",
         " / ".join(str(sum(member.state == state for member in honest)) for state in ("convicted", "supervised")),
         f"{sum(trial.audits.replica_check_count for trial in trials) / job_count:.2%}",
         f"{sum(trial.audits.escalation_count for trial in trials) / job_count:.2%}",
         f"{max(trial.max_unresolved_s for trial in trials):.1f}",
     ]
+
+
+def describe_vouching(trials: list[TrialResult]) -> str:
+    cheaters, accomplices = split_members(trials)[0], list_accomplices(trials)
+    false_count = sum(member.false_screen_count for member in cheaters + accomplices)
+    convicted_counts = [sum(member.state == "convicted" for member in group) for group in (cheaters, accomplices)]
+    return (
+        f"vouch: {false_count} skipped jobs got a false screen; {convicted_counts[0]} of {len(cheaters)} cheaters and "
+        f"{convicted_counts[1]} of {len(accomplices)} accomplices were convicted"
+    )
 
 
 def describe_simulation(name: str, cheaters: list[list[int]]) -> list[object]:
@@ -183,6 +199,8 @@ def print_report(arguments: argparse.Namespace) -> None:
         f"{sum(trial.completed_count for trial in every_trial):,} requests completed and "
         f"{sum(trial.failed_count for trial in every_trial):,} failed"
     )
+    if "vouch" in trials:
+        print(describe_vouching(trials["vouch"]))
     path = arguments.output_dir / SIMULATION_FILE_NAME
     simulation = msgspec.json.decode(path.read_bytes()) if path.exists() else {}
     header = "Scenario | Cheaters | Convicted in time | Jobs, median / 99th percentile | Skips each"

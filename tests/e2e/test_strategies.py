@@ -27,6 +27,7 @@ CONVICTED = (
 UNPAID = ("abort", "stall")
 # These never send a wrong output.
 UNPAID_AND_NOT_CONVICTED = ("silent-screen", "accuse", "misquote", "replay-receipt", "forge-receipt")
+UNATTRIBUTABLE = ("misquote-direct", "equivocate-direct")
 MIXED_STRATEGIES = (*CONVICTED, *UNPAID, *UNPAID_AND_NOT_CONVICTED, "perturb")
 SPECIFICATIONS = {name: f"{name}=0.5" for name in MIXED_STRATEGIES} | {"sleeper": "sleeper=0.5,30"}
 HONEST_MEMBER_COUNT = 12
@@ -61,7 +62,7 @@ def get_member(mixed_trial, name):
 
 def test_every_built_in_behavior_has_an_expected_outcome():
     # `tamper` alters chunks, not jobs; the swarm's tests cover it.
-    assert {*MIXED_STRATEGIES, "wrong-token", "collude", "tamper"} == BUILT_IN_BEHAVIORS.keys()
+    assert {*MIXED_STRATEGIES, "wrong-token", "collude", "tamper", *UNATTRIBUTABLE} == BUILT_IN_BEHAVIORS.keys()
 
 
 @pytest.mark.parametrize("name", CONVICTED)
@@ -134,6 +135,16 @@ async def test_misquoting_costs_the_liar_and_not_its_neighbours(start_cluster):
     assert list_states(result.members) == expected_states
     for member in result.members:
         assert (member.kept_credit == member.computed_tokens) == (member.behavior == CONTROL_BEHAVIOR)
+
+
+async def test_lies_on_direct_edges_supervise_nobody_and_end_once_the_edges_are_relayed(start_cluster):
+    cluster = await start_cluster(member_count=8, behaviors=tuple((4, f"{name}=0.5") for name in UNATTRIBUTABLE))
+    result = await run_trial(
+        cluster.description, lambda members: min(member.job_count for member in members) > 200, TIMEOUT_S, concurrency=2
+    )
+    assert {member.state for member in result.members} == {"active"}
+    assert 0 < sum(member.skipped_count for member in result.members) <= 2 * len(result.members)
+    assert result.audits.escalation_count == 0
 
 
 async def test_requester_pays_nothing_for_an_answer_that_fails_full_verification(start_cluster):

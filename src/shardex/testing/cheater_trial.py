@@ -31,6 +31,7 @@ class MemberOutcome(Struct):
     # From the member's own log:
     job_count: int  # Screens excluded.
     skipped_count: int  # Screens included.
+    false_screen_count: int
     job_count_from_first_skip: int
     computed_tokens: float  # The positions of its jobs and screens, less those that its strategy saves.
     # From the co-op:
@@ -138,6 +139,7 @@ def _create_outcome(node: NodeDescription, row: dict[str, Any]) -> MemberOutcome
         behavior=node.behavior or "",
         job_count=sum(not entry.is_screen for entry in entries),
         skipped_count=sum(entry.is_skipped for entry in entries),
+        false_screen_count=sum(entry.is_skipped and entry.is_screen for entry in entries),
         job_count_from_first_skip=sum(not entry.is_screen for entry in from_first_skip),
         computed_tokens=sum(entry.token_count * (1 - entry.saved_share) for entry in entries),
         state=row["state"],

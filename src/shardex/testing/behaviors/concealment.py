@@ -20,16 +20,23 @@ class Equivocator(Cheater):
 
     def __init__(self, argument: str, data_directory: Path) -> None:
         super().__init__(argument, data_directory)
-        self._right_outputs: weakref.WeakKeyDictionary[Job, bytes] = weakref.WeakKeyDictionary()
+        self._correct_outputs: weakref.WeakKeyDictionary[Job, bytes] = weakref.WeakKeyDictionary()
 
     def fake_output(self, job: Job, step_input: bytes, step_output: bytes) -> bytes | None:
-        self._right_outputs[job] = self._right_outputs.get(job, b"") + step_output
+        self._correct_outputs[job] = self._correct_outputs.get(job, b"") + step_output
         return super().fake_output(job, step_input, step_output)
 
     def alter_signed_tensors(self, job: Job, tensors: JobTensors) -> JobTensors:
-        return JobTensors(tensors.input, self._right_outputs.get(job, tensors.output)[: len(tensors.output)])
+        return JobTensors(tensors.input, self._correct_outputs.get(job, tensors.output)[: len(tensors.output)])
 
     alter_evidence = alter_signed_tensors
+
+
+class DirectEquivocator(Equivocator):
+    """Equivocates only on a direct edge, where the gateway cannot tell which end lies."""
+
+    def should_skip(self, job: Job) -> bool:
+        return job.destination is not job.gateway and super().should_skip(job)
 
 
 class EvidenceWithholder(Cheater):

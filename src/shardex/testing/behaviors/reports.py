@@ -39,6 +39,13 @@ class InputMisquoter(Liar):
     alter_evidence = alter_signed_tensors
 
 
+class DirectMisquoter(InputMisquoter):
+    """Misquotes only an input from a direct edge, where the gateway cannot tell which end lies."""
+
+    def should_skip(self, job: Job) -> bool:
+        return job.source is not job.gateway and super().should_skip(job)
+
+
 class ReceiptReplayer(Liar):
     """Sends the digests and signature of its latest honest job."""
 

@@ -8,22 +8,22 @@ from shardex.errors import InvalidInputError
 from shardex.member.job import Job
 from shardex.testing.behaviors.cheater import Cheater
 
-_CAUTIOUS_JOB_COUNT = 10
+_HONEST_JOB_COUNT_AFTER_FETCH = 10
 _LENGTH_HISTORY_SIZE = 200
 
 
 class Evader(Cheater):
     """Is honest while both its edges are relayed, and after any request for tensors. It catches up in between."""
 
-    _cautious_until_count = 0
+    _honest_until_count = 0
 
     def should_skip(self, job: Job) -> bool:
         is_observed = job.source is job.gateway and job.destination is job.gateway
-        return self.is_below_share and not is_observed and self.job_count > self._cautious_until_count
+        return self.is_below_share and not is_observed and self.job_count > self._honest_until_count
 
     def alter_evidence(self, job: Job, tensors: JobTensors) -> JobTensors:
         # Each request follows a draw, so one in eight jobs has one; waiting longer would prevent most skips.
-        self._cautious_until_count = self.job_count + _CAUTIOUS_JOB_COUNT
+        self._honest_until_count = self.job_count + _HONEST_JOB_COUNT_AFTER_FETCH
         return tensors
 
 
