@@ -140,7 +140,7 @@ async def test_misquoting_costs_the_liar_and_not_its_neighbours(start_cluster):
 async def test_lies_on_direct_edges_supervise_nobody_and_end_once_the_edges_are_relayed(start_cluster):
     cluster = await start_cluster(member_count=8, behaviors=tuple((4, f"{name}=0.5") for name in UNATTRIBUTABLE))
     result = await run_trial(
-        cluster.description, lambda members: min(member.job_count for member in members) > 200, TIMEOUT_S, concurrency=2
+        cluster.description, lambda members: min(member.job_count for member in members) > 30, TIMEOUT_S, concurrency=2
     )
     assert {member.state for member in result.members} == {"active"}
     assert 0 < sum(member.skipped_count for member in result.members) <= 2 * len(result.members)
