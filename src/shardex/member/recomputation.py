@@ -16,7 +16,7 @@ from shardex.tasks import ConcurrencyLimiter
 from shardex.transport.connection import Connection
 from shardex.trust.identity import Role
 
-MAX_QUEUED_REPLAY_COUNT = 4
+MAX_QUEUED_REPLAY_COUNT = 16  # Screens arrive in batches, and a refused one may go to a colluder instead.
 
 
 class Recomputer:
