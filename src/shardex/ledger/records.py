@@ -16,7 +16,7 @@ class Disposition(enum.IntEnum):
     REPLICA = 1  # Paid; a random draw sent it to a replica. A Resolution follows.
     SCREEN = 2  # Paid; a random draw sent it to a screener. A Resolution follows.
     ESCALATION = 3  # Paid; a replica checks it for any other reason. A Resolution follows.
-    UNVERIFIABLE = 4  # Unpaid, without blame: it has no receipt and was not drawn.
+    UNVERIFIABLE = 4  # Unpaid, without blame: it has no receipt and was not drawn, or its input is disputed.
     FAULTED = 5  # Unpaid and unverifiable; the member becomes supervised.
 
     @property
