@@ -172,7 +172,7 @@ class Auditor:
         return does_agree and outcome == Outcome.PASSED
 
     async def _judge_job(self, model: Model, evidence: Evidence, is_random: bool) -> Verdict:
-        (verdict,) = await self._judges.judge_jobs(model, [evidence])
+        verdict = await self._judges.judge_job(model, evidence)
         self._writer.count_checks(replica_check_count=int(is_random), escalation_count=int(not is_random))
         member_id = evidence.signed_receipt.receipt.member_id
         if verdict.is_mismatch:

@@ -16,6 +16,8 @@ FETCH_TIMEOUT_S = 1.0
 # The deadline is a number of rounds, not a time, so that a pause of the gateway does not use it up.
 FETCH_ROUND_COUNT = 4
 _ROUND_INTERVAL_S = 1.0
+# Processors round an RMS differently, so an honest member may have accepted an input just outside the range.
+_RANGE_FACTOR = 1.001
 
 
 async def collect_evidence(
@@ -64,4 +66,4 @@ async def collect_evidence(
 
     found = await search_tensors()
     # An honest member refuses an inadmissible input, and no output can be judged against one.
-    return found if found and is_admissible(model.manifest.content, index, found.input) else None
+    return found if found and is_admissible(model.manifest.content, index, found.input, _RANGE_FACTOR) else None

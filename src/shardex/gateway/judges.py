@@ -7,7 +7,7 @@ import logging
 from shardex.audit.evidence import Evidence
 from shardex.audit.verdict import Verdict
 from shardex.chain.checks import JudgeJobs
-from shardex.errors import RevokedError, ShardexError
+from shardex.errors import RevokedError, ShardexError, UnauthorizedError
 from shardex.gateway.attempt import Model
 from shardex.gateway.watchdog import MIN_MULTIPLICATIONS_PER_S
 from shardex.registry.registry import Registry
@@ -39,10 +39,10 @@ class Judges:
     def close(self) -> None:
         self._pool.close()
 
-    async def judge_jobs(self, model: Model, evidence: list[Evidence]) -> list[Verdict]:
-        """Return one verdict per item, all for one block. The only error is RevokedError."""
-        receipt = evidence[0].signed_receipt.receipt
-        multiplication_count = len(evidence) * receipt.token_count * model.layout.parameter_counts[receipt.block_index]
+    async def judge_job(self, model: Model, evidence: Evidence) -> Verdict:
+        """The only error is RevokedError, for the model or for the gateway that witnessed the receipt."""
+        receipt = evidence.signed_receipt.receipt
+        multiplication_count = receipt.token_count * model.layout.parameter_counts[receipt.block_index]
         timeout_s = MIN_VERDICT_TIMEOUT_S + multiplication_count / MIN_MULTIPLICATIONS_PER_S
         for round_index in itertools.count():
             if self._trust.is_revoked(model.manifest):
@@ -50,25 +50,27 @@ class Judges:
             replica_ids = select_replicas(receipt.manifest_id, receipt.block_index, self._replica_ids)
             for replica_id in sorted(replica_ids, key=self._failing_ids.__contains__):
                 scale = 2 ** min(round_index, _MAX_TIMEOUT_DOUBLING_COUNT)
-                if verdicts := await self._call_replica(replica_id, JudgeJobs(evidence), scale * timeout_s):
-                    return verdicts
+                if verdict := await self._call_replica(replica_id, evidence, scale * timeout_s):
+                    return verdict
             await asyncio.sleep(_RETRY_INTERVAL_S)
         raise RevokedError(f"manifest_id={receipt.manifest_id} is revoked")
 
-    async def _call_replica(self, replica_id: str, request: JudgeJobs, timeout_s: float) -> list[Verdict] | None:
+    async def _call_replica(self, replica_id: str, evidence: Evidence, timeout_s: float) -> Verdict | None:
         async with self._call_slots:
             connection = self._pool.connections.get(replica_id)
             if connection is None:
                 return None
             try:
-                verdicts = await connection.call(request, timeout_s)
+                (verdict,) = await connection.call(JudgeJobs([evidence]), timeout_s)
             except ShardexError as error:
+                if isinstance(error, UnauthorizedError) and evidence.signed_receipt.witness_id:
+                    raise RevokedError(f"the receipt's witness is no longer a gateway: {error}") from None
                 if replica_id not in self._failing_ids:
                     logger.warning("replica_id=%s gave no verdict: %s", replica_id, error)
                     self._failing_ids.add(replica_id)
                     asyncio.get_running_loop().call_later(5 * timeout_s, self._failing_ids.discard, replica_id)
                 return None
-            return verdicts
+            return verdict
 
     def _update_replicas(self) -> None:
         addresses = [service.address for service in self._registry.list_services(Role.REPLICA)]

@@ -10,7 +10,7 @@ from shardex.model.job import TOKEN_SIZE_BYTES, VALUE_SIZE_BYTES, JobInput
 from shardex.model.sampling import is_valid_sampling
 
 
-def is_admissible(manifest: Manifest, block_index: int, payload: bytes) -> bool:
+def is_admissible(manifest: Manifest, block_index: int, payload: bytes, range_factor: float = 1.0) -> bool:
     """Return whether `payload` is 1 to `context_length` whole rows, each a valid token ID or a state in range."""
     architecture, contract = manifest.architecture, manifest.contract
     hidden_size = architecture.hidden_size
@@ -29,7 +29,7 @@ def is_admissible(manifest: Manifest, block_index: int, payload: bytes) -> bool:
         min_sum, max_sum = sums.item(sums.argmin()), sums.item(sums.argmax())
     # A non-finite value makes `max_sum` infinite or NaN, which fails the comparison.
     min_rms, max_rms = math.sqrt(min_sum / hidden_size), math.sqrt(max_sum / hidden_size)
-    return contract.min_input_rms <= min_rms and max_rms <= contract.max_input_rms
+    return contract.min_input_rms <= min_rms * range_factor and max_rms <= contract.max_input_rms * range_factor
 
 
 def is_job_admissible(manifest: Manifest, block_index: int, job: JobInput) -> bool:

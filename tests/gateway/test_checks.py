@@ -1,0 +1,57 @@
+"""Checks that must end without blame."""
+
+import asyncio
+from types import SimpleNamespace
+from unittest import mock
+
+import numpy as np
+import pytest
+
+from shardex.audit.evidence import Evidence
+from shardex.chain.checks import JobTensors
+from shardex.chain.layout import ChainLayout
+from shardex.errors import RevokedError, UnauthorizedError
+from shardex.gateway.attempt import Model
+from shardex.gateway.evidence import collect_evidence
+from shardex.gateway.judges import Judges
+from shardex.ledger.receipt import Receipt, compute_digest, sign_receipt
+from shardex.model.job import Sampling
+from shardex.model.packing import pack_model
+from shardex.model.standin import write_standin
+from shardex.transport.messages import NodeAddress
+from shardex.trust.identity import Identity
+
+
+@pytest.fixture(scope="module")
+def model(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("standin")
+    write_standin(directory, "tiny", 0)
+    manifest = pack_model(directory, "standin-0", Identity.generate()).manifest
+    return Model(manifest, ChainLayout(manifest.content))
+
+
+def create_witnessed_evidence(model, rms):
+    tensor = np.full(128, rms, np.float32).tobytes()
+    digests = [compute_digest(tensor)] * 2
+    receipt = Receipt(b"t" * 16, model.manifest.manifest_id, 1, "member", 1, 1, Sampling(), *digests)
+    return Evidence(sign_receipt(receipt, Identity.generate()), tensor, tensor)
+
+
+@pytest.mark.parametrize(("factor", "is_accepted"), [(1.00001, True), (1.01, False)])
+async def test_input_that_only_rounding_puts_outside_the_range_is_evidence(model, factor, is_accepted):
+    contract = model.manifest.content.contract
+    for rms in (contract.max_input_rms * factor, contract.min_input_rms / factor):
+        evidence = create_witnessed_evidence(model, rms)
+        member = SimpleNamespace(call=mock.AsyncMock(return_value=JobTensors(evidence.input, evidence.output)))
+        collected = await collect_evidence(model, evidence.signed_receipt, member, None)
+        assert collected == (evidence if is_accepted else None)
+
+
+async def test_receipt_of_a_removed_witness_is_not_retried(model):
+    registry, pool = mock.Mock(), mock.Mock()
+    registry.list_services.return_value = [SimpleNamespace(address=NodeAddress("replica", "127.0.0.1", 1))]
+    pool.connections = {"replica": SimpleNamespace(call=mock.AsyncMock(side_effect=UnauthorizedError("removed")))}
+    with mock.patch("shardex.gateway.judges.ConnectionPool", return_value=pool):
+        judges = Judges(mock.Mock(), registry, SimpleNamespace(is_revoked=lambda _: False))
+    with pytest.raises(RevokedError, match="witness"):
+        await asyncio.wait_for(judges.judge_job(model, create_witnessed_evidence(model, 1.0)), 30)
