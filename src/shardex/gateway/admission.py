@@ -84,8 +84,9 @@ class AdmissionControl:
             self._congested_s = min(BURST_DURATION_S, self._congested_s + elapsed_s)
             min_limit = self._compute_min_limit()
             if self._congested_s == BURST_DURATION_S and self.running_count >= min_limit:
-                factor = _DECREASE_FACTOR ** (min(elapsed_s, 0.5) / INTERVAL_S)
-                self.limit = max(min_limit, min(self.limit * factor, self.running_count))
+                if self._is_prefill_delayed:  # Requests with long prompts may be far fewer than the limit.
+                    self.limit = min(self.limit, self.running_count)
+                self.limit = max(min_limit, self.limit * _DECREASE_FACTOR ** (min(elapsed_s, 0.5) / INTERVAL_S))
         else:
             self._congested_s = max(0.0, self._congested_s - elapsed_s)
             ceiling = min(MAX_CONCURRENCY, max(BURST_CONCURRENCY, 2 * self.running_count))
