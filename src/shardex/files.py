@@ -2,7 +2,17 @@
 
 import os
 import tempfile
+from collections.abc import Sequence
 from pathlib import Path
+
+
+def skip_bytes(parts: Sequence[bytes | memoryview], size_bytes: int) -> list[bytes | memoryview]:
+    """Return what remains of `parts` after a vectored write of `size_bytes`."""
+    for index, part in enumerate(parts):
+        if size_bytes < len(part):
+            return [memoryview(part)[size_bytes:], *parts[index + 1 :]]
+        size_bytes -= len(part)
+    return []
 
 
 def sync_directory(directory: Path) -> None:

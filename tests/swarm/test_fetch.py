@@ -50,7 +50,9 @@ async def test_fetch_stores_verified_shards_and_reports_progress(network, sample
     await wait_until(lambda: not member.swarm.exchange.peers.links and not origin.swarm.exchange.peers.links)
 
 
-async def test_fetch_handles_full_size_chunks(network):
+@pytest.mark.parametrize("max_write_bytes", [None, 0, 100_000])
+async def test_fetch_handles_full_size_chunks(network, monkeypatch, max_write_bytes):
+    monkeypatch.setattr(os, "writev", lambda descriptor, parts: os.write(descriptor, b"".join(parts)[:max_write_bytes]))
     sample = Sample(os.urandom(9 << 20), 4 << 20, 1 << 20)
     await network.add_source(sample)
     assert (await (await network.add_peer()).fetch(sample)).verified_bytes == 9 << 20

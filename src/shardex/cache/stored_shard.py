@@ -15,7 +15,7 @@ from pathlib import Path
 
 from shardex.cache.layout import CacheLayout, ShardKey
 from shardex.errors import OverloadedError, UnavailableError, VerificationError
-from shardex.files import sync_directory
+from shardex.files import skip_bytes, sync_directory
 from shardex.manifest.merkle import DIGEST_SIZE_BYTES, compute_root, hash_leaf
 
 logger = logging.getLogger(__name__)
@@ -69,14 +69,10 @@ def verify_chunk(key: ShardKey, leaves: bytes, chunk_index: int, chunk: HashedCh
         raise VerificationError(f"chunk_index={chunk_index} of root={key.root} does not match its leaf")
 
 
-def _write_all(descriptor: int, views: list[memoryview], offset: int) -> None:
-    while views:
-        written_bytes = os.pwritev(descriptor, views, offset)
-        offset += written_bytes
-        while views and written_bytes >= len(views[0]):
-            written_bytes -= len(views.pop(0))
-        if written_bytes:
-            views[0] = views[0][written_bytes:]
+def _write_all(descriptor: int, parts: list[bytes | memoryview], offset: int) -> None:
+    while parts:
+        written_bytes = os.pwritev(descriptor, parts, offset)
+        parts, offset = skip_bytes(parts, written_bytes), offset + written_bytes
 
 
 class StoredShard:
@@ -145,9 +141,7 @@ class StoredShard:
             self._require_not_deleted()
             for chunk_index, chunk in chunks.items():
                 verify_chunk(self.key, self.leaves, chunk_index, chunk)
-            contents = {
-                index: memoryview(chunks[index].content) for index in chunks if not self.chunk_mask >> index & 1
-            }
+            contents = {index: chunks[index].content for index in chunks if not self.chunk_mask >> index & 1}
             if not contents:
                 return
             try:
@@ -236,7 +230,7 @@ class StoredShard:
             if get_leaf(actual_leaves, index) == get_leaf(self.leaves, index):
                 self.chunk_mask |= 1 << index
 
-    def _write_staged(self, contents: Mapping[int, memoryview]) -> None:
+    def _write_staged(self, contents: Mapping[int, bytes | memoryview]) -> None:
         """Write each run of consecutive chunks with one system call."""
         runs = {
             self._get_offset(start_index): [
@@ -248,8 +242,8 @@ class StoredShard:
         is_aligned = not any(value % mmap.PAGESIZE for value in (*runs, *map(len, contents.values())))
         descriptor = self._open_staged(os.O_WRONLY | (self._direct_flag if is_aligned else 0))
         try:
-            for offset, views in runs.items():
-                _write_all(descriptor, views, offset)
+            for offset, parts in runs.items():
+                _write_all(descriptor, parts, offset)
         finally:
             os.close(descriptor)
 

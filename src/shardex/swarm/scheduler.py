@@ -15,6 +15,7 @@ from shardex.swarm.transfer import Link, Transfer
 STARVATION_TIMEOUT_S = 1.25  # Longer than the time between a peer's updates.
 REPEAT_DOUBLING_TIME_S = 0.4
 RANDOM_PEER_PROBABILITY = 0.2
+UNDERREPLICATION_FACTOR = 4
 
 
 def select_offer(
@@ -25,7 +26,8 @@ def select_offer(
     offerable_masks = {link: transfer.held_mask & ~(link.peer_mask | link.offered_mask) for link in ready_links}
     if is_origin and transfer.is_complete:
         transfer.seen_mask = functools.reduce(operator.or_, peer_masks, transfer.seen_mask)
-        _withhold_seen_chunks(offerable_masks, transfer.seen_mask, now_s)
+        replicated_mask = transfer.seen_mask & ~_select_underreplicated(transfer, peer_masks)
+        _withhold_seen_chunks(offerable_masks, replicated_mask, now_s)
     if not (union_mask := functools.reduce(operator.or_, offerable_masks.values(), 0)):
         return None
     rarest_mask = select_rarest(union_mask, peer_masks)
@@ -47,6 +49,20 @@ def _select_link(links: list[Link]) -> Link:
     if random.random() < RANDOM_PEER_PROBABILITY:
         return random.choice(links)
     return min(links, key=lambda link: link.peer_mask.bit_count())
+
+
+def _select_underreplicated(transfer: Transfer, peer_masks: list[int]) -> int:
+    """Once every chunk has been sent, return the rarest ones if far fewer peers have them than have the mean chunk.
+
+    They probably went to peers that do not upload, and would be lost with the origin.
+    """
+    if transfer.seen_mask != transfer.chunk_map.full_mask:
+        return 0
+    rarest_mask = select_rarest(transfer.seen_mask, peer_masks)
+    chunk_index = next(iterate_indices(rarest_mask))
+    holder_count = max(1, sum(mask >> chunk_index & 1 for mask in peer_masks))
+    mean_holder_count = sum(mask.bit_count() for mask in peer_masks) / transfer.chunk_map.chunk_count
+    return rarest_mask if holder_count * UNDERREPLICATION_FACTOR < mean_holder_count else 0
 
 
 def _withhold_seen_chunks(offerable_masks: dict[Link, int], seen_mask: int, now_s: float) -> None:

@@ -6,8 +6,10 @@ leaf hash, which both ends compute anyway, so authentication costs nothing per p
 """
 
 import asyncio
+import contextlib
 import hmac
 import logging
+import os
 import struct
 from collections.abc import Callable
 from typing import cast
@@ -16,6 +18,7 @@ import msgspec
 from blake3 import blake3
 
 from shardex.errors import ProtocolError, ShardexError, TooLargeError
+from shardex.files import skip_bytes
 from shardex.manifest.schema import CHUNK_SIZE_BYTES
 from shardex.swarm.buffers import BufferPool
 from shardex.swarm.messages import Chunk, LinkMessage
@@ -28,6 +31,7 @@ MAX_UNSENT_SIZE_BYTES = 16 << 20
 HANDSHAKE_KEY = bytes(32)
 _MAC_SIZE_BYTES = 16
 _READ_SIZE_BYTES = 2048
+_MIN_UNLOCKED_WRITE_BYTES = 256 << 10
 _HEADER = struct.Struct(">II")
 _NO_PAYLOAD = memoryview(b"")
 _encoder = msgspec.msgpack.Encoder()
@@ -135,8 +139,13 @@ class FrameStream(asyncio.BufferedProtocol):
 
     def _write_queued(self) -> None:
         parts, self._queued_parts = self._queued_parts, []
-        if parts and self._transport and not self._transport.is_closing():
-            self._transport.writelines(parts)
+        if not parts or not self._transport or self._transport.is_closing():
+            return
+        if sum(map(len, parts)) >= _MIN_UNLOCKED_WRITE_BYTES and not self._transport.get_write_buffer_size():
+            # uvloop holds the GIL during its first attempt to write, which stops every other thread for milliseconds.
+            with contextlib.suppress(OSError):  # The transport waits for a full socket, and reports any other error.
+                parts = skip_bytes(parts, os.writev(self._transport.get_extra_info("socket").fileno(), parts))
+        self._transport.writelines(parts)
 
     def _parse_frame(self) -> bool:
         """Consume one frame up to its payload. Return False if more bytes are needed."""

@@ -192,7 +192,7 @@ class StormController:
             verified_cache_count=sum(verdicts),
             last_s=max(times_s) if len(completed) == options.honest_count else None,
             median_s=statistics.median(times_s) if times_s else None,
-            lower_bound_s=options.lower_bound_s,
+            lower_bound_s=options.compute_lower_bound_s(self._origin_lost_at_s),
             origin_copies=usages.get(origin, origin).uploaded_bytes / options.file_size_bytes,
             origin_lost_at_s=self._origin_lost_at_s,
             convicted_tampering_count=tampering_count,

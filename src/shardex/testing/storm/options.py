@@ -52,13 +52,19 @@ class StormOptions(Struct, frozen=True, kw_only=True):
     def chunk_count(self) -> int:
         return self.shard_count * -(-self.shard_size_bytes // self.chunk_size_bytes)
 
-    @property
-    def lower_bound_s(self) -> float | None:
-        """The time for the origin to send one copy, or for all uplinks together to send every copy, if longer."""
-        if not self.origin_upload_bytes_per_s:
+    def compute_lower_bound_s(self, origin_lost_at_s: float | None) -> float | None:
+        """Return the time for the origin to send one copy, or for all uplinks to send every copy, if longer.
+
+        The origin's uplink counts only until `origin_lost_at_s`.
+        """
+        if not (origin_bytes_per_s := self.origin_upload_bytes_per_s):
             return None
-        total_bytes_per_s = self.origin_upload_bytes_per_s + self.joiner_count * (self.upload_bytes_per_s or math.inf)
-        return self.file_size_bytes * max(1 / self.origin_upload_bytes_per_s, self.joiner_count / total_bytes_per_s)
+        total_bytes = self.joiner_count * self.file_size_bytes
+        joiner_bytes_per_s = self.joiner_count * (self.upload_bytes_per_s or math.inf)
+        delivery_s = total_bytes / (origin_bytes_per_s + joiner_bytes_per_s)
+        if origin_lost_at_s is not None and origin_lost_at_s < delivery_s:
+            delivery_s = (total_bytes - origin_bytes_per_s * origin_lost_at_s) / joiner_bytes_per_s
+        return max(self.file_size_bytes / origin_bytes_per_s, delivery_s)
 
 
 class StormReport(Struct, kw_only=True):
