@@ -55,10 +55,10 @@ class CountingBlock(Block):
 
     noisy_run_counts: list[int]
 
-    def compute_states(self, jobs, dtype=VALUE_DTYPE, matmul=np.matmul):
+    def compute_states(self, jobs, dtype=VALUE_DTYPE, matmul=None):
         if dtype == REFERENCE_DTYPE:
             self.noisy_run_counts.append(0)
-        elif matmul is not np.matmul:
+        elif matmul:
             self.noisy_run_counts[-1] += 1
         return super().compute_states(jobs, dtype, matmul)
 

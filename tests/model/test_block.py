@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from shardex.errors import InvalidInputError, TooLargeError
-from shardex.model import matrix
+from shardex.model import matrix, products
 from shardex.model.admissibility import is_admissible, is_job_admissible
 from shardex.model.block import Block, BlockStep
 from shardex.model.job import JobInput, Sampling
@@ -163,8 +163,11 @@ def test_admissible_lengths_tokens_and_parameters(blocks):
         assert not is_job_admissible(manifest, FIRST, JobInput(payload, 1, sampling))
 
 
-def test_layout_for_several_blas_threads_gives_the_same_output(directory, blocks, monkeypatch):
-    monkeypatch.setattr(matrix, "_MIN_THREADED_HIDDEN_SIZE", 256)
+@pytest.mark.parametrize("hidden_sizes", [range(256, 512), range(128, 256)], ids=["blas_threads", "thread_pool"])
+def test_several_threads_give_the_same_output(directory, blocks, monkeypatch, hidden_sizes):
+    for module in (matrix, products):
+        monkeypatch.setattr(module, "BLAS_THREADED_HIDDEN_SIZES", hidden_sizes)
+    monkeypatch.setattr(products, "_MIN_THREAD_WEIGHT_COUNT", 1000)
     manifest, tensors = open_model(directory, 4)
     block = Block(manifest, LAST, tensors, thread_count=2)
     jobs = [JobInput(create_payload(block, 9), 6, SAMPLING)]

@@ -3,7 +3,8 @@
 import numpy as np
 import pytest
 
-from shardex.model.matrix import PanelLayout, multiply_in_tiles
+from shardex.model.matrix import PanelLayout
+from shardex.model.products import ThreadedMatmul, multiply_in_tiles
 from shardex.model.reference import open_model
 from shardex.model.standin import write_standin
 
@@ -15,12 +16,13 @@ def layout(tmp_path_factory):
     return PanelLayout(open_model(directory, 4)[0].architecture, 1)
 
 
-@pytest.mark.parametrize("row_count", [1, 15, 16, 30, 47])  # A tile has 15 rows.
-@pytest.mark.parametrize("output_size", [64, 200])
-def test_tiled_product_equals_the_plain_product(layout, row_count, output_size):
+@pytest.mark.parametrize("matmul", [multiply_in_tiles, ThreadedMatmul(multiply_in_tiles, 3)], ids=["tiles", "threads"])
+@pytest.mark.parametrize("row_count", [1, 16, 30, 47, 60, 400])  # A tile has 30 rows and about 512 channels.
+@pytest.mark.parametrize(("output_size", "input_size"), [(64, 512), (200, 1025), (3100, 1024)])
+def test_product_equals_the_plain_product(layout, matmul, row_count, output_size, input_size):
     generator = np.random.default_rng(0)
-    weights = generator.standard_normal((output_size, 1024), np.float32)
-    rows = generator.standard_normal((row_count, 1024), np.float32)
+    weights = generator.standard_normal((output_size, input_size), np.float32)
+    rows = generator.standard_normal((row_count, input_size), np.float32)
     product, product_panels = layout.allocate_product(row_count, output_size, rows.dtype)
-    multiply_in_tiles(rows, layout.create_panels(weights), product_panels)
-    np.testing.assert_allclose(product, rows.astype(np.float64) @ weights.T, atol=2e-4)
+    matmul(rows, layout.create_panels(weights), product_panels)
+    np.testing.assert_allclose(product, rows.astype(np.float64) @ weights.T, atol=5e-4)

@@ -13,6 +13,7 @@ from shardex.model.job import JobInput, Sampling
 from shardex.model.job_layout import BlockLayout
 from shardex.model.kv_cache import KvCache
 from shardex.model.layer import Segment
+from shardex.model.products import select_matmul
 from shardex.model.stack import LayerStack
 from shardex.model.weights import WeightLoader
 
@@ -33,8 +34,8 @@ class BlockStep(Struct, gc=False):
 class Block:
     """Immutable once constructed, so threads may share it. Inputs must have passed `is_admissible`.
 
-    `drift` is the relative error to inject into every product with a weight matrix. `thread_count` is the
-    number of threads that BLAS was started with. The block keeps no reference to `tensors`.
+    `drift` is the relative error to inject into every product with a weight matrix. Large products are
+    divided among `thread_count` threads. The block keeps no reference to `tensors`.
     """
 
     def __init__(
@@ -52,9 +53,10 @@ class Block:
         architecture, entry = manifest.architecture, manifest.blocks[block_index]
         layers = range(entry.start_layer, entry.stop_layer)
         loader = WeightLoader(architecture, layers, tensors, drift, thread_count)
+        self._matmul = select_matmul(architecture.hidden_size, thread_count)
         self._embedding = loader.load_embedding() if self.layout.is_first else None
         self.stack = LayerStack(architecture, layers, loader)
-        self._head = Head(architecture, loader) if self.layout.is_last else None
+        self._head = Head(architecture, loader, self._matmul) if self.layout.is_last else None
 
     def create_cache(self, capacity: int, dtype: FloatDtype = VALUE_DTYPE) -> KvCache:
         """Return an empty cache for `capacity` positions."""
@@ -82,13 +84,13 @@ class Block:
         return b"".join(run_unchecked(self._head.sample_rows, states, samples))
 
     def compute_states(
-        self, jobs: Sequence[JobInput], dtype: FloatDtype = VALUE_DTYPE, matmul: Matmul = np.matmul
+        self, jobs: Sequence[JobInput], dtype: FloatDtype = VALUE_DTYPE, matmul: Matmul | None = None
     ) -> list[Array]:
         """Return the states of each job's output rows, computed in `dtype` and with `matmul` for every product."""
         parts: list[list[Array]] = [[] for _ in jobs]
         for job_indices, payloads, segments in self._plan_passes(jobs, dtype):
             inputs = self.embed_input(b"".join(payloads)).astype(dtype, copy=False)
-            states = run_unchecked(self.stack.run, inputs, segments, matmul)
+            states = run_unchecked(self.stack.run, inputs, segments, matmul or self._matmul)
             for job_index, part in zip(job_indices, _split_rows(states, segments), strict=True):
                 parts[job_index].append(part)
         return [job_parts[0] if len(job_parts) == 1 else np.concatenate(job_parts) for job_parts in parts]
@@ -117,7 +119,7 @@ class Block:
             payloads.append(step.payload)
             if step.sampling is not None:
                 samples.append((step.sampling, cache.token_count + row_count - 1))
-        states = self.stack.run(self.embed_input(b"".join(payloads)), segments, np.matmul)
+        states = self.stack.run(self.embed_input(b"".join(payloads)), segments, self._matmul)
         if self._head is not None:
             rows = iter(self._head.sample_rows(states, samples))
             return [b"" if step.sampling is None else next(rows) for step in steps]

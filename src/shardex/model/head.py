@@ -6,7 +6,7 @@ from collections.abc import Iterator, Sequence
 import numpy as np
 
 from shardex.manifest.schema import Architecture
-from shardex.model.arrays import FLOAT32_ROUNDOFF, Array
+from shardex.model.arrays import FLOAT32_ROUNDOFF, Array, Matmul
 from shardex.model.job import TOKEN_SIZE_BYTES, JobInput, Sampling
 from shardex.model.layer import normalize_rows
 from shardex.model.sampling import is_token_plausible, sample_token
@@ -17,11 +17,12 @@ _MARGIN_FACTOR = 8
 
 
 class Head:
-    def __init__(self, architecture: Architecture, loader: WeightLoader) -> None:
+    def __init__(self, architecture: Architecture, loader: WeightLoader, matmul: Matmul) -> None:
         self._hidden_size = architecture.hidden_size
         self._epsilon = architecture.rms_norm_epsilon * architecture.hidden_size
         self._vocabulary_size = architecture.vocabulary_size
         self._panel_layout = loader.panel_layout
+        self._matmul = matmul
         self._panels, self._max_logit = loader.load_head()
 
     def iterate_logits(self, states: Array) -> Iterator[Array]:
@@ -29,7 +30,7 @@ class Head:
         for start in range(0, len(states), _MAX_BATCH_ROW_COUNT):
             rows = normalize_rows(states[start : start + _MAX_BATCH_ROW_COUNT], self._epsilon)
             logits, logit_panels = self._panel_layout.allocate_product(len(rows), self._vocabulary_size, rows.dtype)
-            np.matmul(rows, self._panels, logit_panels)
+            self._matmul(rows, self._panels, logit_panels)
             yield from logits
 
     def sample_rows(self, states: Array, samples: Sequence[tuple[Sampling, int]]) -> list[bytes]:

@@ -2,13 +2,10 @@
 
 from collections.abc import Sequence
 
-import numpy as np
-
 from shardex.manifest.schema import Architecture
 from shardex.model.arrays import REFERENCE_DTYPE, VALUE_DTYPE, Array, FloatDtype, Matmul
 from shardex.model.kv_cache import KvCache
 from shardex.model.layer import Layer, Segment
-from shardex.model.matrix import select_matmul
 from shardex.model.rope import get_rotation_table
 from shardex.model.weights import WeightLoader
 from shardex.model.workspace import WorkspacePool
@@ -30,8 +27,6 @@ class LayerStack:
     def run(self, state: Array, segments: Sequence[Segment], matmul: Matmul) -> Array:
         """Extend the caches of `segments` by the rows of `state`, and return the states of their output rows."""
         workspace = self._workspaces.get_workspace(len(state), state.dtype)
-        if matmul is np.matmul:
-            matmul = select_matmul(len(state))
         rotations = self._get_rotations(segments, state.dtype)
         for layer in self._inner_layers:
             layer.compute_context(state, rotations, segments, workspace, matmul)
