@@ -53,6 +53,7 @@ def run_node(
         os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
     node_id = NodeDirectory(data_directory).load_or_create_identity().node_id
     configure_logging(config.log_level, config.role, node_id, log_path)
+    gc.disable()  # Modules are never garbage, so collections need not scan them, now or later.
     run_role = _import_role(config, data_directory, observer)
     from shardex.node.runtime import open_node
 
@@ -63,7 +64,8 @@ def run_node(
             await run_together(run_role(node), node.wait_for_failure(), trim_heap_periodically())
 
     raise_heap_thresholds()
-    gc.freeze()  # Modules are never garbage, so collections need not scan them.
+    gc.freeze()
+    gc.enable()
     if config.role == Role.GATEWAY:
         gc.set_threshold(GATEWAY_GC_THRESHOLD)
     run_until_signal(serve())
