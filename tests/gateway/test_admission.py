@@ -1,12 +1,25 @@
+import types
+import uuid
+
 import pytest
 
+from shardex.clock import get_monotonic_s
 from shardex.errors import OverloadedError
-from shardex.gateway.admission import BURST_CONCURRENCY, INTERVAL_S, LIGHT_LOAD_REQUEST_COUNT, AdmissionControl
+from shardex.gateway.admission import BURST_CONCURRENCY, INTERVAL_S, MIN_CONCURRENCY, AdmissionControl
+
+
+def create_request(prompt_token_count=24, account_id="account", manifest_id="model"):
+    return types.SimpleNamespace(
+        request_id=uuid.uuid4().hex,
+        account_id=account_id,
+        manifest=types.SimpleNamespace(manifest_id=manifest_id),
+        prompt_token_ids=[0] * prompt_token_count,
+    )
 
 
 def run_intervals(admission, count, latency_s, loop_delay_s=0.0):
     for _ in range(count):
-        admission.record_step("model", 1, latency_s)
+        admission.record_step(create_request(), 1, latency_s)
         admission.update_limit(INTERVAL_S + loop_delay_s)
 
 
@@ -14,11 +27,11 @@ def run_intervals(admission, count, latency_s, loop_delay_s=0.0):
 def test_lasting_congestion_lowers_the_limit_until_it_ends(latency_s, loop_delay_s):
     admission = AdmissionControl()
     run_intervals(admission, 1, 0.01)
-    for _ in range(LIGHT_LOAD_REQUEST_COUNT):
-        admission.enter(24)
+    for _ in range(MIN_CONCURRENCY):
+        admission.enter(create_request())
     run_intervals(admission, 30, latency_s, loop_delay_s)
     with pytest.raises(OverloadedError):
-        admission.enter(24)
+        admission.enter(create_request())
     run_intervals(admission, 30, 0.01)
     assert admission.limit == BURST_CONCURRENCY
 
@@ -26,7 +39,7 @@ def test_lasting_congestion_lowers_the_limit_until_it_ends(latency_s, loop_delay
 def test_burst_lowers_no_limit():
     admission = AdmissionControl()
     run_intervals(admission, 1, 0.01)
-    admission.running_count = LIGHT_LOAD_REQUEST_COUNT
+    admission.running_count = MIN_CONCURRENCY
     run_intervals(admission, 3, 0.5)
     assert admission.limit == BURST_CONCURRENCY
 
@@ -38,27 +51,37 @@ def test_model_that_is_always_slow_is_not_congested():
     assert admission.limit == 2 * BURST_CONCURRENCY
 
 
-@pytest.mark.parametrize(
-    ("prompt_token_count", "waited_s", "delayed_count", "is_refused"),
-    [(2000, 3.0, 3, True), (2000, 1.0, 3, False), (4000, 9.0, 1, False), (20, 3.0, 3, False)],
-    ids=["queueing", "computing", "one_stalled_request", "short_prompts"],
-)
-def test_queueing_prompts_are_congestion_although_decode_steps_are_fast(
-    prompt_token_count, waited_s, delayed_count, is_refused
-):
+def create_admission_with_waiting_prompts(prompt_count, waited_s):
     admission = AdmissionControl()
-    run_intervals(admission, 1, 0.01)
-    for _ in range(10):
-        admission.enter(2000)
-    admission.record_waiting_prompts([("model", prompt_token_count, waited_s)] * delayed_count)
-    run_intervals(admission, 5, 0.01)
-    assert (admission.limit <= admission.running_count) == is_refused
+    run_intervals(admission, 1, 0.1)  # The estimate for 1,600 tokens is then 10 s.
+    requests = [create_request(1600) for _ in range(prompt_count)]
+    for request in requests:
+        admission.enter(request)
+    admission.count_delayed_prompts(get_monotonic_s() + waited_s)
+    return admission, requests
 
 
-def test_congestion_with_a_light_load_lowers_no_limit():
-    admission = AdmissionControl()
-    run_intervals(admission, 1, 0.01)
-    for _ in range(LIGHT_LOAD_REQUEST_COUNT - 1):
-        admission.enter(24)
-    run_intervals(admission, 30, 0.5)
-    assert admission.limit == BURST_CONCURRENCY
+@pytest.mark.parametrize("changes", [{"account_id": "other"}, {"manifest_id": "other"}])
+def test_long_prompt_is_refused_until_those_of_its_model_or_account_stop_queueing(changes):
+    admission, requests = create_admission_with_waiting_prompts(2, waited_s=20)
+    with pytest.raises(OverloadedError, match="queueing"):
+        admission.enter(create_request(1600, **changes))
+    admission.record_step(requests[0], 1600, 20)
+    admission.count_delayed_prompts(get_monotonic_s() + 20)
+    admission.enter(create_request(1600, **changes))
+    assert admission.running_count == 3
+
+
+def test_queueing_prompts_do_not_affect_short_prompts_or_other_accounts_of_other_models():
+    admission, _ = create_admission_with_waiting_prompts(3, waited_s=20)
+    run_intervals(admission, 50, 0.1)
+    admission.enter(create_request(24))
+    admission.enter(create_request(1600, "other account", "other model"))
+    assert (admission.running_count, admission.limit) == (5, BURST_CONCURRENCY)
+
+
+@pytest.mark.parametrize(("prompt_count", "waited_s"), [(3, 2), (1, 20)], ids=["computing", "one_stalled"])
+def test_long_prompt_is_admitted_without_a_queue(prompt_count, waited_s):
+    admission, _ = create_admission_with_waiting_prompts(prompt_count, waited_s)
+    admission.enter(create_request(1600))
+    assert admission.running_count == prompt_count + 1

@@ -77,7 +77,7 @@ class Engine:
         if request.is_fully_verified:
             check_full_verification_limits(request, len(self._fully_verified_tasks))
         self._demand[request.manifest.manifest_id] += len(request.prompt_token_ids)
-        self.admission.enter(len(request.prompt_token_ids))
+        self.admission.enter(request)
         generation = Generation(request, self._get_model(request.manifest), on_token)
         task = start_task(self._run_generation(generation))
         if request.is_fully_verified:
@@ -111,7 +111,7 @@ class Engine:
         except ShardexError as raised:
             return raised
         finally:
-            self.admission.leave(len(request.prompt_token_ids))
+            self.admission.leave(request)
             self._demand[request.manifest.manifest_id] += len(generation.token_ids)
         return error or record
 

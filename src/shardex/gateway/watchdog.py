@@ -57,11 +57,6 @@ class Watchdog:
                 self._expire_pings(now_s)
                 for attempt in self._attempts:
                     self._inspect_attempt(attempt, now_s)
-                self._admission.record_waiting_prompts(
-                    (attempt.ticket.manifest_id, attempt.issued_count, now_s - attempt.issued_at_s)
-                    for attempt in self._attempts
-                    if not attempt.completed_count
-                )
 
     def _inspect_attempt(self, attempt: Attempt, now_s: float) -> None:
         waited_s = now_s - max(attempt.issued_at_s, self._resumed_at_s)
