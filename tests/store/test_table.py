@@ -136,14 +136,56 @@ async def test_unchanged_tables_share_one_read(store):
     assert recording_store.entry_counts == [0]
 
 
-@pytest.mark.parametrize("is_watch_silent", [False, True])
-async def test_mirror_follows_writes_by_watch_or_by_polling(store, monkeypatch, is_watch_silent):
-    monkeypatch.setattr(table_module, "MAX_REFRESH_INTERVAL_S", 0.1 if is_watch_silent else 3600)
-    if is_watch_silent:
-        monkeypatch.setattr(store, "watch_keys", lambda *_: asyncio.Event().wait())
-    mirror = Table(store, "table", int)
-    task = asyncio.create_task(mirror_tables(store, [mirror]))
-    for value in (1, 2):
-        await Table(store, "table", int).put("key", value)
-        await wait_until(lambda expected=value: mirror.rows == {"key": expected})
-    task.cancel()
+@pytest.fixture
+async def start_mirror(monkeypatch):
+    """Return a mirror of a table with one row. Its watch omits the writes of the key "omitted"."""
+    tasks = []
+
+    async def start(store, max_refresh_interval_s=3600):
+        monkeypatch.setattr(table_module, "MAX_REFRESH_INTERVAL_S", max_refresh_interval_s)
+        recording_store = RecordingStore(store)
+
+        async def watch_prefixes(prefixes):
+            async for write in store.watch_prefixes(prefixes):
+                if not write or "table/rows/omitted" not in write.puts.entries:
+                    yield write
+
+        recording_store.watch_prefixes = watch_prefixes
+        mirror = Table(recording_store, "table", int)
+        await Table(store, "table", int).put("first", 0)
+        tasks.append(asyncio.create_task(mirror_tables(recording_store, [mirror])))
+        await wait_until(lambda: mirror.rows)
+        return mirror
+
+    yield start
+    for task in tasks:
+        assert task.cancel(), task.exception()
+
+
+async def test_mirror_follows_puts_and_deletions(store, start_mirror):
+    mirror, writer = await start_mirror(store), Table(store, "table", int)
+    await writer.put("second", 1)
+    await wait_until(lambda: mirror.rows == {"first": 0, "second": 1})
+    await writer.write({"third": 2}, ["first"])
+    await wait_until(lambda: mirror.rows == {"second": 1, "third": 2})
+
+
+async def test_watched_mirror_reads_nothing_and_allows_a_mirror_condition(etcd_store, start_mirror):
+    mirror = await start_mirror(etcd_store)
+    mirror.store.entry_counts.clear()
+    for value in range(5):
+        await Table(etcd_store, "table", int).put("key", value)
+    await wait_until(lambda: mirror.rows.get("key") == 4)
+    assert mirror.store.entry_counts == []
+    transaction = Transaction(etcd_store)
+    mirror.add_mirror_condition(transaction)
+    assert await transaction.commit() is not None
+
+
+@pytest.mark.parametrize("has_later_write", [False, True])
+async def test_mirror_recovers_a_write_that_the_watch_omits(etcd_store, start_mirror, has_later_write):
+    mirror = await start_mirror(etcd_store, 3600 if has_later_write else 0.1)
+    await Table(etcd_store, "table", int).put("omitted", 1)
+    if has_later_write:
+        await Table(etcd_store, "table", int).put("later", 2)
+    await wait_until(lambda: mirror.rows.get("omitted") == 1)

@@ -7,18 +7,19 @@ revision of a sequence key that only this client writes, and the copy that runs 
 
 import asyncio
 import contextlib
+import itertools
 import os
 import random
-from collections.abc import Awaitable, Callable, Mapping, Sequence
+from collections.abc import AsyncIterator, Awaitable, Mapping, Sequence
 from dataclasses import dataclass
-from typing import Any, NoReturn, TypeVar
+from typing import Any, TypeVar
 
 import grpc
 from aetcd import rpc
 
 from shardex.errors import UnavailableError
 from shardex.store.credentials import StoreCredentials
-from shardex.store.interface import Entry, Selector, Snapshot, get_key_range, validate_transaction
+from shardex.store.interface import Entry, Selector, Snapshot, Write, get_key_range, validate_transaction
 
 # Further calls queue. Without a limit, the resends of slow calls slow the others, until all time out.
 MAX_CONCURRENT_READ_COUNT = 16
@@ -99,15 +100,21 @@ class EtcdStore:
         finally:
             self._idle_sequences.put_nowait(sequence)
 
-    async def watch_keys(self, keys: Sequence[str], on_write: Callable[[], None]) -> NoReturn:
-        requests = [rpc.WatchRequest(create_request={"key": key.encode()}) for key in keys]
+    async def watch_prefixes(self, prefixes: Sequence[str]) -> AsyncIterator[Write | None]:
+        requests = list(map(_create_watch_request, prefixes))
         while True:
             with contextlib.suppress(grpc.aio.AioRpcError):
                 stub = rpc.WatchStub(self._channels[self._preferred_index])
-                # etcd also responds when it has created a watch, which covers the writes since the previous stream.
-                async for _ in stub.Watch(iter(requests), metadata=REQUIRE_LEADER):
-                    on_write()
-            on_write()  # The caller's read then selects a node that works.
+                call = stub.Watch(iter(requests), metadata=REQUIRE_LEADER)
+                async for response in call:
+                    if response.canceled:  # The watch fell behind a compaction.
+                        call.cancel()
+                        break
+                    if response.created:
+                        yield None
+                    for revision, events in itertools.groupby(response.events, lambda event: event.kv.mod_revision):
+                        yield _decode_write(revision, list(events))
+            yield None  # The caller's read then selects a node that works.
             await asyncio.sleep(_WATCH_RETRY_DELAY_S)
 
     async def close(self) -> None:
@@ -195,6 +202,19 @@ def _create_range_operation(selector: Selector) -> Any:
         keys_only=selector.keys_only,
     )
     return rpc.RequestOp(request_range=request)
+
+
+def _create_watch_request(prefix: str) -> Any:
+    start_key, end_key = get_key_range(Selector(prefix, is_prefix=True))
+    request = rpc.WatchCreateRequest(
+        key=start_key.encode(), range_end=end_key.encode(), prev_kv=True, filters=[rpc.WatchCreateRequest.NODELETE]
+    )
+    return rpc.WatchRequest(create_request=request)
+
+
+def _decode_write(revision: int, events: list[Any]) -> Write:
+    entries = {event.kv.key.decode(): Entry(event.kv.value, revision) for event in events}
+    return Write(Snapshot(revision, entries), {event.kv.key.decode(): event.prev_kv.mod_revision for event in events})
 
 
 def _create_put_operation(key: bytes, value: bytes) -> Any:

@@ -1,7 +1,7 @@
 """The contract that every store implements."""
 
-from collections.abc import Callable, Iterator, Mapping, Sequence
-from typing import NamedTuple, NoReturn, Protocol
+from collections.abc import AsyncIterator, Iterator, Mapping, Sequence
+from typing import NamedTuple, Protocol
 
 from shardex.errors import InvalidInputError, TooLargeError
 
@@ -32,6 +32,13 @@ class Snapshot(NamedTuple):
     entries: dict[str, Entry]  # In key order within each selector.
 
 
+class Write(NamedTuple):
+    """The puts of one transaction under one prefix."""
+
+    puts: Snapshot
+    previous_revisions: dict[str, int]  # Of each key in `puts`; 0 if it was absent, or if that is unknown.
+
+
 class Store(Protocol):
     """A linearizable, durable key-value store. A timeout or a lost quorum raises UnavailableError."""
 
@@ -47,10 +54,10 @@ class Store(Protocol):
         been applied, or may be applied later. None proves that this call had no effect.
         """
 
-    async def watch_keys(self, keys: Sequence[str], on_write: Callable[[], None]) -> NoReturn:
-        """Call `on_write` soon after each write to `keys`, until cancelled.
+    def watch_prefixes(self, prefixes: Sequence[str]) -> AsyncIterator[Write | None]:
+        """Yield the writes under `prefixes` as they happen, and None when some may have been omitted.
 
-        This is only a hint to read: a call may be spurious, and a write may be missed while a store node fails.
+        While a store node fails, writes may also be late or omitted without notice.
         """
 
     async def close(self) -> None: ...

@@ -3,10 +3,10 @@
 import asyncio
 import fcntl
 import sqlite3
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import AsyncIterator, Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import NoReturn, TypeVar
+from typing import TypeVar
 
 from shardex.errors import InvalidInputError, UnavailableError
 from shardex.store.interface import Entry, Selector, Snapshot, get_key_range, validate_transaction
@@ -82,9 +82,9 @@ class SqliteStore:
         arguments = dict(conditions), dict(puts), tuple(deletes)  # The thread may outlive a cancelled caller.
         return await self._writer.run_transaction(lambda connection: _apply_transaction(connection, *arguments))
 
-    async def watch_keys(self, keys: Sequence[str], on_write: Callable[[], None]) -> NoReturn:
+    async def watch_prefixes(self, prefixes: Sequence[str]) -> AsyncIterator[None]:
         while True:  # SQLite reports no other process's writes, and a read is cheap.
-            on_write()
+            yield None
             await asyncio.sleep(WATCH_INTERVAL_S)
 
     async def close(self) -> None:

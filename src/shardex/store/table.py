@@ -7,7 +7,7 @@ from typing import Any, Generic, TypeVar
 import msgspec
 
 from shardex.errors import InvalidInputError, UnavailableError
-from shardex.store.interface import Selector, Snapshot, Store, split_into_batches
+from shardex.store.interface import Selector, Snapshot, Store, Write, split_into_batches
 from shardex.tasks import run_periodically, run_together, wait_for_event
 
 RowT = TypeVar("RowT")
@@ -34,8 +34,8 @@ class Transaction:
 class Table(Generic[RowT]):
     """Rows of `row_type`, stored as a version byte and MessagePack under the key prefix `name/`.
 
-    `rows` and `revisions` mirror the table as of the store revision `revision`. Only `refresh` changes them;
-    the table's own writes do not. Callers must not modify a mirrored row.
+    `rows` and `revisions` mirror the table as of the store revision `revision`. Only `refresh` and
+    `mirror_tables` change them; the table's own writes do not. Callers must not modify a mirrored row.
     """
 
     def __init__(self, store: Store, name: str, row_type: type[RowT], version: int = 1) -> None:
@@ -165,6 +165,18 @@ class Table(Generic[RowT]):
                 snapshot = await self._read_all_rows()
             self._apply_snapshot(snapshot, is_complete=has_deletions)
 
+    async def _apply_write(self, write: Write) -> bool:
+        """Return whether the mirror now includes `write`. It does not if an earlier write is missing."""
+        async with self._refresh_lock:
+            if write.puts.revision <= self.revision:
+                return True
+            # The marker's previous revision proves that the watch omitted no write, so no promise relies on it.
+            is_next = 0 < self._write_marker_revision == write.previous_revisions[self._write_marker_key]
+            if not is_next or self._delete_marker_key in write.puts.entries:
+                return False
+            self._apply_snapshot(write.puts, is_complete=False)
+            return True
+
     async def _read_all_rows(self) -> Snapshot:
         return await self.store.read(Selector(self._write_marker_key), Selector(self._row_prefix, is_prefix=True))
 
@@ -225,15 +237,21 @@ async def refresh_tables(store: Store, tables: Sequence[Table[Any]]) -> None:
 
 
 async def mirror_tables(store: Store, tables: Sequence[Table[Any]]) -> None:
-    """Refresh `tables` after each write to one of them, until cancelled."""
-    is_written = asyncio.Event()
+    """Keep the mirrors of `tables` current, until cancelled.
 
-    async def refresh_after_write() -> None:
-        await wait_for_event(is_written, MAX_REFRESH_INTERVAL_S)
-        is_written.clear()
+    They follow the store's watch where possible, because etcd scans a whole table to answer a refresh.
+    """
+    is_stale = asyncio.Event()
+
+    async def apply_writes() -> None:
+        async for write in store.watch_prefixes([f"{table.name}/" for table in tables]):
+            table = write and next((each for each in tables if each._write_marker_key in write.puts.entries), None)
+            if not (write and table and await table._apply_write(write)):
+                is_stale.set()
+
+    async def refresh_when_stale() -> None:
+        await wait_for_event(is_stale, MAX_REFRESH_INTERVAL_S)
+        is_stale.clear()
         await refresh_tables(store, tables)
 
-    await run_together(
-        store.watch_keys([table._write_marker_key for table in tables], is_written.set),
-        run_periodically(refresh_after_write, MIN_REFRESH_INTERVAL_S),
-    )
+    await run_together(apply_writes(), run_periodically(refresh_when_stale, MIN_REFRESH_INTERVAL_S))
