@@ -100,6 +100,23 @@ async def test_open_bodies_of_an_account_are_bounded(monkeypatch, gateway, clien
     await client.post_json("/v1/completions", COMPLETION_BODY)
 
 
+async def test_full_gateway_refuses_before_the_engine_and_reserves_a_share(gateway, client):
+    gateway.engine.scripts = [[BLOCK, 1]] * 2
+    blocked = asyncio.gather(*[client.post_json("/v1/completions", COMPLETION_BODY) for _ in range(2)])
+    await wait_until(lambda: len(gateway.engine.requests) == 2)
+    gateway.engine.admission.limit = 0
+    async with ApiClient([gateway.url], API_KEYS["bob"]) as bob:
+        with pytest.raises(ApiError, match="limit of 0 running requests"):
+            await bob.post_json("/v1/completions", COMPLETION_BODY)
+        assert len(gateway.engine.requests) == 2
+        gateway.engine.admission.limit = 3
+        with pytest.raises(ApiError, match="share of 1"):
+            await client.post_json("/v1/completions", COMPLETION_BODY)
+        await bob.post_json("/v1/completions", COMPLETION_BODY)
+    gateway.engine.unblocked.set()
+    await blocked
+
+
 def test_account_that_fills_model_is_held_to_its_share(monkeypatch):
     fair_share = FairShare()
     for account_id in ["heavy"] * 9 + ["light"]:

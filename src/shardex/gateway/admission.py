@@ -44,9 +44,12 @@ class AdmissionControl:
         self._long_prompts: dict[str, tuple[GenerationRequest, float]] = {}  # Until the first token; by request ID.
         self._delayed_prompt_counts: collections.Counter[str] = collections.Counter()  # By account and manifest ID.
 
-    def enter(self, request: GenerationRequest) -> None:
+    def require_capacity(self) -> None:
         if self.running_count >= self.limit:
             raise OverloadedError(f"the gateway is at its limit of {int(self.limit)} running requests")
+
+    def enter(self, request: GenerationRequest) -> None:
+        self.require_capacity()
         if len(request.prompt_token_ids) >= LONG_PROMPT_TOKEN_COUNT:
             counts = self._delayed_prompt_counts
             if max(counts[request.account_id], counts[request.manifest.manifest_id]) > MAX_DELAYED_PROMPT_COUNT:

@@ -73,6 +73,7 @@ class CompletionRoutes:
             forwarded = await self._forwarder.forward_request(request, body, manifest)
             if forwarded is not None:
                 return forwarded
+        self._require_capacity(manifest.manifest_id, caller.account_id)
         tokenizer = await self._tokenizers.get_tokenizer(manifest)
         generation_request = await self._create_generation_request(parameters, caller, manifest, tokenizer)
         completion = _Completion(parameters, generation_request, tokenizer, received_at_s)
@@ -83,6 +84,15 @@ class CompletionRoutes:
         if parameters.stream:
             return web.Response(body=body, headers=STREAM_HEADERS)
         return web.Response(body=body, content_type="application/json")
+
+    def _require_capacity(self, manifest_id: str, account_id: str) -> None:
+        """Refuse before the prompt is encoded, so that an overload costs the admitted requests little."""
+        try:
+            self._engine.admission.require_capacity()
+        except OverloadedError:
+            self._fair_share.acquire(manifest_id, account_id)
+            self._fair_share.release(manifest_id, account_id, is_refused=True)
+            raise
 
     async def _create_generation_request(
         self,
