@@ -14,7 +14,6 @@ from shardex.gateway.directory import Directory, MemberState
 from shardex.gateway.epochs import Epochs
 from shardex.gateway.watchdog import MIN_BYTES_PER_S, MIN_MULTIPLICATIONS_PER_S
 from shardex.ledger.receipt import Receipt, SignedReceipt, verify_receipt
-from shardex.model.job import JobInput
 
 MIN_SCREEN_TIMEOUT_S = 1.5
 MAX_SCREENER_ATTEMPT_COUNT = 4
@@ -27,12 +26,13 @@ class Screen(NamedTuple):
 
 
 async def run_screen(
-    directory: Directory, epochs: Epochs, model: Model, receipt: Receipt, job: JobInput, route_ids: Container[str]
+    directory: Directory, epochs: Epochs, model: Model, screened: Evidence, route_ids: Container[str]
 ) -> Screen | None:
     """Return the result of a screener chosen uniformly, or None if the block lacks screeners that answer.
 
     Members of the job's route are excluded, because one of them holds the output and could copy it.
     """
+    receipt, job = screened.signed_receipt.receipt, screened.create_job_input()
     loaders = directory.loaders[receipt.manifest_id, receipt.block_index]
     screeners = [member for member in loaders if member.member_id != receipt.member_id]
     if len(screeners) < MIN_SCREENER_COUNT:
