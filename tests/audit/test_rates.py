@@ -6,7 +6,13 @@ from hypothesis import strategies as st
 
 from shardex.audit.draw import compute_draw, select_check
 from shardex.audit.lag import LagWindow, compute_lag_share
-from shardex.audit.rates import MAX_LAG_JOB_COUNT, AuditRates, compute_conviction_probability, derive_rates
+from shardex.audit.rates import (
+    MAX_LAG_JOB_COUNT,
+    SUPERVISION_RATE_FACTOR,
+    AuditRates,
+    compute_conviction_probability,
+    derive_rates,
+)
 from shardex.errors import InvalidInputError
 from shardex.ledger.records import Disposition
 
@@ -15,8 +21,8 @@ from shardex.ledger.records import Disposition
 def test_derived_rates_keep_the_promise_and_the_budget(replica_budget):
     rates = derive_rates(replica_budget)
     assert compute_conviction_probability(rates.replica_rate, rates.total_rate) > 0.998
-    screen_rate = rates.total_rate - rates.replica_rate
-    assert rates.replica_rate * (1 + screen_rate) <= replica_budget
+    max_screen_rate = SUPERVISION_RATE_FACTOR * rates.total_rate if rates.uses_screens else 0
+    assert rates.replica_rate * (1 + max_screen_rate) <= replica_budget
 
 
 @pytest.mark.parametrize("rates", [(0.01, 0.01), (0.057, 0.057), (0.005, 0.08), (0, 0.5)])

@@ -16,7 +16,7 @@ SUPERVISION_RATE_FACTOR = 4
 REPLICA_MODE_RATE = 0.08
 SCREEN_MODE_RATE = 0.12
 # Draws are random, so their expected share stays below the budget.
-_BUDGET_UTILIZATION = 0.8
+_BUDGET_UTILIZATION = 0.9
 
 
 class AuditRates(Struct, frozen=True):
@@ -53,5 +53,6 @@ def derive_rates(replica_budget: float) -> AuditRates:
         raise InvalidInputError(f"replica_budget={replica_budget} must be in (0, 1]")
     if replica_budget >= REPLICA_MODE_RATE:
         return REPLICA_MODE_RATES
-    # Screens are jobs too, and their own replica checks come out of the same budget.
-    return AuditRates(_BUDGET_UTILIZATION * replica_budget / (1 + SCREEN_MODE_RATE), SCREEN_MODE_RATE)
+    # Screens are jobs too, and their own replica checks come out of the same budget, however many are supervised.
+    max_screen_rate = SUPERVISION_RATE_FACTOR * SCREEN_MODE_RATE
+    return AuditRates(_BUDGET_UTILIZATION * replica_budget / (1 + max_screen_rate), SCREEN_MODE_RATE)
