@@ -27,6 +27,7 @@ from shardex.testing.cheater_trial import CONTROL_BEHAVIOR, MemberOutcome, Trial
 
 REPLICA_BUDGET = 0.005
 GATEWAY_COUNT = 3
+CONCURRENCY = 48
 HONEST_MEMBER_COUNT = 44  # Enough for every block to stay in screen mode after the last conviction.
 # These vouch for the `vouch` members and skip no job, so a third of the screeners collude after every conviction too.
 ACCOMPLICE_BEHAVIOR = "vouch=0"
@@ -83,7 +84,8 @@ async def run_strategy(strategy: str, cheater_count: int, seed: int, timeout_s: 
                 cluster.description,
                 lambda members: all(map(is_decided, filter(can_cheat, members))),
                 timeout_s,
-                seed=seed,
+                CONCURRENCY,
+                seed,
             )
 
 
