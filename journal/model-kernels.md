@@ -7,7 +7,7 @@ timed in the same run. "AVX-512" means OpenBLAS's own choice of kernels, and "Ha
 ## Weight layout
 
 A decode step is bound by reading the weights, at 15 to 25 GB/s per core. With 2 to 16 rows, BLAS first repacks the whole
-matrix. `experiments/matrix_layouts.py`, in ms per pass over 425 MB:
+matrix. `experiments/kernels/matrix_layouts.py`, in ms per pass over 425 MB:
 
 | Layout | Kernels | 1 row | 4 | 8 | 16 | 128 |
 |---|---|---|---|---|---|---|

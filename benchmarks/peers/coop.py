@@ -1,11 +1,12 @@
 """A local co-op with default safety, measured through its HTTP API. Every answer is checked afterwards."""
 
 import asyncio
-import functools
+import os
 import random
 import statistics
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor
 from http import HTTPStatus
 from pathlib import Path
 from typing import NamedTuple
@@ -16,7 +17,7 @@ from shardex.cluster.local import LocalClusterOptions, start_local_cluster
 from shardex.model.job import Sampling
 from shardex.model.reference import ReferenceModel
 
-LOAD_CONCURRENCIES = (32, 192)  # The better rate is reported.
+LOAD_CONCURRENCIES = (48, 512)  # The better rate is reported.
 RETRY_DELAY_S = 0.1
 
 
@@ -98,7 +99,15 @@ async def measure_coop(model_directory: Path, member_count: int, core_count: int
                 figures = await driver.measure_one_stream()
                 if core_count == 1:
                     figures |= await driver.measure_many_streams()
-    check_tokens = functools.partial(ReferenceModel(model_directory).check_tokens, sampling=Sampling())
-    if wrong_count := sum(not check_tokens(item.prompt_ids, item.output_ids) for item in driver.completions):
-        raise RuntimeError(f"{wrong_count} of {len(driver.completions)} answers are wrong")
+    check_completions(model_directory, driver.completions)
     return figures
+
+
+def check_completions(model_directory: Path, completions: list[Completion]) -> None:
+    model = ReferenceModel(model_directory)
+    with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as executor:
+        results = executor.map(
+            lambda item: model.check_tokens(item.prompt_ids, item.output_ids, Sampling()), completions
+        )
+        if wrong_count := list(results).count(False):
+            raise RuntimeError(f"{wrong_count} of {len(completions)} answers are wrong")

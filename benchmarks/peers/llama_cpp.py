@@ -38,7 +38,7 @@ def measure_llama_cpp(prefix: Path, gguf_path: Path, server_count: int, thread_c
     """`prefix` holds llama.cpp's bin/ and lib/."""
     # By default an idle server's threads spin long enough to starve the next server, which costs a factor of 6.
     environment = os.environ | {"LD_LIBRARY_PATH": str(prefix / "lib"), "GOMP_SPINCOUNT": "10000"}
-    stream_counts = (1, STREAM_COUNT) if thread_count == 1 else (1,)
+    stream_counts = (1, STREAM_COUNT)
     with contextlib.ExitStack() as stack:
         addresses = [stack.enter_context(start_server(prefix, thread_count, environment)) for _ in range(server_count)]
         command = [prefix / "bin/llama-batched-bench", "--offline", "--output-format", "jsonl", "-m", gguf_path]
@@ -52,7 +52,8 @@ def measure_llama_cpp(prefix: Path, gguf_path: Path, server_count: int, thread_c
     def get_median(key: str, stream_count: int) -> float:
         return statistics.median(row[key] for row in rows if row["pl"] == stream_count)
 
-    figures = {"latency_ms": 1000 * get_median("t_pp", 1), "one_stream_tokens_per_s": get_median("speed_tg", 1)}
-    if STREAM_COUNT in stream_counts:
-        figures["many_streams_tokens_per_s"] = get_median("speed_tg", STREAM_COUNT)
-    return figures
+    return {
+        "latency_ms": 1000 * get_median("t_pp", 1),
+        "one_stream_tokens_per_s": get_median("speed_tg", 1),
+        "many_streams_tokens_per_s": get_median("speed_tg", STREAM_COUNT),
+    }

@@ -3,8 +3,8 @@
 The package uses `panels` with one BLAS thread, and `row_major` with several. This script needs only NumPy, and
 ran at commit ef83ebc. It prints milliseconds per pass over 425 MB, for each row count.
 
-    OPENBLAS_NUM_THREADS=1 python experiments/matrix_layouts.py
-    OPENBLAS_NUM_THREADS=4 python experiments/matrix_layouts.py row_major
+    OPENBLAS_NUM_THREADS=1 python experiments/kernels/matrix_layouts.py
+    OPENBLAS_NUM_THREADS=4 python experiments/kernels/matrix_layouts.py row_major
 """
 
 import functools
