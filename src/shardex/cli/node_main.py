@@ -22,7 +22,7 @@ from shardex.errors import ShardexError
 from shardex.node.config import NodeConfig, load_config
 from shardex.node.directory import NodeDirectory, hold_lock
 from shardex.node.logs import configure_logging
-from shardex.node.memory import raise_heap_thresholds, trim_heap_periodically
+from shardex.node.memory import limit_heap_arenas, raise_heap_thresholds, trim_heap_periodically
 from shardex.tasks import run_together
 from shardex.trust.identity import Role
 
@@ -51,6 +51,8 @@ def run_node(
     if config.role == Role.MEMBER and sys.platform == "linux":
         # A member that wakes up then preempts neither the volunteer's programs nor another member's batch.
         os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
+    if config.role != Role.MEMBER:  # A member has few threads, and they transfer shards in parallel.
+        limit_heap_arenas()
     node_id = NodeDirectory(data_directory).load_or_create_identity().node_id
     configure_logging(config.log_level, config.role, node_id, log_path)
     gc.disable()  # Modules are never garbage, so collections need not scan them, now or later.

@@ -26,7 +26,7 @@ from shardex.accounting.service import Settlement, SettlementMetrics, create_arc
 from shardex.node.config import NodeConfig
 from shardex.node.directory import NodeDirectory
 from shardex.node.logs import configure_logging
-from shardex.node.memory import trim_heap_periodically
+from shardex.node.memory import limit_heap_arenas, trim_heap_periodically
 from shardex.node.messages import PushRevocations
 from shardex.node.metrics import NodeMetrics
 from shardex.node.store_access import open_node_store
@@ -122,6 +122,7 @@ def main() -> None:
     if not (line := sys.stdin.buffer.readline()):
         return
     settings = msgspec.json.decode(line, type=_Settings)
+    limit_heap_arenas()
     threading.Thread(target=_exit_with_parent, daemon=True).start()
     configure_logging(settings.config.log_level, settings.config.role, settings.node_id)
     gc.freeze()

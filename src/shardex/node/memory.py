@@ -6,6 +6,8 @@ from typing import NoReturn
 
 TRIM_INTERVAL_S = 30.0
 _MMAP_THRESHOLD_BYTES = 8 << 20
+_M_ARENA_MAX = -8  # From glibc's malloc.h.
+_MAX_ARENA_COUNT = 2
 
 
 def raise_heap_thresholds() -> None:
@@ -15,6 +17,12 @@ def raise_heap_thresholds() -> None:
     Unlike `mallopt`, this leaves both free to rise further for a large model. See journal/model-kernels.md.
     """
     bytes(_MMAP_THRESHOLD_BYTES)
+
+
+def limit_heap_arenas() -> None:
+    """Call this before threads start. Otherwise each gets an arena, whose free top `malloc_trim` never releases."""
+    if mallopt := getattr(ctypes.CDLL(None), "mallopt", None):
+        mallopt(_M_ARENA_MAX, _MAX_ARENA_COUNT)
 
 
 async def trim_heap_periodically() -> NoReturn:
