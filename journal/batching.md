@@ -30,8 +30,46 @@ more between identical runs, so differences under that are not evidence.
 | + aligned checks, one read per registry poll, 12 gateways | 6.4 | 2,000 | yes |
 | + wait of 100 ms, turns of 4 s | 6.7 | 1,948 | no |
 
-Several rows bundle changes whose separate gains were not measured. Three alternating runs of the result against the
-baseline are in docs/performance.md.
+Several rows bundle changes. The next section separates them.
+
+## Each change by itself
+
+Commit 6d087d7 with one setting reverted at a time, in three alternating rounds. Scaled down to 8 cores of a busy VM:
+10 models, 188 members, 4 gateways, `short:480:12`.
+
+| Reverted | Member CPU ms | First token p99, ms |
+|---|---|---|
+| Nothing | 7.7, 8.1, 7.6 | 245, 210, 159 |
+| Every request picks a random fraction of the rings | 10.5, 10.5, 10.5 | 785, 655, 349 |
+| First members do not wait | 10.5, 10.4, 10.5 | 420, 485, 261 |
+| Turns of 2 s instead of 60 s | 7.8, 8.2, 7.5 | 213, 462, 139 |
+| Each job is released by itself | 8.1, 8.0, 7.4 | 452, 242, 98 |
+| No `SCHED_BATCH` | 7.9, 7.8, 8.2 | 410, 197, 210 |
+| Pings after a fixed 0.15 s | 7.1, 7.6, 7.3 | 163, 301, 127 |
+| An interpreter built without PGO or LTO, instead of Debian's | 7.9, 7.2, 7.7 | 371, 155, 158 |
+
+Only packing and waiting are outside the noise on `short`, and each needs the other. Without either, the members use all
+the CPU that is left, which is why both rows say 10.5. The gains of kernels, checks and commits are in
+journal/model-kernels.md, the audit entries and the ledger entries.
+
+## The cost of a wake-up
+
+A regression over about 15,000 `short` batches of one run, with the thread's CPU clock, for a middle block:
+
+| Part | Per batch, µs | Per step, µs | Per further prompt token, µs |
+|---|---|---|---|
+| Wake-up, TLS, decoding, checks | 504 | 18 | 3 |
+| Arithmetic | 258 | 35 | 11 |
+| Signing, encoding, TLS, sending | 175 | 31 | 1 |
+
+So a wake-up costs as much as 11 steps. On `medium`, a model had 54 batches/s where the wait allows 17: its requests last
+5 s, so turns of 2 s kept all three of its chains awake. Turns of 20 s took members from 109 to 75 ms per `medium` request
+and from 7.1 to 6.4 per `short` one, in two co-ops that ran at once on the same cores. Two more such co-ops with 20 s gave
+84 and 97, depending on where the turn ended; hence 60 s, at a different time for each model.
+
+A core that has been idle is as cold as one that has run other processes. One stream through 6 `tiny` members on 6 idle
+vCPUs takes 3.7 to 5.0 ms per token, and 2.1 to 3.1 with an idle-priority loop spinning on each. Members do not spin,
+because their cores belong to volunteers.
 
 ## Wrong guesses
 
@@ -45,6 +83,11 @@ baseline are in docs/performance.md.
 - **Members should run at a lower priority.** Runs at niceness 10, 5 and 0 showed no gain. Removed.
 - **The slow first tokens were all the co-op's.** One load generator process per 1,500 requests/s was itself saturated and
   sent requests up to 770 ms late. It is now one per 700.
+- **Shorter Python on the member's path would show.** Removing a context manager, a deque and one event loop iteration per
+  batch gave 6.31 against 6.43 ms, inside the noise. Not kept.
+- **An optimized interpreter gives 10 to 15%.** It seemed to, on 32 cores: 9.9 to 11.6 ms against 12.9 and 13.6. The slow
+  runs also had eight times the host contention. The table above shows no difference, as fits a cost made of cache misses.
+  The benchmark now prints the stolen CPU time.
 - **Bigger batches are always better.** For large blocks one batch travels down the chain and idles all other members; see
   journal/peer-comparison.md.
 
@@ -55,12 +98,40 @@ samples. Under sudden overload the base was already inflated and the delay was i
 measures it: on 6 cores the limit rose to 3,500 and 91% of completed requests were late. It now starts at 192, follows the running
 count, and counts event loop delay as congestion. At 3x overload, on-time throughput went from about 150/s to about 2,050/s.
 
-## What is left
+A refusal cost a gateway about 0.33 ms, and a 3x overload has two per served request. It now comes before the prompt is
+encoded; that gain was not measured by itself.
 
-At saturation a batch holds about 8 steps, and a request costs 10.7 to 11.9 ms: members 6.3 to 7.1, gateway 2.9, replica
-0.7, store 0.6, coordinator 0.2. The largest single item is Ed25519, 0.9 ms for 6 signatures and their verification.
+The limit never fell on `full`, because members run decode steps first: most steps stayed fast while prompts queued.
+`full:30:30` on the 8 cores above, which hold about 12/s, one run each:
 
+| Rule | On time/s | First token p99, s |
+|---|---|---|
+| Step latency only | 4 | 26 |
+| The same, with a minimum limit of 4 instead of 48 | 2 | 45 |
+| Queueing prompts lower the gateway's limit | 8 | 5.0 |
+| Queueing prompts refuse the long prompts of their account and model | 11 | 4.0 |
+
+The third rule also let three late prompts of one key throttle every model, which a review found. The last is in use.
+About half of what it admits is still late.
+
+## Two designs that were measured and not adopted
+
+Both are in experiments/chain/. Three co-ops ran at once on 8 cores, each with 5 models, 94 members and 2 gateways, three times.
+
+| Design | Gateway CPU ms, `short` | Member CPU ms, `short` | One `small` stream, ms per token |
+|---|---|---|---|
+| As built | 3.8, 3.8, 3.6 | 8.1, 7.5, 7.5 | 9.1, 9.9, 8.9 |
+| The last member sends the token to the first | 3.6, 3.7, 3.6 | 7.2, 7.0, 7.2 | 8.2, 7.0, 7.5 |
+| Signatures are verified only when drawn | 3.3, 3.3, 3.2 | 7.7, 7.0, 8.2 | |
+
+Neither gain was visible on `medium`.
+
+- **The direct loop** saves a fifth of one stream's time and about 5% of the CPU; twice llama.cpp's rate would need 45%. Its
+  price is that the gateway no longer gates each step. A chain runs on after a cancellation or a failover, and the last
+  member can send the first a different token than the gateway sees, so the custody mark would have to cover the token.
+  It can also hold tokens back to shrink the latency that admission control takes as its base. It is the first thing to
+  build for wide-area chains, where it saves one hop in seven.
+- **Unverified signatures** save 0.5 ms, but 92% of the ledger's receipts would prove nothing to a third party.
 - One signature over many receipts gains nothing here: a batch ends about two jobs, for different gateways.
-- A keyed hash per receipt, signed only when drawn, would save most of the 0.9 ms, but nobody else could then verify the
-  ledger's receipts. Not built.
-- Sending each token from the last member straight to the first would save an estimated 0.3 ms. Not built.
+- Verifying takes 73 µs in libsodium, 92 in OpenSSL and 51 in ed25519-zebra. The last would save 0.2 ms, for a second
+  implementation that accepts a different set of signatures.

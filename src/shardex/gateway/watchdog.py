@@ -14,7 +14,7 @@ from shardex.gateway.router import Router
 from shardex.tasks import start_task
 
 SWEEP_INTERVAL_S = 0.05
-# A route is pinged once a step has taken this long, plus three times the mean, so that pings do not add to a queue.
+# A route is pinged once a step has taken this long, plus 1.5 times the mean, so that pings do not add to a queue.
 MIN_PING_AFTER_S = 0.15
 MIN_PING_TIMEOUT_S = 0.25
 DISCONNECT_AFTER_S = 30.0
@@ -53,7 +53,7 @@ class Watchdog:
                 # This process was paused, so a missing answer says nothing about a member.
                 self._resumed_at_s = now_s
             elif now_s - self._resumed_at_s > MIN_PING_TIMEOUT_S:
-                self._ping_after_s = MIN_PING_AFTER_S + min(3 * self._admission.mean_latency_s, 1.0)
+                self._ping_after_s = MIN_PING_AFTER_S + min(1.5 * self._admission.mean_latency_s, 1.0)
                 self._expire_pings(now_s)
                 for attempt in self._attempts:
                     self._inspect_attempt(attempt, now_s)
