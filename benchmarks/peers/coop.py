@@ -1,6 +1,8 @@
 """A local co-op with default safety, measured through its HTTP API. Every answer is checked afterwards."""
 
 import asyncio
+import contextlib
+import itertools
 import os
 import random
 import statistics
@@ -17,7 +19,8 @@ from shardex.cluster.local import LocalClusterOptions, start_local_cluster
 from shardex.model.job import Sampling
 from shardex.model.reference import ReferenceModel
 
-LOAD_CONCURRENCIES = (48, 512)  # The better rate is reported.
+LOAD_CONCURRENCIES = (48, 256)  # The better rate is reported.
+GATEWAY_COUNT = 2  # One gateway saturates its core before the members do.
 RETRY_DELAY_S = 0.1
 
 
@@ -30,8 +33,8 @@ class Completion(NamedTuple):
 
 
 class Driver:
-    def __init__(self, client: ApiClient, model_name: str) -> None:
-        self._client = client
+    def __init__(self, clients: list[ApiClient], model_name: str) -> None:
+        self._clients = itertools.cycle(clients)
         self._body = {"model": model_name, "temperature": 0, "ignore_eos": True, "return_token_ids": True}
         self.completions: list[Completion] = []
 
@@ -39,7 +42,7 @@ class Driver:
         prompt_ids = random.choices(range(1000), k=PROMPT_TOKEN_COUNT)
         body = self._body | {"prompt": prompt_ids, "max_tokens": token_count}
         output_ids, times_s = [], [time.perf_counter()]
-        async for event in self._client.stream_events("/v1/completions", body):
+        async for event in next(self._clients).stream_events("/v1/completions", body):
             for choice in event["choices"]:
                 output_ids += choice.get("token_ids") or []
             if output_ids:
@@ -90,15 +93,21 @@ class Driver:
 async def measure_coop(model_directory: Path, member_count: int, core_count: int) -> dict[str, float]:
     with tempfile.TemporaryDirectory() as directory:
         options = LocalClusterOptions(
-            Path(directory), (str(model_directory),), member_count=member_count, node_settings={"max_cores": core_count}
+            Path(directory),
+            (str(model_directory),),
+            member_count=member_count,
+            gateway_count=GATEWAY_COUNT,
+            node_settings={"max_cores": core_count},
         )
-        async with start_local_cluster(options) as cluster:
+        async with start_local_cluster(options) as cluster, contextlib.AsyncExitStack() as stack:
             description = cluster.description
-            async with ApiClient(description.api_urls, description.api_key) as client:
-                driver = Driver(client, description.models[0].name)
-                figures = await driver.measure_one_stream()
-                if core_count == 1:
-                    figures |= await driver.measure_many_streams()
+            clients = [
+                await stack.enter_async_context(ApiClient([url], description.api_key)) for url in description.api_urls
+            ]
+            driver = Driver(clients, description.models[0].name)
+            figures = await driver.measure_one_stream()
+            if core_count == 1:
+                figures |= await driver.measure_many_streams()
     check_completions(model_directory, driver.completions)
     return figures
 
