@@ -27,16 +27,17 @@ def run_command(*command, directory):
 def binary_directory(tmp_path_factory):
     """The bin/ of a new virtual environment. Both tests share its dependencies."""
     directory = tmp_path_factory.mktemp("environment")
-    run_command(sys.executable, "-m", "venv", directory, directory=directory)
+    run_command(sys.executable, "-m", "venv", "--without-pip", directory, directory=directory)
     return directory / "bin"
 
 
 def install_package(binary_directory, requirement, directory):
-    pip = binary_directory / "pip"
-    run_command(pip, "uninstall", "--yes", "shardex", directory=directory)
+    pip = (sys.executable, "-m", "pip", "--python", binary_directory / "python")
+    run_command(*pip, "uninstall", "--yes", "shardex", directory=directory)
     # As in the README, constraints.txt is not used, so pip selects the newest versions that pyproject.toml allows.
-    run_command(pip, "install", "--no-compile", requirement, directory=directory)
-    program = "import shardex; print(shardex.__file__)"
+    run_command(*pip, "install", "--no-compile", requirement, directory=directory)
+    # The imports compile the modules once, instead of in every node at the same time.
+    program = "import shardex.gateway.service, shardex.member.service; print(shardex.__file__)"
     module_path = run_command(binary_directory / "python", "-c", program, directory=directory)
     assert Path(module_path).is_relative_to(binary_directory.parent)
 

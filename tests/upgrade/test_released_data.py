@@ -24,7 +24,8 @@ VOLATILE_FIELDS = {"time_s", "history", "holder_counts"}
 @pytest.fixture(autouse=True)
 def extract_fixture(tmp_path):
     with tarfile.open(FIXTURE_PATH) as archive:
-        archive.extractall(tmp_path, filter="data")
+        archive.extraction_filter = getattr(tarfile, "data_filter", None)  # Python 3.11.4 added it.
+        archive.extractall(tmp_path)
     with contextlib.chdir(tmp_path):
         yield
 
