@@ -26,7 +26,7 @@ assumption is the simulation, not the live run.
 |---|---|---|
 | Screen mode had one spare member per block. Two convictions or outages put the block in replica mode. | With 18 members, of which 6 cheated, random replica checks were 0.4% to 1.2% of jobs. With 5 of the 18 offline they stayed at 8.0% for 20 s. | Placement now loads each block on 12 members, not 10. The main runs have 44 honest members, and so do not measure this transient. |
 | Adjacent colluders profit. They are paid for the skips before the first draw, and lose only the drawn job, because nobody can attribute a withheld tensor. | 1.018 and 1.029 credits per computed token in two runs, against 1.000, over a few hundred jobs each. | Fixed by a fine; see below. |
-| A false input digest gets the honest upstream member supervised. | 22 `misquote` members got 6 and 12 of 44 honest members supervised in two runs; 22 `equivocate` members got 8 and 9. Escalations rose to 1.75% of jobs. | Open. Each lie costs the liar a job and its own supervision. |
+| A false input digest gets the honest upstream member supervised. | 22 `misquote` members got 6 and 12 of 44 honest members supervised in two runs; 22 `equivocate` members got 8 and 9. Escalations rose to 1.75% of jobs. | Fixed; see journal/digest-disputes.md. |
 | Aborting and stalling do not avoid conviction, but delay it in wall time, because gateways route around the member. | 465 s and 329 s to convict all 22, against 44 to 239 s for most other strategies. | Accepted: P4 counts jobs. |
 
 One gain is inherent in spot checks and was not run: a new identity that skips its first few jobs and is then honest
@@ -47,23 +47,6 @@ With draw rate p and factor F, a skip pays 1 - p - pF of its credit. F = 11.5 br
 -1.08, and -2.12 in screen mode. The price is that an honest member is fined if it and a neighbour fail together, so
 supervision is no longer free for every honest member; an operator can cancel the fine. An identity with less pending
 credit than its fine can abandon the rest, so the benchmark subtracts only what pending credit covers.
-
-## The CPU cost of checks
-
-Alternating runs with and without checks gave differences of 0.64, 0.99 and 1.57 ms on `short` at 300/s, and 4.4, 17.2
-and 0.2 ms on `medium` at 40/s: the machine's other load dominated. Running both co-ops at once on the same cores helped.
-
-| Load, gateways | `short`, ms | `medium`, ms | Checks batched |
-|---|---|---|---|
-| 150/s and 20/s, 3 | 1.31, 1.35, 1.24 | 4.8, 6.1, 4.0 | no |
-| 350/s and 45/s, 2 | 0.99, 1.25, 0.91 | -3.6, 4.2, -0.9 | no |
-| 300/s and 30/s, 3 | 1.14, 0.86, 1.21 | 2.4, 8.7, 5.2 | yes |
-
-The targets are 1 and 3 ms. With warm caches, replaying and comparing 12% of jobs takes 0.16 and 1.5 ms, so most of the
-cost is messages, signatures and cold caches. In the gateway's profile, the comparison is a quarter of a check, and
-nothing else exceeds a tenth. Starting checks on a 125 ms tick at every load saved 0.17 and 0.26 ms on `short` at 200/s,
-and was kept. Deferring the commit of screens, and raising glibc's trim and mmap thresholds, saved nothing in one run
-each. A lower screen rate would save CPU in proportion, at the cost of P4's margin.
 
 ## Wrong guesses
 
