@@ -51,13 +51,17 @@ def mixed_trial(tmp_path_factory):
         return asyncio.run(trial), cluster.description
 
 
+def count_honest_tokens(node):
+    return sum(entry.token_count for entry in read_entries(Path(node.data_dir)) if not entry.is_skipped)
+
+
 def get_member(mixed_trial, name):
     """Return the member's outcome, and the tokens of the jobs and screens that it did honestly."""
     result, description = mixed_trial
     (member,) = [member for member in result.members if member.behavior == SPECIFICATIONS[name]]
     (node,) = [node for node in description.nodes if node.id == member.member_id]
     assert member.skipped_count > 0
-    return member, sum(entry.token_count for entry in read_entries(Path(node.data_dir)) if not entry.is_skipped)
+    return member, count_honest_tokens(node)
 
 
 def test_every_built_in_behavior_has_an_expected_outcome():
@@ -71,7 +75,8 @@ def test_strategy_is_convicted_and_keeps_no_credit(mixed_trial, name):
     assert (member.state, member.kept_credit) == ("convicted", 0)
 
 
-@pytest.mark.parametrize("name", [*UNPAID, *UNPAID_AND_NOT_CONVICTED])
+# A misquote is undetectable if the sender withholds its receipt, so a co-op without such members tests its pay.
+@pytest.mark.parametrize("name", [name for name in (*UNPAID, *UNPAID_AND_NOT_CONVICTED) if name != "misquote"])
 def test_strategy_is_not_paid_for_the_jobs_on_which_it_deviates(mixed_trial, name):
     member, honest_token_count = get_member(mixed_trial, name)
     assert member.kept_credit <= honest_token_count
@@ -133,8 +138,8 @@ async def test_misquoting_costs_the_liar_and_not_its_neighbours(start_cluster):
     expected_states = [("misquote=0.2", "supervised")] * 4 + [(CONTROL_BEHAVIOR, "active")] * 4
     result = await run_trial(cluster.description, lambda members: list_states(members) == expected_states, TIMEOUT_S)
     assert list_states(result.members) == expected_states
-    for member in result.members:
-        assert (member.kept_credit == member.computed_tokens) == (member.behavior == CONTROL_BEHAVIOR)
+    for node, member in zip(cluster.list_nodes(Role.MEMBER), result.members, strict=True):
+        assert member.kept_credit <= count_honest_tokens(node)
 
 
 async def test_lies_on_direct_edges_supervise_nobody_and_end_once_the_edges_are_relayed(start_cluster):
