@@ -29,8 +29,9 @@ the first grossly wrong token. Convicting a garbage `medium` job then costs litt
 
 **This introduced a false conviction.** With weights that overflow at position 1, an honest prefill has NaN at position 0
 too, because the masked weight 0 times infinity is NaN. The judge's prefix of one position was finite, so it convicted.
-A test reproduced it, and the judge now convicts nobody when its own replay of the whole job is not finite. The 10
-million comparisons ran before this fix, which only removes convictions.
+A test reproduced it, and the judge now convicts nobody when its own replay of the whole job is not finite. The first
+10 million comparisons ran before this fix. They were repeated at commit 0086983, with the final judge and the tiled
+kernels: no conviction in 10,272,000, and one noisy run always sufficed.
 
 ## The floor
 
