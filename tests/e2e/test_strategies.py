@@ -140,6 +140,7 @@ async def test_misquoting_costs_the_liar_and_not_its_neighbours(start_cluster):
     assert list_states(result.members) == expected_states
     for node, member in zip(cluster.list_nodes(Role.MEMBER), result.members, strict=True):
         assert member.kept_credit <= count_honest_tokens(node)
+        assert (member.kept_credit == member.computed_tokens) == (member.behavior == CONTROL_BEHAVIOR)
 
 
 async def test_lies_on_direct_edges_supervise_nobody_and_end_once_the_edges_are_relayed(start_cluster):
