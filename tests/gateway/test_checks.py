@@ -10,8 +10,9 @@ import pytest
 from shardex.audit.evidence import Evidence
 from shardex.chain.checks import JobTensors
 from shardex.chain.layout import ChainLayout
-from shardex.errors import RevokedError, UnauthorizedError
+from shardex.errors import RevokedError, UnauthorizedError, UnavailableError
 from shardex.gateway.attempt import Model
+from shardex.gateway.blame import can_blame_members
 from shardex.gateway.evidence import collect_evidence
 from shardex.gateway.judges import Judges
 from shardex.ledger.receipt import Receipt, compute_digest, sign_receipt
@@ -45,6 +46,13 @@ async def test_input_that_only_rounding_puts_outside_the_range_is_evidence(model
         member = SimpleNamespace(call=mock.AsyncMock(return_value=JobTensors(evidence.input, evidence.output)))
         collected = await collect_evidence(model, evidence.signed_receipt, member, None)
         assert collected == (evidence if is_accepted else None)
+
+
+@pytest.mark.parametrize(("stored", "expected"), [(None, True), ("revocation", False), (UnavailableError(""), False)])
+async def test_gateway_blames_members_only_if_the_store_says_that_it_is_not_revoked(model, stored, expected):
+    node = mock.Mock(node_id="0" * 64, trust=SimpleNamespace(has_lease=True, is_revoked=lambda _: False))
+    node.registry.revocations.get = mock.AsyncMock(side_effect=[stored])
+    assert await can_blame_members(node, model.manifest) == expected
 
 
 async def test_receipt_of_a_removed_witness_is_not_retried(model):

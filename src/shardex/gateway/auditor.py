@@ -16,8 +16,8 @@ from shardex.gateway.releases import Releases
 from shardex.ledger.batch import CheckId, get_check_id
 from shardex.ledger.receipt import Receipt
 from shardex.ledger.records import Disposition, JobRecord, Outcome
+from shardex.node.runtime import Node
 from shardex.tasks import start_task
-from shardex.trust.state import TrustState
 
 
 class Auditor:
@@ -27,11 +27,11 @@ class Auditor:
         epochs: Epochs,
         judges: Judges,
         writer: LedgerWriter,
-        trust: TrustState,
+        node: Node,
         get_lag_share: Callable[[], int],
     ) -> None:
         self.open_checks: set[asyncio.Task[Outcome]] = set()
-        self._checker = Checker(directory, epochs, judges, writer, trust)
+        self._checker = Checker(directory, epochs, judges, writer, node)
         self.outcome_counts = self._checker.outcome_counts
         self.releases = Releases()
         self._batches = CheckBatches(get_lag_share)

@@ -11,6 +11,7 @@ from shardex.audit.score import do_outputs_agree
 from shardex.audit.verdict import Verdict
 from shardex.errors import RevokedError
 from shardex.gateway.attempt import Attempt, Model
+from shardex.gateway.blame import can_blame_members
 from shardex.gateway.directory import Directory
 from shardex.gateway.epochs import Epochs
 from shardex.gateway.evidence import collect_evidence
@@ -18,7 +19,7 @@ from shardex.gateway.judges import Judges
 from shardex.gateway.screens import Screen, run_screen
 from shardex.ledger.receipt import Receipt
 from shardex.ledger.records import TREASURY_ACCOUNT_ID, Disposition, JobRecord, Outcome, RequestRecord, Resolution
-from shardex.trust.state import TrustState
+from shardex.node.runtime import Node
 
 logger = logging.getLogger(__name__)
 
@@ -31,15 +32,13 @@ class Check(NamedTuple):
 
 
 class Checker:
-    def __init__(
-        self, directory: Directory, epochs: Epochs, judges: Judges, writer: LedgerWriter, trust: TrustState
-    ) -> None:
+    def __init__(self, directory: Directory, epochs: Epochs, judges: Judges, writer: LedgerWriter, node: Node) -> None:
         self.outcome_counts: collections.Counter[Outcome] = collections.Counter()
         self._directory = directory
         self._epochs = epochs
         self._judges = judges
         self._writer = writer
-        self._trust = trust
+        self._node = node
 
     async def check_job(self, check: Check) -> Outcome:
         """Raise RevokedError if the co-op prevents a verdict, and FencedError if this gateway lost the check."""
@@ -50,7 +49,7 @@ class Checker:
             return Outcome.CONVICTED
         evidence = await collect_evidence(model, job.signed_receipt, member, attempt)
         if evidence is None:
-            if attempt is None or self._trust.is_revoked(model.manifest) or not self._trust.has_lease:
+            if attempt is None or not await can_blame_members(self._node, model.manifest):
                 return Outcome.EXCUSED
             member.watch()
             return Outcome.UNVERIFIABLE

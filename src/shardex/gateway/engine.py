@@ -39,7 +39,7 @@ class Engine:
         self.writer = LedgerWriter(node.store, node.node_id, node.config.cell, self._adopt_checks, self._drop_checks)
         self.judges = Judges(node.endpoint, node.registry, node.trust)
         self.auditor = Auditor(
-            self.directory, self.epochs, self.judges, self.writer, node.trust, lambda: self._router.lag_share
+            self.directory, self.epochs, self.judges, self.writer, node, lambda: self._router.lag_share
         )
         self._node = node
         self._router = Router(self.directory, lambda: self.writer.supervised_member_ids)

@@ -10,6 +10,7 @@ from shardex.clock import get_monotonic_s
 from shardex.errors import LeaseExpiredError, RevokedError, ShardexError
 from shardex.gateway.admission import AdmissionControl
 from shardex.gateway.attempt import Attempt, Model
+from shardex.gateway.blame import can_blame_members
 from shardex.gateway.chains import Chains
 from shardex.gateway.directory import MemberState
 from shardex.gateway.epochs import Epochs
@@ -88,8 +89,10 @@ class Failover:
             close_tasks.append(start_task(self._close_attempt(attempt, request)))
 
     async def _close_attempt(self, attempt: Attempt, request: GenerationRequest) -> ClosedAttempt:
-        review = ReceiptReview(attempt, await collect_receipts(attempt), self._node.identity)
-        can_blame = self._node.trust.has_lease and not self._node.trust.is_revoked(request.manifest)
+        signed_receipts = await collect_receipts(attempt)
+        review = ReceiptReview(attempt, signed_receipts, self._node.identity)
+        lacks_receipt = attempt.completed_count > 0 and not all(signed_receipts)
+        can_blame = lacks_receipt and await can_blame_members(self._node, request.manifest)
         jobs = review.create_records(self._writer.supervised_member_ids, can_blame, request.is_fully_verified)
         self._epochs.close_ticket(attempt.epoch)
         receipts = (job.signed_receipt.receipt for job in jobs if job.disposition.opens_check)
