@@ -22,9 +22,9 @@ a false alarm, so we kept the method, and CI proves P3 with a defect that does n
 14.9 and 15.6 s after the revocation.
 
 That defect, members that keep revoked blocks, was a weaker proof: every member failed P3, so the test would have passed
-with a partition that did nothing, or an observer that lost the cut-off member. CI now uses a lease of 40 s, in a member
+with a partition that did nothing, or an observer that lost the cut-off member. CI now uses a lease of 45 s, in a member
 that dials no coordinator while its renewal is overdue, so no connection can leak. The test also requires that only the
-cut-off member is reported.
+cut-off member is reported, and that it was probed during the partition. With 40 s, one run had only two late probes.
 
 ## What the broken builds found in the harness
 

@@ -12,12 +12,13 @@ from shardex.node.config import update_config
 from shardex.tasks import run_together
 from shardex.testing.faults import disks
 from shardex.testing.faults.checkers import check_crash_safety, check_verified_bytes
-from shardex.testing.faults.history import Fault, FaultKind, History, Model, read_history
+from shardex.testing.faults.history import BlockProbe, Fault, FaultKind, History, Model, read_history
 from shardex.testing.faults.observer import ObservedNode, record_downloads
 from shardex.testing.faults.report import create_report, format_report
 from shardex.testing.faults.run import HISTORY_FILE_NAME, RunOptions, run_schedule
 from shardex.testing.faults.schedule import REVOCATION_PARTITION_S, PlannedFault
 from shardex.trust.identity import Role
+from shardex.trust.state import LEASE_DURATION_S
 from tests.store.etcd_cluster import require_etcd
 from tests.support import wait_until
 
@@ -105,21 +106,24 @@ async def test_p2_checker_fails_if_downloads_bypass_staging(break_build, start_c
 
 async def test_other_checkers_fail_on_a_build_with_one_defect_each(break_build, tmp_path):
     break_build(
-        "double_lease_duration", "convict_without_mismatch", "acknowledge_before_commit", "alter_streamed_tokens"
+        "extend_lease_duration", "convict_without_mismatch", "acknowledge_before_commit", "alter_streamed_tokens"
     )
     report = await run_and_check(tmp_path, [REVOCATION, *GATEWAY_KILLS], HONEST_OPTIONS)
     assert list_failed_checks(report) == {"P3", "P4", "P5", "answers"}
-    faults = read_history([tmp_path / HISTORY_FILE_NAME]).list_events(Fault)
-    (partitioned_id,) = (fault.node_id for fault in faults if fault.kind == REVOCATION.kind)
+    history = read_history([tmp_path / HISTORY_FILE_NAME])
+    (partition,) = (fault for fault in history.list_events(Fault) if fault.kind == REVOCATION.kind)
     (violations,) = (check.violations for check in report.checks if check.name == "P3")
-    assert all(partitioned_id[:12] in violation for violation in violations)
+    assert all(partition.node_id[:12] in violation for violation in violations)
+    probes = [probe for probe in history.list_events(BlockProbe) if probe.member_id == partition.node_id]
+    delays_s = [probe.sent_at_s - partition.started_at_s for probe in probes if probe.is_served]
+    assert any(LEASE_DURATION_S < delay_s < REVOCATION_PARTITION_S for delay_s in delays_s), "no probe in the partition"
 
 
 @pytest.mark.slow
 @pytest.mark.parametrize(
     ("defect", "check_name", "schedule", "options"),
     [
-        ("double_lease_duration", "P3", [REVOCATION], HONEST_OPTIONS),
+        ("extend_lease_duration", "P3", [REVOCATION], HONEST_OPTIONS),
         ("keep_serving_revoked_blocks", "P3", [REVOCATION], HONEST_OPTIONS),
         ("convict_without_mismatch", "P4", GATEWAY_KILLS, HONEST_OPTIONS),
         (

@@ -27,7 +27,7 @@ def download_directly_into_cache():
     mock.patch.object(StoredShard, "_staging_path", StoredShard.cache_path).start()
 
 
-def double_lease_duration():
+def extend_lease_duration():
     """Only a member that is cut off breaks P3.
 
     While its renewal is overdue it dials no coordinator, because a new connection may pass the partition's filters.
@@ -44,11 +44,11 @@ def double_lease_duration():
         extend_lease(trust, requested_at_s)
 
     async def connect_unless_overdue(endpoint, host, port, role=None, node_id=None):
-        if role == Role.COORDINATOR and any(0 < trust.lease_remaining_s < 35 for trust in trust_states):
+        if role == Role.COORDINATOR and any(0 < trust.lease_remaining_s < 40 for trust in trust_states):
             raise UnavailableError("the lease renewal is overdue")
         return await connect(endpoint, host, port, role, node_id)
 
-    mock.patch.object(state, "LEASE_DURATION_S", 40.0).start()
+    mock.patch.object(state, "LEASE_DURATION_S", 45.0).start()
     mock.patch.object(state.TrustState, "extend_lease", record_renewal).start()
     mock.patch.object(Endpoint, "connect", connect_unless_overdue).start()
 
@@ -128,7 +128,7 @@ DEFECTS_BY_ROLE = {
     "member": [
         skip_verification_on_read,
         download_directly_into_cache,
-        double_lease_duration,
+        extend_lease_duration,
         keep_serving_revoked_blocks,
     ],
     "replica": [convict_without_mismatch, never_convict, skip_verification_on_read],
