@@ -10,9 +10,12 @@ import traceback
 from pathlib import Path
 
 from promise_check.attacks import ATTACK_NAMES, run_attack, run_full_verification
+from promise_check.audits import run_disputes, run_lost_gateway, run_many_models, run_withheld_answers
+from promise_check.control_plane import run_service_revocation, run_settler_faults, run_store_leader_loss
 from promise_check.faults import run_faults
-from promise_check.interface import run_interface
+from promise_check.interface import run_interface, run_long_prompts
 from promise_check.report import Report
+from promise_check.transfer import run_interrupted_transfers
 
 SCENARIOS = {
     "faults": functools.partial(run_faults, replica_budget=0.08),
@@ -20,6 +23,21 @@ SCENARIOS = {
     "interface": run_interface,
     "full-verification": run_full_verification,
     **{name: functools.partial(run_attack, name=name) for name in ATTACK_NAMES},
+    "many-models": run_many_models,
+    "settler": run_settler_faults,
+    "store-leader": run_store_leader_loss,
+    "revoked-gateway": functools.partial(run_service_revocation, role="gateway"),
+    "revoked-replica": functools.partial(
+        run_service_revocation, role="replica", options=("--behavior", "1:sleeper=0.5,300")
+    ),
+    "lost-gateway": run_lost_gateway,
+    "disputes": run_disputes,
+    "withheld-answers": run_withheld_answers,
+    "long-prompts": run_long_prompts,
+    "transfers": run_interrupted_transfers,
+    "revoked-relaying-gateway": functools.partial(
+        run_service_revocation, role="gateway", options=("--set", "relay_all_edges=true")
+    ),
 }
 CONCURRENT_SCENARIO_COUNT = 3
 

@@ -1,11 +1,12 @@
 """An HTTP client that records every completion request and what came back."""
 
 import asyncio
+import contextlib
 import dataclasses
 import json
 import random
 import time
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Callable
 from pathlib import Path
 from typing import Any
 
@@ -87,8 +88,8 @@ class Client:
         url = self.coop.description["api_urls"][gateway_index] + path
         return self.session.request(method, url, headers=headers, **options)
 
-    async def get_json(self, path: str, gateway_index: int = 0) -> Json:
-        async with self.send_request("GET", path, gateway_index) as response:
+    async def get_json(self, path: str, gateway_index: int = 0, key: str = "") -> Json:
+        async with self.send_request("GET", path, gateway_index, key) as response:
             return await response.json()
 
     async def get_members(self) -> dict[str, Json]:
@@ -122,6 +123,20 @@ class Client:
                 request_count += 1
                 group.create_task(self.send_completion(create_next_body(), request_count % gateway_count))
                 await asyncio.sleep(1 / rate_per_s)
+
+    @contextlib.asynccontextmanager
+    async def run_background_load(self, create_next_body: Callable[[], Json], rate_per_s: float) -> AsyncIterator[None]:
+        """Run `send_load` for the duration of the context."""
+        stopped = asyncio.Event()
+        load = asyncio.create_task(self.send_load(create_next_body, rate_per_s, stopped.is_set))
+        try:
+            yield
+        finally:
+            stopped.set()
+            await load
+
+    def list_errors(self) -> list[str]:
+        return [exchange.error for exchange in self.exchanges if exchange.error]
 
     def write_history(self, path: Path) -> None:
         path.write_text("".join(json.dumps(dataclasses.asdict(exchange)) + "\n" for exchange in self.exchanges))

@@ -53,12 +53,12 @@ async def run_faults(report: Report, directory: Path, seed: int, replica_budget:
     )
     async with Client(coop) as client:
         async with coop:
-            shard_digests = _hash_shards(coop.list_nodes("replica"))
+            shard_digests = hash_shards(coop.list_nodes("replica"))
             behaviors = {node["id"]: node["behavior"] for node in coop.list_nodes("member") if node["behavior"]}
             skipper_ids = [member_id for member_id, behavior in behaviors.items() if behavior.startswith("skip")]
             faults = await _run_load_with_faults(report, client, generator, directory / "backups")
             _check_availability(report, client.exchanges, faults)
-            await _run_load_until_convicted(client, generator, skipper_ids)
+            await run_load_until_convicted(client, generator, skipper_ids)
             client.write_history(directory / "history.jsonl")
             await check_history(report, client, behaviors, has_screens=replica_budget < 0.08)
             check_convictions(report, await client.get_members(), skipper_ids)
@@ -186,7 +186,7 @@ def _check_availability(report: Report, exchanges: list[Exchange], faults: list[
         report.print_line(f"      slowest short request during a {role} fault: {duration_s:.2f} s")
 
 
-async def _run_load_until_convicted(client: Client, generator: random.Random, cheater_ids: list[str]) -> None:
+async def run_load_until_convicted(client: Client, generator: random.Random, cheater_ids: list[str]) -> None:
     async def are_convicted() -> bool:
         members = await client.get_members()
         return all(members[member_id]["state"] == "convicted" for member_id in cheater_ids)
@@ -196,13 +196,13 @@ async def _run_load_until_convicted(client: Client, generator: random.Random, ch
     await client.send_load(lambda: generator.choice(bodies), 8 * REQUEST_RATE_PER_S, waiting.done)
 
 
-def _hash_shards(nodes: list[Json]) -> set[str]:
+def hash_shards(nodes: list[Json]) -> set[str]:
     paths = [path for node in nodes for path in Path(node["data_dir"], "cache").iterdir()]
     return {hashlib.sha256(path.read_bytes()).hexdigest() for path in paths}
 
 
 async def _check_caches(report: Report, coop: Coop, published_digests: set[str]) -> None:
-    digests = _hash_shards([*coop.list_nodes("member"), *coop.list_nodes("replica")])
+    digests = hash_shards([*coop.list_nodes("member"), *coop.list_nodes("replica")])
     report.check_condition("P1, P2: caches hold exactly the published shards", digests == published_digests)
     node = next(node for node in coop.list_nodes("member") if not node["behavior"])
     await coop.kill_node(node)

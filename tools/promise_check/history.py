@@ -153,6 +153,17 @@ async def _fetch_block_counts(client: Client) -> dict[str, int]:
     return {model["id"]: len(model["holder_counts"]) for model in (await client.get_json("/v1/models"))["data"]}
 
 
+def check_no_penalties(report: Report, members: dict[str, Json], cheater_ids: Container[str] = ()) -> None:
+    penalized = [
+        member
+        for member in members.values()
+        if member["state"] in ("supervised", "convicted") or member["owed_credit"] or member["fined_credit"]
+    ]
+    report.check_violations(
+        "no honest member is supervised or fined", [member for member in penalized if member["id"] not in cheater_ids]
+    )
+
+
 def check_convictions(report: Report, members: dict[str, Json], cheater_ids: Container[str]) -> None:
     """A cheater that is still free after fewer than 2,000 jobs proves nothing, so that fails too."""
     cheaters = [member for member in members.values() if member["id"] in cheater_ids]

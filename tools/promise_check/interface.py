@@ -4,10 +4,11 @@ import asyncio
 import io
 import json
 import random
+import signal
 from pathlib import Path
 
 from promise_check.client import Client, create_body
-from promise_check.coop import Coop, Json, run_shardex
+from promise_check.coop import Coop, Json, run_shardex, send_signal
 from promise_check.history import check_history
 from promise_check.oracle import list_wrong_answers, load_tokenizer
 from promise_check.report import Report
@@ -157,3 +158,30 @@ async def _check_commands(report: Report, client: Client, directory: Path) -> No
         is_explained = status > 0 and errors.strip() and "Traceback" not in errors
         report.check_condition(f"an invalid `{command[0]}` fails with a message", is_explained, errors)
     report.check_condition("a second `up` leaves cluster.json in place", client.coop.cluster_path.exists())
+
+
+async def run_long_prompts(report: Report, directory: Path, seed: int) -> None:
+    """Overload one model with long prompts. Then queue them behind a pause, which must leave no lasting refusal."""
+    generator = random.Random(seed)
+    async with Coop(directory / "coop", "--standin-count", 2) as coop, Client(coop) as client:
+        await client.send_completion(create_body(generator, "standin-0", 4, 4))
+        long_body = create_body(generator, "standin-0", 4000, 2)
+        async with (
+            client.run_background_load(lambda: long_body, 20),
+            client.run_background_load(lambda: create_body(generator, "standin-1", 255, 2), 5),
+        ):
+            await asyncio.sleep(10)
+        refusals = [each for each in client.exchanges if each.error]
+        report.check_condition(f"long prompts are refused under overload ({len(refusals)})", refusals)
+        report.check_violations(
+            "only long prompts are refused, with 429",
+            [(each.status, each.error) for each in refusals if each.status != 429 or each.body is not long_body],
+        )
+        async with client.run_background_load(lambda: create_body(generator, "standin-0", 300, 2), 5):
+            for signal_number in (signal.SIGSTOP, signal.SIGCONT):
+                for node in coop.list_nodes("member"):
+                    send_signal(node["pid"], signal_number)
+                await asyncio.sleep(3)
+        exchange = await client.send_completion(long_body)
+        report.check_condition("a long prompt is served after the overload", exchange.is_complete, exchange.error)
+        await check_history(report, client, cheater_ids=())

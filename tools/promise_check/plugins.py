@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import json
 import os
+import time
 from pathlib import Path
 
 import numpy as np
@@ -145,3 +147,29 @@ class SlowResponder(Attacker):
             send, call_later = job.destination.send, asyncio.get_running_loop().call_later
             job.destination.send = lambda each: call_later(1.5, send, each) if type(each) is Step else send(each)
         return block
+
+
+class EvidenceLogger(Behavior):
+    """An honest member that logs each job that it signs, and each job whose tensors it supplies."""
+
+    def attach(self, node: Node) -> None:
+        self.member_id = node.node_id
+
+    def alter_signed_tensors(self, job: Job, tensors: JobTensors) -> JobTensors:
+        self._log_event("signed", job)
+        return tensors
+
+    def alter_evidence(self, job: Job, tensors: JobTensors) -> JobTensors:
+        self._log_event("supplied", job)
+        return tensors
+
+    def _log_event(self, kind: str, job: Job) -> None:
+        index = job.loaded.block_index
+        event = {
+            "kind": kind,
+            "time_s": time.monotonic(),
+            "job": [job.ticket.ticket_id.hex(), index, self.member_id],
+            "is_relayed": all(job.ticket.relayed_edges[index : index + 2]),
+        }
+        with Path(self.argument, "evidence.jsonl").open("a") as log:
+            log.write(json.dumps(event) + "\n")

@@ -1,0 +1,186 @@
+"""Checks that wait for their batch, long turns, digest disputes and withheld answers."""
+
+import asyncio
+import collections
+import json
+import random
+import signal
+import time
+from pathlib import Path
+
+import aiohttp
+from blake3 import blake3
+
+from promise_check.client import Client, create_body
+from promise_check.coop import Coop, Json, is_running, send_signal, wait_until
+from promise_check.history import check_convictions, check_history, check_no_penalties, fetch_records, wait_for_checks
+from promise_check.oracle import list_wrong_answers
+from promise_check.report import Report
+
+REPLICA_RATE = 0.08
+MAX_LAG_JOB_COUNT = 400
+MIN_ADOPTED_CHECK_COUNT = 10
+TURN_DURATION_S = 60
+# The signal, and the time until the gateway restarts or resumes. Adoption takes 4 s.
+GATEWAY_FAULTS = [(signal.SIGKILL, 0), (signal.SIGKILL, 7), (signal.SIGSTOP, 7), (signal.SIGTERM, 0)] * 2
+
+
+async def run_lost_gateway(report: Report, directory: Path, seed: int) -> None:
+    """Stop a gateway just after a burst of responses, while their checks wait for a batch."""
+    generator = random.Random(seed)
+    behavior = f"8:promise_check.plugins:EvidenceLogger={directory}"
+    coop = Coop(directory / "coop", "--store", "etcd", "--gateways", 2, "--members", 8, "--behavior", behavior)
+    async with coop, Client(coop) as client:
+        fault_times_s = []
+        for signal_number, duration_s in [*GATEWAY_FAULTS, (signal.SIGKILL, 0)]:  # The restart reveals the last seed.
+            for _ in range(3):
+                bodies = [create_body(generator, "standin-0", 4, 2) for _ in range(30)]
+                await asyncio.gather(*(client.send_completion(body, 1) for body in bodies))
+            fault_times_s.append(time.monotonic())
+            await _interrupt_gateway(client, signal_number, duration_s)
+        report.check_violations("no request fails", client.list_errors())
+        await check_history(report, client, cheater_ids=())
+        check_no_penalties(report, await client.get_members())
+        epochs = (await client.get_json("/v1/audits/epochs", 1))["data"]
+    events = [json.loads(line) for line in (directory / "evidence.jsonl").read_text().splitlines()]
+    _check_drawn_jobs(report, events, epochs, fault_times_s)
+
+
+async def _interrupt_gateway(client: Client, signal_number: int, duration_s: float) -> None:
+    node = client.coop.list_nodes("gateway")[1]
+
+    async def has_exited() -> bool:
+        return not is_running(node["pid"])
+
+    async def is_serving() -> bool:
+        try:
+            return (await client.get_json("/v1/models", 1))["data"][0]["holder_counts"] == [2] * 4
+        except (aiohttp.ClientError, KeyError):
+            return False
+
+    send_signal(node["pid"], signal_number)
+    await asyncio.sleep(duration_s)
+    if signal_number == signal.SIGSTOP:
+        send_signal(node["pid"], signal.SIGCONT)
+    else:
+        await wait_until(has_exited, 45)
+        await client.coop.restart_node(node)
+    await wait_until(is_serving, 45)
+    await asyncio.sleep(3)
+
+
+def _check_drawn_jobs(report: Report, events: list[Json], epochs: list[Json], fault_times_s: list[float]) -> None:
+    """Recompute each draw from the revealed seeds. A gateway has its own copy of a job whose edges it relayed."""
+    seeds = {epoch["seed_digest"][:16]: bytes.fromhex(epoch["seed"]) for epoch in epochs if epoch.get("seed")}
+
+    def is_drawn(ticket_id: str, block_index: int, member_id: str) -> bool:
+        message = bytes.fromhex(ticket_id) + block_index.to_bytes(2) + member_id.encode()
+        return int.from_bytes(blake3(message, key=seeds[ticket_id[:16]]).digest(6)) < REPLICA_RATE * 2**48
+
+    supplied_at_s = {tuple(event["job"]): event["time_s"] for event in events if event["kind"] == "supplied"}
+    drawn = [each for each in events if each["kind"] == "signed" and not each["is_relayed"] and is_drawn(*each["job"])]
+    report.check_violations(
+        f"P4: the tensors of all {len(drawn)} drawn jobs are fetched",
+        [event for event in drawn if tuple(event["job"]) not in supplied_at_s],
+    )
+    adopted_count = sum(
+        any(event["time_s"] < time_s < supplied_at_s.get(tuple(event["job"]), 0) for time_s in fault_times_s)
+        for event in drawn
+    )
+    report.check_condition(
+        f"the load is sufficient: {adopted_count} checks span a fault", adopted_count >= MIN_ADOPTED_CHECK_COUNT
+    )
+
+
+async def run_many_models(report: Report, directory: Path, seed: int) -> None:
+    """Keep five models active, so that turns last 60 s. Pause the replica, and then wait for the convictions."""
+    generator = random.Random(seed)
+    coop = Coop(directory / "coop", "--standin-count", 5, "--members", 40, "--behavior", "1:skip=0.05")
+    async with coop, Client(coop) as client:
+        [cheater_id] = [node["id"] for node in coop.list_nodes("member") if node["behavior"]]
+        names = [model["name"] for model in coop.description["models"]]
+        cheater_model = (await client.get_members())[cheater_id]["model"]
+        busy_model = next(name for name in names if name != cheater_model)
+        bodies = {name: create_body(generator, name, 4, 200, stream=True) for name in names}
+
+        async def keep_model_active(name: str) -> None:
+            while not is_finished:
+                await client.send_completion(bodies[name])
+
+        async def is_convicted() -> bool:
+            return (await client.get_members())[cheater_id]["state"] == "convicted"
+
+        is_finished = False
+        streams = asyncio.gather(*map(keep_model_active, names * 2))
+        await _check_lag_bound(report, client, create_body(generator, busy_model, 4, 1))
+        short_bodies = [create_body(generator, cheater_model, 4, 2) for _ in range(100)]
+        async with client.run_background_load(lambda: generator.choice(short_bodies), 80):
+            await wait_until(is_convicted, 3 * TURN_DURATION_S)
+        is_finished = True
+        await streams
+        check_convictions(report, await client.get_members(), [cheater_id])
+        await check_history(report, client, [cheater_id])
+        check_no_penalties(report, await client.get_members(), [cheater_id])
+
+
+async def _check_lag_bound(report: Report, client: Client, body: Json) -> None:
+    """One gateway's share is 200 jobs. The 200 before a member's first open check all miss the draw once in 10^7."""
+    [replica] = client.coop.list_nodes("replica")
+    send_signal(replica["pid"], signal.SIGSTOP)
+    start_index = len(client.exchanges)
+    async with client.run_background_load(lambda: body, 100):
+        await asyncio.sleep(14)
+        exchanges = client.exchanges[start_index:]
+        counts = collections.Counter(job["member_id"] for each in exchanges for job in each.jobs or [])
+        send_signal(replica["pid"], signal.SIGCONT)
+    report.check_condition(
+        f"P4: a member gets at most 400 jobs without a verdict ({max(counts.values())}, of {len(exchanges)} requests)",
+        MAX_LAG_JOB_COUNT // 4 < max(counts.values()) <= MAX_LAG_JOB_COUNT and len(exchanges) > 2 * MAX_LAG_JOB_COUNT,
+    )
+    await asyncio.sleep(6)
+    exchange = await client.send_completion(body)
+    report.check_condition("requests are served once the checks resume", exchange.is_complete, exchange.error)
+
+
+async def run_disputes(report: Report, directory: Path, seed: int) -> None:
+    generator = random.Random(seed)
+    specifications = ("2:misquote-direct=1", "2:equivocate-direct=1", "1:misquote=0.5")
+    behaviors = [part for specification in specifications for part in ("--behavior", specification)]
+    async with Coop(directory / "coop", "--gateways", 2, "--members", 20, *behaviors) as coop, Client(coop) as client:
+        cheater_ids = [node["id"] for node in coop.list_nodes("member") if node["behavior"]]
+        async with client.run_background_load(lambda: create_body(generator, "standin-0", 8, 4), 50):
+            await asyncio.sleep(30)
+        report.check_violations("no request fails", client.list_errors())
+        await check_history(report, client, cheater_ids)
+        check_no_penalties(report, await client.get_members(), cheater_ids)
+        records = await fetch_records(client)
+    wrong = await list_wrong_answers(coop, client.exchanges)
+    report.check_violations(
+        f"each of {len(wrong)} wrong answers is tainted",
+        [each for each in wrong if not records[each.request_id]["tainted"]],
+    )
+    unpaid_ids = [
+        job["member_id"]
+        for record in records.values()
+        for job in record["jobs"]
+        if job["state"] == "unverifiable" and job["member_id"] not in cheater_ids
+    ]
+    # Each of 2 equivocators can lie once in 2,000 jobs at each of 2 gateways.
+    report.check_condition(f"honest members lose at most 4 jobs ({len(unpaid_ids)})", len(unpaid_ids) <= 4)
+    report.check_condition("the load causes a dispute", any(record["tainted"] for record in records.values()))
+
+
+async def run_withheld_answers(report: Report, directory: Path, seed: int) -> None:
+    """Most members always skip, so that all three attempts of a fully verified request fail."""
+    generator = random.Random(seed)
+    coop = Coop(directory / "coop", "--members", 20, "--behavior", "16:skip=1")
+    async with coop, Client(coop) as client:
+        balance = (await client.get_json("/v1/balance"))["balance"]
+        exchange = await client.send_completion(create_body(generator, "standin-0", 16, 8, verification="full"))
+        is_withheld = "did not pass its check" in exchange.error and not exchange.token_ids
+        report.check_condition("the answer is withheld", is_withheld, exchange)
+        await wait_for_checks(report, client)
+        paid_credit = balance - (await client.get_json("/v1/balance"))["balance"]
+        report.check_condition("three failed attempts cost nothing", paid_credit == 0, paid_credit)
+        members = (await client.get_members()).values()
+        report.check_violations("they earn nothing", [member for member in members if member["pending_credit"]])
