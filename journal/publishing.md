@@ -33,6 +33,25 @@ and here that replica shared the two cores and wrote to fresh tmpfs pages. Faste
 The price of the view is that the source must not change during the upload. A changed chunk is never served, but that
 alone would show as a stall after 120 s, so the publisher also compares modification times on every poll.
 
+## Fetching: no copy either
+
+`shardex fetch` first downloaded into a temporary cache, then read, hashed and wrote every file again, one at a time and
+through the page cache. It needed twice the space, and took three times as long as publishing. Overlapping the copies
+would have kept the second write. Instead each shard is now a byte range of its output file, and a chunk is written there
+once it verifies. On 4.08 GiB to ext4, with 4 busy cores for the command and the co-op:
+
+| Build | Seconds | The command's CPU s |
+|---|---|---|
+| Through a cache | 24.4, 27.3, 18.7 | 25.1, 26.2, 18.2 |
+| Through a cache, with batched transfers (one run, beside 34.7 s without) | 44.5 | 42.8 |
+| **Into the output files, with batched transfers** | **6.0, 4.9, 5.0** | **6.2, 5.0, 4.7** |
+
+The price: a publisher's node, whose cache is permanent, used to resume an interrupted fetch, and now starts again.
+
+Reading that code showed a defect that the storms hide, because their files are multiples of 1 MiB. A real file's last
+chunk is unaligned, its direct write failed, and the rest of that shard then went through the page cache. Now only that
+write does. This was not timed by itself.
+
 ## Order: upload, then register
 
 The obvious order is to register the manifest and let the replicas notice it. If the publisher then dies, the name

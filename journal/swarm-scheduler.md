@@ -55,6 +55,27 @@ rule gave about 1.0 copies, which hid the problem until I gave the origin 10 MB/
 The origin's neighbours are the best supplied nodes, so members rarely choose them, and they look starved. The last
 rule costs 11% in time for a tenth of the co-op's bandwidth. With faults it took 24.9 and 26.6 s against 23.0 to 26.2.
 
+## Chunks that do not spread
+
+With equal uplinks the origin needs the whole storm to send one copy, so "the origin is lost after one full copy" tested
+almost nothing. With an origin 10 times faster it should be lost after a few seconds, and in the first run it was lost at
+23.7 s of 24.9. A chunk that the origin gives to a staller counts as sent, and the starvation rule repeats it only when
+members run out of everything else. Until then the swarm depends on the origin without anyone knowing.
+
+The origin sees its peers' bitmaps. Once all chunks are out, it now repeats the rarest while they are on fewer than 1/*k*
+as many peers as the mean chunk. The rule has no timer, so it needs no estimate of the members' bandwidth.
+
+| 60 joiners, 3 tampering, 3 stalling, 6 crashes, seeds 0 to 2 | Origin lost at, s | `last_s` | Origin copies |
+|---|---|---|---|
+| No such repeats | 24.1, 22.3, 3.3 | 25.7, 24.5, 23.3 | 1.12, 1.23, 1.04 |
+| **k = 4** | **7.2, 7.6, 5.3** | **23.3, 23.4, 23.2** | **1.21, 1.13, 1.16** |
+
+In two runs with 80 joiners the old rule was lucky both times (3.7 and 4.4 s, against 6.3 and 9.1 s), presumably because no
+staller was among the origin's few peers. There, without faults, k = 4 cost 1.09 and 1.10 copies, and k = 2 cost 1.57 and
+1.46 and gained nothing. With equal uplinks the rule costs 0.01 to 0.05 copies, and the origin is still needed until the end.
+
+The old lower bound assumed that the origin uploads throughout, and so was too low for these runs (17.1 s instead of about 19).
+
 ## Mistakes
 
 - The first 16-member run took 20.33 s against a bound of 20.48 s. The token bucket gave an initial burst, and

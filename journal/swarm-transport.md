@@ -45,5 +45,81 @@ showed a quarter of all samples in wake-ups and context switches.
 | `SO_RCVLOWAT` set to the rest of the chunk | 3.0 s against 3.2; not worth two system calls and a mode |
 | Reno instead of the machine's BBR | 2.7 s against 3.2, but that is the operator's choice and wrong for real links |
 
-The busiest thread is the source's event loop, at 78%, of which 57 points are in the kernel. `sendfile` would avoid a
+The busiest thread was the source's event loop, at 78%, of which 57 points were in the kernel. `sendfile` would avoid a
 copy, but would send bytes other than those that were hashed.
+
+## Where the gap to the floor was
+
+That build was 1.6 times as fast as libtorrent at 0.63 of its CPU, and cost twice the floor. `perf record -e cpu-clock -g`
+on a 4 GiB transfer to ext4, with each sample of the two processes assigned by its stack:
+
+| CPU s/GiB, both ends | 2f2fa7d | da6d98b |
+|---|---|---|
+| BLAKE3, twice | 0.61 | 0.47 |
+| Three copies: from the page cache, into and out of the socket | 0.51 | 0.36 |
+| The rest of TCP, with allocating and zeroing its pages | 0.60 | 0.43 |
+| Direct writes | 0.42 | 0.07 |
+| Python, uvloop and libc | 1.47 | 0.52 |
+| Futexes (GIL, queues, locks) and epoll wake-ups | 0.66 | 0.20 |
+| Opening files, and the rest of the kernel | 0.20 | 0.08 |
+| Page faults | 0.00 | 0.01 |
+| Total | 4.48 | 2.12 |
+
+Both profiles are from 4 cores of a loaded host, and the first from a worse hour: the same hashing took 30% longer.
+Page faults, allocation and the page cache, the first suspects, cost nothing. The gap was Python and wake-ups. The
+protocol code took 0.6 to 0.9 ms per chunk and end, far more than its length suggests. The two processes slept 12 times
+per chunk, and I attribute the cost to caches that are cold after each sleep and each 1 MiB copy; the guest has no
+hardware counters to confirm that. So the remedy was fewer sleeps per chunk, not shorter code.
+
+### Kept
+
+2 GiB to ext4, on an otherwise idle 32-vCPU VM. The rows of each group alternated.
+
+| Build | Seconds | CPU s/GiB |
+|---|---|---|
+| 2f2fa7d | 2.27, 2.19, 1.94 | 2.96, 2.99, 2.62 |
+| **d31a85f: batches of 4, huge pages, one socket write per loop iteration** | **1.90, 1.72, 1.80** | **2.16, 2.01, 2.00** |
+| The same with batches of 1 | 2.31, 2.02, 2.09 | 3.14, 2.79, 2.84 |
+| The same without huge pages | 1.74, 1.82, 1.82 | 2.00, 2.11, 2.11 |
+| libtorrent | 5.41, 3.57, 3.44 | 6.65, 4.67, 4.66 |
+| libtorrent into files that were filled beforehand | 2.21, 2.22, 2.05 | 2.79, 2.86, 2.58 |
+| | | |
+| d31a85f | 1.80, 1.77, 2.07 | 2.13, 2.07, 2.38 |
+| **62b6494: large socket writes release the GIL** | **1.56, 1.72, 1.84** | **1.91, 2.07, 2.24** |
+| libtorrent | 6.13, 3.59, 3.58 | 7.54, 4.53, 4.83 |
+
+- **Batches** are nearly the whole gain: 29% of the CPU. Four chunks share one task, one worker call, one `writev` and one
+  `pwritev`. They sustain themselves: a finished batch frees four offers, which travel and are answered together.
+- **One socket write per loop iteration** gains nothing alone (3.45 and 3.43 s/GiB against 3.62 and 3.45, loaded host),
+  but without it the answers would arrive one at a time.
+- **Huge pages** are within the noise end to end. In a bare loop, direct 1 MiB writes took 0.46 to 0.64 s/GiB and 0.07 to
+  0.11 CPU s, against 0.56 to 0.89 and 0.13 to 0.15: this disk takes 254 segments per request, and 1 MiB is 256 small pages.
+- **The GIL.** A trace showed reads of a batch taking 4.5 to 6.5 ms instead of 2 whenever they overlapped a socket write.
+  uvloop holds the GIL during its first attempt to write, which batches had lengthened to 2 or 3 ms. Calling `os.writev`
+  first gains 3 to 13% here, and 10 to 24% on the loaded host.
+
+The price is in rate-limited storms, where batches hold one chunk and the extra loop iterations remain. With 60 joiners,
+CPU rose from 79, 67 and 65 s/GiB to 82, 76 and 75, and by 5% in one pair of simultaneous runs; these builds also differ
+outside the swarm. Completion times did not change.
+
+### Rejected
+
+On 4 cores of the loaded host. `experiments/swarm/` has most of the code.
+
+| Tried | Result |
+|---|---|
+| Batching inside the worker pool, with one task and one disk write per chunk | 2.6 to 2.7 s/GiB against 2.1 to 2.4. The member still slept 5.7 times per chunk, in direct writes and on the shard's lock. |
+| `SO_RCVLOWAT`, again | 2.47, 2.37, 2.46 s/GiB against 2.39, 2.33, 2.42 without |
+| Two worker threads | 2.42, 2.42, 2.22 s/GiB against 2.47, 2.37, 2.46, and no faster |
+| Writing new offers before the next batch | 2.29, 2.21, 2.50 s against 2.13, 2.18, 2.05 |
+| A window of 16 chunks | 1.94, 2.15, 2.02 s against the same, for 14 MiB more; with batches of 8, 11% less CPU. Released nodes would close such a link. |
+| `fallocate` and three concurrent writers, in the bare loop only | 0.29 to 0.37 s/GiB against 0.38 to 0.47 with 4 MiB writes. Not built: it needs a finer lock, and the disk was busy only 60% of the time. |
+
+What remains is 1.3 s/GiB of hashing, copying and TCP, which the floor has too, and 0.8 of Python, wake-ups and small system
+calls. No stage is busy more than about 60% of the time, so the rate is now limited by the latency of two batches in flight.
+
+## Many small shards
+
+512 shards of 1 MiB in 64 KiB chunks, to ext4: 5.5, 5.9 and 5.8 s before, and 3.9, 4.3 and 4.1 s with batches. I expected
+the two fsyncs per shard to be the limit and planned a group commit, but the file was durable within 0.01 s of its last
+chunk in every run. The cost is per chunk.

@@ -92,6 +92,32 @@ def use_page_cache():
     stored_shard.MIN_DIRECT_SHARD_SIZE_BYTES = 1 << 62
 
 
+def use_small_pages():
+    import mmap
+
+    del mmap.MADV_HUGEPAGE
+
+
+def use_single_chunk_batches():
+    from shardex.swarm import limits
+
+    limits.MAX_BATCH_CHUNK_COUNT = 1
+
+
+def use_wide_window():
+    """16 chunks per link. A node without this variant closes such a link."""
+    from shardex.swarm import limits, messages, stream
+
+    messages.MAX_WINDOW_COUNT = limits.MAX_WINDOW_COUNT = 16
+    limits.SHARED_WINDOW_COUNT, stream.MAX_UNSENT_SIZE_BYTES = 24, 32 << 20
+
+
+def use_no_underreplication_repeats():
+    from shardex.swarm import scheduler
+
+    scheduler.UNDERREPLICATION_FACTOR = 1000
+
+
 def use_executor():
     """Run chunk operations with run_in_executor."""
     import asyncio
