@@ -46,6 +46,8 @@ def test_fetched_model_equals_the_published_one_in_transformers(
     )
     assert len(list(model_directory.glob("*.safetensors"))) > 1
     options = ["--cluster", shared_cluster.cluster_path, "--json"]
+    (tmp_path / ".copy.partial/model").mkdir(parents=True)  # As a killed fetch leaves it.
+    (tmp_path / ".copy.partial/model/config.json").write_text("stale" * 1000)
 
     published = json.loads(run_shardex("publish", model_directory, "--name", dtype, "--blocks", 5, *options))
     fetched = json.loads(run_shardex("fetch", dtype, "--output-dir", tmp_path / "copy", *options))

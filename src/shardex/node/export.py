@@ -1,7 +1,9 @@
 """Exporting a published model as a Hugging Face directory."""
 
+import contextlib
 import json
-import tempfile
+import shutil
+from collections.abc import Iterator
 from pathlib import Path
 
 from shardex.errors import InvalidInputError
@@ -9,6 +11,7 @@ from shardex.files import sync_directory, write_atomically
 from shardex.manifest.schema import Manifest, VerifiedManifest
 from shardex.model.checkpoint import INDEX_FILE_NAME
 from shardex.model.layout import get_tensor_shapes
+from shardex.node.directory import hold_lock
 from shardex.node.loading import ProgressCallback
 from shardex.node.runtime import Node
 
@@ -25,9 +28,7 @@ async def export_model(
         raise InvalidInputError(f"output_directory={output_directory} exists and is not an empty directory")
     output_directory.parent.mkdir(parents=True, exist_ok=True)
     files = [file for file in manifest.content.files if file.path.endswith(_EXPORTED_SUFFIXES)]
-    with tempfile.TemporaryDirectory(dir=output_directory.parent, prefix=f".{output_directory.name}.") as parent:
-        directory = Path(parent) / "model"  # Unlike its parent, it gets the user's default permissions.
-        directory.mkdir()
+    with _create_staging_directory(output_directory) as directory:
         output_paths = {file: directory / file.path for file in files}
         for path in output_paths.values():
             path.touch()
@@ -37,6 +38,22 @@ async def export_model(
         (directory / INDEX_FILE_NAME).chmod((directory / files[0].path).stat().st_mode)
         directory.rename(output_directory)
     sync_directory(output_directory.parent)
+
+
+@contextlib.contextmanager
+def _create_staging_directory(output_directory: Path) -> Iterator[Path]:
+    """Yield an empty directory beside `output_directory`, in place of any that a killed export left."""
+    parent = output_directory.with_name(f".{output_directory.name}.partial")
+    parent.mkdir(exist_ok=True)
+    with hold_lock(parent / "lock"):
+        directory = parent / "model"
+        try:
+            if directory.exists():
+                shutil.rmtree(directory)
+            directory.mkdir()
+            yield directory
+        finally:
+            shutil.rmtree(parent)
 
 
 def _encode_index(manifest: Manifest) -> bytes:
