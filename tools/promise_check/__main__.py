@@ -13,7 +13,7 @@ from promise_check.attacks import ATTACK_NAMES, run_attack, run_full_verificatio
 from promise_check.audits import run_disputes, run_lost_gateway, run_many_models, run_withheld_answers
 from promise_check.control_plane import run_service_revocation, run_settler_faults, run_store_leader_loss
 from promise_check.faults import run_faults
-from promise_check.interface import run_interface, run_long_prompts
+from promise_check.interface import run_interface, run_long_prompts, run_malformed_http
 from promise_check.report import Report
 from promise_check.transfer import run_interrupted_transfers
 
@@ -38,6 +38,7 @@ SCENARIOS = {
     "revoked-relaying-gateway": functools.partial(
         run_service_revocation, role="gateway", options=("--set", "relay_all_edges=true")
     ),
+    "malformed-http": run_malformed_http,
 }
 CONCURRENT_SCENARIO_COUNT = 3
 

@@ -6,6 +6,7 @@ import json
 import random
 import signal
 from pathlib import Path
+from urllib.parse import urlsplit
 
 from promise_check.client import Client, create_body
 from promise_check.coop import Coop, Json, run_shardex, send_signal
@@ -185,3 +186,18 @@ async def run_long_prompts(report: Report, directory: Path, seed: int) -> None:
         exchange = await client.send_completion(long_body)
         report.check_condition("a long prompt is served after the overload", exchange.is_complete, exchange.error)
         await check_history(report, client, cheater_ids=())
+
+
+async def run_malformed_http(report: Report, directory: Path, _seed: int) -> None:
+    async with Coop(directory / "coop") as coop:
+        url, key = urlsplit(coop.description["api_urls"][0]), coop.description["api_key"]
+        status_lines = []
+        for headers in (f"Authorization: Bearer {key}\r", "\r\n".join(f"X-{index}: 1" for index in range(65))):
+            reader, writer = await asyncio.open_connection(url.hostname, url.port)
+            writer.write(f"GET /v1/models HTTP/1.1\r\nHost: test\r\n{headers}\r\n\r\n".encode())
+            status_lines.append(await reader.readline())
+            writer.close()
+        report.check_violations("malformed HTTP gets 400", [line for line in status_lines if b" 400 " not in line])
+        log = Path(coop.list_nodes("gateway")[0]["data_dir"], "node.log").read_text()
+        report.check_condition("the log contains no key", key not in log)
+        report.check_violations("no node logs an unhandled exception", coop.list_tracebacks())
