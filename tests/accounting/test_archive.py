@@ -66,6 +66,26 @@ async def test_backlog_of_many_segments_is_archived_in_order(cooperative):
 
 
 @simulate
+async def test_repair_during_a_round_does_not_pause_the_archiver(cooperative):
+    await archive_requests(cooperative, request_count=1)
+    write_segment = archiver.Archiver._write_segment
+
+    async def write_during_repair(instance, batches):
+        state_value = cooperative.memory.entries[layout.ARCHIVE_KEY].value
+        await cooperative.store.transact({}, {layout.ARCHIVE_KEY: state_value})
+        return await write_segment(instance, batches)
+
+    with (
+        mock.patch.object(archiver.Archiver, "_write_segment", write_during_repair),
+        mock.patch.object(archiver, "SEGMENT_BATCH_COUNT", 1),
+    ):
+        request_ids = [await cooperative.nodes[1].commit_request([create_job("a"), create_job("b")]) for _ in range(6)]
+        await asyncio.sleep(11)
+    assert cooperative.memory.count_keys(layout.BATCH_PREFIX) == 0
+    await assert_requests_pending(cooperative, request_ids)
+
+
+@simulate
 async def test_other_coordinator_archives_only_when_the_leader_falls_behind(cooperative):
     is_due = archiver.Archiver.is_due
 

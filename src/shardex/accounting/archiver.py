@@ -25,7 +25,7 @@ SEGMENT_BATCH_COUNT = 1000
 CONCURRENT_SEGMENT_COUNT = 4  # One at a time, the archiver falls behind at 3,000 requests/s; see journal/scale.md.
 # The settlement leader archives. Beyond this backlog it is too busy, and the other coordinators do too.
 MAX_BACKLOG_BATCH_COUNT = 8000
-CONFLICT_BACKOFF_S = 60.0  # After a conflict, which leaves the work to the archiver that won it.
+CONFLICT_BACKOFF_S = 60.0  # After a conflict with another archiver, which then does the work.
 PAGE_SEGMENT_COUNT = 256
 PAGE_DURATION_S = 3600.0
 MAX_DELETE_COUNT = 1000
@@ -65,13 +65,12 @@ class Archiver:
             if is_full and len(groups) == CONCURRENT_SEGMENT_COUNT:
                 break
         segments = await asyncio.gather(*map(self._write_segment, groups))
-        revision: int | None = layout.get_revision(snapshot, layout.ARCHIVE_KEY)
         for segment, batches in zip(segments, groups, strict=True):
-            if revision is not None:
-                revision = await self._commit_segment(segment, batches, state, revision)
-        if revision is None and len(groups) > 1:  # Repeating a small round costs little.
-            self._backoff_until_s = get_monotonic_s() + CONFLICT_BACKOFF_S
-        return revision is not None and is_full and bool(groups)
+            if not await self._commit_segment(segment, batches):
+                if len(groups) > 1:  # Repeating a small round costs little.
+                    self._backoff_until_s = get_monotonic_s() + CONFLICT_BACKOFF_S
+                return False
+        return is_full and bool(groups)
 
     async def expire_segments(self) -> None:
         """Delete the catalog pages whose newest segment is older than the retention time, then their data."""
@@ -108,7 +107,17 @@ class Archiver:
             raise UnavailableError(f"receipts stay in the store: fewer than {MIN_COPY_COUNT} archive hosts accept them")
         return layout.Segment(name, span, tuple(holder_ids))
 
-    async def _commit_segment(
+    async def _commit_segment(self, segment: layout.Segment, batches: list[StoredBatch]) -> bool:
+        """Return False if another archiver has archived any of `batches`. A conflict with a repair is retried."""
+        while True:
+            snapshot = await self._store.read(Selector(layout.ARCHIVE_KEY))
+            state = layout.decode_entry(snapshot, layout.ARCHIVE_KEY, layout.ArchiveState)
+            if any(stored.sequence <= state.sequences.get(stored.writer_id, 0) for stored in batches):
+                return False
+            if await self._append_segment(segment, batches, state, layout.get_revision(snapshot, layout.ARCHIVE_KEY)):
+                return True
+
+    async def _append_segment(
         self, segment: layout.Segment, batches: list[StoredBatch], state: layout.ArchiveState, state_revision: int
     ) -> int | None:
         """Add `segment` to the catalog and to `state`, and delete its batches. Return the transaction's revision."""
