@@ -5,15 +5,18 @@ import contextlib
 import functools
 
 from shardex.accounting.service import create_reader
+from shardex.errors import RevokedError
 from shardex.gateway.api.server import run_api
 from shardex.gateway.engine import Engine
 from shardex.ledger.records import Outcome
 from shardex.node.runtime import Node
 from shardex.tasks import retry_until_available, run_together, start_task
+from shardex.trust.revocation import Revocation, RevocationKind
 
 DRAIN_TIMEOUT_S = 5.0
 MEMBER_REDIAL_TIMEOUT_S = 6.0
 _POLL_INTERVAL_S = 0.05
+_REVOCATION_POLL_INTERVAL_S = 1.0
 
 
 async def run_gateway(node: Node) -> None:
@@ -26,7 +29,7 @@ async def run_gateway(node: Node) -> None:
     try:
         await _wait_for_members(node, engine)
         reader = create_reader(node.store, node.registry, node.endpoint)
-        await run_together(run_api(node, engine, reader), _wait_for_task(running))
+        await run_together(run_api(node, engine, reader), _wait_for_task(running), _fail_when_revoked(node))
     finally:
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(DRAIN_TIMEOUT_S):
@@ -50,6 +53,13 @@ async def _wait_for_members(node: Node, engine: Engine) -> None:
             for member in map(engine.directory.get_member, expected_ids):
                 while not (member.loaded_blocks or member.is_convicted):
                     await asyncio.sleep(_POLL_INTERVAL_S)
+
+
+async def _fail_when_revoked(node: Node) -> None:
+    """Replicas refuse a revoked gateway, so it must end for another gateway to adopt its checks."""
+    while not node.registry.has_revocation(Revocation(RevocationKind.SERVICE, node.node_id)):
+        await asyncio.sleep(_REVOCATION_POLL_INTERVAL_S)
+    raise RevokedError(f"gateway node_id={node.node_id} is revoked")
 
 
 async def _wait_for_task(task: asyncio.Task[None]) -> None:
