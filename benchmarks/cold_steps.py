@@ -28,6 +28,7 @@ from shardex.model.block import Block, BlockStep
 from shardex.model.job import JobInput, Sampling
 from shardex.model.reference import open_model
 from shardex.model.standin import write_standin
+from shardex.node.memory import raise_heap_thresholds
 
 # The (cached positions, new positions) of each step of a batch.
 BATCHES = {
@@ -76,6 +77,7 @@ def list_operations(block: Block) -> list[Operation]:
 
 
 def run_member(directory: Path, inbound: Connection, outbound: Connection, round_count: int, results) -> None:
+    raise_heap_thresholds()
     manifest, tensors = open_model(directory, 4)
     operations = itertools.cycle(list_operations(Block(manifest, 1, tensors, drift=1e-6)))
     os.sched_setaffinity(0, {min(os.sched_getaffinity(0))})

@@ -83,8 +83,12 @@ cores differ by about 5%.
 | Panels aligned to cache lines | About 4% of every operation, at the edge of the noise |
 | `argmin` and `argmax` instead of lists in the range checks; `vdot` for one row | Not separated. The lists took 88 of that replay's 1,965. |
 
-Together they leave a single cold step unchanged, at 350 to 370. Timing each of its statements shows why: 85 µs read the
-weights, and none of the other statements exceeds 11 µs.
+In that co-op, in three alternating runs, `run_steps` went from 500-544 to 447-474 µs per `short` job, and from 8.2-9.8 to
+7.2-8.9 ms per `medium` job; page faults fell from 11-16 to 2-3 per `short` batch. That is 12%, or about 0.35 ms per `short`
+request, which is less than the members' total varied between those runs (6.7 to 7.8 ms).
+
+The changes leave a single cold step unchanged, at 350 to 370. Timing each of its statements shows why: 85 µs read
+the weights, and the rest is spread over statements of which none is above 21 µs.
 
 Tried without gain:
 

@@ -21,6 +21,24 @@ SmolLM2 gains less because four members now read 540 MB four times per 16 tokens
 multiply reached 43 GB/s on these cores. Blocks below a million parameters are exempt: their hop costs as much as their
 pass, and many of them share a core.
 
+**The share had a defect.** A job of one step ends at once, so under load the "running jobs" were only the waiting ones,
+and a trace showed `small` batches of one or two jobs. A batch is now never divided below 4 jobs or 64 prompt tokens.
+Three or four alternating runs of each floor on `small`:
+
+| Floor, jobs | 16 streams, tokens/s | Requests/s: 32 open | 192 open |
+|---|---|---|---|
+| 1 | 977-1,055 | 331-362 | 411-449 |
+| **4** (decode steps) | 1,021-1,247 | 372-407 | 456-515 |
+| **8** (8-token prompts) | 792-1,042 | 336-374 | 505-530 |
+| 32 | | 264-284 | 416-514 |
+
+SmolLM2's 16 streams stayed at about 203 tokens/s with floors of 1, 6 and 8: fewer batches read less, but idle more members.
+
+## Latency
+
+An 8-token SmolLM2 prefill was just above the limit for running on the event loop, and the hand-over to a thread cost
+1.2 ms per hop. It takes about as long as one token, so the limit now counts 8 tokens as one: 72-79 to 67-68 ms.
+
 ## One stream
 
 One stream reads every weight once per token, one member at a time, and both systems do so in float32 at the speed of one
@@ -29,7 +47,8 @@ core's memory. SmolLM2's 540 MB at 20 GB/s is 37 tokens/s, which is not twice ll
 | Idea | Result |
 |---|---|
 | 4 BLAS threads per member | 26 to 48 tokens/s, and 52 to 36 ms. See below. |
-| Keep bfloat16 weights and widen them in the cache | Not built. NumPy has no mixed product, so widening is a separate pass; the estimate was 0.22 ns per weight, against 0.20 now. |
+| Keep the weights in bfloat16, as they are published | At most 1.3 to 1.6 times as fast, and slower from 8 rows. See below. |
+| Threads that block instead of spinning | No gain at this size; see model-kernels.md. |
 | Threads for `small` | OpenBLAS gave no clear gain on matrices of this size: 122 against 109 tokens/s, within the noise. |
 
 **Threads first looked like a win of 4x**: llama.cpp with 4 threads per server fell to 11 tokens/s. That was unfair. Its
@@ -41,6 +60,37 @@ threads 3 tokens/s, and another such run was stopped after several minutes witho
 default, and is for cores that a member has to itself. Choosing the thread count per step would need both weight
 layouts in memory, because one thread on a single panel is half as fast at 4 to 8 rows.
 
+### 16-bit weights
+
+`experiments/kernels/bfloat16_weights.py`, in ms per pass over SmolLM2's layers, three runs. NumPy's OpenBLAS has no
+bfloat16 product. **The wrong guess was that half the bytes would take half the time**: every kernel below is bound by
+its arithmetic or its calls instead.
+
+| Design | 1 row | 4 | 8 | 16 |
+|---|---|---|---|---|
+| **Float32 panels** | 29-39 | 29-32 | 37-42 | 61-75 |
+| NumPy widens two panels at a time into the L2 cache | 39-53 | 46-49 | 53-60 | 81-93 |
+| NumKong's bfloat16 product, with each row split into three bfloat16 terms | 25-27 | 41-46 | 71-75 | 122-132 |
+| OpenVINO (oneDNN), one call per product | 38-46 | 41-47 | 82-98 | 98-115 |
+| OpenVINO, all products in one graph | 22-24 | 21-25 | 59-67 | 71-80 |
+
+- Three terms give a relative error of 7e-8. Two give 2.4e-6, which is above the drift bound.
+- NumKong helps only single rows, so a member would hold both formats, in 1.5 times the memory. Norms could no longer
+  be folded into its weights.
+- OpenVINO's gain needs the whole block as its graph, which is a second copy of the mathematics, and a 185 MB dependency.
+  It also keeps 16-bit weights only in a graph that it recognizes as a language model.
+- ONNX Runtime's float32 product was slower than panels up to 16 rows (30 against 27 at one row, 57 against 35 at 8), and
+  20% faster at 128, which tiles have since gained as well.
+
+None reaches twice llama.cpp, so none was kept.
+
+### The comparison flattered the co-op
+
+llama.cpp's 16 streams had been measured with one thread per server only, on the assumption that its threads would
+collapse as the co-op's do. They do not: it runs one batch on one server at a time, so its threads have the cores to
+themselves. A scan of 2 to 6 threads on SmolLM2 gave 202, 294, 390, 450 and 389 tokens/s, and 28, 34, 54, 42 and 27 on one
+stream; on `small`, 3 threads were best in two scans of three. The comparison now includes 4 and 3 threads.
+
 ## Requests/s against Petals
 
 SmolLM2 met its target, at 7.4 times. `small` reached 10.8 times with 32 open requests, and 14.4 times with the better of
@@ -48,3 +98,15 @@ SmolLM2 met its target, at 7.4 times. `small` reached 10.8 times with 32 open re
 0.7 in the client, 0.7 in the replica and 0.1 in the coordinator. Twenty times Petals' 34 to 44 requests/s allows 6.8 to
 8.7 ms on 6 fully busy cores. The members' arithmetic is about 1.5 ms of their 6.1 at the rate of a long prefill; the rest
 was not divided further.
+
+The trace later showed that 1.5 to 2.4 of the 6 cores were idle. Besides the small batches above, the single gateway was
+saturated: 1.45 ms per request caps it near 600/s. The ledger's commit interval also releases closed-loop clients in waves,
+so they need more open requests. With two gateways and 256 to 512 open requests, `small` went from 528-547 to 801-835
+requests/s, at 5.8 to 6.1 CPU ms each; three gateways gave 675-794. That gain is the benchmark's configuration, not the code's.
+
+## The result
+
+At commit 3aaa1e8, `small` reached 21 times Petals and SmolLM2 12 times. Against llama.cpp the co-op runs at 1.0 to 1.5
+times its one-thread speed, and at 0.5 to 1.2 times its best. The one-thread ratios for 16 streams are below the earlier
+1.6; the runs were hours apart under different load, and the two versions were not alternated here. The second gateway is
+not the cause on SmolLM2: 186-252 tokens/s with two, and 200-227 with one, in alternation.
