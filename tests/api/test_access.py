@@ -117,6 +117,15 @@ async def test_full_gateway_refuses_before_the_engine_and_reserves_a_share(gatew
     await blocked
 
 
+async def test_key_in_a_malformed_header_is_not_logged(gateway, caplog):
+    host, port = gateway.url.removeprefix("http://").split(":")
+    reader, writer = await asyncio.open_connection(host, int(port))
+    writer.write(f"GET /v1/models HTTP/1.1\r\nHost: x\r\nAuthorization: Bearer {API_KEYS['bob']}\r\r\n\r\n".encode())
+    assert b" 400 " in await reader.readline()
+    writer.close()
+    assert API_KEYS["bob"] not in caplog.text
+
+
 def test_account_that_fills_model_is_held_to_its_share(monkeypatch):
     fair_share = FairShare()
     for account_id in ["heavy"] * 9 + ["light"]:

@@ -2,11 +2,14 @@
 
 import contextlib
 import logging
+import logging
 from collections.abc import AsyncIterator, Awaitable, Callable
 from importlib import resources
 from typing import NoReturn, cast
 
 from aiohttp import web
+from aiohttp.http import HttpProcessingError
+from aiohttp.log import server_logger
 from aiohttp.typedefs import Handler
 from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 
@@ -192,11 +195,17 @@ def _create_static_handler(file_name: str, content_type: str) -> Handler:
     return get_file
 
 
+def _is_server_fault(record: logging.LogRecord) -> bool:
+    """aiohttp logs a malformed request with the offending line, which may hold an API key."""
+    return not (record.exc_info and isinstance(record.exc_info[1], HttpProcessingError))
+
+
 @contextlib.asynccontextmanager
 async def serve_api(node: Node, engine: Engine, ledger_reader: LedgerReader) -> AsyncIterator[Api]:
     """Listen until exit, then give open requests DRAIN_TIMEOUT_S to finish."""
     config = node.config
     api = Api(node, engine, ledger_reader)
+    server_logger.addFilter(_is_server_fault)
     runner = web.AppRunner(
         api.create_application(),
         access_log=None,
