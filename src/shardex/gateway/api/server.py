@@ -2,7 +2,6 @@
 
 import contextlib
 import logging
-import logging
 from collections.abc import AsyncIterator, Awaitable, Callable
 from importlib import resources
 from typing import NoReturn, cast
