@@ -110,3 +110,9 @@ At commit 3aaa1e8, `small` reached 21 times Petals and SmolLM2 12 times. Against
 times its one-thread speed, and at 0.5 to 1.2 times its best. The one-thread ratios for 16 streams are below the earlier
 1.6; the runs were hours apart under different load, and the two versions were not alternated here. The second gateway is
 not the cause on SmolLM2: 186-252 tokens/s with two, and 200-227 with one, in alternation.
+
+## One batch with threads
+
+llama.cpp wins on 16 SmolLM2 streams by running one batch on several threads, so we tried the same: no limit on a batch's
+share of the jobs, on 6 busy cores. With 3 threads per member that gave 183 to 206 tokens/s, and with 4 threads 77 to 96,
+against 189 to 200 for the default (three measurements in one co-op each). Not kept.
