@@ -37,12 +37,27 @@ Options for the archiver:
   Every commit was already conditional on a revision, so safety is unchanged. A lost conflict leaves up to four
   unreferenced segments, which expire with their neighbours.
 
-Settlement itself is still the limit, between 2,000 and 4,000 requests/s. Not tried, for lack of time: a coordinator that
-settles but takes no members, or a settler in its own process. The measurement above suggests that either would give
-several times the rate. The table's middle rows show why one passing run was not enough: the machines differ.
+Settlement itself was then the limit, between 2,000 and 4,000 requests/s, until it moved to
+[a process of its own](settler-process.md). The table's middle rows show why one passing run was not enough: the machines differ.
 
 The same first runs showed that 256 concurrent request lookups nearly stopped settlement for two minutes, because each
 decoded a segment's whole member index on a coordinator. Lookups now skip that index and are capped per gateway.
+
+## Every archiver paused at once
+
+With the settler process, a rehearsal of the losses at peak (`05a6b57`) kept the archive within 9,200 batches. The final run
+(`3aaa1e8`) reached 30,000, and for a minute no settler used any CPU for archiving. The 60 s pause above is meant for an
+archiver that loses to another. But a repair also rewrites the archive's index, and two hosts had just been lost, so all
+three archivers could "lose" with no winner. A commit now rereads the index, and gives up only if its batches are already
+archived (`9ab7194`). A simulation test fails without that. The same kills then peaked at 11,900 batches.
+
+## The replica budget at start-up
+
+One earlier run at 4,000 requests/s had 0.68% of random replica checks against a budget of 0.5%. Placement assigns screeners
+only once arrivals pause, and a block with fewer than nine loaders is checked by replicas at 8%. To confirm it, I started
+750 members' load when the last one became active. All 240 blocks were then in replica mode; the share was 5.3 to 5.7% for
+10 s, 1.7% for 5 s, and 0.4% afterwards. That is P4 working, so nothing was changed: the benchmark now waits for the screeners.
+The same start also made 10% of a 50 s run miss, all in its first 8 s.
 
 ## Honest members lost credit when they changed cell
 
@@ -71,7 +86,7 @@ My first guess for the highest rate was 150 to 250 requests/s; it is 125. At 150
 refused. I started 250 before that run's last requests had ended, and stopped it after 100 s: member machines were 92%
 busy, the concurrency limits had mostly risen to 300 to 550, and gateways were rerouting steps that timed out, each of which
 repeats a prefill. That co-op had just run with 40 ms round trips, which may have raised admission control's base
-latency. Overload with long requests needs its own work.
+latency. At `3aaa1e8`, 150/s held and 200/s did not: 12% were late and 3% refused.
 
 ## Checking a history of 760,000 requests
 

@@ -57,4 +57,6 @@ archiver reads, builds, copies and commits in turn. Under a sustained peak anoth
 
 Coordinators had grown from 351 to 444 MiB in 25 minutes. In the ledger benchmark the settler alone moves between 120 and 240
 MiB of heap over 8 minutes, drifting up while the members' 2,000 pending jobs accumulate. The books stop growing there, and
-the buffers are bounded: 256 batches per reader and four segments of 8 MiB.
+the buffers are bounded: 256 batches per reader and four segments of 8 MiB. At 6,000 members over 25 minutes, the parent now
+went from 265 to 281 MiB and from 267 to 279, with most of it in the first minutes, and the settlers showed no trend. The
+parent's last few MiB are unexplained. Heap trimming and the limit on malloc arenas (memory.md) came in the same period.

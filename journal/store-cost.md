@@ -69,3 +69,10 @@ Store nodes looked as if they grew. etcd keeps the last 5,000 to 10,000 Raft ent
 commits have passed, and again when batches get larger. Over 8 minutes at 12,500 receipts/s, a node was level after the
 first 30 s at `2f2fa7d` (230 to 310 MiB of heap, plus 130 of mapped file). Commits of twice the interval need 280 to 435.
 `snapshot-count=500` gave 210 to 285 for a snapshot every 1.5 s; etcd 3.4 cannot lower the other 5,000. I left it.
+
+## At 6,000 members
+
+The store's CPU per request at 4,000 requests/s on one site was 0.85 ms at `05a6b57`, with the watch as a hint, and 0.50 at
+`3aaa1e8`, with its events applied; the machines differed. At 2,000/s with 40 ms it fell from 1.5 ms (`bcb22a7`) to 0.9. I expected the
+join phase to gain most. It did not: the store still uses 2 to 5 cores then, and I did not find out why.
+Over 25 minutes at 2,000/s, a store node stayed between 372 and 393 MiB.
