@@ -36,6 +36,11 @@ Two samples each, by the shifted method, in this order.
 | + nested ticks from 2 s, which all gateways share; undrawn screens ride the next ledger batch | 1.14 | 3.22 |
 | + a replay without page faults (journal/model-kernels.md); four samples | 0.94 | 2.74 |
 
+The final code (25432b7) measured 1.07 ± 0.06 and 3.49 ± 0.26 in six samples, and 0.94 ± 0.09 on `short` by the
+difference. So `medium` still misses its target, and `short` has no margin. I did not find out whether the rise from
+the last row is the machine's other load or a later commit. The rows were not measured alternately, and the third
+combines two changes.
+
 Before that, the 125 ms tick had saved 0.17 and 0.26 ms on `short` at 200/s. Deferring the commit of screens and raising
 glibc's thresholds had each seemed to save nothing, in one run of the noisy method. Both conclusions were wrong.
 

@@ -20,6 +20,16 @@ replica mode, in screen mode, and with a third of the screeners colluding. The l
 convictions thin the colluders out, and in one run they got to vouch for just 1 of 204 skips. So the evidence for that
 assumption is the simulation, not the live run.
 
+## The repeat with batched checks
+
+At commit da6d98b, with 48 concurrent requests instead of 12, all 337 cheaters were convicted: after a median of 240
+jobs, 1,003 at most, and 14.6 skips each. The median tripled. A member gets its jobs in bursts, and the count includes
+those that it starts while its check waits for a batch. `vouch` now has 22 accomplices that skip nothing and so are not
+convicted. In two runs they passed 11 and 9 skipped jobs, against 18 convictions each: a colluding share of 36%.
+
+An independent check then found that a revoked gateway, whose members disconnect at once, fined them for the checks that
+were waiting in its batches. It now reads its own revocation from the store before it blames anyone, and exits.
+
 ## What the trials found
 
 | Finding | Numbers | State |
