@@ -75,3 +75,57 @@ concurrent requests over two gateways on credit for 10, of which exactly 10 were
 At cdd5210, with `--seed 200`, all 194 checks passed, including the slow member (C5) and the gateway that wakes after
 being fenced (C16). A request whose three attempts at full verification all fail is still charged for each; its error now
 names their IDs.
+
+The fault harness held all seven checks for that release: 200 faults with seed 3 and 100 with seed 7 at cdd5210, and 70 with
+seed 5 at b0ee4b8.
+
+## The changes since 0.1.0
+
+A model that wrote none of the changes listed what they promise. At 90f716f the existing scenarios passed 195 of 195 checks,
+and the fault harness held all seven checks through 200 faults, both with seed 11. Neither reached any of the findings
+below, so twelve scenarios were added. All runs had 4 cores of a shared machine.
+
+| Promise | Scenario | Measured |
+|---|---|---|
+| A settler is restarted or replaced, and ends with its coordinator | `settler` | 12 faults and no failed request; refunds in 0.1 to 4.4 s unless a coordinator is paused |
+| No check is dropped while it waits for a batch | `lost-gateway` | The tensors of 264 of 264 and 242 of 242 drawn jobs were fetched, across 9 faults |
+| Mirrors that use watches stay current without the store's leader | `store-leader` | 410 from both gateways within 0.1 s of `revoke` returning; no later job for a revoked member |
+| The lag bound and P4 hold with 60 s turns | `many-models` | At most 219 jobs without a verdict; convictions after 650, 102 and 170 jobs |
+| A dispute supervises no honest member | `disputes` | 4 wrong answers in 30 s, all tainted; 4 honest jobs unpaid, which is the documented maximum |
+| A withheld answer is free | `withheld-answers` | 0 credit for three attempts |
+| Only long prompts of the overloaded model are refused | `long-prompts` | 122 refusals, all 429 and free |
+| P1 and P2 under SIGKILL | `transfers` | 8 kills of `fetch` and 8 of a member, with 2 tamperers |
+
+Three of them were proved against a broken build. Excusing adopted checks left 46 of 232 drawn jobs unfetched. Without the lag
+bound a member got 1,065 jobs. Charging a withheld answer cost 897 credit.
+
+| Severity | Finding | Measured | State |
+|---|---|---|---|
+| High | Members disconnect a revoked gateway at once, but it kept its lease and its store credentials. Its waiting checks found no tensors, and it blamed the members. | 5 of 12 honest members fined and supervised | Fixed, 25432b7 |
+| Medium | After that fix, a revoked gateway that already had the tensors retried the replicas for ever. It kept writing its log, so nobody adopted its checks. | Checks still open after 72 s | Fixed, cd50d55: it exits |
+| Medium | The HTTP parser's error quoted the malformed line, so a key followed by a stray carriage return was logged. | The whole key, in 2 of 2 requests | Fixed, 8a9d496 |
+| Low | Each killed `fetch` left a hidden directory of up to the model's size. | 8 of 8 | Fixed, 9d58fc2 |
+| Low | A refund waits for the 10 s timeout of a paused archive holder. | 10.5 to 14.5 s | Documented. The check's limit is 15 s, so it has little margin. |
+| Low | A client that disconnects before the verdict of full verification gets no token, and pays. | 368 credit for 16 + 8 tokens | Documented; otherwise the work would be free. |
+
+These held in a single run that is not part of the tool: both settlers paused for 25 s under load; SIGKILL and SIGTERM to a
+coordinator whose settler is paused; the limits on keyless connections and requests; `grant` to an unknown account.
+
+Not checked: a gateway that is cut off from its members but not from the store while checks wait, certificate reloads, the
+dialled address of a public member, and a replica's memory limit.
+
+Two changes to existing checks were reviewed. 70a4769 is stricter: a withheld answer no longer widens the allowed charge.
+bbb6fcb doubles the virtual deadline of one schedule, whose own pauses can exceed the old one. It changes no assertion, and
+the ledger still has 60 s to become quiescent.
+
+### Errors in the new checks
+
+- The first `transfers` passed P2 without interrupting a download, because 6 MB arrive faster than the kill. The download is
+  now throttled, and the scenario fails unless half of the kills interrupt it.
+- `many-models` requires 800 requests during the replica's pause. Its client slept between requests, so a busy event loop sent
+  682 of the intended 1,400. It now sends at absolute times. The limits are unchanged.
+
+### Repeat after the last fixes
+
+At b6bf1cb, with `--seed 11`, 378 of 379 checks passed. The failure was that request count; the bound itself held. The corrected
+scenario passed all 14 checks, with 219 jobs of 1,465 requests, and still fails the build without a lag bound (1,163 jobs).

@@ -123,12 +123,20 @@ async def run_many_models(report: Report, directory: Path, seed: int) -> None:
         check_no_penalties(report, await client.get_members(), [cheater_id])
 
 
+async def _send_after_delay(client: Client, body: Json, delay_s: float) -> None:
+    await asyncio.sleep(delay_s)
+    await client.send_completion(body)
+
+
 async def _check_lag_bound(report: Report, client: Client, body: Json) -> None:
     """One gateway's share is 200 jobs. The 200 before a member's first open check all miss the draw once in 10^7."""
     [replica] = client.coop.list_nodes("replica")
     send_signal(replica["pid"], signal.SIGSTOP)
     start_index = len(client.exchanges)
-    async with client.run_background_load(lambda: body, 100):
+    async with asyncio.TaskGroup() as group:
+        # Arrival times are absolute, so a late event loop does not lower the request count.
+        for index in range(1400):
+            group.create_task(_send_after_delay(client, body, index / 100))
         await asyncio.sleep(14)
         exchanges = client.exchanges[start_index:]
         counts = collections.Counter(job["member_id"] for each in exchanges for job in each.jobs or [])
