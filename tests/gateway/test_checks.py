@@ -8,14 +8,17 @@ import numpy as np
 import pytest
 
 from shardex.audit.evidence import Evidence
+from shardex.audit.verdict import Verdict
 from shardex.chain.checks import JobTensors
 from shardex.chain.layout import ChainLayout
 from shardex.errors import RevokedError, UnauthorizedError, UnavailableError
+from shardex.gateway import checker
 from shardex.gateway.attempt import Model
 from shardex.gateway.blame import can_blame_members
 from shardex.gateway.evidence import collect_evidence
 from shardex.gateway.judges import Judges
 from shardex.ledger.receipt import Receipt, compute_digest, sign_receipt
+from shardex.ledger.records import Disposition, JobRecord, Outcome
 from shardex.model.job import Sampling
 from shardex.model.packing import pack_model
 from shardex.model.standin import write_standin
@@ -53,6 +56,25 @@ async def test_gateway_blames_members_only_if_the_store_says_that_it_is_not_revo
     node = mock.Mock(node_id="0" * 64, trust=SimpleNamespace(has_lease=True, is_revoked=lambda _: False))
     node.registry.revocations.get = mock.AsyncMock(side_effect=[stored])
     assert await can_blame_members(node, model.manifest) == expected
+
+
+@pytest.mark.parametrize(
+    ("ping_result", "expected"), [(None, Outcome.UNVERIFIABLE), (UnavailableError(""), Outcome.PASSED)]
+)
+async def test_check_waits_while_the_gateway_reaches_no_member(model, monkeypatch, ping_result, expected):
+    evidence = create_witnessed_evidence(model, 1.0)
+    monkeypatch.setattr(checker, "collect_evidence", mock.AsyncMock(side_effect=[None, evidence]))
+    monkeypatch.setattr(checker, "CUT_OFF_RETRY_INTERVAL_S", 0)
+    trust = SimpleNamespace(has_lease=True, is_revoked=lambda _: False, is_convicted=lambda _: False)
+    node = mock.Mock(node_id="0" * 64, trust=trust, config=SimpleNamespace(cell=0))
+    node.registry.revocations.get = mock.AsyncMock(return_value=None)
+    node.registry.members.rows = dict.fromkeys(["member", "other"], SimpleNamespace(cell=0, is_online=True))
+    directory, judges = mock.Mock(), mock.AsyncMock()
+    directory.get_member.return_value = mock.Mock(is_convicted=False, call=mock.AsyncMock(side_effect=[ping_result]))
+    judges.judge_job.return_value = Verdict(False, False, 0.0, "")
+    attempt = SimpleNamespace(ticket=SimpleNamespace(member_ids=["member"]))
+    check = checker.Check(model, JobRecord(evidence.signed_receipt, 1, Disposition.REPLICA), attempt, [])
+    assert await checker.Checker(directory, mock.Mock(), judges, mock.Mock(), node).check_job(check) == expected
 
 
 async def test_receipt_of_a_removed_witness_is_not_retried(model):

@@ -1,9 +1,18 @@
 """Whether a member's silence may count against it."""
 
+import asyncio
+import random
+from collections.abc import Container
+
+from shardex.chain.messages import Ping
 from shardex.errors import UnavailableError
+from shardex.gateway.directory import Directory
 from shardex.manifest.schema import VerifiedManifest
 from shardex.node.runtime import Node
 from shardex.trust.revocation import Revocation, RevocationKind
+
+PINGED_MEMBER_COUNT = 8
+PING_TIMEOUT_S = 2.0
 
 
 async def can_blame_members(node: Node, manifest: VerifiedManifest) -> bool:
@@ -15,3 +24,19 @@ async def can_blame_members(node: Node, manifest: VerifiedManifest) -> bool:
         return await node.registry.revocations.get(Revocation(RevocationKind.SERVICE, node.node_id).key) is None
     except UnavailableError:
         return False
+
+
+async def is_cut_off(node: Node, directory: Directory, route_ids: Container[str]) -> bool:
+    """Return whether the cell has online members outside `route_ids`, and none of a random sample answers."""
+    member_ids = [
+        member_id
+        for member_id, record in node.registry.members.rows.items()
+        if record.cell == node.config.cell
+        and record.is_online
+        and member_id not in route_ids
+        and not node.trust.is_convicted(member_id)
+    ]
+    sample = random.sample(member_ids, min(PINGED_MEMBER_COUNT, len(member_ids)))
+    pings = [directory.get_member(member_id).call(Ping(), PING_TIMEOUT_S) for member_id in sample]
+    results = await asyncio.gather(*pings, return_exceptions=True)
+    return bool(results) and all(isinstance(result, UnavailableError) for result in results)

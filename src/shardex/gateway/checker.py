@@ -1,5 +1,6 @@
 """The steps of one check: evidence, screen and verdict. Only a replica's verdict convicts."""
 
+import asyncio
 import collections
 import logging
 import time
@@ -11,7 +12,7 @@ from shardex.audit.score import do_outputs_agree
 from shardex.audit.verdict import Verdict
 from shardex.errors import RevokedError
 from shardex.gateway.attempt import Attempt, Model
-from shardex.gateway.blame import can_blame_members
+from shardex.gateway.blame import can_blame_members, is_cut_off
 from shardex.gateway.directory import Directory
 from shardex.gateway.epochs import Epochs
 from shardex.gateway.evidence import collect_evidence
@@ -22,6 +23,8 @@ from shardex.ledger.records import TREASURY_ACCOUNT_ID, Disposition, JobRecord, 
 from shardex.node.runtime import Node
 
 logger = logging.getLogger(__name__)
+
+CUT_OFF_RETRY_INTERVAL_S = 1.0
 
 
 class Check(NamedTuple):
@@ -48,11 +51,15 @@ class Checker:
         if member.is_convicted:
             return Outcome.CONVICTED
         evidence = await collect_evidence(model, job.signed_receipt, member, attempt)
-        if evidence is None:
+        while evidence is None:
             if attempt is None or not await can_blame_members(self._node, model.manifest):
                 return Outcome.EXCUSED
-            member.watch()
-            return Outcome.UNVERIFIABLE
+            if not await is_cut_off(self._node, self._directory, attempt.ticket.member_ids):
+                member.watch()
+                return Outcome.UNVERIFIABLE
+            # The check stays open, because members that ignore pings could otherwise excuse an accomplice.
+            await asyncio.sleep(CUT_OFF_RETRY_INTERVAL_S)
+            evidence = await collect_evidence(model, job.signed_receipt, member, attempt)
         if job.disposition == Disposition.SCREEN:
             route_ids = attempt.ticket.member_ids if attempt else ()
             screen = await run_screen(self._directory, self._epochs, model, evidence, route_ids)
