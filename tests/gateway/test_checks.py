@@ -63,14 +63,15 @@ async def test_gateway_blames_members_only_if_the_store_says_that_it_is_not_revo
 )
 async def test_check_waits_while_the_gateway_reaches_no_member(model, monkeypatch, ping_result, expected):
     evidence = create_witnessed_evidence(model, 1.0)
-    monkeypatch.setattr(checker, "collect_evidence", mock.AsyncMock(side_effect=[None, evidence]))
-    monkeypatch.setattr(checker, "CUT_OFF_RETRY_INTERVAL_S", 0)
+    monkeypatch.setattr(checker, "collect_evidence", mock.AsyncMock(side_effect=[None, None, evidence]))
     trust = SimpleNamespace(has_lease=True, is_revoked=lambda _: False, is_convicted=lambda _: False)
     node = mock.Mock(node_id="0" * 64, trust=trust, config=SimpleNamespace(cell=0))
     node.registry.revocations.get = mock.AsyncMock(return_value=None)
     node.registry.members.rows = dict.fromkeys(["member", "other"], SimpleNamespace(cell=0, is_online=True))
     directory, judges = mock.Mock(), mock.AsyncMock()
-    directory.get_member.return_value = mock.Mock(is_convicted=False, call=mock.AsyncMock(side_effect=[ping_result]))
+    directory.get_member.return_value = mock.Mock(
+        is_convicted=False, call=mock.AsyncMock(side_effect=[ping_result] * 2)
+    )
     judges.judge_job.return_value = Verdict(False, False, 0.0, "")
     attempt = SimpleNamespace(ticket=SimpleNamespace(member_ids=["member"]))
     check = checker.Check(model, JobRecord(evidence.signed_receipt, 1, Disposition.REPLICA), attempt, [])

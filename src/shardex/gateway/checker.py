@@ -1,6 +1,5 @@
 """The steps of one check: evidence, screen and verdict. Only a replica's verdict convicts."""
 
-import asyncio
 import collections
 import logging
 import time
@@ -24,7 +23,7 @@ from shardex.node.runtime import Node
 
 logger = logging.getLogger(__name__)
 
-CUT_OFF_RETRY_INTERVAL_S = 1.0
+RECONNECTION_ROUND_COUNT = 12  # After a partition, members redial at different times. A round lasts at least 1 s.
 
 
 class Check(NamedTuple):
@@ -51,15 +50,17 @@ class Checker:
         if member.is_convicted:
             return Outcome.CONVICTED
         evidence = await collect_evidence(model, job.signed_receipt, member, attempt)
+        round_count = 1
         while evidence is None:
             if attempt is None or not await can_blame_members(self._node, model.manifest):
                 return Outcome.EXCUSED
-            if not await is_cut_off(self._node, self._directory, attempt.ticket.member_ids):
+            # While cut off, the check stays open: excusing it would let members that ignore pings shield a cheater.
+            was_cut_off = await is_cut_off(self._node, self._directory, attempt.ticket.member_ids)
+            evidence = await collect_evidence(model, job.signed_receipt, member, attempt, round_count)
+            if evidence is None and not was_cut_off:
                 member.watch()
                 return Outcome.UNVERIFIABLE
-            # The check stays open, because members that ignore pings could otherwise excuse an accomplice.
-            await asyncio.sleep(CUT_OFF_RETRY_INTERVAL_S)
-            evidence = await collect_evidence(model, job.signed_receipt, member, attempt)
+            round_count = RECONNECTION_ROUND_COUNT
         if job.disposition == Disposition.SCREEN:
             route_ids = attempt.ticket.member_ids if attempt else ()
             screen = await run_screen(self._directory, self._epochs, model, evidence, route_ids)

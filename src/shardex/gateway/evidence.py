@@ -21,7 +21,11 @@ _RANGE_FACTOR = 1.001
 
 
 async def collect_evidence(
-    model: Model, signed: SignedReceipt, member: MemberState, attempt: Attempt | None
+    model: Model,
+    signed: SignedReceipt,
+    member: MemberState,
+    attempt: Attempt | None,
+    round_count: int = FETCH_ROUND_COUNT,
 ) -> Evidence | None:
     """Return the tensors that match the receipt's digests, or None if nobody supplies them in time.
 
@@ -53,7 +57,7 @@ async def collect_evidence(
             sources += [*attempt.members[max(0, index - 1) : index], *attempt.members[index + 1 : index + 2]]
         request = FetchTensors(receipt.ticket_id, receipt.token_count)
         max_size_bytes = 2 * receipt.token_count * model.layout.row_sizes_bytes[-1]
-        for _ in range(FETCH_ROUND_COUNT):
+        for _ in range(round_count):
             for source in sources:
                 with contextlib.suppress(ShardexError):
                     timeout_s = FETCH_TIMEOUT_S + max_size_bytes / MIN_BYTES_PER_S
