@@ -52,6 +52,10 @@ Only packing and waiting are outside the noise on `short`, and each needs the ot
 the CPU that is left, which is why both rows say 10.5. The gains of kernels, checks and commits are in
 journal/model-kernels.md, the audit entries and the ledger entries.
 
+On 32 cores at 2,000/s, with the same three traces for each setting, nothing else moved the first token's p99 beyond the noise:
+142 to 218 ms as built, 123 to 315 with 96 jobs per holder, 128 to 141 with a wait of 40 ms, and 140 to 157 with members at
+niceness 5.
+
 ## The cost of a wake-up
 
 A regression over about 15,000 `short` batches of one run, with the thread's CPU clock, for a middle block:

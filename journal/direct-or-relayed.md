@@ -13,6 +13,8 @@ direct ones are three runs with 10.
 | 2,000 | direct | 2,000 | 70 to 108 | 2.9 to 3.1 | 6.3 to 7.1 |
 | 2,000 | relayed | 1,617 | 344 | 4.9 | 11.3 |
 
+At commit d790583, with 12 gateways, the relayed run gave 1,802/s at 4.5 and 10.0 ms, and direct edges 2,048/s at 2.8 and 5.9.
+
 We expected the gateway's cost to rise. The members' cost rose by more, because a batch that is split among the gateways
 does not arrive at the next member as one frame. Over a network, relaying also doubles the hops per token; docs/scale.md
 has that comparison. Direct is the default. Relaying is the fallback, which also means that no step ever waits for a TLS

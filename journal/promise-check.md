@@ -111,8 +111,7 @@ bound a member got 1,065 jobs. Charging a withheld answer cost 897 credit.
 These held in a single run that is not part of the tool: both settlers paused for 25 s under load; SIGKILL and SIGTERM to a
 coordinator whose settler is paused; the limits on keyless connections and requests; `grant` to an unknown account.
 
-Not checked: a gateway that is cut off from its members but not from the store while checks wait, certificate reloads, the
-dialled address of a public member, and a replica's memory limit.
+Not checked: certificate reloads, the dialled address of a public member, and a replica's memory limit.
 
 Two changes to existing checks were reviewed. 70a4769 is stricter: a withheld answer no longer widens the allowed charge.
 bbb6fcb doubles the virtual deadline of one schedule, whose own pauses can exceed the old one. It changes no assertion, and
@@ -129,3 +128,17 @@ the ledger still has 60 s to become quiescent.
 
 At b6bf1cb, with `--seed 11`, 378 of 379 checks passed. The failure was that request count; the bound itself held. The corrected
 scenario passed all 14 checks, with 219 jobs of 1,465 requests, and still fails the build without a lag bound (1,163 jobs).
+
+### A gateway cut off from only its members
+
+The review predicted from the code that such a gateway fines honest members. It did: in a network namespace, blackholing the
+gateway's member ports for 19 s after 150 requests left 10 of 12 members supervised.
+
+| Rule when no tensor arrives | Supervised after 19 s | After 30 s |
+|---|---|---|
+| Blame the member | 10 | not run |
+| Keep the check open while none of 8 other members answers a ping | 0 | 7 |
+| The same, then ask for 12 more rounds once one answers | 0 | 0, also after 37 s |
+
+After 20 s the connections close, and the first member to redial made the gateway look connected. Excusing the check was
+rejected: members that ignore pings could then shield a cheater, whereas an open check stops it at the lag bound.
