@@ -108,7 +108,8 @@ def test_cooperative_is_built_by_commands_alone(tmp_path):
         write_standin(tmp_path / "model", "tiny", 0)
         run_shardex("publish", tmp_path / "model", "--name", "example", "--cluster", tmp_path / "publisher")
         poll_until(lambda: "of example, which has blocks 0 to 3" in read_display())
-        poll_until(lambda: json.loads(read_url(f"{api_url}/v1/models", api_key))["data"][0]["is_servable"])
+        models_url = f"{api_url}/v1/models"  # The gateway may learn of the model after the member does.
+        poll_until(lambda: any(model["is_servable"] for model in json.loads(read_url(models_url, api_key))["data"]))
         run_shardex("chat", "Hello", "--max-tokens", "4", *cluster)
         poll_until(lambda: "1 since start, 1 in total" in read_display())
         assert all("shardex_lease_remaining_seconds" in read_url(url) for url in metrics_urls)
