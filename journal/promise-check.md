@@ -142,3 +142,5 @@ gateway's member ports for 19 s after 150 requests left 10 of 12 members supervi
 
 After 20 s the connections close, and the first member to redial made the gateway look connected. Excusing the check was
 rejected: members that ignore pings could then shield a cheater, whereas an open check stops it at the lag bound.
+
+With that fix, at 66cdb22 and with `--seed 12`, all 379 checks passed. None of them covers this partition.
