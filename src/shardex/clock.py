@@ -2,6 +2,7 @@
 
 import sys
 import time
+import zlib
 
 # Linux's CLOCK_MONOTONIC stops during suspension, which would extend a lease. macOS's does not.
 if sys.platform == "linux":
@@ -22,3 +23,8 @@ def get_tick_delay_s(interval_s: float, time_s: float) -> float:
     gain; see journal/store-cost.md.
     """
     return interval_s - time_s % interval_s
+
+
+def compute_phase(key: str) -> float:
+    """Return a fraction of a period, in [0, 1), on which all nodes agree for `key`."""
+    return zlib.crc32(key.encode()) / 2**32

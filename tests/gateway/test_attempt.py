@@ -5,31 +5,20 @@ import pytest
 
 from shardex.audit.draw import AuditEpoch
 from shardex.audit.rates import REPLICA_MODE_RATES
-from shardex.chain.layout import ChainLayout
 from shardex.chain.messages import Commitment, FailureCause, JobFailed, Step
 from shardex.chain.ticket import Ticket, TicketVerifier
 from shardex.errors import NotFoundError
-from shardex.gateway.attempt import Attempt, Model
+from shardex.gateway.attempt import Attempt
 from shardex.gateway.directory import MemberState
 from shardex.gateway.receipts import DISPUTE_WATCH_JOB_COUNT, ReceiptReview, collect_receipts
 from shardex.gateway.router import Route
 from shardex.ledger.receipt import compute_digest, sign_receipt, verify_receipt
 from shardex.ledger.records import Disposition
 from shardex.model.job import Sampling
-from shardex.model.packing import pack_model
-from shardex.model.standin import write_standin
 from shardex.trust.identity import Identity
 
 TICKET_ID = b"t" * 16
 PROMPT = [1, 2, 3]
-
-
-@pytest.fixture(scope="module")
-def model(tmp_path_factory):
-    directory = tmp_path_factory.mktemp("standin")
-    write_standin(directory, "tiny", 0)
-    manifest = pack_model(directory, "standin-0", Identity.generate()).manifest
-    return Model(manifest, ChainLayout(manifest.content))
 
 
 class ScriptedMember(MemberState):

@@ -10,28 +10,16 @@ import pytest
 from shardex.audit.evidence import Evidence
 from shardex.audit.verdict import Verdict
 from shardex.chain.checks import JobTensors
-from shardex.chain.layout import ChainLayout
 from shardex.errors import RevokedError, UnauthorizedError, UnavailableError
 from shardex.gateway import checker
-from shardex.gateway.attempt import Model
 from shardex.gateway.blame import can_blame_members
 from shardex.gateway.evidence import collect_evidence
 from shardex.gateway.judges import Judges
 from shardex.ledger.receipt import Receipt, compute_digest, sign_receipt
 from shardex.ledger.records import Disposition, JobRecord, Outcome
 from shardex.model.job import Sampling
-from shardex.model.packing import pack_model
-from shardex.model.standin import write_standin
 from shardex.transport.messages import NodeAddress
 from shardex.trust.identity import Identity
-
-
-@pytest.fixture(scope="module")
-def model(tmp_path_factory):
-    directory = tmp_path_factory.mktemp("standin")
-    write_standin(directory, "tiny", 0)
-    manifest = pack_model(directory, "standin-0", Identity.generate()).manifest
-    return Model(manifest, ChainLayout(manifest.content))
 
 
 def create_witnessed_evidence(model, rms):

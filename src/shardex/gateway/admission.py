@@ -83,9 +83,8 @@ class AdmissionControl:
         self._delayed_prompt_counts.clear()
         for request, entered_at_s in self._long_prompts.values():
             base_s = self._base_latencies_s.get(request.manifest.manifest_id, math.inf)
-            if now_s - entered_at_s > MAX_PREFILL_DELAY_S + _estimate_step_time_s(
-                base_s, len(request.prompt_token_ids)
-            ):
+            prefill_s = _estimate_step_time_s(base_s, len(request.prompt_token_ids))
+            if now_s - entered_at_s > MAX_PREFILL_DELAY_S + prefill_s:
                 self._delayed_prompt_counts.update((request.account_id, request.manifest.manifest_id))
 
     def update_limit(self, elapsed_s: float) -> None:

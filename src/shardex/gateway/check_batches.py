@@ -8,10 +8,10 @@ import asyncio
 import bisect
 import math
 import time
-import zlib
 from collections.abc import Callable, Iterable
 
 from shardex.audit.lag import LagWindow
+from shardex.clock import compute_phase, get_tick_delay_s
 
 MAX_CHECK_DELAY_S = 2.0
 # The interval between start times halves at each of these fractions of a gateway's share of the lag bound.
@@ -43,8 +43,8 @@ class CheckBatches:
             if interval_s < batch.interval_s:
                 batch.interval_s = interval_s
                 # Each model has its own phase, so that the checks of all models do not delay requests at one instant.
-                phase_s = MAX_CHECK_DELAY_S * zlib.crc32(manifest_id.encode()) / (1 << 32)
-                delay_s = (phase_s - time.time()) % interval_s
+                phase_s = MAX_CHECK_DELAY_S * compute_phase(manifest_id)
+                delay_s = get_tick_delay_s(interval_s, time.time() - phase_s)
                 asyncio.get_running_loop().call_later(delay_s, self._start_batch, manifest_id, batch)
 
     def _start_batch(self, manifest_id: str, batch: _Batch) -> None:

@@ -9,14 +9,13 @@ import itertools
 import math
 import random
 import time
-import zlib
 from collections.abc import Callable, Container, Sequence
 from typing import NamedTuple
 
 from shardex.audit.lag import compute_lag_share
 from shardex.chain.layout import BlockKey, ChainLayout
 from shardex.chain.messages import MAX_LINK_COUNT, OpenLink
-from shardex.clock import get_monotonic_s
+from shardex.clock import compute_phase, get_monotonic_s
 from shardex.errors import OverloadedError, UnavailableError
 from shardex.gateway.directory import Directory, MemberState
 
@@ -87,7 +86,7 @@ class Router:
             return random.random()
         holder_count = len(self._directory.holders[manifest_id, 0]) or 1
         group_count = math.ceil(self._gateway_count / batch_job_count)
-        phase = zlib.crc32(manifest_id.encode()) / 2**32  # Models change their chains at different times.
+        phase = compute_phase(manifest_id)  # Models change their chains at different times.
         return ((time.time() / turn_duration_s + phase) / holder_count + self._gateway_index / group_count) % 1
 
     def _select_member(
