@@ -1,6 +1,8 @@
 import asyncio
 import collections
+import re
 import shutil
+import sys
 import time
 import types
 from unittest import mock
@@ -235,6 +237,18 @@ async def test_history_expires_but_credit_does_not(cooperative):
     assert count_copies(cooperative.hosts.values()) == set()
     assert cooperative.memory.count_keys(layout.CATALOG_PREFIX) == 0
     assert (await cooperative.reader.list_members())["member"].pending_credit == 10
+
+
+@simulate
+async def test_segment_names_are_not_interned(cooperative):
+    """Python 3.12 never frees an interned string, so each segment would take memory until the node restarts."""
+    with mock.patch.object(sys, "intern", wraps=sys.intern) as intern:
+        (request_id,) = await archive_requests(cooperative, 1, retention_s=100)
+        await asyncio.sleep(60)
+        await assert_requests_pending(cooperative, [request_id])
+        await asyncio.sleep(60 + IDLE_TIMEOUT_S)
+    assert count_copies(cooperative.hosts.values()) == set()
+    assert [call for call in intern.call_args_list if re.search(r"\d{20}-", call.args[0])] == []
 
 
 @simulate

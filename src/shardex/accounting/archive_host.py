@@ -4,12 +4,13 @@ import asyncio
 import contextlib
 import logging
 import os
+import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
 from shardex.errors import NotFoundError, UnavailableError, VerificationError
-from shardex.files import sync_directory, write_atomically
+from shardex.files import sync_directory
 from shardex.ledger.segment import LoggedRequest, RequestQuery, SegmentName, search_segment, verify_segment
 from shardex.transport.connection import Connection
 from shardex.transport.endpoint import Endpoint
@@ -51,7 +52,10 @@ class DeleteSegments(Request[None]):
 
 
 class ArchiveHost:
-    """Its methods block. A corrupt file is deleted when it is found, and a repair then restores it."""
+    """Its methods block. A corrupt file is deleted when it is found, and a repair then restores it.
+
+    Segment paths are strings, because `Path` interns each name, and Python 3.12 never frees an interned string.
+    """
 
     def __init__(self, data_directory: Path) -> None:
         self._directory = data_directory / "archive"
@@ -80,42 +84,66 @@ class ArchiveHost:
             case ReadSegment():
                 return self._read_segment(request.name)
             case SearchSegment():
-                with self._evict_if_corrupt(request.name) as path, path.open("rb") as file:
+                with self._evict_if_corrupt(request.name) as path, open(path, "rb") as file:
                     return search_segment(request.name, file, request.query)
             case FindMissingSegments():
                 if request.verified_name is not None:
                     with contextlib.suppress(NotFoundError):
                         self._read_segment(request.verified_name)
-                return [name for name in request.names if not (self._directory / name).exists()]
+                return [name for name in request.names if not self._has_file(name)]
             case DeleteSegments():
-                for path in self._directory.glob("*"):
+                for name in os.listdir(self._directory) if self._directory.is_dir() else ():
                     # A temporary file left by a crash has the segment's name after a dot.
-                    if path.name.removeprefix(".") < f"{request.revision:020}":
-                        path.unlink(missing_ok=True)
+                    if name.removeprefix(".") < f"{request.revision:020}":
+                        self._delete_file(name)
         return None
+
+    def _get_path(self, name: str) -> str:
+        return os.path.join(self._directory, name)
+
+    def _has_file(self, name: str) -> bool:
+        """Unlike `os.path.exists`, raise an I/O error, which does not show that the file is lost."""
+        try:
+            os.stat(self._get_path(name))
+        except (FileNotFoundError, NotADirectoryError):
+            return False
+        return True
+
+    def _delete_file(self, name: str) -> None:
+        with contextlib.suppress(FileNotFoundError):
+            os.unlink(self._get_path(name))
 
     def _write_segment(self, name: str, content: bytes) -> None:
         verify_segment(name, content)
         if not self._directory.exists():
             self._directory.mkdir(mode=0o700, parents=True, exist_ok=True)
             sync_directory(self._directory.parent)
-        write_atomically(self._directory / name, content)
+        descriptor, temporary_path = tempfile.mkstemp(dir=self._directory, prefix=f".{name}.")
+        try:
+            with open(descriptor, "wb") as file:
+                file.write(content)
+                file.flush()
+                os.fsync(descriptor)
+            os.replace(temporary_path, self._get_path(name))
+        except BaseException:
+            os.unlink(temporary_path)
+            raise
+        sync_directory(self._directory)
 
     def _read_segment(self, name: str) -> bytes:
-        with self._evict_if_corrupt(name) as path:
-            content = path.read_bytes()
+        with self._evict_if_corrupt(name) as path, open(path, "rb") as file:
+            content = file.read()
             verify_segment(name, content)
             return content
 
     @contextlib.contextmanager
-    def _evict_if_corrupt(self, name: str) -> Iterator[Path]:
-        path = self._directory / name
+    def _evict_if_corrupt(self, name: str) -> Iterator[str]:
         try:
-            yield path
+            yield self._get_path(name)
         except FileNotFoundError:
             raise NotFoundError(f"segment={name} is not on this node") from None
         except VerificationError as error:
             logger.error("deleting a corrupt segment: %s", error)
-            path.unlink(missing_ok=True)
+            self._delete_file(name)
             self._disk_epoch = os.urandom(16)
             raise NotFoundError(f"segment={name} was corrupt on this node") from None
