@@ -1,17 +1,21 @@
 import asyncio
 import contextlib
+import gc
+import os
 import threading
+import tracemalloc
 
 import pytest
 
 from shardex.audit.probe import create_probe_input
+from shardex.audit.verdict import Verdict
 from shardex.errors import OverloadedError, UnavailableError
 from shardex.model.block import Block
 from shardex.model.packing import pack_model, read_block_file
 from shardex.model.safetensors_format import read_tensors
 from shardex.model.standin import write_standin
 from shardex.replica import judge_queue
-from shardex.replica.judge_queue import Claim, JudgeQueue
+from shardex.replica.judge_queue import Claim, JudgeQueue, compute_claim_key
 from shardex.trust.identity import Identity
 
 
@@ -35,7 +39,7 @@ class Model:
     def create_claim(self, block_index, seed, is_honest=True):
         job = create_probe_input(self.manifest.content, block_index, seed)
         (output,) = self.blocks[block_index if is_honest else 3 - block_index].replay([job])
-        return Claim((block_index, seed, is_honest), self.manifest, block_index, job, output)
+        return Claim(compute_claim_key(block_index, seed, is_honest), self.manifest, block_index, job, output)
 
 
 @pytest.fixture
@@ -86,6 +90,24 @@ async def test_retry_after_a_timeout_does_not_repeat_the_work(model, queue):
     for _ in range(2):
         assert [verdict.is_mismatch for verdict in await queue.judge_claims([claim, claim])] == [True, True]
     assert queue.judged_count == 1
+
+
+async def test_verdict_cache_stays_below_300_bytes_per_entry_of_its_limit(model, queue, monkeypatch):
+    monkeypatch.setattr(
+        judge_queue, "judge_jobs", lambda _, jobs: [Verdict(False, False, index / 7, "") for index in range(len(jobs))]
+    )
+    monkeypatch.setattr(judge_queue, "BATCH_DELAY_S", 0)
+    claim = model.create_claim(1, 0)
+    tracemalloc.start()
+    try:
+        for start in range(0, 3 * judge_queue.MAX_CACHED_VERDICT_COUNT, 64):
+            keys = [compute_claim_key(index, os.urandom(400)) for index in range(start, start + 64)]
+            await queue.judge_claims([claim._replace(key=key) for key in keys])
+        gc.collect()
+        size_bytes, _ = tracemalloc.get_traced_memory()
+    finally:
+        tracemalloc.stop()
+    assert size_bytes < 300 * judge_queue.MAX_CACHED_VERDICT_COUNT
 
 
 @pytest.mark.parametrize(("limit_name", "limit"), [("MAX_QUEUED_JOB_COUNT", 2), ("MAX_QUEUED_SIZE_BYTES", 40_000)])

@@ -2,10 +2,13 @@
 
 import asyncio
 import collections
-from collections.abc import Callable, Hashable, Sequence
+from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractAsyncContextManager
 from typing import NamedTuple
+
+import msgspec
+from blake3 import blake3
 
 from shardex.audit.judge import judge_jobs
 from shardex.audit.verdict import Verdict
@@ -32,7 +35,7 @@ HoldBlock = Callable[[VerifiedManifest, int], AbstractAsyncContextManager[Block]
 class Claim(NamedTuple):
     """A job and its claimed output. Claims that are equal in all other fields may share a `key`; no others may."""
 
-    key: Hashable
+    key: bytes  # From `compute_claim_key`.
     manifest: VerifiedManifest
     block_index: int
     job: JobInput
@@ -41,6 +44,11 @@ class Claim(NamedTuple):
     @property
     def size_bytes(self) -> int:
         return len(self.job.payload) + len(self.output)
+
+
+def compute_claim_key(*fields: object) -> bytes:
+    """Return a digest of `fields`, so that a cached verdict does not keep its receipt in memory."""
+    return blake3(msgspec.msgpack.encode(fields)).digest()
 
 
 class JudgeQueue:
@@ -54,8 +62,8 @@ class JudgeQueue:
         self._executor = ThreadPoolExecutor(thread_count, "judge")
         self._queues: dict[tuple[str, int], collections.deque[Claim]] = {}
         self._tasks: set[asyncio.Task[None]] = set()
-        self._pending: dict[Hashable, asyncio.Future[Verdict]] = {}
-        self._finished: collections.OrderedDict[Hashable, asyncio.Future[Verdict]] = collections.OrderedDict()
+        self._pending: dict[bytes, asyncio.Future[Verdict]] = {}
+        self._finished: collections.OrderedDict[bytes, Verdict] = collections.OrderedDict()
 
     @property
     def queued_count(self) -> int:
@@ -76,7 +84,11 @@ class JudgeQueue:
         self._executor.shutdown(wait=False, cancel_futures=True)
 
     def _get_future(self, claim: Claim) -> asyncio.Future[Verdict] | None:
-        return self._pending.get(claim.key) or self._finished.get(claim.key)
+        if claim.key not in self._finished:
+            return self._pending.get(claim.key)
+        future: asyncio.Future[Verdict] = asyncio.get_running_loop().create_future()
+        future.set_result(self._finished[claim.key])
+        return future
 
     def _check_capacity(self, claims: Sequence[Claim]) -> None:
         job_count = self.queued_count + len(claims)
@@ -128,8 +140,8 @@ class JudgeQueue:
 
     def _finish_claim(self, claim: Claim, verdict: Verdict) -> None:
         self.judged_count += 1
-        self._finished[claim.key] = future = self._remove_claim(claim)
-        future.set_result(verdict)
+        self._finished[claim.key] = verdict
+        self._remove_claim(claim).set_result(verdict)
         if len(self._finished) > MAX_CACHED_VERDICT_COUNT:
             self._finished.popitem(last=False)
 

@@ -12,7 +12,7 @@ from shardex.ledger.receipt import compute_digest, verify_receipt
 from shardex.manifest.schema import VerifiedManifest
 from shardex.node.loading import get_block_file
 from shardex.node.runtime import Node
-from shardex.replica.judge_queue import Claim, JudgeQueue
+from shardex.replica.judge_queue import Claim, JudgeQueue, compute_claim_key
 from shardex.transport.connection import Connection
 from shardex.trust.identity import Role
 
@@ -53,7 +53,7 @@ class Judge:
     async def answer_probe(self, connection: Connection, request: JudgeProbe) -> Verdict:
         manifest = await self._get_manifest(request.manifest_id, request.block_index)
         job = create_probe_input(manifest.content, request.block_index, request.seed)
-        key = (request.manifest_id, request.block_index, request.seed, compute_digest(request.output))
+        key = compute_claim_key(request.manifest_id, request.block_index, request.seed, compute_digest(request.output))
         (verdict,) = await self._queue.judge_claims([Claim(key, manifest, request.block_index, job, request.output)])
         return verdict
 
@@ -75,7 +75,8 @@ class Judge:
     async def _create_claim(self, evidence: Evidence) -> Claim:
         receipt = evidence.signed_receipt.receipt
         manifest = await self._get_manifest(receipt.manifest_id, receipt.block_index)
-        return Claim(receipt, manifest, receipt.block_index, evidence.create_job_input(), evidence.output)
+        key = compute_claim_key(receipt)
+        return Claim(key, manifest, receipt.block_index, evidence.create_job_input(), evidence.output)
 
     async def _convict_member(self, manifest: VerifiedManifest, evidence: Evidence, verdict: Verdict) -> None:
         receipt = evidence.signed_receipt.receipt
