@@ -8,12 +8,14 @@ Arguments after `--` go to `shardex up`.
 """
 
 import argparse
+import itertools
 import json
 import os
 import random
 import re
 import secrets
 import signal
+import statistics
 import subprocess
 import sys
 import tempfile
@@ -25,11 +27,11 @@ import msgspec
 import psutil
 from msgspec.structs import replace
 
+from shardex.testing.load import REQUESTS_PER_S_PER_CLIENT
 from shardex.testing.workloads import generate_arrivals
 
 SHARDEX = [sys.executable, "-m", "shardex"]
 CONTEXT_LENGTH = 8192
-REQUESTS_PER_S_PER_CLIENT = 700
 FAULT_SIGNALS = {"kill": signal.SIGKILL, "pause": signal.SIGSTOP}
 
 
@@ -94,15 +96,25 @@ def run_phase(cluster_path, cluster, phase, bench_arguments):
     return report
 
 
+def format_segments(phase, report):
+    """Return the on-time rate of each segment of a phase, or nothing if it has only one."""
+    ends_s = list(itertools.accumulate(map(float, phase.split(":")[2].split("+"))))
+    counts = [second["on_time_count"] for second in report["series"]]
+    rates = [statistics.mean(counts[int(start_s) : int(end_s)]) for start_s, end_s in itertools.pairwise([0, *ends_s])]
+    return f"by segment {'+'.join(f'{rate:.0f}' for rate in rates)}/s, " if len(rates) > 1 else ""
+
+
 def format_report(phase, report):
     cpu_ms = " ".join(f"{role} {value:.2f}" for role, value in report["cpu_ms_per_request"].items())
     return (
         f"{phase}: on time {report['on_time_per_s']:.0f}/s ({report['on_time_share']:.2%}, "
         f"strict {report.get('strict_on_time_share', float('nan')):.2%}), "
+        f"{format_segments(phase, report)}"
         f"late {report['late_count']}, refused {report['refused_count']}, failed {report['failed_count']}, "
         f"wrong from honest chains {report['wrong_honest_chain_count']} of {report['checked_count']}; "
         f"first token p50 {report['first_token_ms'].get('p50')} p99 {report['first_token_ms'].get('p99')} ms; "
         f"send delay p99 {report['send_delay_ms'].get('p99')} ms; CPU ms {cpu_ms}; "
+        f"client CPU ms per offered request {report['client_cpu_ms_per_request']:.2f}; "
         f"stolen cores {report['stolen_core_count']:.1f}"
     )
 

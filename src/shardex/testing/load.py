@@ -15,7 +15,7 @@ from shardex.testing.load_processes import run_load
 from shardex.testing.load_report import LoadReport, summarize_run
 from shardex.testing.workloads import Arrival
 
-REQUESTS_PER_S_PER_CLIENT = 700
+REQUESTS_PER_S_PER_CLIENT = 2000
 ANSWERS_PER_CHECKER = 200
 
 

@@ -1,16 +1,18 @@
 """The open-loop HTTP client: it sends each request at its scheduled time, whatever earlier requests do."""
 
 import asyncio
+import contextlib
 import sys
 import time
 from collections.abc import Sequence
 from typing import Literal
 
-import aiohttp
+import httptools
 import msgspec
 from msgspec import Struct
 
 from shardex.model.job import Sampling
+from shardex.testing.load_connections import ConnectError, ConnectionPool, DisconnectedError
 from shardex.testing.workloads import Arrival, create_request_body
 
 FIRST_TOKEN_DEADLINE_S = 2.0
@@ -97,13 +99,10 @@ async def send_arrivals(target: LoadTarget, arrivals: Sequence[Arrival]) -> list
     """Send `arrivals`, which are in time order, starting now. Return one result for each, in the same order."""
     results = [RequestResult(arrival) for arrival in arrivals]
     open_tasks: set[asyncio.Task[None]] = set()
-    session = aiohttp.ClientSession(
-        connector=aiohttp.TCPConnector(limit=0),
-        cookie_jar=aiohttp.DummyCookieJar(),
-        headers={"Authorization": f"Bearer {target.api_key}", "Content-Type": "application/json"},
-        timeout=aiohttp.ClientTimeout(),
-    )
-    async with session, asyncio.TaskGroup() as task_group:
+    pools = {url: ConnectionPool(f"{url}/v1/completions", target.api_key) for url in target.api_urls}
+    async with contextlib.AsyncExitStack() as resources, asyncio.TaskGroup() as task_group:
+        for pool in pools.values():
+            resources.callback(pool.close)
         start_s = time.monotonic()
         for index, result in enumerate(results):
             scheduled_s = start_s + result.arrival.arrival_s
@@ -112,7 +111,7 @@ async def send_arrivals(target: LoadTarget, arrivals: Sequence[Arrival]) -> list
             if len(open_tasks) >= MAX_OPEN_REQUEST_COUNT:
                 result.error = "too many open requests in the client"
                 continue
-            task = task_group.create_task(_Exchange(target, result, scheduled_s).run(session, index))
+            task = task_group.create_task(_Exchange(target, result, scheduled_s).run(pools, index))
             open_tasks.add(task)
             task.add_done_callback(open_tasks.discard)
     return results
@@ -126,16 +125,19 @@ class _Exchange:
         self._result = result
         self._scheduled_s = scheduled_s
         self._token_ids: list[int] = []
+        self._remainder = b""  # The body after its last complete event.
 
-    async def run(self, session: aiohttp.ClientSession, request_index: int) -> None:
+    async def run(self, pools: dict[str, ConnectionPool], request_index: int) -> None:
         result = self._result
         result.sent_s = self._get_elapsed_s()
+        result.error = "truncated stream"
         deadline_s = self._target.get_deadline_s(result.arrival.output_tokens)
         try:
             async with asyncio.timeout(deadline_s + LATE_RESPONSE_TIMEOUT_S):
-                async with await self._post_request(session, request_index) as response:
-                    await self._read_response(response)
-        except (aiohttp.ClientError, TimeoutError, msgspec.DecodeError) as error:
+                status = await self._post_request(pools, request_index)
+            if status != 200:
+                self._record_error_response(status)
+        except (ConnectError, DisconnectedError, httptools.HttpParserError, TimeoutError, msgspec.DecodeError) as error:
             result.outcome, result.error = "failed", type(error).__name__
         result.token_ids = tuple(self._token_ids)
         result.ended_s = self._get_elapsed_s()
@@ -144,21 +146,21 @@ class _Exchange:
     def _get_elapsed_s(self) -> float:
         return time.monotonic() - self._scheduled_s
 
-    async def _post_request(self, session: aiohttp.ClientSession, request_index: int) -> aiohttp.ClientResponse:
+    async def _post_request(self, pools: dict[str, ConnectionPool], request_index: int) -> int:
         """Spread requests over the gateways. Like a load balancer, skip one that refuses the connection."""
         urls = self._target.api_urls
         body = self._encode_body()
         last_index = request_index + len(urls) - 1
         for index in range(request_index, last_index):
             try:
-                return await self._post_body(session, urls[index % len(urls)], body)
-            except aiohttp.ClientConnectorError:
+                return await self._post_body(pools, urls[index % len(urls)], body)
+            except ConnectError:
                 continue
-        return await self._post_body(session, urls[last_index % len(urls)], body)
+        return await self._post_body(pools, urls[last_index % len(urls)], body)
 
-    async def _post_body(self, session: aiohttp.ClientSession, api_url: str, body: bytes) -> aiohttp.ClientResponse:
+    async def _post_body(self, pools: dict[str, ConnectionPool], api_url: str, body: bytes) -> int:
         self._result.api_url = api_url
-        return await session.post(f"{api_url}/v1/completions", data=body)
+        return await pools[api_url].post_body(body, self._handle_body)
 
     def _encode_body(self) -> bytes:
         arrival, target = self._result.arrival, self._target
@@ -166,20 +168,16 @@ class _Exchange:
         body = create_request_body(arrival, model.name, model.vocabulary_size, target.temperature)
         return msgspec.json.encode(body | {"verification": target.verification})
 
-    async def _read_response(self, response: aiohttp.ClientResponse) -> None:
-        result = self._result
-        if response.status != 200:
-            error = _event_decoder.decode(await response.read()).error
-            result.outcome = "refused" if response.status in (429, 503) else "failed"
-            result.error = sys.intern(f"HTTP {response.status} {error.code if error else ''}")
-            return
-        result.error = "truncated stream"
-        remainder = b""
-        async for received in response.content.iter_any():
-            *events, remainder = (remainder + received).split(b"\n\n")
-            for event in events:
-                if event.startswith(b"data: {"):
-                    self._handle_event(_event_decoder.decode(event[len(b"data: ") :]))
+    def _record_error_response(self, status: int) -> None:
+        error = _event_decoder.decode(self._remainder).error
+        self._result.outcome = "refused" if status in (429, 503) else "failed"
+        self._result.error = sys.intern(f"HTTP {status} {error.code if error else ''}")
+
+    def _handle_body(self, received: bytes) -> None:
+        *events, self._remainder = (self._remainder + received).split(b"\n\n")
+        for event in events:
+            if event.startswith(b"data: {"):
+                self._handle_event(_event_decoder.decode(event[len(b"data: ") :]))
 
     def _handle_event(self, event: _Event) -> None:
         result = self._result

@@ -1,0 +1,110 @@
+"""The load generator's HTTP connections.
+
+The generator shares its cores with the co-op, and a general client costs more per refused request than the gateway
+does; see journal/load-generator.md.
+"""
+
+import asyncio
+import ssl
+import urllib.parse
+from collections.abc import Callable
+from typing import cast
+
+import httptools
+
+BodyHandler = Callable[[bytes], None]
+
+
+class ConnectError(Exception):
+    """No connection was established, so nothing was sent."""
+
+
+class DisconnectedError(Exception):
+    """The connection closed before the response was complete."""
+
+
+class ConnectionPool:
+    """Posts JSON to one URL, with one request at a time on each connection."""
+
+    def __init__(self, url: str, api_key: str) -> None:
+        parts = urllib.parse.urlsplit(url)
+        self._tls_context = ssl.create_default_context() if parts.scheme == "https" else None
+        self._host = parts.hostname or ""
+        self._port = parts.port or (443 if self._tls_context else 80)
+        self._header = (
+            f"POST {parts.path} HTTP/1.1\r\nHost: {parts.netloc}\r\nAuthorization: Bearer {api_key}\r\n"
+            "Content-Type: application/json\r\n"
+        ).encode()
+        self._idle_connections: list[_Connection] = []
+
+    async def post_body(self, body: bytes, handle_body: BodyHandler) -> int:
+        """Pass each part of the response's body to `handle_body`, and return the status. Raise what it raises."""
+        request = b"%bContent-Length: %d\r\n\r\n%b" % (self._header, len(body), body)
+        connection = self._take_idle_connection() or await self._open_connection()
+        try:
+            status = await connection.send_request(request, handle_body)
+        except BaseException:
+            connection.transport.abort()
+            raise
+        self._idle_connections.append(connection)
+        return status
+
+    def close(self) -> None:
+        for connection in self._idle_connections:
+            connection.transport.abort()
+
+    def _take_idle_connection(self) -> "_Connection | None":
+        while self._idle_connections:
+            connection = self._idle_connections.pop()
+            if not connection.transport.is_closing():
+                return connection
+        return None
+
+    async def _open_connection(self) -> "_Connection":
+        loop = asyncio.get_running_loop()
+        try:
+            _, connection = await loop.create_connection(_Connection, self._host, self._port, ssl=self._tls_context)
+        except OSError as error:
+            raise ConnectError(f"cannot connect to host={self._host} port={self._port}: {error}") from None
+        return connection
+
+
+class _Connection(asyncio.Protocol):
+    """The parser calls the methods named `on_*`."""
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self.transport = cast(asyncio.Transport, transport)
+        self._parser = httptools.HttpResponseParser(self)
+        self._ended: asyncio.Future[int] | None = None
+
+    def send_request(self, request: bytes, handle_body: BodyHandler) -> asyncio.Future[int]:
+        self._handle_body = handle_body
+        self._ended = asyncio.get_running_loop().create_future()
+        if self.transport.is_closing():
+            self.connection_lost(None)
+        else:
+            self.transport.write(request)
+        return self._ended
+
+    def data_received(self, data: bytes) -> None:
+        try:
+            self._parser.feed_data(data)
+        except httptools.HttpParserError as error:
+            self._fail_request(error.__context__ or error)  # The context is the exception of a callback.
+            self.transport.abort()
+
+    def connection_lost(self, error: Exception | None) -> None:
+        self._fail_request(DisconnectedError())
+
+    def on_body(self, data: bytes) -> None:
+        self._handle_body(data)
+
+    def on_message_complete(self) -> None:
+        if not self._parser.should_keep_alive():
+            self.transport.close()
+        if self._ended and not self._ended.done():
+            self._ended.set_result(self._parser.get_status_code())
+
+    def _fail_request(self, error: BaseException) -> None:
+        if self._ended and not self._ended.done():
+            self._ended.set_exception(error)
