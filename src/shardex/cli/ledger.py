@@ -2,7 +2,6 @@
 
 import datetime
 import secrets
-import sys
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Annotated, Any
@@ -13,7 +12,7 @@ import typer
 from shardex.cli.options import ClusterOption, JsonOption, print_json, run_async
 from shardex.cluster.api_client import ApiClient, ApiError
 from shardex.cluster.description import read_cluster_file
-from shardex.errors import InvalidInputError, UnavailableError, VerificationError
+from shardex.errors import InvalidInputError, NotFoundError, UnavailableError, VerificationError
 
 MemberArgument = Annotated[str, typer.Argument(metavar="MEMBER_ID")]
 
@@ -23,19 +22,13 @@ def grant_credit(
     credit: Annotated[int, typer.Argument(metavar="CREDIT", min=1)],
     cluster_path: ClusterOption,
     grant_id: Annotated[str | None, typer.Option(help="A repeated grant with the same ID has no effect.")] = None,
+    force: Annotated[bool, typer.Option("--force", help="Credit an account that has no API key yet.")] = False,
     is_json: JsonOption = False,
 ) -> None:
-    """Transfer credit from the treasury to an account. It cannot be undone, so a terminal confirms an unknown one."""
+    """Transfer credit from the treasury to an account. It cannot be undone."""
     body = {"account_id": account_id, "credit": credit, "grant_id": grant_id or secrets.token_hex(8)}
-    try:
-        balance = _post_grant(cluster_path, {**body, "require_known_account": True})
-    except ApiError as error:
-        if error.code != "not_found":
-            raise
-        typer.echo(f"warning: account {account_id!r} has no API key and is not a member", err=True)
-        if sys.stdin.isatty():  # A script may grant credit before it creates the key.
-            typer.confirm("Grant the credit regardless?", abort=True, err=True)
-        balance = _post_grant(cluster_path, body)
+    # With --force the field is omitted, because a gateway of release 0.1.0 refuses it.
+    balance = _post_grant(cluster_path, body if force else {**body, "require_known_account": True})
     if is_json:
         print_json(balance)
     else:
@@ -76,6 +69,8 @@ def _post_grant(cluster_path: Path, body: Mapping[str, Any]) -> Any:
     try:
         return run_async(_call_api(cluster_path, "/v1/grants", body))
     except (ApiError, UnavailableError) as error:
+        if isinstance(error, ApiError) and error.code == "not_found":
+            raise NotFoundError(f"{error}; create its key first, or --force grants the credit regardless") from None
         if isinstance(error, ApiError) and error.status < 500:
             raise
         raise UnavailableError(
