@@ -34,6 +34,11 @@ def test_member_settings_have_the_requested_counts(outbound_only_count):
     assert [each["behavior"] for each in settings] == [""] * 4 + ["skip=1", "skip=1", "tamper=1"]
 
 
+def test_common_settings_override_the_default_member_settings():
+    (settings,) = list_member_settings(1, 0, [], {"outbound_only": "true"})
+    assert settings["outbound_only"] == "true"
+
+
 def test_more_behaviors_than_members_are_refused():
     with pytest.raises(InvalidInputError, match="--behavior"):
         list_member_settings(1, 0, [(2, "skip=1")], {})

@@ -10,6 +10,7 @@ import subprocess
 import time
 import urllib.request
 
+from shardex.cli import roles
 from shardex.cluster.processes import PortAllocator
 from shardex.model.standin import write_standin
 from shardex.node.config import load_config
@@ -149,3 +150,17 @@ def test_member_restored_from_its_key_accepts_no_connection(tmp_path):
     with start_shardex("join", invitation, "--data-dir", directory.path):
         poll_until(directory.lock_path.exists)
     assert load_config(directory.path).outbound_only
+
+
+def test_join_replaces_only_the_options_that_are_given(tmp_path, monkeypatch):
+    run_shardex("init", "--data-dir", tmp_path / "operator", "--coordinator", "127.0.0.1:8401")
+    invitation = run_shardex("invite", "--cluster", tmp_path / "operator")
+    monkeypatch.setattr(roles, "run_node", lambda *_: None)
+    for options, expected in [
+        ({"invitation": invitation, "public_host": "a.invalid"}, ("a.invalid", 8410, 8411)),
+        ({"port": 9000}, ("a.invalid", 9000, 9001)),
+        ({"public_host": "b.invalid"}, ("b.invalid", 9000, 9001)),
+    ]:
+        roles.join_cooperative(data_directory=tmp_path / "member", **options)
+        config = load_config(tmp_path / "member")
+        assert (config.advertised_host, config.listen_port, config.swarm_port) == expected

@@ -71,7 +71,7 @@ class ShardCache:
 
         If a shard is missing or corrupt, evict it and raise VerificationError.
         """
-        size_bytes = sum(shard.size_bytes for shard in file_entry.shards)
+        size_bytes = file_entry.size_bytes
         content = memoryview(mmap.mmap(-1, max(size_bytes, 1), flags=mmap.MAP_PRIVATE))[:size_bytes]
         keys, offset = get_shard_keys(manifest, file_entry), 0
         shards = self.pin_shards(keys)

@@ -9,12 +9,13 @@ import typer
 from shardex.cli.node_main import run_node
 from shardex.cli.options import DataDirectoryOption, SetOption
 from shardex.errors import InvalidInputError
-from shardex.node.config import CONFIG_FILE_NAME, load_config, parse_assignments, update_config
+from shardex.node.config import CONFIG_FILE_NAME, load_config, parse_assignments, read_config_file, update_config
 from shardex.node.directory import NodeDirectory
 from shardex.node.enrolment import accept_invitation
 from shardex.trust.identity import Role
 
 DEFAULT_MEMBER_DIRECTORY = Path("~/.shardex")
+DEFAULT_MEMBER_PORT = 8410
 
 
 def join_cooperative(
@@ -28,7 +29,9 @@ def join_cooperative(
     public_host: Annotated[
         str | None, typer.Option(metavar="HOST", help="Accept connections, which peers make to HOST. Default: none.")
     ] = None,
-    port: Annotated[int, typer.Option(min=1, max=65534, help="With --public-host: uses PORT and PORT+1.")] = 8410,
+    port: Annotated[
+        int | None, typer.Option(min=1, max=65534, help="With --public-host: uses PORT and PORT+1. Default: 8410.")
+    ] = None,
     assignments: SetOption = None,
 ) -> None:
     """Enrol with an invitation and serve as a member. The options are saved; run it without any to resume."""
@@ -45,9 +48,12 @@ def join_cooperative(
     is_new = not (NodeDirectory(data_directory).identity_path.exists() and (data_directory / CONFIG_FILE_NAME).exists())
     if public_host:
         settings |= {"listen_host": "0.0.0.0", "advertised_host": public_host, "outbound_only": False}
-        settings |= {"listen_port": port, "swarm_port": port + 1}
+        if is_new or not read_config_file(data_directory).get("listen_port"):
+            port = port or DEFAULT_MEMBER_PORT
     elif is_new:
         settings["outbound_only"] = True
+    if port:
+        settings |= {"listen_port": port, "swarm_port": port + 1}
     settings |= parse_assignments(assignments or [])
     if invitation:
         text = Path(invitation[1:]).read_text() if invitation.startswith("@") else invitation

@@ -38,9 +38,9 @@ def list_member_settings(
             raise InvalidInputError(f"{option} applies to {count} members, but there are only {member_count}")
     return [
         {
-            **common_settings,
             "behavior": specification,
             "outbound_only": (index + 1) * outbound_only_count % member_count < outbound_only_count,
+            **common_settings,
         }
         for index, specification in enumerate([""] * (member_count - len(specifications)) + specifications)
     ]
