@@ -7,7 +7,7 @@ from typing import NoReturn
 TRIM_INTERVAL_S = 30.0
 _MMAP_THRESHOLD_BYTES = 8 << 20
 _M_ARENA_MAX = -8  # From glibc's malloc.h.
-_MAX_ARENA_COUNT = 2
+_MAX_ARENA_COUNT = 1
 
 
 def raise_heap_thresholds() -> None:
@@ -20,13 +20,16 @@ def raise_heap_thresholds() -> None:
 
 
 def limit_heap_arenas() -> None:
-    """Call this before threads start. Otherwise each gets an arena, whose free top `malloc_trim` never releases."""
+    """Make all threads use the main arena, the only one whose free top `malloc_trim` releases.
+
+    Call this before any thread starts: later threads share every arena that exists by then.
+    """
     if mallopt := getattr(ctypes.CDLL(None), "mallopt", None):
         mallopt(_M_ARENA_MAX, _MAX_ARENA_COUNT)
 
 
 async def trim_heap_periodically() -> NoReturn:
-    """glibc keeps the high-water mark of each thread's arena, so RSS would creep upward; see journal/memory.md."""
+    """glibc keeps the heap's high-water mark resident, so RSS would creep upward; see journal/memory.md."""
     malloc_trim = getattr(ctypes.CDLL(None), "malloc_trim", None)  # Other C libraries lack it.
     while True:
         await asyncio.sleep(TRIM_INTERVAL_S)

@@ -1,0 +1,30 @@
+import platform
+import subprocess
+import sys
+
+import pytest
+
+# Prints the bytes of RSS that remain after a thread has freed a 6 MiB buffer and the heap has been trimmed.
+PROGRAM = """
+import asyncio, contextlib, psutil
+from shardex.node import memory
+
+async def measure_growth_bytes():
+    await asyncio.to_thread(int)
+    initial_bytes = psutil.Process().memory_info().rss
+    await asyncio.to_thread(lambda: len(b"x" * (6 << 20)))
+    with contextlib.suppress(TimeoutError):
+        await asyncio.wait_for(memory.trim_heap_periodically(), 0.2)
+    return psutil.Process().memory_info().rss - initial_bytes
+
+memory.TRIM_INTERVAL_S = 0
+memory.limit_heap_arenas()
+memory.raise_heap_thresholds()
+print(asyncio.run(measure_growth_bytes()))
+"""
+
+
+@pytest.mark.skipif(platform.libc_ver()[0] != "glibc", reason="other C libraries have no arenas to limit")
+def test_trimming_releases_memory_that_a_thread_has_freed():
+    growth_bytes = int(subprocess.check_output([sys.executable, "-c", PROGRAM], timeout=60))
+    assert growth_bytes < 1 << 20
