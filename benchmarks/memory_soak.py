@@ -8,6 +8,7 @@ when other programs start or a forked member copies a page. Anonymous RSS is the
 
 import argparse
 import json
+import math
 import statistics
 import subprocess
 import tempfile
@@ -20,26 +21,54 @@ import psutil
 from tests.support import COMMAND, run_up_command
 
 REPORT_INTERVAL_MINUTES = 3
+# RSS moves by several MiB with each archive round (5 s) and heap trim (30 s), so this divides neither period.
+SAMPLE_INTERVAL_S = 0.7
 
 
-def measure_memory_mib(nodes):
-    """Return the mean (PSS, anonymous RSS) by role. A store node or coordinator includes its child process."""
-    sizes = defaultdict(list)
-    for node in nodes:
-        parent = psutil.Process(node.pid)
-        processes = [parent] if node.role == "member" else [parent, *parent.children()]
-        usages = [process.memory_full_info() for process in processes]
-        sizes[node.role].append([sum(usage.pss for usage in usages), sum(usage.rss - usage.shared for usage in usages)])
-    return {
-        role: [statistics.mean(column) / 2**20 for column in zip(*rows, strict=True)] for role, rows in sizes.items()
-    }
+def list_processes(node):
+    """A store node or coordinator includes its child process."""
+    parent = psutil.Process(node.pid)
+    return [parent] if node.role == "member" else [parent, *parent.children()]
 
 
-def print_samples(samples):
-    """Print the mean of the last minute's samples, because a single one includes the buffers of running requests."""
-    for role in samples[0]:
-        pss_mib, anonymous_mib = map(statistics.mean, zip(*(sample[role] for sample in samples), strict=True))
-        print(f"{role} {pss_mib:.1f} ({anonymous_mib:.1f})", end="  ")
+def compute_role_means_mib(nodes, sizes_bytes):
+    sizes_by_role = defaultdict(list)
+    for node, size_bytes in zip(nodes, sizes_bytes, strict=True):
+        sizes_by_role[node.role].append(size_bytes / 2**20)
+    return {role: statistics.mean(sizes_mib) for role, sizes_mib in sizes_by_role.items()}
+
+
+def measure_pss_mib(nodes):
+    sizes_bytes = [sum(process.memory_full_info().pss for process in list_processes(node)) for node in nodes]
+    return compute_role_means_mib(nodes, sizes_bytes)
+
+
+def measure_anonymous_mib(nodes, until_s):
+    """Return the mean anonymous RSS by role, from now to the monotonic time `until_s`."""
+    processes = list(map(list_processes, nodes))
+    samples = []
+    while not samples or time.monotonic() < until_s:
+        usages = [[process.memory_info() for process in group] for group in processes]
+        samples.append([sum(usage.rss - usage.shared for usage in group) for group in usages])
+        time.sleep(SAMPLE_INTERVAL_S)
+    return compute_role_means_mib(nodes, map(statistics.mean, zip(*samples, strict=True)))
+
+
+def print_interval(minute_means, pss_mib):
+    for role, role_pss_mib in pss_mib.items():
+        print(f"{role} {role_pss_mib:.1f} ({statistics.mean(means[role] for means in minute_means):.1f})", end="  ")
+    print(flush=True)
+
+
+def print_slopes(minute_means):
+    """Print the least-squares slope of each role's anonymous RSS, and its standard error."""
+    minutes = range(len(minute_means))
+    for role in minute_means[0]:
+        sizes_mib = [means[role] for means in minute_means]
+        slope, intercept = statistics.linear_regression(minutes, sizes_mib)
+        squared_error = sum((sizes_mib[minute] - intercept - slope * minute) ** 2 for minute in minutes)
+        variance = squared_error / (len(minutes) - 2) / (len(minutes) * statistics.pvariance(minutes))
+        print(f"{role} {slope:+.3f} ({math.sqrt(variance):.3f})", end="  ")
     print(flush=True)
 
 
@@ -57,14 +86,16 @@ def main():
         command += ["--rate", arguments.rate, "--duration-s", str(60 * arguments.minutes), "--check-fraction", "0.01"]
         with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as load:
             started_at_s = time.monotonic()
-            print("minute: role, mean PSS in MiB (anonymous RSS)")
-            for minute in range(REPORT_INTERVAL_MINUTES, arguments.minutes + 1, REPORT_INTERVAL_MINUTES):
-                samples = []
-                for offset_s in range(-60, 0, 10):
-                    time.sleep(max(0, started_at_s + 60 * minute + offset_s - time.monotonic()))
-                    samples.append(measure_memory_mib(cluster.description.nodes))
-                print(f"{minute:3}: ", end="")
-                print_samples(samples)
+            nodes, minute_means = cluster.description.nodes, []
+            print(f"minute: role, PSS in MiB (anonymous RSS, mean of {REPORT_INTERVAL_MINUTES} minutes)")
+            for minute in range(1, arguments.minutes + 1):
+                minute_means.append(measure_anonymous_mib(nodes, started_at_s + 60 * minute))
+                if minute % REPORT_INTERVAL_MINUTES == 0:
+                    print(f"{minute:3}: ", end="")
+                    print_interval(minute_means[-REPORT_INTERVAL_MINUTES:], measure_pss_mib(nodes))
+            if len(second_half := minute_means[arguments.minutes // 2 :]) > 2:
+                print("second half: role, growth of anonymous RSS in MiB per minute (standard error)")
+                print_slopes(second_half)
             report = json.load(load.stdout)
     print(
         f"{report['on_time_share']:.2%} on time; {report['wrong_honest_chain_count']} wrong answers",
