@@ -1,14 +1,14 @@
 """Measures the CPU time that audits add to a request, in every process of a co-op.
 
-    python benchmarks/audit_cost/measure.py short:300 medium:30 [--method shifted] [--rounds 3]
+    python benchmarks/audit_cost/measure.py short:300 medium:30 [--method shifted] [--samples 12]
 
-Two equal co-ops share the cores. Each sample is a co-op's CPU time in a period with draws, less its CPU time in a
-period without them. Receipts are signed and committed in both.
+A pair of equal co-ops serves the same trace at the same time, and one of them draws. Each sample is the difference of
+their CPU times in one period, so a change in the host's load affects both. Both sign and commit receipts.
 
-shifted     Every check starts one period after its request, while the other co-op serves the load and evicts the
+shifted     Every check starts one period after its request, while a second pair serves the load and evicts the
             caches. The period then holds only the checks, so a 3% cost is not the difference of two noisy totals.
             Checks share no wake-up and no commit with requests, so this overstates the cost.
-difference  Both co-ops serve the same trace at the same time, and one of them draws. It needs twice the cores.
+difference  Checks run beside their requests.
 """
 
 import argparse
@@ -24,23 +24,30 @@ import tempfile
 import time
 from pathlib import Path
 
+import psutil
 import uvloop
 
 from shardex.cluster.api_client import ApiClient, ApiError
 from shardex.cluster.local import LocalCluster, LocalClusterOptions, start_local_cluster
-from shardex.model.standin import CONTEXT_LENGTH, VOCABULARY_SIZE
+from shardex.gateway.check_batches import MAX_CHECK_DELAY_S
+from shardex.model.standin import CONTEXT_LENGTH, VOCABULARY_SIZE, write_standin
 from shardex.testing.workloads import Arrival, create_prompt, generate_arrivals
+from shardex.trust.identity import Role
 
-DRAIN_DURATION_S = 3.0  # The end of each period has no arrivals, so that its requests and checks finish within it.
-WARM_UP_PERIOD_COUNT = 2
+# The end of each period has no arrivals, so that its requests and checks finish within it.
+DRAIN_DURATION_S = MAX_CHECK_DELAY_S + 1
 RETRY_DELAY_S = 0.2
+MIN_BLOCK_COUNT = 4  # Of the stand-in with index 0.
 
 
 def read_cpu_s(cluster: LocalCluster) -> collections.Counter[str]:
     """Return the CPU time by role, from each process's CPU clock; /proc rounds it to 10 ms."""
     totals: collections.Counter[str] = collections.Counter()
     for node in cluster.description.nodes:
-        totals[node.role] += time.clock_gettime(~node.pid << 3 | 2)  # The ID that clock_getcpuclockid returns.
+        # A coordinator settles in a child process.
+        children = psutil.Process(node.pid).children() if node.role == Role.COORDINATOR else []
+        for pid in (node.pid, *(child.pid for child in children)):
+            totals[node.role] += time.clock_gettime(~pid << 3 | 2)  # The ID that clock_getcpuclockid returns.
     return totals
 
 
@@ -83,7 +90,7 @@ class Experiment:
         self.request_count = round(self._rate_per_s * duration_s)
 
     async def run_period(self, draws: dict[int, bool]) -> list[collections.Counter[str]]:
-        """Send one new trace to the co-ops whose indices `draws` has. Return the CPU time of both."""
+        """Send one new trace to the co-ops whose indices `draws` has. Return the CPU time of all."""
         model_count, seed = len(self._clusters[0].description.models), secrets.randbits(32)
         trace = generate_arrivals(self._workload, self._rate_per_s, self._duration_s, model_count, CONTEXT_LENGTH, seed)
         before = list(map(read_cpu_s, self._clusters))
@@ -91,20 +98,20 @@ class Experiment:
         await asyncio.gather(asyncio.sleep(self._duration_s + DRAIN_DURATION_S), *loads)
         return [read_cpu_s(cluster) - earlier for cluster, earlier in zip(self._clusters, before, strict=True)]
 
-    async def measure_shifted(self, round_count: int) -> list[tuple[collections.Counter[str], ...]]:
-        """Return pairs of CPU times: with draws, and without."""
-        schedule = [True] * WARM_UP_PERIOD_COUNT + [True, True, False, False] * round_count + [False]
-        periods = [await self.run_period({index % 2: is_drawn}) for index, is_drawn in enumerate(schedule)]
-        checks = [periods[index + 1][index % 2] for index in range(WARM_UP_PERIOD_COUNT, len(schedule) - 1)]
-        return [(checks[index], checks[index + 2]) for index in range(len(checks)) if index % 4 < 2]
-
-    async def measure_difference(self, round_count: int) -> list[tuple[collections.Counter[str], ...]]:
-        await self.run_period({0: True, 1: True})
-        pairs = []
-        for index in [0, 1] * round_count:
-            totals = await self.run_period({index: True, 1 - index: False})
-            pairs.append((totals[index], totals[1 - index]))
-        return pairs
+    async def measure_samples(self, sample_count: int) -> list[tuple[collections.Counter[str], ...]]:
+        """Return pairs of CPU times: with draws, and without. The pairs of co-ops serve the load in turn."""
+        pair_count = len(self._clusters) // 2
+        for pair_index in range(pair_count):  # Warm-up.
+            await self.run_period({2 * pair_index: True, 2 * pair_index + 1: True})
+        shift_count = pair_count - 1  # Periods from a request to its checks.
+        drawn_indices = [
+            2 * (index % pair_count) + index // pair_count % 2 for index in range(sample_count + shift_count)
+        ]
+        periods = [await self.run_period({index: True, index ^ 1: False}) for index in drawn_indices]
+        return [
+            (totals[index], totals[index ^ 1])
+            for index, totals in zip(drawn_indices, periods[shift_count:], strict=False)
+        ]
 
 
 def format_costs(pairs: list[tuple[collections.Counter[str], ...]], request_count: int) -> str:
@@ -120,21 +127,23 @@ def format_costs(pairs: list[tuple[collections.Counter[str], ...]], request_coun
 
 
 async def run_benchmark(arguments: argparse.Namespace, directory: Path) -> None:
+    model_directory = directory / "standin"
+    write_standin(model_directory, "tiny", arguments.blocks - MIN_BLOCK_COUNT)
     async with contextlib.AsyncExitStack() as stack:
         clusters = []
-        for name in "ab":
+        for name in "abcd" if arguments.method == "shifted" else "ab":
             options = LocalClusterOptions(
                 directory / name,
-                standin_count=arguments.standin_count,
-                member_count=arguments.members,
+                models=(str(model_directory),),
+                member_count=arguments.holders * arguments.blocks,
                 gateway_count=arguments.gateways,
                 replica_budget=arguments.replica_budget,
             )
             clusters.append(await stack.enter_async_context(start_local_cluster(options)))
         for phase in arguments.phases:
             experiment = Experiment(clusters, phase, arguments.duration_s)
-            measure = experiment.measure_shifted if arguments.method == "shifted" else experiment.measure_difference
-            print(f"{phase}: {format_costs(await measure(arguments.rounds), experiment.request_count)}", flush=True)
+            pairs = await experiment.measure_samples(arguments.samples)
+            print(f"{phase}: {format_costs(pairs, experiment.request_count)}", flush=True)
         async with ApiClient(clusters[0].description.api_urls, clusters[0].description.admin_key) as admin:
             print(await admin.get_json("/v1/audits"))
 
@@ -143,10 +152,10 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("phases", nargs="+", metavar="WORKLOAD:RATE")
     parser.add_argument("--method", choices=("shifted", "difference"), default="shifted")
-    parser.add_argument("--rounds", type=int, default=3, help="each gives two samples")
+    parser.add_argument("--samples", type=int, default=12, help="per phase")
     parser.add_argument("--duration-s", type=float, default=10, help="of the arrivals in one period")
-    parser.add_argument("--standin-count", type=int, default=1)
-    parser.add_argument("--members", type=int, default=16)
+    parser.add_argument("--blocks", type=int, choices=range(4, 9), default=6, help="6 is the mean of the stand-ins")
+    parser.add_argument("--holders", type=int, default=4, help="members per block")
     parser.add_argument("--gateways", type=int, default=3)
     parser.add_argument("--replica-budget", type=float, default=0.005)
     arguments = parser.parse_args()
