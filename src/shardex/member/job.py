@@ -100,7 +100,9 @@ class Job:
             raise NotFoundError(f"token_count={token_count} exceeds the {self.computed_count} positions computed")
         _, block_index, _, layout = self.loaded
         prompt_token_count = self.ticket.prompt_token_count
+        # Keeping the joined tensors frees the steps' buffers while they are in the cache, and saves a check the join.
+        self._inputs, self._outputs = [b"".join(self._inputs)], [b"".join(self._outputs)]
         return JobTensors(
-            b"".join(self._inputs)[: layout.get_edge_size_bytes(block_index, token_count, prompt_token_count)],
-            b"".join(self._outputs)[: layout.get_edge_size_bytes(block_index + 1, token_count, prompt_token_count)],
+            self._inputs[0][: layout.get_edge_size_bytes(block_index, token_count, prompt_token_count)],
+            self._outputs[0][: layout.get_edge_size_bytes(block_index + 1, token_count, prompt_token_count)],
         )
