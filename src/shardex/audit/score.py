@@ -4,13 +4,15 @@ import numpy as np
 
 from shardex.manifest.schema import Manifest
 from shardex.model.admissibility import is_job_admissible
-from shardex.model.arrays import FLOAT32_ROUNDOFF, Array
+from shardex.model.arrays import FLOAT32_ROUNDOFF, Array, run_unchecked
 from shardex.model.job import JobInput
 from shardex.model.job_layout import BlockLayout
 
 # Rounding the residual stream costs this share of its magnitude, however small the block's update is.
 _ROUNDING_ALLOWANCE = 8 * FLOAT32_ROUNDOFF
 _MIN_SCALE = 1e-30
+# Between these magnitudes, neither an error's square underflows nor a scale overflows.
+_MIN_BOUNDED_ERROR, _MAX_BOUNDED_UPDATE = 1e-18, 1e37
 
 
 @np.errstate(all="ignore")
@@ -35,6 +37,23 @@ def compute_token_scores(claimed: Array, reference: Array, inputs: Array) -> Arr
     return scores
 
 
+def are_scores_within(claimed: Array, reference: Array, inputs: Array, tolerance: float) -> bool:
+    """Return whether every token score is at most `tolerance`.
+
+    A score is at most the row's RMS error over its median update. Honest rows pass that bound, which needs no sort,
+    at half the tolerance; the other half covers rounding. Only other outputs need their scores.
+    """
+    channel_count = reference.shape[1]
+    values = claimed - reference
+    min_medians = (np.sqrt(np.vecdot(values, values) / channel_count) + _MIN_BOUNDED_ERROR) * (2 / tolerance)
+    updates = np.abs(np.subtract(reference, inputs, values), values)
+    if updates.max(initial=0) < _MAX_BOUNDED_UPDATE:
+        large_counts = np.greater_equal(updates, min_medians[:, None], values) @ np.ones(channel_count, values.dtype)
+        if large_counts.min(initial=channel_count) >= channel_count - channel_count // 2:
+            return True
+    return bool(compute_token_scores(claimed, reference, inputs).max(initial=0) <= tolerance)
+
+
 def do_outputs_agree(manifest: Manifest, block_index: int, job: JobInput, output: bytes, screen_output: bytes) -> bool:
     """Return whether two untrusted outputs are well-formed, within the tolerance floor, and have equal tokens.
 
@@ -56,5 +75,5 @@ def do_outputs_agree(manifest: Manifest, block_index: int, job: JobInput, output
         inputs = np.zeros_like(reference)
     else:
         inputs = layout.view_input(job.payload)[layout.get_first_output_position(job) :]
-    scores = compute_token_scores(layout.view_output_states(output), reference, inputs)
-    return bool(scores.max(initial=0) <= manifest.contract.tolerance_floor)
+    claimed = layout.view_output_states(output)
+    return run_unchecked(are_scores_within, claimed, reference, inputs, manifest.contract.tolerance_floor)

@@ -37,7 +37,8 @@ class RunScreen(Request[ScreenResult]):
     block_index: int
     job: JobInput
 
-    def create_receipt(self, member_id: str, layout: ChainLayout, output: bytes) -> Receipt:
+    def create_receipt(self, member_id: str, layout: ChainLayout, input_digest: bytes, output: bytes) -> Receipt:
+        """`input_digest` is that of `job.payload`, which the gateway has already hashed."""
         return Receipt(
             self.ticket_id,
             self.manifest_id,
@@ -46,7 +47,7 @@ class RunScreen(Request[ScreenResult]):
             len(self.job.payload) // layout.row_sizes_bytes[self.block_index],
             self.job.prompt_token_count,
             self.job.sampling,
-            compute_digest(self.job.payload),
+            input_digest,
             compute_digest(output),
         )
 

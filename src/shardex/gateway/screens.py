@@ -62,6 +62,7 @@ async def _call_screener(screener: MemberState, model: Model, request: RunScreen
     result = await screener.call(request, MIN_SCREEN_TIMEOUT_S + compute_s + transfer_s, size_bytes)
     if len(result.output) != size_bytes:
         raise ProtocolError(f"the screen has {len(result.output)} bytes; expected {size_bytes}")
-    signed = SignedReceipt(request.create_receipt(screener.member_id, layout, result.output), result.signature)
+    screen_receipt = request.create_receipt(screener.member_id, layout, receipt.input_digest, result.output)
+    signed = SignedReceipt(screen_receipt, result.signature)
     verify_receipt(signed)
     return Evidence(signed, request.job.payload, result.output)

@@ -6,7 +6,7 @@ from shardex.audit.probe import create_probe_input
 from shardex.chain.checks import RunProbe, RunScreen, ScreenResult
 from shardex.chain.layout import BlockKey
 from shardex.errors import NotFoundError, UnavailableError
-from shardex.ledger.receipt import sign_receipt
+from shardex.ledger.receipt import compute_digest, sign_receipt
 from shardex.member.batcher import MAX_INLINE_MULTIPLICATION_COUNT
 from shardex.member.behavior import Behavior
 from shardex.member.job import LoadedBlock
@@ -33,7 +33,8 @@ class Recomputer:
         output = self._behavior.alter_screen(loaded, request, await self._replay_job(loaded, request.job))
         if output is None:
             raise UnavailableError("the screen was withheld")
-        receipt = request.create_receipt(self._node.identity.node_id, loaded.layout, output)
+        input_digest = compute_digest(request.job.payload)
+        receipt = request.create_receipt(self._node.identity.node_id, loaded.layout, input_digest, output)
         return ScreenResult(output, sign_receipt(receipt, self._node.identity).signature)
 
     async def _run_probe(self, _: Connection, request: RunProbe) -> bytes:
