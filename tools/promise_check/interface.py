@@ -127,7 +127,7 @@ async def _check_commands(report: Report, client: Client, directory: Path) -> No
         ("selftest", "--json", *cluster),
         ("chat", "Hello", "--max-tokens", 8, *cluster),
         ("invite", *cluster),
-        ("grant", "alice", 5, *cluster),
+        ("grant", "alice", 5, "--force", *cluster),
         ("fetch", "standin-0", "--output-dir", fetched_directory, *cluster),
         ("cache", "verify", "--json", "--data-dir", client.coop.list_nodes("member")[0]["data_dir"]),
         ("bench", "inference", "--workload", "short", "--rate", 10, "--duration-s", 2, "--json", *cluster),
