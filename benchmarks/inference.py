@@ -27,7 +27,6 @@ import msgspec
 import psutil
 from msgspec.structs import replace
 
-from shardex.testing.load import REQUESTS_PER_S_PER_CLIENT
 from shardex.testing.workloads import generate_arrivals
 
 SHARDEX = [sys.executable, "-m", "shardex"]
@@ -74,12 +73,7 @@ def run_phase(cluster_path, cluster, phase, bench_arguments):
     trace_path = cluster_path.with_name("trace.jsonl")
     duration_s = write_trace(trace_path, workload, rates.split("+"), durations_s.split("+"), len(cluster["models"]))
     command = [*SHARDEX, "bench", "inference", "--cluster", cluster_path, "--json", *bench_arguments]
-    command += [
-        "--trace",
-        trace_path,
-        "--clients",
-        str(1 + max(map(int, rates.split("+"))) // REQUESTS_PER_S_PER_CLIENT),
-    ]
+    command += ["--trace", trace_path]
     member_pids = [node["pid"] for node in cluster["nodes"] if node["role"] == "member"]
     failed_pids = random.sample(member_pids, len(member_pids) // 10) if fault else []
     started_at_s, steal_s = time.monotonic(), psutil.cpu_times().steal

@@ -3,6 +3,7 @@
 import math
 import os
 import random
+from collections import Counter
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -15,7 +16,8 @@ from shardex.testing.load_processes import run_load
 from shardex.testing.load_report import LoadReport, summarize_run
 from shardex.testing.workloads import Arrival
 
-REQUESTS_PER_S_PER_CLIENT = 2000
+# A request counts as its tokens and two more messages. More processes would each wake with cold caches.
+MESSAGES_PER_S_PER_CLIENT = 14_000
 ANSWERS_PER_CHECKER = 200
 
 
@@ -42,13 +44,21 @@ def run_benchmark(
     """Blocks. `duration_s` is the length of the schedule. A random `check_fraction` of the answers is checked."""
     directories = _find_model_directories(description, target) if check_fraction else []
     core_count = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
-    client_count = client_count or min(core_count, math.ceil(len(arrivals) / duration_s / REQUESTS_PER_S_PER_CLIENT))
+    client_count = client_count or min(core_count, _compute_client_count(arrivals))
     run = run_load(target, arrivals, client_count, description.nodes)
     completed = [result for result in run.results if result.outcome == "completed"]
     checked = random.sample(completed, math.ceil(check_fraction * len(completed)))
     checker_count = min(core_count, 1 + len(checked) // ANSWERS_PER_CHECKER)
     wrong_results = find_wrong_answers(target, directories, checked, checker_count)
     return summarize_run(run, duration_s, len(checked), wrong_results, description.nodes)
+
+
+def _compute_client_count(arrivals: Sequence[Arrival]) -> int:
+    """Return the number of client processes that the busiest second needs."""
+    message_counts = Counter[int]()
+    for arrival in arrivals:
+        message_counts[int(arrival.arrival_s)] += 2 + arrival.output_tokens
+    return math.ceil(max(message_counts.values()) / MESSAGES_PER_S_PER_CLIENT)
 
 
 def _find_model_directories(description: ClusterDescription, target: LoadTarget) -> list[Path]:
