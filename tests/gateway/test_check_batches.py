@@ -47,13 +47,22 @@ async def test_checks_of_one_model_start_together(timers):
 async def test_growing_lag_starts_the_batch_earlier_and_only_once(timers):
     batches = CheckBatches(lambda: LAG_SHARE)
     check = await start_check(batches, "a")
-    for lag in (10, LAG_SHARE // 2, LAG_SHARE):
+    for lag in (10, LAG_SHARE * 9 // 10, LAG_SHARE):
         batches.observe_lags("a", [create_window(0), create_window(lag)])
     late_timer, early_timer = timers
-    assert early_timer[0] < MAX_CHECK_DELAY_S / 16
+    assert early_timer[0] < MAX_CHECK_DELAY_S / 64
     await run_timer(early_timer)
     next_check = await start_check(batches, "a")
     await run_timer(late_timer)
     assert (check.done(), next_check.done()) == (True, False)
     await run_timer(timers[2])
     assert next_check.done()
+
+
+async def test_shutdown_starts_every_batch_without_its_timer(timers):
+    batches = CheckBatches(lambda: LAG_SHARE)
+    checks = [await start_check(batches, manifest_id) for manifest_id in "ab"]
+    batches.start_all()
+    await asyncio.sleep(0)
+    assert all(check.done() for check in checks)
+    await run_timer(timers[0])

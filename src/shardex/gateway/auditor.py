@@ -34,7 +34,7 @@ class Auditor:
         self._checker = Checker(directory, epochs, judges, writer, node)
         self.outcome_counts = self._checker.outcome_counts
         self.releases = Releases()
-        self._batches = CheckBatches(get_lag_share)
+        self.batches = CheckBatches(get_lag_share)
         self._early_checks: dict[CheckId, asyncio.Task[Outcome]] = {}  # Those of jobs that await their commit.
         self._directory = directory
 
@@ -53,7 +53,7 @@ class Auditor:
             start_task(self._release_after_checks(attempt, checks))
         else:
             self.releases.release_attempt(attempt)
-        self._batches.observe_lags(attempt.ticket.manifest_id, (member.lag for member in attempt.members))
+        self.batches.observe_lags(attempt.ticket.manifest_id, (member.lag for member in attempt.members))
 
     def abandon_checks(self, jobs: list[JobRecord]) -> None:
         """Forget the checks of `jobs`, whose commit failed."""
@@ -100,7 +100,7 @@ class Auditor:
     async def _run_check(self, check: Check) -> Outcome:
         receipt = check.job.signed_receipt.receipt
         if check.attempt and check.job.disposition != Disposition.ESCALATION:
-            await self._batches.wait_for_batch(receipt.manifest_id, self._directory.get_member(receipt.member_id).lag)
+            await self.batches.wait_for_batch(receipt.manifest_id, self._directory.get_member(receipt.member_id).lag)
         try:
             return await self._checker.check_job(check)
         except RevokedError:

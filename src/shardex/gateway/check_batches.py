@@ -13,9 +13,9 @@ from collections.abc import Callable, Iterable
 from shardex.audit.lag import LagWindow
 from shardex.clock import compute_phase, get_tick_delay_s
 
-MAX_CHECK_DELAY_S = 2.0
+MAX_CHECK_DELAY_S = 4.0
 # The interval between start times halves at each of these fractions of a gateway's share of the lag bound.
-_LAG_FRACTIONS = (0.25, 0.33, 0.42, 0.5)
+_LAG_FRACTIONS = (0.4, 0.48, 0.56, 0.63, 0.7, 0.8)
 
 
 class _Batch:
@@ -46,6 +46,11 @@ class CheckBatches:
                 phase_s = MAX_CHECK_DELAY_S * compute_phase(manifest_id)
                 delay_s = get_tick_delay_s(interval_s, time.time() - phase_s)
                 asyncio.get_running_loop().call_later(delay_s, self._start_batch, manifest_id, batch)
+
+    def start_all(self) -> None:
+        """Start every waiting batch now, as before a shutdown."""
+        for manifest_id, batch in list(self._batches.items()):
+            self._start_batch(manifest_id, batch)
 
     def _start_batch(self, manifest_id: str, batch: _Batch) -> None:
         if not batch.started.is_set():

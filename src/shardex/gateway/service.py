@@ -34,6 +34,7 @@ async def run_gateway(node: Node) -> None:
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(DRAIN_TIMEOUT_S):
                 while engine.admission.running_count or engine.auditor.open_checks:
+                    engine.auditor.batches.start_all()
                     await asyncio.sleep(_POLL_INTERVAL_S)
                 engine.auditor.releases.send_all()
                 await engine.writer.close()
