@@ -1,14 +1,16 @@
 """Measures the CPU time that audits add to a request, in every process of a co-op.
 
-    python benchmarks/audit_cost/measure.py short:300 medium:30 [--method shifted] [--samples 12]
+    python benchmarks/audit_cost/measure.py short:300 medium:30 [--method shifted] [--samples 8] [--source DIR]...
 
 A pair of equal co-ops serves the same trace at the same time, and one of them draws. Each sample is the difference of
 their CPU times in one period, so a change in the host's load affects both. Both sign and commit receipts.
 
-shifted     Every check starts one period after its request, while a second pair serves the load and evicts the
+shifted     Every check starts one period after its request, while another pair serves the load and evicts the
             caches. The period then holds only the checks, so a 3% cost is not the difference of two noisy totals.
             Checks share no wake-up and no commit with requests, so this overstates the cost.
 difference  Checks run beside their requests.
+
+Each --source is the `src` directory of a version. Its nodes form one pair, so the versions alternate period by period.
 """
 
 import argparse
@@ -38,6 +40,8 @@ from shardex.trust.identity import Role
 DRAIN_DURATION_S = MAX_CHECK_DELAY_S + 1
 RETRY_DELAY_S = 0.2
 MIN_BLOCK_COUNT = 4  # Of the stand-in with index 0.
+HOOKS_DIRECTORY = Path(__file__).absolute().with_name("hooks")
+SOURCE_DIRECTORY = HOOKS_DIRECTORY.parents[2] / "src"
 
 
 def read_cpu_s(cluster: LocalCluster) -> collections.Counter[str]:
@@ -98,12 +102,11 @@ class Experiment:
         await asyncio.gather(asyncio.sleep(self._duration_s + DRAIN_DURATION_S), *loads)
         return [read_cpu_s(cluster) - earlier for cluster, earlier in zip(self._clusters, before, strict=True)]
 
-    async def measure_samples(self, sample_count: int) -> list[tuple[collections.Counter[str], ...]]:
-        """Return pairs of CPU times: with draws, and without. The pairs of co-ops serve the load in turn."""
+    async def measure_samples(self, sample_count: int, shift_count: int) -> list[tuple[collections.Counter[str], ...]]:
+        """Return pairs of CPU times, with draws and without, `shift_count` periods after each pair's turn to serve."""
         pair_count = len(self._clusters) // 2
         for pair_index in range(pair_count):  # Warm-up.
             await self.run_period({2 * pair_index: True, 2 * pair_index + 1: True})
-        shift_count = pair_count - 1  # Periods from a request to its checks.
         drawn_indices = [
             2 * (index % pair_count) + index // pair_count % 2 for index in range(sample_count + shift_count)
         ]
@@ -130,20 +133,24 @@ async def run_benchmark(arguments: argparse.Namespace, directory: Path) -> None:
     model_directory = directory / "standin"
     write_standin(model_directory, "tiny", arguments.blocks - MIN_BLOCK_COUNT)
     async with contextlib.AsyncExitStack() as stack:
-        clusters = []
-        for name in "abcd" if arguments.method == "shifted" else "ab":
-            options = LocalClusterOptions(
-                directory / name,
-                models=(str(model_directory),),
-                member_count=arguments.holders * arguments.blocks,
-                gateway_count=arguments.gateways,
-                replica_budget=arguments.replica_budget,
-            )
-            clusters.append(await stack.enter_async_context(start_local_cluster(options)))
+        sources, shift_count = arguments.source or [SOURCE_DIRECTORY], int(arguments.method == "shifted")
+        clusters: list[LocalCluster] = []
+        for source in sources if len(sources) > 1 else sources * (1 + shift_count):
+            os.environ["PYTHONPATH"] = os.pathsep.join([str(HOOKS_DIRECTORY), str(source.absolute())])
+            for _ in range(2):
+                options = LocalClusterOptions(
+                    directory / str(len(clusters)),
+                    models=(str(model_directory),),
+                    member_count=arguments.holders * arguments.blocks,
+                    gateway_count=arguments.gateways,
+                    replica_budget=arguments.replica_budget,
+                )
+                clusters.append(await stack.enter_async_context(start_local_cluster(options)))
         for phase in arguments.phases:
             experiment = Experiment(clusters, phase, arguments.duration_s)
-            pairs = await experiment.measure_samples(arguments.samples)
-            print(f"{phase}: {format_costs(pairs, experiment.request_count)}", flush=True)
+            pairs = await experiment.measure_samples(arguments.samples * len(sources), shift_count)
+            for index, source in enumerate(sources):
+                print(phase, source, format_costs(pairs[index :: len(sources)], experiment.request_count), flush=True)
         async with ApiClient(clusters[0].description.api_urls, clusters[0].description.admin_key) as admin:
             print(await admin.get_json("/v1/audits"))
 
@@ -152,7 +159,8 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("phases", nargs="+", metavar="WORKLOAD:RATE")
     parser.add_argument("--method", choices=("shifted", "difference"), default="shifted")
-    parser.add_argument("--samples", type=int, default=12, help="per phase")
+    parser.add_argument("--samples", type=int, default=8, help="per phase and source")
+    parser.add_argument("--source", type=Path, action="append", help="default: that of this checkout")
     parser.add_argument("--duration-s", type=float, default=10, help="of the arrivals in one period")
     parser.add_argument("--blocks", type=int, choices=range(4, 9), default=6, help="6 is the mean of the stand-ins")
     parser.add_argument("--holders", type=int, default=4, help="members per block")
@@ -161,8 +169,6 @@ def main() -> None:
     arguments = parser.parse_args()
     delay_s = arguments.duration_s + DRAIN_DURATION_S if arguments.method == "shifted" else 0
     os.environ["AUDIT_COST_DELAY_S"] = str(delay_s)
-    hooks_directory = Path(__file__).absolute().with_name("hooks")
-    os.environ["PYTHONPATH"] = os.pathsep.join(filter(None, [str(hooks_directory), os.environ.get("PYTHONPATH")]))
     with tempfile.TemporaryDirectory() as directory:
         uvloop.run(run_benchmark(arguments, Path(directory)))
 
