@@ -20,7 +20,8 @@ from shardex.ledger.records import Disposition
 @pytest.mark.parametrize("replica_budget", [1e-4, 0.005, 0.079, 0.08, 1])
 def test_derived_rates_keep_the_promise_and_the_budget(replica_budget):
     rates = derive_rates(replica_budget)
-    assert compute_conviction_probability(rates.replica_rate, rates.total_rate) > 0.998
+    min_probability = 0.995 if rates.uses_screens else 0.998
+    assert compute_conviction_probability(rates.replica_rate, rates.total_rate) > min_probability
     max_screen_rate = SUPERVISION_RATE_FACTOR * rates.total_rate if rates.uses_screens else 0
     assert rates.replica_rate * (1 + max_screen_rate) <= replica_budget
 

@@ -14,7 +14,7 @@ MAX_COLLUDING_SHARE = 1 / 3
 MIN_SCREENER_COUNT = 8
 SUPERVISION_RATE_FACTOR = 4
 REPLICA_MODE_RATE = 0.08
-SCREEN_MODE_RATE = 0.12
+SCREEN_MODE_RATE = 0.10
 # Draws are random, so their expected share stays below the budget.
 _BUDGET_UTILIZATION = 0.9
 
