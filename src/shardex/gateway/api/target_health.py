@@ -2,12 +2,15 @@
 
 import asyncio
 import contextlib
+import logging
 from collections.abc import AsyncIterator
 
 import aiohttp
 
 from shardex.clock import get_monotonic_s
 from shardex.tasks import start_task
+
+logger = logging.getLogger(__name__)
 
 PROBE_INTERVAL_S = 0.5
 PROBE_TIMEOUT_S = 1.5
@@ -58,6 +61,9 @@ class TargetHealth:
         try:
             async with asyncio.timeout(PROBE_TIMEOUT_S), self._session.get(f"{self._url}/healthz") as response:
                 return response.ok and bool((await response.json())["has_lease"])
+        except aiohttp.ClientSSLError as error:
+            logger.warning("cannot forward requests to api_url=%s: %s", self._url, error)
+            return False
         except aiohttp.ClientConnectorError:
             return True  # A draining gateway still finishes its requests, and `forward_request` skips a closed port.
         except (aiohttp.ClientError, TimeoutError):
