@@ -19,7 +19,7 @@ def create_request(prompt_token_count=24, account_id="account", manifest_id="mod
 
 def run_intervals(admission, count, latency_s, loop_delay_s=0.0):
     for _ in range(count):
-        admission.record_step(create_request(), 1, latency_s)
+        admission.record_step(create_request(), 1, latency_s, 1)
         admission.update_limit(INTERVAL_S + loop_delay_s)
 
 
@@ -51,6 +51,37 @@ def test_model_that_is_always_slow_is_not_congested():
     assert admission.limit == 2 * BURST_CONCURRENCY
 
 
+def create_admission_with_streams(running_count, delayed_step_count, output_index):
+    """Return an admission control whose last 200 steps included `delayed_step_count` slow ones."""
+    admission = AdmissionControl()
+    for _ in range(running_count):
+        admission.enter(create_request())
+    for index in reversed(range(200)):
+        admission.record_step(create_request(), 1, 0.3 if index < delayed_step_count else 0.01, output_index)
+    return admission
+
+
+def test_model_is_refused_while_its_streams_are_delayed():
+    admission = create_admission_with_streams(MIN_CONCURRENCY, delayed_step_count=60, output_index=20)
+    with pytest.raises(OverloadedError, match="of this model are delayed"):
+        admission.enter(create_request())
+    admission.enter(create_request(manifest_id="other"))
+    run_intervals(admission, 5, 0.01)
+    admission.enter(create_request())
+    assert admission.running_count == MIN_CONCURRENCY + 2
+
+
+@pytest.mark.parametrize(
+    ("running_count", "delayed_step_count", "output_index"),
+    [(MIN_CONCURRENCY - 1, 199, 20), (MIN_CONCURRENCY, 40, 20), (MIN_CONCURRENCY, 199, 3)],
+    ids=["few_requests", "few_delayed_steps", "short_outputs"],
+)
+def test_model_is_admitted_unless_many_long_streams_are_delayed(running_count, delayed_step_count, output_index):
+    admission = create_admission_with_streams(running_count, delayed_step_count, output_index)
+    admission.enter(create_request())
+    assert admission.running_count == running_count + 1
+
+
 def create_admission_with_waiting_prompts(prompt_count, waited_s):
     admission = AdmissionControl()
     run_intervals(admission, 1, 0.1)  # The estimate for 1,600 tokens is then 10 s.
@@ -66,7 +97,7 @@ def test_long_prompt_is_refused_until_those_of_its_model_or_account_stop_queuein
     admission, requests = create_admission_with_waiting_prompts(2, waited_s=20)
     with pytest.raises(OverloadedError, match="queueing"):
         admission.enter(create_request(1600, **changes))
-    admission.record_step(requests[0], 1600, 20)
+    admission.record_step(requests[0], 1600, 20, 0)
     admission.count_delayed_prompts(get_monotonic_s() + 20)
     admission.enter(create_request(1600, **changes))
     assert admission.running_count == 3

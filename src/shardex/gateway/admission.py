@@ -2,6 +2,7 @@
 
 import asyncio
 import collections
+import dataclasses
 import math
 from typing import NoReturn
 
@@ -20,14 +21,36 @@ INTERVAL_S = 0.1
 MAX_PREFILL_DELAY_S = 0.5
 LONG_PROMPT_TOKEN_COUNT = 256
 MAX_DELAYED_PROMPT_COUNT = 1  # A single one may be waiting for a failed member.
-_DECREASE_FACTOR = 0.92  # Per interval, as is the next.
+# Before this many output tokens, the time left over from the first token's deadline hides slow steps.
+LONG_STREAM_TOKEN_COUNT = 8
+MAX_STREAM_DELAY_S = 0.15
+MAX_DELAYED_STREAM_STEP_SHARE = 0.25
+_MIN_DELAYED_STREAM_STEP_COUNT = 16
+_STEP_COUNT_DECAY_FACTOR = 0.7  # Per interval, as are the next two.
+_DECREASE_FACTOR = 0.92
 _INCREASE_FACTOR = 1.06
 _BASE_LATENCY_GROWTH = 1.0005  # Per step, so that the estimate follows a chain that has become slower.
 _TOKENS_PER_WEIGHT_PASS = 16
 
 
+@dataclasses.dataclass(slots=True)
+class _ModelLoad:
+    running_count: int = 0
+    base_latency_s: float = math.inf  # The fastest recent step.
+    stream_step_count: float = 0.0  # Recent steps of long streams.
+    delayed_stream_step_count: float = 0.0
+
+    @property
+    def are_streams_delayed(self) -> bool:
+        threshold = max(_MIN_DELAYED_STREAM_STEP_COUNT, MAX_DELAYED_STREAM_STEP_SHARE * self.stream_step_count)
+        return self.delayed_stream_step_count > threshold
+
+
 class AdmissionControl:
     """Limits the running requests. The limit falls while the chains or the gateway itself are congested.
+
+    A popular model's members saturate while most other steps are fast. Its requests are refused separately, for as long
+    as its streams are delayed.
 
     Members run decode steps first, so long prompts can queue while most steps are fast. They are refused separately,
     and only for the accounts and models whose long prompts are queueing.
@@ -37,7 +60,7 @@ class AdmissionControl:
         self.running_count = 0
         self.limit: float = BURST_CONCURRENCY
         self.mean_latency_s = 0.0  # Of recent steps.
-        self._base_latencies_s: dict[str, float] = {}  # The fastest recent step, by manifest ID.
+        self._models = collections.defaultdict[str, _ModelLoad](_ModelLoad)  # By manifest ID.
         self._step_count = 0
         self._delayed_count = 0
         self._congested_s = 0.0
@@ -50,6 +73,9 @@ class AdmissionControl:
 
     def enter(self, request: GenerationRequest) -> None:
         self.require_capacity()
+        model = self._models[request.manifest.manifest_id]
+        if model.running_count >= MIN_CONCURRENCY and model.are_streams_delayed:
+            raise OverloadedError(f"the {model.running_count} running requests of this model are delayed")
         if len(request.prompt_token_ids) >= LONG_PROMPT_TOKEN_COUNT:
             counts = self._delayed_prompt_counts
             if max(counts[request.account_id], counts[request.manifest.manifest_id]) > MAX_DELAYED_PROMPT_COUNT:
@@ -58,19 +84,25 @@ class AdmissionControl:
                 )
             self._long_prompts[request.request_id] = request, get_monotonic_s()
         self.running_count += 1
+        model.running_count += 1
 
     def leave(self, request: GenerationRequest) -> None:
         self.running_count -= 1
+        self._models[request.manifest.manifest_id].running_count -= 1
         self._long_prompts.pop(request.request_id, None)
 
-    def record_step(self, request: GenerationRequest, token_count: int, latency_s: float) -> None:
+    def record_step(self, request: GenerationRequest, token_count: int, latency_s: float, output_index: int) -> None:
+        """Record a step over `token_count` positions that produced the request's token at `output_index`."""
         self._long_prompts.pop(request.request_id, None)
-        manifest_id = request.manifest.manifest_id
-        base_s = min(latency_s, self._base_latencies_s.get(manifest_id, latency_s) * _BASE_LATENCY_GROWTH)
-        self._base_latencies_s[manifest_id] = base_s
+        model = self._models[request.manifest.manifest_id]
+        model.base_latency_s = min(latency_s, model.base_latency_s * _BASE_LATENCY_GROWTH)
+        delay_s = latency_s - _estimate_step_time_s(model.base_latency_s, token_count)
         self.mean_latency_s += 0.01 * (latency_s - self.mean_latency_s)
         self._step_count += 1
-        self._delayed_count += latency_s > MAX_QUEUEING_DELAY_S + _estimate_step_time_s(base_s, token_count)
+        self._delayed_count += delay_s > MAX_QUEUEING_DELAY_S
+        if output_index >= LONG_STREAM_TOKEN_COUNT:
+            model.stream_step_count += 1
+            model.delayed_stream_step_count += delay_s > MAX_STREAM_DELAY_S
 
     async def run(self) -> NoReturn:
         while True:
@@ -82,7 +114,7 @@ class AdmissionControl:
     def count_delayed_prompts(self, now_s: float) -> None:
         self._delayed_prompt_counts.clear()
         for request, entered_at_s in self._long_prompts.values():
-            base_s = self._base_latencies_s.get(request.manifest.manifest_id, math.inf)
+            base_s = self._models[request.manifest.manifest_id].base_latency_s
             prefill_s = _estimate_step_time_s(base_s, len(request.prompt_token_ids))
             if now_s - entered_at_s > MAX_PREFILL_DELAY_S + prefill_s:
                 self._delayed_prompt_counts.update((request.account_id, request.manifest.manifest_id))
@@ -91,6 +123,9 @@ class AdmissionControl:
         """End an interval that took `elapsed_s`; the excess over INTERVAL_S is the delay of the event loop."""
         is_congested = elapsed_s > INTERVAL_S + MAX_LOOP_DELAY_S or 2 * self._delayed_count > self._step_count
         self._step_count = self._delayed_count = 0
+        for model in self._models.values():
+            model.stream_step_count *= _STEP_COUNT_DECAY_FACTOR
+            model.delayed_stream_step_count *= _STEP_COUNT_DECAY_FACTOR
         if is_congested:
             self._congested_s = min(BURST_DURATION_S, self._congested_s + elapsed_s)
             if self._congested_s == BURST_DURATION_S and self.running_count >= MIN_CONCURRENCY:

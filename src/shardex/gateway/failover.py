@@ -63,7 +63,8 @@ class Failover:
         def handle_token(attempt: Attempt, token_id: int) -> bool:
             self._node.trust.require(request.manifest)
             token_count = attempt.ticket.prompt_token_count if attempt.is_first_token else 1
-            self._admission.record_step(request, token_count, get_monotonic_s() - attempt.issued_at_s)
+            latency_s = get_monotonic_s() - attempt.issued_at_s
+            self._admission.record_step(request, token_count, latency_s, len(generation.token_ids))
             generation.token_ids.append(token_id)
             return not generation.is_cancelled and generation.on_token(token_id)
 
