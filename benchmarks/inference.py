@@ -4,6 +4,7 @@ Example: python benchmarks/inference.py short:2000:60 short:4000:30 -- --standin
 
 A phase is WORKLOAD:RATE:DURATION_S, optionally followed by :kill or :pause, which stops a tenth of the members
 halfway through it. RATE and DURATION_S may list consecutive segments, as in short:2000+6000+2000:10+30+10.
+A RATE such as 3x is a multiple of the on-time rate of the last phase that had one segment and no fault.
 Arguments after `--` go to `shardex up`.
 """
 
@@ -66,6 +67,10 @@ def write_trace(path, workload, rates, durations_s, model_count):
                 file.write(msgspec.json.encode(replace(arrival, arrival_s=start_s + arrival.arrival_s)) + b"\n")
             seed, start_s = seed + 1, start_s + duration_s
     return start_s
+
+
+def resolve_rates(phase, reference_per_s):
+    return re.sub(r"([0-9.]+)x", lambda match: f"{float(match[1]) * reference_per_s:.0f}", phase)
 
 
 def run_phase(cluster_path, cluster, phase, bench_arguments):
@@ -138,9 +143,13 @@ def main():
                     time.sleep(0.2)
                 cluster = json.loads(cluster_path.read_text())
                 print(f"ready in {time.monotonic() - started_at_s:.0f} s; idle PSS MiB {measure_memory(cluster)}")
-                for phase in arguments.phases:
+                reference_per_s = 0.0
+                for relative_phase in arguments.phases:
+                    phase = resolve_rates(relative_phase, reference_per_s)
                     report = run_phase(cluster_path, cluster, phase, ["--check-fraction", arguments.check_fraction])
                     print(format_report(phase, report), report["error_counts"] or "", flush=True)
+                    if "+" not in phase and phase.count(":") == 2:
+                        reference_per_s = report["on_time_per_s"]
                     if arguments.series:
                         print(*(second["on_time_count"] for second in report["series"]))
                 print(
