@@ -28,5 +28,63 @@ one run each. Anonymous RSS in MiB; a coordinator includes its settler process.
 | | 21 | 29.9 | 57.6 | 60.4 | 51.7 |
 | | 30 | 30.0 | 57.7 | 60.8 | 53.2 |
 
-Other changes landed between the two builds, and trimming was not measured alone. The remaining growth of coordinators and
-replicas was not traced. Heavy-tailed lengths keep raising the largest batch seen, which may explain it.
+Other changes landed between the two builds, and trimming was not measured alone. Coordinators still gained 0.05 MiB per
+minute in the second half, and replicas 0.07.
+
+## The remaining growth of coordinators and replicas
+
+The same soak ran at `222dc2b` with a thread in each service that logged `mallinfo2`, `sys.getallocatedblocks` and `smaps`
+every 20 s, and for 15 minutes with tracemalloc. The thread had an arena of its own, which production lacks. Over minutes 15
+to 30, the two replicas gained 0.12 and 0.08 MiB per minute, and the coordinators with their settlers 0.02 and 0.03.
+
+| Cause | Evidence | Change, and its own gain |
+|---|---|---|
+| The second arena keeps its high-water mark. `malloc_trim` skips its top, and `free` trims only above the raised threshold of 16 MiB. | From minute 15 to 30, a replica's allocated bytes rose by 0.4 MiB and its main heap not at all, but its second arena went from 5.4 to 7.2 MiB. | One arena (`09d1ab8`). After a thread frees 6 MiB, RSS stays 3.6 MiB higher with two arenas, and less than 1 MiB with one. |
+| **Unbounded on Python 3.12:** `pathlib` interns each segment name, and 3.12 never frees an interned string. | 100,000 names keep 15.7 MiB on 3.12.1, and 0.4 MiB on 3.11.7 and 3.13.0. On 3.11, the churn made the settler's intern table grow by 0.5 MiB in one step, near minute 13. | Segment paths are strings (`ce7e691`). On 3.12 that saves 164 bytes per segment, or 2.7 MiB a day at one segment every 5 s. |
+| The verdict cache held receipts and futures. | It filled in 3 minutes on one replica, and in 7 on the other. | It maps a digest to a verdict (`060372a`). When full, it takes 1.1 MiB instead of 3.8, and stays there through 40,960 verdicts. |
+| A block keeps a workspace for each row count up to 8, and a replica rarely sees such short batches. | tracemalloc's only steady growth on a replica with a full cache: about 0.04 MiB per minute at minutes 8 to 12. | None. All eight take 0.2 MiB per block and thread, so 2.4 MiB per thread for the 12 blocks. |
+| The settlement leader's tranches fill. | 0.4 MiB, constant from minute 4. | None. |
+| CPython's free lists of tuples fill, at 2,000 per length. | See below. | None. |
+| etcd's memory rises for 7 to 9 minutes, and then moves in a sawtooth. | One-minute means of 180 to 260 MiB at 100 requests/s, and of 400 to 560 at 300. The raft log, compacted every 5,000 entries, is the likely cause. | None. |
+
+Wrong guesses:
+
+- tracemalloc showed one more 88-byte block for each gRPC call, which looked like a leak in grpcio. It is the free list of
+  6-tuples: against etcd, the count stops at 2,000 and stays there through 8,000 calls. A Python gRPC server did not
+  reproduce it.
+- One arena seemed to slow four judging threads by 13 to 33% in the first three alternating pairs (`small` stand-in, batches
+  of 32 probes, 4 cores). Over 20 pairs the medians are 2,736 jobs/s with one arena (1,862 to 3,909), and 2,755 with two
+  (2,020 to 3,593). The cost to a gateway was not measured.
+- The earlier slopes were differences of two means of six samples. A replica's RSS moves by 4 MiB between two trims, so the
+  benchmark now samples every 0.7 s and fits a line.
+
+Under `shardex up`, the thread that waits for the launcher starts before `limit_heap_arenas`, and creates an arena that later
+threads share. The second run below also moves that call ahead of the thread, in `cli/node_main.py`. The soak shows no gain
+in slope from that alone, and the levels depend on which replica receives which blocks.
+
+The first two runs ran at the same time on 4 cores, without a probe. The third ran alone with the probe, archiving every 1 s
+and scanning every 3 s. Anonymous RSS in MiB, as the mean of three minutes; growth in MiB per minute over the second half,
+with its standard error.
+
+| Build and load | Minute | Member | Gateway | Coordinator | Replica | Store node |
+|---|---|---|---|---|---|---|
+| `bcf9639`, 100/s, 99.99% on time | 6 | 30.5 | 59.6 | 57.6 | 47.0 | 205 |
+| | 15 | 30.6 | 59.6 | 58.4 | 48.5 | 239 |
+| | 24 | 30.5 | 59.6 | 58.5 | 49.0 | 259 |
+| | 30 | 30.4 | 59.7 | 58.7 | 49.0 | 233 |
+| | Growth | -0.010 (0.005) | -0.002 (0.007) | 0.018 (0.008) | 0.030 (0.015) | -1.7 (1.1) |
+| With the earlier call, 100/s, 99.93% on time | 6 | 30.4 | 59.5 | 57.5 | 46.4 | 210 |
+| | 15 | 30.5 | 59.5 | 58.4 | 47.4 | 234 |
+| | 24 | 30.5 | 59.6 | 58.6 | 47.5 | 259 |
+| | 30 | 30.5 | 59.6 | 58.8 | 48.0 | 241 |
+| | Growth | -0.006 (0.005) | -0.005 (0.011) | 0.021 (0.011) | 0.040 (0.012) | -0.9 (1.0) |
+| With the earlier call, 300/s, 99.25% on time | 6 | 34.1 | 71.3 | 60.3 | 49.0 | 380 |
+| | 12 | 33.8 | 71.1 | 61.0 | 49.0 | 519 |
+| | 15 | 33.9 | 71.1 | 61.0 | 49.0 | 490 |
+| | 18 | 33.7 | 71.0 | 60.9 | 49.5 | 485 |
+| | Growth | -0.022 (0.019) | -0.021 (0.009) | -0.018 (0.014) | 0.071 (0.040) | -8.6 (6.7) |
+
+The slopes at 100 requests/s are about half of the earlier ones, and not zero. At 300, coordinators stop at 61 MiB, and replicas
+hold 49 MiB for 12 minutes before a rise of 0.5. The workspaces fit the replicas' remaining slope, but no run without them
+confirms it. A coordinator that does not settle still gains about 50 Python blocks, or 0.005 MiB, per minute. Part of that
+is the free list of 9-tuples (`refresh_tables`), which would be full after 75 minutes; no run was that long.
