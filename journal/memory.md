@@ -84,7 +84,8 @@ with its standard error.
 | | 18 | 33.7 | 71.0 | 60.9 | 49.5 | 485 |
 | | Growth | -0.022 (0.019) | -0.021 (0.009) | -0.018 (0.014) | 0.071 (0.040) | -8.6 (6.7) |
 
-The slopes at 100 requests/s are about half of the earlier ones, and not zero. At 300, coordinators stop at 61 MiB, and replicas
-hold 49 MiB for 12 minutes before a rise of 0.5. The workspaces fit the replicas' remaining slope, but no run without them
-confirms it. A coordinator that does not settle still gains about 50 Python blocks, or 0.005 MiB, per minute. Part of that
-is the free list of 9-tuples (`refresh_tables`), which would be full after 75 minutes; no run was that long.
+With the same fit, the replicas' slope fell from 0.10 to 0.03 or 0.04. The coordinators' stayed at 0.02, so the earlier 0.05
+was probably noise. Neither is zero. At 300 requests/s, coordinators stop at 61 MiB, and replicas hold 49 MiB for 12 minutes
+before a rise of 0.5. The workspaces fit the replicas' remaining slope, but no run without them confirms it. A coordinator
+that does not settle still gains about 50 Python blocks, or 0.005 MiB, per minute. Part of that appears to be the free list of
+9-tuples (`refresh_tables`), which would be full after 75 minutes; no run was that long.
