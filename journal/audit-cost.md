@@ -146,7 +146,10 @@ about its first minute; I did not find the cause of the rest.
 
 The prices:
 
-- With the worst lag and a third of the screeners colluding, P4 holds at 99.5% instead of 99.8%.
+- With the worst lag and a third of the screeners colluding, P4 holds at 99.5% instead of 99.8%. The simulation of
+  100,000 such cheaters gives 99.70% instead of 99.91%.
+- On running co-ops, 337 of 337 cheaters were still convicted in time, but after a median of 319 jobs instead of 240, at
+  most 1,725 instead of 1,003, and 18.2 skips each instead of 14.6.
 - A cheater serves up to 4 s after a drawn job instead of 2 s, within the same lag bound. A member that crashes together
   with a neighbour loses the tensors of twice as many drawn jobs.
 - A busy member reaches its lag bound sooner, and the next holder then takes its jobs. I did not measure peak throughput.
