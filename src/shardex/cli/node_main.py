@@ -145,14 +145,17 @@ def main(argument_list: list[str]) -> None:
     parser.add_argument("--launcher-lock", type=Path, required=True)
     parser.add_argument("--store-config-dir", type=Path)
     arguments = parser.parse_args(argument_list)
-    threading.Thread(target=_stop_with_launcher, args=[arguments.launcher_lock], daemon=True).start()
     directory = NodeDirectory(arguments.data_directory)
     restore_identity(arguments.launcher_lock.parent, directory.path)
     try:
-        if arguments.store_config_dir:
-            _run_store_node(arguments.store_config_dir, directory.path, directory.log_path)
+        config = None if arguments.store_config_dir else load_config(directory.path)
+        if config and config.role != Role.MEMBER:
+            limit_heap_arenas()  # Otherwise the next thread would create an arena, which later threads would share.
+        threading.Thread(target=_stop_with_launcher, args=[arguments.launcher_lock], daemon=True).start()
+        if config:
+            run_node(config, directory.path, directory.log_path)
         else:
-            run_node(load_config(directory.path), directory.path, directory.log_path)
+            _run_store_node(arguments.store_config_dir, directory.path, directory.log_path)
     except ShardexError as error:
         sys.exit(f"error: {error}")
 
