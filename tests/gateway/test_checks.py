@@ -11,7 +11,7 @@ from shardex.audit.evidence import Evidence
 from shardex.audit.verdict import Verdict
 from shardex.chain.checks import JobTensors
 from shardex.errors import RevokedError, UnauthorizedError, UnavailableError
-from shardex.gateway import checker
+from shardex.gateway import checker, failover
 from shardex.gateway.blame import can_blame_members
 from shardex.gateway.evidence import collect_evidence
 from shardex.gateway.judges import Judges
@@ -46,24 +46,57 @@ async def test_gateway_blames_members_only_if_the_store_says_that_it_is_not_revo
     assert await can_blame_members(node, model.manifest) == expected
 
 
-@pytest.mark.parametrize(
-    ("ping_result", "expected"), [(None, Outcome.UNVERIFIABLE), (UnavailableError(""), Outcome.PASSED)]
-)
-async def test_check_waits_while_the_gateway_reaches_no_member(model, monkeypatch, ping_result, expected):
-    evidence = create_witnessed_evidence(model, 1.0)
-    monkeypatch.setattr(checker, "collect_evidence", mock.AsyncMock(side_effect=[None, None, evidence]))
+def create_network(reachabilities, online_ids):
+    """Return a node and a directory whose members answer in each successive ping round if its value is true."""
     trust = SimpleNamespace(has_lease=True, is_revoked=lambda _: False, is_convicted=lambda _: False)
     node = mock.Mock(node_id="0" * 64, trust=trust, config=SimpleNamespace(cell=0))
     node.registry.revocations.get = mock.AsyncMock(return_value=None)
-    node.registry.members.rows = dict.fromkeys(["member", "other"], SimpleNamespace(cell=0, is_online=True))
-    directory, judges = mock.Mock(), mock.AsyncMock()
-    directory.get_member.return_value = mock.Mock(
-        is_convicted=False, call=mock.AsyncMock(side_effect=[ping_result] * 2)
-    )
+    node.registry.members.rows = {
+        member_id: SimpleNamespace(cell=0, is_online=member_id in online_ids) for member_id in ("member", "other")
+    }
+    results = [None if is_reachable else UnavailableError("") for is_reachable in reachabilities]
+    members = {
+        member_id: mock.Mock(is_convicted=False, call=mock.AsyncMock(side_effect=results))
+        for member_id in node.registry.members.rows
+    }
+    return node, SimpleNamespace(get_member=members.get)
+
+
+@pytest.mark.parametrize("online_ids", [("member", "other"), ()], ids=["online", "offline"])
+@pytest.mark.parametrize(
+    ("reachabilities", "expected"),
+    [
+        ([True, True], Outcome.UNVERIFIABLE),
+        ([False, True, True], Outcome.UNVERIFIABLE),
+        ([False, False, False], Outcome.PASSED),
+        ([True, False, True], Outcome.PASSED),
+    ],
+)
+async def test_member_is_blamed_only_for_a_fetch_between_two_answered_pings(
+    model, monkeypatch, reachabilities, expected, online_ids
+):
+    evidence = create_witnessed_evidence(model, 1.0)
+    fetch_results = [None] * len(reachabilities) + [evidence]
+    monkeypatch.setattr(checker, "collect_evidence", mock.AsyncMock(side_effect=fetch_results))
+    node, directory = create_network(reachabilities, online_ids)
+    judges = mock.AsyncMock()
     judges.judge_job.return_value = Verdict(False, False, 0.0, "")
     attempt = SimpleNamespace(ticket=SimpleNamespace(member_ids=["member"]))
     check = checker.Check(model, JobRecord(evidence.signed_receipt, 1, Disposition.REPLICA), attempt, [])
     assert await checker.Checker(directory, mock.Mock(), judges, mock.Mock(), node).check_job(check) == expected
+
+
+@pytest.mark.parametrize("is_reachable", [True, False])
+async def test_missing_receipts_count_only_if_the_gateway_reaches_a_member(model, monkeypatch, is_reachable):
+    review = mock.Mock()
+    review.create_records.return_value = []
+    monkeypatch.setattr(failover, "collect_receipts", mock.AsyncMock(return_value=[None]))
+    monkeypatch.setattr(failover, "ReceiptReview", lambda *_: review)
+    node, directory = create_network([is_reachable], ("member", "other"))
+    attempt = mock.Mock(completed_count=1, members=[], ticket=SimpleNamespace(member_ids=["member"]))
+    closer = failover.Failover(node, directory, mock.Mock(), mock.Mock(), mock.Mock(), mock.Mock())
+    await closer._close_attempt(attempt, mock.Mock(manifest=model.manifest))
+    review.create_records.assert_called_once_with(mock.ANY, is_reachable, mock.ANY)
 
 
 async def test_receipt_of_a_removed_witness_is_not_retried(model):

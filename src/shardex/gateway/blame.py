@@ -2,7 +2,7 @@
 
 import asyncio
 import random
-from collections.abc import Container
+from collections.abc import Collection
 
 from shardex.chain.messages import Ping
 from shardex.errors import UnavailableError
@@ -26,8 +26,8 @@ async def can_blame_members(node: Node, manifest: VerifiedManifest) -> bool:
         return False
 
 
-async def is_cut_off(node: Node, directory: Directory, route_ids: Container[str]) -> bool:
-    """Return whether the cell has online members outside `route_ids`, and none of a random sample answers."""
+async def can_reach_members(node: Node, directory: Directory, route_ids: Collection[str]) -> bool:
+    """Return whether any of `route_ids` or of a random sample of the cell answers. If not, this gateway is cut off."""
     member_ids = [
         member_id
         for member_id, record in node.registry.members.rows.items()
@@ -36,7 +36,7 @@ async def is_cut_off(node: Node, directory: Directory, route_ids: Container[str]
         and member_id not in route_ids
         and not node.trust.is_convicted(member_id)
     ]
-    sample = random.sample(member_ids, min(PINGED_MEMBER_COUNT, len(member_ids)))
+    sample = [*route_ids, *random.sample(member_ids, min(PINGED_MEMBER_COUNT, len(member_ids)))]
     pings = [directory.get_member(member_id).call(Ping(), PING_TIMEOUT_S) for member_id in sample]
     results = await asyncio.gather(*pings, return_exceptions=True)
-    return bool(results) and all(isinstance(result, UnavailableError) for result in results)
+    return not all(isinstance(result, UnavailableError) for result in results)

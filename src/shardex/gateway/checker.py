@@ -11,10 +11,10 @@ from shardex.audit.score import do_outputs_agree
 from shardex.audit.verdict import Verdict
 from shardex.errors import RevokedError
 from shardex.gateway.attempt import Attempt, Model
-from shardex.gateway.blame import can_blame_members, is_cut_off
+from shardex.gateway.blame import can_blame_members, can_reach_members
 from shardex.gateway.directory import Directory
 from shardex.gateway.epochs import Epochs
-from shardex.gateway.evidence import collect_evidence
+from shardex.gateway.evidence import FETCH_ROUND_COUNT, collect_evidence
 from shardex.gateway.judges import Judges
 from shardex.gateway.screens import Screen, run_screen
 from shardex.ledger.receipt import Receipt
@@ -49,18 +49,21 @@ class Checker:
         member = self._directory.get_member(receipt.member_id)
         if member.is_convicted:
             return Outcome.CONVICTED
-        evidence = await collect_evidence(model, job.signed_receipt, member, attempt)
-        round_count = 1
+        round_count = FETCH_ROUND_COUNT
+        # The first ping comes early, so that it notices a partition even if that soon ends.
+        evidence = await collect_evidence(model, job.signed_receipt, member, attempt, 1 if attempt else round_count)
+        was_connected = False
         while evidence is None:
             if attempt is None or not await can_blame_members(self._node, model.manifest):
                 return Outcome.EXCUSED
-            # While cut off, the check stays open: excusing it would let members that ignore pings shield a cheater.
-            was_cut_off = await is_cut_off(self._node, self._directory, attempt.ticket.member_ids)
-            evidence = await collect_evidence(model, job.signed_receipt, member, attempt, round_count)
-            if evidence is None and not was_cut_off:
+            is_connected = await can_reach_members(self._node, self._directory, attempt.ticket.member_ids)
+            if was_connected and is_connected:
                 member.watch()
                 return Outcome.UNVERIFIABLE
-            round_count = RECONNECTION_ROUND_COUNT
+            # While cut off, the check stays open: excusing it would let members that ignore pings shield a cheater.
+            was_connected = is_connected
+            round_count = round_count if is_connected else RECONNECTION_ROUND_COUNT
+            evidence = await collect_evidence(model, job.signed_receipt, member, attempt, round_count)
         if job.disposition == Disposition.SCREEN:
             route_ids = attempt.ticket.member_ids if attempt else ()
             screen = await run_screen(self._directory, self._epochs, model, evidence, route_ids)

@@ -44,7 +44,7 @@ class Engine:
         self._node = node
         self._router = Router(self.directory, lambda: self.writer.supervised_member_ids)
         self.chains = Chains(node, self.directory, self._router, self.epochs)
-        self.failover = Failover(node, self.chains, self.epochs, self.admission, self.writer)
+        self.failover = Failover(node, self.directory, self.chains, self.epochs, self.admission, self.writer)
         self._fully_verified_tasks: set[asyncio.Task[RequestRecord | ShardexError]] = set()
         self._models: dict[str, Model] = {}
         self._demand: collections.Counter[str] = collections.Counter()  # Tokens since the last report.

@@ -10,9 +10,9 @@ from shardex.clock import get_monotonic_s
 from shardex.errors import LeaseExpiredError, RevokedError, ShardexError
 from shardex.gateway.admission import AdmissionControl
 from shardex.gateway.attempt import Attempt, Model
-from shardex.gateway.blame import can_blame_members
+from shardex.gateway.blame import can_blame_members, can_reach_members
 from shardex.gateway.chains import Chains
-from shardex.gateway.directory import MemberState
+from shardex.gateway.directory import Directory, MemberState
 from shardex.gateway.epochs import Epochs
 from shardex.gateway.receipts import ReceiptReview, collect_receipts
 from shardex.gateway.request import GenerationRequest
@@ -47,10 +47,17 @@ class Generation:
 
 class Failover:
     def __init__(
-        self, node: Node, chains: Chains, epochs: Epochs, admission: AdmissionControl, writer: LedgerWriter
+        self,
+        node: Node,
+        directory: Directory,
+        chains: Chains,
+        epochs: Epochs,
+        admission: AdmissionControl,
+        writer: LedgerWriter,
     ) -> None:
         self.failover_count = 0
         self._node = node
+        self._directory = directory
         self._chains = chains
         self._epochs = epochs
         self._admission = admission
@@ -94,6 +101,8 @@ class Failover:
         review = ReceiptReview(attempt, signed_receipts, self._node.identity)
         lacks_receipt = attempt.completed_count > 0 and not all(signed_receipts)
         can_blame = lacks_receipt and await can_blame_members(self._node, request.manifest)
+        if can_blame and not any(signed_receipts):
+            can_blame = await can_reach_members(self._node, self._directory, attempt.ticket.member_ids)
         jobs = review.create_records(self._writer.supervised_member_ids, can_blame, request.is_fully_verified)
         self._epochs.close_ticket(attempt.epoch)
         receipts = (job.signed_receipt.receipt for job in jobs if job.disposition.opens_check)
