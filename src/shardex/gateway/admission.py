@@ -16,6 +16,10 @@ MAX_CONCURRENCY = 4096
 BURST_CONCURRENCY = 192
 MAX_QUEUEING_DELAY_S = 0.2
 MAX_LOOP_DELAY_S = 0.075
+# A queue absorbs bursts. Once this share of recent requests is refused, it only spreads the admitted ones over more
+# members in smaller batches, so a shorter delay is enforced. See journal/overload.md.
+OVERLOAD_REFUSAL_SHARE = 0.25
+MAX_OVERLOAD_LOOP_DELAY_S = 0.02
 BURST_DURATION_S = 0.4  # Congestion that ends sooner is a burst, and lowers no limit.
 INTERVAL_S = 0.1
 MAX_PREFILL_DELAY_S = 0.5
@@ -26,7 +30,8 @@ LONG_STREAM_TOKEN_COUNT = 8
 MAX_STREAM_DELAY_S = 0.15
 MAX_DELAYED_STREAM_STEP_SHARE = 0.25
 _MIN_DELAYED_STREAM_STEP_COUNT = 16
-_STEP_COUNT_DECAY_FACTOR = 0.7  # Per interval, as are the next two.
+_STEP_COUNT_DECAY_FACTOR = 0.7  # Per interval, as are the next three.
+_REQUEST_COUNT_DECAY_FACTOR = 0.9
 _DECREASE_FACTOR = 0.92
 _INCREASE_FACTOR = 1.06
 _BASE_LATENCY_GROWTH = 1.0005  # Per step, so that the estimate follows a chain that has become slower.
@@ -60,6 +65,8 @@ class AdmissionControl:
         self.running_count = 0
         self.limit: float = BURST_CONCURRENCY
         self.mean_latency_s = 0.0  # Of recent steps.
+        self.is_overloaded = False
+        self._admitted_count = self._refused_count = 0.0  # Of recent requests.
         self._models = collections.defaultdict[str, _ModelLoad](_ModelLoad)  # By manifest ID.
         self._step_count = 0
         self._delayed_count = 0
@@ -69,6 +76,7 @@ class AdmissionControl:
 
     def require_capacity(self) -> None:
         if self.running_count >= self.limit:
+            self._refused_count += 1
             raise OverloadedError(f"the gateway is at its limit of {int(self.limit)} running requests")
 
     def enter(self, request: GenerationRequest) -> None:
@@ -83,6 +91,7 @@ class AdmissionControl:
                     f"prompts of {LONG_PROMPT_TOKEN_COUNT} tokens or more are queueing for this account or model"
                 )
             self._long_prompts[request.request_id] = request, get_monotonic_s()
+        self._admitted_count += 1
         self.running_count += 1
         model.running_count += 1
 
@@ -121,7 +130,12 @@ class AdmissionControl:
 
     def update_limit(self, elapsed_s: float) -> None:
         """End an interval that took `elapsed_s`; the excess over INTERVAL_S is the delay of the event loop."""
-        is_congested = elapsed_s > INTERVAL_S + MAX_LOOP_DELAY_S or 2 * self._delayed_count > self._step_count
+        self._admitted_count *= _REQUEST_COUNT_DECAY_FACTOR
+        self._refused_count *= _REQUEST_COUNT_DECAY_FACTOR
+        request_count = self._admitted_count + self._refused_count
+        self.is_overloaded = self._refused_count > max(1, OVERLOAD_REFUSAL_SHARE * request_count)
+        max_delay_s = MAX_OVERLOAD_LOOP_DELAY_S if self.is_overloaded else MAX_LOOP_DELAY_S
+        is_congested = elapsed_s > INTERVAL_S + max_delay_s or 2 * self._delayed_count > self._step_count
         self._step_count = self._delayed_count = 0
         for model in self._models.values():
             model.stream_step_count *= _STEP_COUNT_DECAY_FACTOR

@@ -8,6 +8,7 @@ from shardex.chain.messages import JobFailed, Step
 from shardex.chain.ticket import Ticket
 from shardex.clock import get_monotonic_s
 from shardex.errors import OverloadedError, ShardexError, UnavailableError
+from shardex.gateway.admission import LONG_STREAM_TOKEN_COUNT, AdmissionControl
 from shardex.gateway.attempt import Attempt, Model
 from shardex.gateway.directory import Directory, MemberState
 from shardex.gateway.epochs import Epochs
@@ -24,17 +25,21 @@ _MAX_FAILURE_COUNT_PER_ROUTE = 3
 # A few busy chains form batches by queueing. Load that is spread over many models does not, and costs one process
 # wake-up per step, so there the first members wait for steps. See journal/batching.md.
 MAX_BATCH_INTERVAL_S = 0.06
+MAX_OVERLOAD_BATCH_INTERVAL_S = 0.1  # It would make long streams late, so only short ones ask for it.
 _BATCH_INTERVAL_PER_MODEL_S = 0.008
 _UNPACED_MODEL_COUNT = 3
 
 
 class Chains:
-    def __init__(self, node: Node, directory: Directory, router: Router, epochs: Epochs) -> None:
+    def __init__(
+        self, node: Node, directory: Directory, router: Router, epochs: Epochs, admission: AdmissionControl
+    ) -> None:
         self.attempts: dict[bytes, Attempt] = {}  # By ticket ID.
         self._attempt_counts: collections.Counter[str] = collections.Counter()  # By manifest ID; never zero.
         self._node = node
         self._router = router
         self._epochs = epochs
+        self._admission = admission
         directory.handle_loss = self._fail_member_attempts
         node.trust.add_listener(self._fail_untrusted_attempts)
         node.endpoint.on_message(Step, self._handle_step, Role.MEMBER)
@@ -69,7 +74,7 @@ class Chains:
             [member.member_id for member in route.members],
             [member.last_sequence for member in route.members],
             route.relayed_edges,
-            self._compute_batch_interval_s(),
+            self._compute_batch_interval_s(request),
         )
         self.attempts[ticket_id] = attempt = Attempt(model, ticket, epoch, route, handle_token)
         try:
@@ -106,14 +111,18 @@ class Chains:
                     raise
             await asyncio.sleep(_ROUTE_RETRY_INTERVAL_S)
 
-    def _compute_batch_interval_s(self) -> float:
+    def _compute_batch_interval_s(self, request: GenerationRequest) -> float:
+        can_wait_longer = self._admission.is_overloaded and request.max_tokens <= LONG_STREAM_TOKEN_COUNT
         paced_model_count = max(0, len(self._attempt_counts) - _UNPACED_MODEL_COUNT)
-        return min(MAX_BATCH_INTERVAL_S, _BATCH_INTERVAL_PER_MODEL_S * paced_model_count)
+        return min(
+            MAX_OVERLOAD_BATCH_INTERVAL_S if can_wait_longer else MAX_BATCH_INTERVAL_S,
+            _BATCH_INTERVAL_PER_MODEL_S * paced_model_count,
+        )
 
     def _select_turn_duration_s(self) -> float | None:
         if not self.attempts:
             return None
-        return PACED_TURN_DURATION_S if self._compute_batch_interval_s() else TURN_DURATION_S
+        return PACED_TURN_DURATION_S if len(self._attempt_counts) > _UNPACED_MODEL_COUNT else TURN_DURATION_S
 
     def _handle_step(self, connection: Connection, step: Step) -> bool:
         attempt = self.attempts.get(step.ticket_id)

@@ -13,7 +13,7 @@ from shardex.tasks import start_task
 
 logger = logging.getLogger(__name__)
 
-TARGET_BATCH_STEP_COUNT = 24  # A larger batch saves too little to wait for.
+TARGET_BATCH_STEP_COUNT = 64  # A larger batch saves too little to wait for.
 _MAX_STEP_INTERVAL_S = 0.05
 MAX_BATCH_TOKEN_COUNT = 256
 # A larger computation runs in a thread, so that leases and pings are answered meanwhile.
