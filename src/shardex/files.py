@@ -15,7 +15,7 @@ def skip_bytes(parts: Sequence[bytes | memoryview], size_bytes: int) -> list[byt
     return []
 
 
-def sync_directory(directory: Path) -> None:
+def sync_directory(directory: Path | str) -> None:
     """Make the creations, renames and deletions in `directory` durable."""
     descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
     try:
@@ -24,9 +24,10 @@ def sync_directory(directory: Path) -> None:
         os.close(descriptor)
 
 
-def write_atomically(path: Path, content: bytes) -> None:
+def write_atomically(path: Path | str, content: bytes) -> None:
     """Durably replace `path` with `content`. Only the owner can read the file."""
-    descriptor, temporary_path = tempfile.mkstemp(dir=path.parent, prefix=f".{path.name}.")
+    directory, name = os.path.split(os.path.join(os.curdir, path))
+    descriptor, temporary_path = tempfile.mkstemp(dir=directory, prefix=f".{name}.")
     try:
         with open(descriptor, "wb") as file:
             file.write(content)
@@ -36,4 +37,4 @@ def write_atomically(path: Path, content: bytes) -> None:
     except BaseException:
         os.unlink(temporary_path)
         raise
-    sync_directory(path.parent)
+    sync_directory(directory)

@@ -1,3 +1,4 @@
+import contextlib
 import types
 import uuid
 
@@ -49,6 +50,21 @@ def test_model_that_is_always_slow_is_not_congested():
     admission.running_count = BURST_CONCURRENCY
     run_intervals(admission, 30, 2.0)
     assert admission.limit == 2 * BURST_CONCURRENCY
+
+
+@pytest.mark.parametrize(("offered_count", "is_overloaded"), [(0, False), (50, True)])
+def test_shorter_loop_delay_is_enforced_only_while_many_requests_are_refused(offered_count, is_overloaded):
+    admission = AdmissionControl()
+    admission.running_count = BURST_CONCURRENCY
+    for _ in range(10):
+        for _ in range(offered_count):
+            with contextlib.suppress(OverloadedError):
+                admission.enter(create_request())
+        run_intervals(admission, 1, 0.01, loop_delay_s=0.05)
+    assert admission.is_overloaded == is_overloaded
+    assert (admission.limit < BURST_CONCURRENCY) == is_overloaded
+    run_intervals(admission, 100, 0.01)
+    assert not admission.is_overloaded
 
 
 def create_admission_with_streams(running_count, delayed_step_count, output_index):

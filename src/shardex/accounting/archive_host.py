@@ -4,13 +4,12 @@ import asyncio
 import contextlib
 import logging
 import os
-import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
 from shardex.errors import NotFoundError, UnavailableError, VerificationError
-from shardex.files import sync_directory
+from shardex.files import sync_directory, write_atomically
 from shardex.ledger.segment import LoggedRequest, RequestQuery, SegmentName, search_segment, verify_segment
 from shardex.transport.connection import Connection
 from shardex.transport.endpoint import Endpoint
@@ -118,17 +117,7 @@ class ArchiveHost:
         if not self._directory.exists():
             self._directory.mkdir(mode=0o700, parents=True, exist_ok=True)
             sync_directory(self._directory.parent)
-        descriptor, temporary_path = tempfile.mkstemp(dir=self._directory, prefix=f".{name}.")
-        try:
-            with open(descriptor, "wb") as file:
-                file.write(content)
-                file.flush()
-                os.fsync(descriptor)
-            os.replace(temporary_path, self._get_path(name))
-        except BaseException:
-            os.unlink(temporary_path)
-            raise
-        sync_directory(self._directory)
+        write_atomically(self._get_path(name), content)
 
     def _read_segment(self, name: str) -> bytes:
         with self._evict_if_corrupt(name) as path, open(path, "rb") as file:
