@@ -103,8 +103,8 @@ measures it: on 6 cores the limit rose to 3,500 and 91% of completed requests we
 count, and counts event loop delay as congestion. At 3x overload, on-time throughput went from about 150/s to about 2,050/s.
 
 A refusal cost a gateway about 0.33 ms, and a 3x overload has two per served request. It now comes before the prompt is
-encoded; that gain was not measured by itself. A 30 s overload still keeps only 76 to 86% of the peak, or 86 to 93% with the
-load generator on its own cores. A higher threshold for queueing would give larger batches, and was not tried.
+encoded; that gain was not measured by itself. A 30 s overload then kept only 76 to 86% of the peak, or 86 to 93% with the
+load generator on its own cores. The guess was that more queueing would give larger batches; journal/overload.md continues.
 
 The limit never fell on `full`, because members run decode steps first: most steps stayed fast while prompts queued.
 `full:30:30` on the 8 cores above, which hold about 12/s, one run each:

@@ -22,9 +22,9 @@ they differed by under 0.4 points; in overload the strict share was up to a quar
 
 - **Time starts at the scheduled arrival**, so a slow client cannot hide a slow server. `send_delay_ms` shows how much
   is the client's.
-- **aiohttp as the client** costs 0.27 to 0.33 CPU ms per `short` request, so one process offers about 3,000 requests/s,
-  and the default of one per 1,500 leaves room for bursts. A raw-socket client was not built: it would be a second HTTP
-  parser to maintain, to save at most 3% of a request's budget.
+- **aiohttp was the first client.** It cost 0.27 to 0.33 CPU ms per `short` request on an idle core, which seemed too
+  little to replace. On saturated cores, at 3x overload, it took a fifth of the machine. The client is now a connection
+  pool around httptools; journal/overload.md has the figures.
 - **Answers are checked after the timed interval**, so the reference model takes no CPU from the co-op. Prompts are
   derived from the seed again and never stored.
 - **A tamperer does not excuse a wrong answer.** It alters chunks and computes honestly, so its chains count as honest.

@@ -29,7 +29,7 @@ def bench_inference(
     temperature: Annotated[float, typer.Option(min=0, max=2)] = 0.0,
     verification: Annotated[str, typer.Option(help="`sampled` or `full`.")] = "sampled",
     network_s_per_token: Annotated[float, typer.Option(min=0, help="Injected network time per token.")] = 0.0,
-    clients: Annotated[int | None, typer.Option(min=1, help="Client processes. Default: one per 700/s.")] = None,
+    clients: Annotated[int | None, typer.Option(min=1, help="Client processes. Default: by the load.")] = None,
     check_fraction: Annotated[float, typer.Option(min=0, max=1, help="The share of answers to check.")] = 1.0,
     is_json: JsonOption = False,
 ) -> None:
