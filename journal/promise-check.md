@@ -144,3 +144,44 @@ After 20 s the connections close, and the first member to redial made the gatewa
 rejected: members that ignore pings could then shield a cheater, whereas an open check stops it at the lag bound.
 
 With that fix, at 66cdb22 and with `--seed 12`, all 379 checks passed. None of them covers this partition.
+
+## The changes from 222dc2b to 1eb414b
+
+A model that wrote none of them reviewed the diff, and ran these at the same time, once each, from a clean clone of 1eb414b.
+
+| Command | Cores | Result |
+|---|---|---|
+| `python -m promise_check --seed 13` | 8 | 379 of 379 checks passed |
+| `shardex faults run --output-dir DIR --fault-count 80 --seed 13` | 6 | All seven checks held; 6,289 of 7,249 requests completed; last use of a revoked manifest after 17.8 s |
+| `pytest -s -m slow tests/e2e/test_replica_outage.py` | 6 | 2 passed; all 1,545 and 1,857 checks resolved; 214 and 229 requests refused or failed |
+| `pytest -m 'slow or not slow' tests/upgrade` | 6 | 4 passed |
+
+The outage test refused nothing in the runs recorded before. A further run that logged the errors had 187, all 429 for a
+block whose members were busy or waiting for their checks.
+
+These held in single runs that are not part of the tool:
+
+- 40 members at 2f2fa7d under the new services, in screen mode: none of 1,163 requests failed, the checkers of `history.py`
+  passed, and a 5% cheater was convicted after 127 jobs.
+- `are_scores_within` agreed with `compute_token_scores` on all of 58,526 random inputs, with magnitudes from 1e-44 to 3e38,
+  NaN and infinities. The bound decided 8,954 of them.
+
+### Findings
+
+Neither harness reaches these. The states are those at 1eb414b.
+
+| Severity | Finding | Measured | State |
+|---|---|---|---|
+| High | A gateway that is cut off from everything for about 4 s supervises honest members. It gives up on their receipts after 0.5 s. Its query of the store then waits until the partition ends, so the ping that follows is answered. | 2 or 3 of 12 members, in 5 of 6 runs; also in 1 of 2 runs at 222dc2b | Open |
+| Medium | A check of a paused member with paused neighbours waits for five rounds of fetches and two ping timeouts. The fetch timeout grows with the tensor. | Oldest check 22.7 s with prompts of 24 tokens, and 32.6 s with 1,024; 36.8 s at 222dc2b | Open |
+| Low | When every member of a cell is dead, the gateway takes itself to be cut off, and its checks stay open. | Still open after 70 s; 6.8 s with 2 of 8 members alive | As documented |
+| Low | No test fails if `can_reach_members` requires every ping to be answered. A silent member would then never be blamed. | `tests/gateway/test_checks.py` passes with that change | Open |
+
+The partition runs had etcd, one gateway, 12 members and 30 open streams of 300 tokens, and used the fault harness's
+`partition_node`. A trial patch asks for the receipts again after an answered ping, for the full 7.5 s. It supervised nobody
+in 4 runs of a schedule that failed 4 of 4 without it. Asking again for only 0.5 s was not enough. The patch also ends a ping
+round at its first answer and fetches for four rounds in all, which gave 19.4 and 23.2 s for the oldest check.
+
+Two changed tests are less strict than before, each because the behavior changed. `test_rates.py` requires 99.5% instead of
+99.8% in screen mode; P4 requires 99%. `test_check_batches.py` requires a short interval at 90% of the lag share instead
+of 50%.
