@@ -12,7 +12,7 @@ from shardex.audit.verdict import Verdict
 from shardex.chain.checks import JobTensors
 from shardex.errors import RevokedError, UnauthorizedError, UnavailableError
 from shardex.gateway import checker, failover
-from shardex.gateway.blame import can_blame_members
+from shardex.gateway.blame import can_blame_members, can_reach_members
 from shardex.gateway.evidence import collect_evidence
 from shardex.gateway.judges import Judges
 from shardex.ledger.receipt import Receipt, compute_digest, sign_receipt
@@ -84,6 +84,13 @@ async def test_member_is_blamed_only_for_a_fetch_between_two_answered_pings(
     attempt = SimpleNamespace(ticket=SimpleNamespace(member_ids=["member"]))
     check = checker.Check(model, JobRecord(evidence.signed_receipt, 1, Disposition.REPLICA), attempt, [])
     assert await checker.Checker(directory, mock.Mock(), judges, mock.Mock(), node).check_job(check) == expected
+
+
+@pytest.mark.parametrize("silent_id", ["member", "other"])
+async def test_one_answer_shows_that_the_gateway_is_connected(silent_id):
+    node, directory = create_network([True], ("member", "other"))
+    directory.get_member(silent_id).call.side_effect = UnavailableError("")
+    assert await can_reach_members(node, directory, ["member"])
 
 
 @pytest.mark.parametrize("is_reachable", [True, False])

@@ -5,10 +5,11 @@ import random
 from collections.abc import Collection
 
 from shardex.chain.messages import Ping
-from shardex.errors import UnavailableError
-from shardex.gateway.directory import Directory
+from shardex.errors import ShardexError, UnavailableError
+from shardex.gateway.directory import Directory, MemberState
 from shardex.manifest.schema import VerifiedManifest
 from shardex.node.runtime import Node
+from shardex.tasks import start_task
 from shardex.trust.revocation import Revocation, RevocationKind
 
 PINGED_MEMBER_COUNT = 8
@@ -37,6 +38,16 @@ async def can_reach_members(node: Node, directory: Directory, route_ids: Collect
         and not node.trust.is_convicted(member_id)
     ]
     sample = [*route_ids, *random.sample(member_ids, min(PINGED_MEMBER_COUNT, len(member_ids)))]
-    pings = [directory.get_member(member_id).call(Ping(), PING_TIMEOUT_S) for member_id in sample]
-    results = await asyncio.gather(*pings, return_exceptions=True)
-    return not all(isinstance(result, UnavailableError) for result in results)
+    for ping in asyncio.as_completed([start_task(_ping_member(directory.get_member(each))) for each in sample]):
+        if await ping:
+            return True
+    return False
+
+
+async def _ping_member(member: MemberState) -> bool:
+    """Return whether `member` answers; an error response counts as an answer."""
+    try:
+        await member.call(Ping(), PING_TIMEOUT_S)
+    except ShardexError as error:
+        return not isinstance(error, UnavailableError)
+    return True

@@ -98,11 +98,14 @@ class Failover:
 
     async def _close_attempt(self, attempt: Attempt, request: GenerationRequest) -> ClosedAttempt:
         signed_receipts = await collect_receipts(attempt)
-        review = ReceiptReview(attempt, signed_receipts, self._node.identity)
         lacks_receipt = attempt.completed_count > 0 and not all(signed_receipts)
         can_blame = lacks_receipt and await can_blame_members(self._node, request.manifest)
         if can_blame and not any(signed_receipts):
             can_blame = await can_reach_members(self._node, self._directory, attempt.ticket.member_ids)
+            if can_blame:
+                # A partition may just have ended, and TCP retransmits to each member at a different time.
+                signed_receipts = await collect_receipts(attempt, should_retry_unresponsive=True)
+        review = ReceiptReview(attempt, signed_receipts, self._node.identity)
         jobs = review.create_records(self._writer.supervised_member_ids, can_blame, request.is_fully_verified)
         self._epochs.close_ticket(attempt.epoch)
         receipts = (job.signed_receipt.receipt for job in jobs if job.disposition.opens_check)

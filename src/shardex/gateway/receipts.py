@@ -17,7 +17,7 @@ DISPUTE_WATCH_JOB_COUNT = 2000
 _NO_DIGEST = b""
 
 
-async def collect_receipts(attempt: Attempt) -> list[SignedReceipt | None]:
+async def collect_receipts(attempt: Attempt, should_retry_unresponsive: bool = False) -> list[SignedReceipt | None]:
     """Return each member's verified receipt for the positions that passed through the whole chain."""
     block_count = len(attempt.members)
     receipts: list[SignedReceipt | None] = [None] * block_count
@@ -29,20 +29,21 @@ async def collect_receipts(attempt: Attempt) -> list[SignedReceipt | None]:
     # A commitment that arrived with the last step passed through other members, so its absence blames nobody.
     missing_indices = [index for index, receipt in enumerate(receipts) if receipt is None]
     if missing_indices:
-        requested = await asyncio.gather(*[_request_receipt(attempt, index) for index in missing_indices])
+        requests = [_request_receipt(attempt, index, should_retry_unresponsive) for index in missing_indices]
+        requested = await asyncio.gather(*requests)
         for block_index, receipt in zip(missing_indices, requested, strict=True):
             receipts[block_index] = receipt
     return receipts
 
 
-async def _request_receipt(attempt: Attempt, block_index: int) -> SignedReceipt | None:
+async def _request_receipt(attempt: Attempt, block_index: int, should_retry_unresponsive: bool) -> SignedReceipt | None:
     member = attempt.members[block_index]
     for call_index in range(RECEIPT_CALL_COUNT):
         try:
             request = EndJob(attempt.ticket.ticket_id, attempt.completed_count)
             commitment = await member.call(request, RECEIPT_TIMEOUT_S * 2**call_index)
         except UnavailableError:
-            if member.is_unresponsive:
+            if member.is_unresponsive and not should_retry_unresponsive:
                 break
         except ShardexError:
             break
