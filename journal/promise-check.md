@@ -168,17 +168,17 @@ These held in single runs that are not part of the tool:
 
 ### Findings
 
-Neither harness reaches these. The states are those at 1eb414b.
+Neither harness reaches these.
 
 | Severity | Finding | Measured | State |
 |---|---|---|---|
-| High | A gateway that is cut off from everything for about 4 s supervises honest members. It gives up on their receipts after 0.5 s. Its query of the store then waits until the partition ends, so the ping that follows is answered. | 2 or 3 of 12 members, in 5 of 6 runs; also in 1 of 2 runs at 222dc2b | Open |
-| Medium | A check of a paused member with paused neighbours waits for five rounds of fetches and two ping timeouts. The fetch timeout grows with the tensor. | Oldest check 22.7 s with prompts of 24 tokens, and 32.6 s with 1,024; 36.8 s at 222dc2b | Open |
+| High | A gateway that is cut off from everything for about 4 s supervises honest members. It gives up on their receipts after 0.5 s. Its query of the store then waits until the partition ends, so the ping that follows is answered. | 2 or 3 of 12 members, in 5 of 6 runs; also in 1 of 2 runs at 222dc2b | Fixed by the patch below |
+| Medium | A check of a paused member with paused neighbours waits for five rounds of fetches and two ping timeouts. The fetch timeout grows with the tensor. | Oldest check 22.7 s with prompts of 24 tokens, and 32.6 s with 1,024; 36.8 s at 222dc2b | Shortened by the patch; not a bound |
 | Low | When every member of a cell is dead, the gateway takes itself to be cut off, and its checks stay open. | Still open after 70 s; 6.8 s with 2 of 8 members alive | As documented |
-| Low | No test fails if `can_reach_members` requires every ping to be answered. A silent member would then never be blamed. | `tests/gateway/test_checks.py` passes with that change | Open |
+| Low | No test fails if `can_reach_members` requires every ping to be answered. A silent member would then never be blamed. | `tests/gateway/test_checks.py` passes with that change | The patch adds a test |
 
 The partition runs had etcd, one gateway, 12 members and 30 open streams of 300 tokens, and used the fault harness's
-`partition_node`. A trial patch asks for the receipts again after an answered ping, for the full 7.5 s. It supervised nobody
+`partition_node`. The patch, which is applied, asks for the receipts again after an answered ping, for the full 7.5 s. It supervised nobody
 in 4 runs of a schedule that failed 4 of 4 without it. Asking again for only 0.5 s was not enough. The patch also ends a ping
 round at its first answer and fetches for four rounds in all, which gave 19.4 and 23.2 s for the oldest check.
 

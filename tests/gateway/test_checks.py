@@ -104,6 +104,8 @@ async def test_missing_receipts_count_only_if_the_gateway_reaches_a_member(model
     closer = failover.Failover(node, directory, mock.Mock(), mock.Mock(), mock.Mock(), mock.Mock())
     await closer._close_attempt(attempt, mock.Mock(manifest=model.manifest))
     review.create_records.assert_called_once_with(mock.ANY, is_reachable, mock.ANY)
+    retry = mock.call(attempt, should_retry_unresponsive=True)
+    assert failover.collect_receipts.call_args_list == [mock.call(attempt), *([retry] if is_reachable else [])]
 
 
 async def test_receipt_of_a_removed_witness_is_not_retried(model):

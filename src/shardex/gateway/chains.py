@@ -25,7 +25,7 @@ _MAX_FAILURE_COUNT_PER_ROUTE = 3
 # A few busy chains form batches by queueing. Load that is spread over many models does not, and costs one process
 # wake-up per step, so there the first members wait for steps. See journal/batching.md.
 MAX_BATCH_INTERVAL_S = 0.06
-MAX_OVERLOAD_BATCH_INTERVAL_S = 0.1  # It would make long streams late, so only short ones ask for it.
+MAX_OVERLOAD_BATCH_INTERVAL_S = 0.1  # Only short outputs ask for it; a batch waits as its oldest job asks.
 _BATCH_INTERVAL_PER_MODEL_S = 0.008
 _UNPACED_MODEL_COUNT = 3
 
