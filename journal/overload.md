@@ -87,3 +87,10 @@ late. A floor that is divided among the gateways was not tried.
 
 A refusal passes through aiohttp's parser, router and response writer, and a socket read and write. In a gateway's profile
 under overload, no function of ours on that path has 1%. A cheaper refusal would need a second HTTP server in front of the first.
+
+## Open: a paused tenth at 80% of the peak
+
+With the cheaper load generator the peak is higher, and so is 80% of it. Three of seven such phases kept only 95% on time,
+mostly through refusals; killing a tenth kept over 99%. Two guesses were not tested. Stalled requests count against the
+gateway's limit until their ping times out. And resumed members that missed a drawn receipt are supervised, which relays
+their edges: one co-op had 29,766 escalations after four pauses, and its peak after the first fell from 5,624 to 3,322/s.
