@@ -185,3 +185,5 @@ round at its first answer and fetches for four rounds in all, which gave 19.4 an
 Two changed tests are less strict than before, each because the behavior changed. `test_rates.py` requires 99.5% instead of
 99.8% in screen mode; P4 requires 99%. `test_check_batches.py` requires a short interval at 90% of the lag share instead
 of 50%.
+
+With the patch, at 092b9c9 and with `--seed 14`, all 379 checks passed, and all seven held for 80 faults.
