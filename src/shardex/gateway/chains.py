@@ -113,16 +113,16 @@ class Chains:
 
     def _compute_batch_interval_s(self, request: GenerationRequest) -> float:
         can_wait_longer = self._admission.is_overloaded and request.max_tokens <= LONG_STREAM_TOKEN_COUNT
-        paced_model_count = max(0, len(self._attempt_counts) - _UNPACED_MODEL_COUNT)
-        return min(
-            MAX_OVERLOAD_BATCH_INTERVAL_S if can_wait_longer else MAX_BATCH_INTERVAL_S,
-            _BATCH_INTERVAL_PER_MODEL_S * paced_model_count,
-        )
+        max_interval_s = MAX_OVERLOAD_BATCH_INTERVAL_S if can_wait_longer else MAX_BATCH_INTERVAL_S
+        return min(max_interval_s, _BATCH_INTERVAL_PER_MODEL_S * self._count_paced_models())
+
+    def _count_paced_models(self) -> int:
+        return max(0, len(self._attempt_counts) - _UNPACED_MODEL_COUNT)
 
     def _select_turn_duration_s(self) -> float | None:
         if not self.attempts:
             return None
-        return PACED_TURN_DURATION_S if len(self._attempt_counts) > _UNPACED_MODEL_COUNT else TURN_DURATION_S
+        return PACED_TURN_DURATION_S if self._count_paced_models() else TURN_DURATION_S
 
     def _handle_step(self, connection: Connection, step: Step) -> bool:
         attempt = self.attempts.get(step.ticket_id)

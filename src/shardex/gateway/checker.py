@@ -49,9 +49,10 @@ class Checker:
         member = self._directory.get_member(receipt.member_id)
         if member.is_convicted:
             return Outcome.CONVICTED
-        round_count = FETCH_ROUND_COUNT - 1 if attempt else FETCH_ROUND_COUNT
         # The first ping comes early, so that it notices a partition even if that soon ends.
-        evidence = await collect_evidence(model, job.signed_receipt, member, attempt, 1 if attempt else round_count)
+        first_round_count = 1 if attempt else FETCH_ROUND_COUNT
+        evidence = await collect_evidence(model, job.signed_receipt, member, attempt, first_round_count)
+        round_count = FETCH_ROUND_COUNT - first_round_count
         was_connected = False
         while evidence is None:
             if attempt is None or not await can_blame_members(self._node, model.manifest):
