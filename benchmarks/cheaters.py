@@ -1,6 +1,6 @@
 """Measures promise P4 on running co-ops, and by simulation.
 
-    python benchmarks/cheaters.py run --output-dir DIR [--strategy NAME]... [--cheaters 32]
+    python benchmarks/cheaters.py run --output-dir DIR [--strategy NAME]... [--cheaters 32] [--no-honest]
     python benchmarks/cheaters.py simulate --output-dir DIR [--cheaters 100000]
     python benchmarks/cheaters.py report --output-dir DIR [--plot FILE]
 
@@ -41,6 +41,10 @@ OTHER_STRATEGIES = (
     *("collude", "perturb", "lazy-screen", "lying-screen", "silent-screen"),
     *("accuse", "misquote", "misquote-direct", "equivocate-direct", "replay-receipt", "forge-receipt"),
 )
+# These are measured as whole coalitions. Their accomplices have a share of 0: they follow a leader, and never lead.
+REPEATING_STRATEGIES = ("repeat-unsigned", "repeat-misquote", "repeat", "repeat-withhold")
+COALITION_STRATEGIES = (*(name + share for name in REPEATING_STRATEGIES for share in ("", "=1")), "repeat-quit=1")
+STRATEGIES = (*SKIPPING_STRATEGIES, *OTHER_STRATEGIES, *COALITION_STRATEGIES)
 SCENARIOS = {
     "replica mode": Scenario(derive_rates(0.08)),
     "screen mode": Scenario(derive_rates(REPLICA_BUDGET)),
@@ -65,10 +69,18 @@ def is_decided(member: MemberOutcome) -> bool:
     return member.state == "convicted" or member.job_count_from_first_skip > JOB_HORIZON
 
 
-async def run_strategy(strategy: str, cheater_count: int, seed: int, timeout_s: float) -> TrialResult:
-    behaviors = ((HONEST_MEMBER_COUNT, CONTROL_BEHAVIOR), (cheater_count, strategy))
-    if strategy == "vouch":
-        behaviors += ((ACCOMPLICE_COUNT, ACCOMPLICE_BEHAVIOR),)
+def list_behaviors(strategy: str, cheater_count: int, has_honest_members: bool) -> tuple[tuple[int, str], ...]:
+    accomplice = f"{strategy.partition('=')[0]}=0"
+    behaviors = (
+        (HONEST_MEMBER_COUNT, CONTROL_BEHAVIOR if has_honest_members else accomplice),
+        (cheater_count, strategy),
+    )
+    return (*behaviors, (ACCOMPLICE_COUNT, accomplice)) if strategy in ("vouch", *COALITION_STRATEGIES) else behaviors
+
+
+async def run_strategy(
+    strategy: str, behaviors: tuple[tuple[int, str], ...], seed: int, timeout_s: float
+) -> TrialResult:
     options = {"member_count": sum(count for count, _ in behaviors), "behaviors": behaviors}
     with tempfile.TemporaryDirectory() as directory:
         async with start_local_cluster(
@@ -90,8 +102,11 @@ async def run_strategy(strategy: str, cheater_count: int, seed: int, timeout_s: 
 
 
 def run_strategies(arguments: argparse.Namespace) -> None:
-    for strategy in arguments.strategy or (*SKIPPING_STRATEGIES, *OTHER_STRATEGIES):
-        result = uvloop.run(run_strategy(strategy, arguments.cheaters, arguments.seed, arguments.timeout_s))
+    for strategy in arguments.strategy or (COALITION_STRATEGIES if arguments.no_honest else STRATEGIES):
+        if arguments.no_honest and strategy not in COALITION_STRATEGIES:
+            raise SystemExit(f"--no-honest needs a coalition strategy, not strategy={strategy}")
+        behaviors = list_behaviors(strategy, arguments.cheaters, not arguments.no_honest)
+        result = uvloop.run(run_strategy(strategy, behaviors, arguments.seed, arguments.timeout_s))
         (arguments.output_dir / f"{strategy}.{arguments.seed}.trial").write_bytes(msgspec.json.encode(result))
         states = collections.Counter(member.state for member in list_cheaters(result.members))
         print(f"{strategy}: {dict(states)}, {result.completed_count} requests in {result.duration_s:.0f} s", flush=True)
@@ -157,6 +172,38 @@ def describe_costs(name: str, trials: list[TrialResult]) -> list[object]:
     ]
 
 
+def compute_surplus_credit(members: list[MemberOutcome]) -> int:
+    """Return the credit beyond what honest work earns for the same computation, at 1 credit per token."""
+    return round(sum(member.kept_credit - member.computed_tokens for member in members))
+
+
+def describe_coalition(name: str, trials: list[TrialResult]) -> list[object]:
+    leaders, honest = split_members(trials)
+    coalition = [member for trial in trials for member in trial.members if member.behavior != CONTROL_BEHAVIOR]
+    followers = [member for member in coalition if not member.skipped_count]
+    states = collections.Counter(member.state for member in leaders)
+    return [
+        name,
+        ", ".join(f"{count} {state}" for state, count in states.most_common()),
+        f"{sum(member.skipped_count for member in leaders):,} / {sum(member.repeated_count for member in coalition):,}",
+        " / ".join(f"{compute_surplus_credit(group):+,}" for group in (leaders, followers, coalition)),
+        f"{compute_credit_per_token(coalition):.4f}",
+        f"{compute_credit_per_token(honest):.4f}" if honest else "",
+    ]
+
+
+def describe_totals(trials: list[TrialResult]) -> str:
+    honest = split_members(trials)[1]
+    return (
+        f"\n{len(trials)} co-ops, {sum(trial.is_conserved for trial in trials)} with credit conserved; "
+        f"{len(honest)} honest members, "
+        f"{sum(member.state in ('convicted', 'supervised') for member in honest)} convicted or supervised; "
+        f"{sum(trial.audits.job_count for trial in trials):,} jobs; "
+        f"{sum(trial.completed_count for trial in trials):,} requests completed and "
+        f"{sum(trial.failed_count for trial in trials):,} failed"
+    )
+
+
 def describe_vouching(trials: list[TrialResult]) -> str:
     cheaters, accomplices = split_members(trials)[0], list_accomplices(trials)
     false_count = sum(member.false_screen_count for member in cheaters + accomplices)
@@ -176,12 +223,16 @@ def describe_simulation(name: str, cheaters: list[list[int]]) -> list[object]:
     ]
 
 
-def print_report(arguments: argparse.Namespace) -> None:
-    trials = {
+def read_trials(directory: Path, strategies: tuple[str, ...]) -> dict[str, list[TrialResult]]:
+    return {
         name: [msgspec.json.decode(path.read_bytes(), type=TrialResult) for path in paths]
-        for name in (*SKIPPING_STRATEGIES, *OTHER_STRATEGIES)
-        if (paths := sorted(arguments.output_dir.glob(f"{name}.*.trial")))
+        for name in strategies
+        if (paths := sorted(directory.glob(f"{name}.*.trial")))
     }
+
+
+def print_report(arguments: argparse.Namespace) -> None:
+    trials = read_trials(arguments.output_dir, (*SKIPPING_STRATEGIES, *OTHER_STRATEGIES))
     skipping = {name: trials[name] for name in SKIPPING_STRATEGIES if name in trials}
     every_trial = [trial for group in trials.values() for trial in group]
     if skipping_trials := [trial for group in skipping.values() for trial in group]:
@@ -189,20 +240,22 @@ def print_report(arguments: argparse.Namespace) -> None:
             "Strategy | Cheaters | Convicted in time | Missed | Undecided | p | Jobs, median / max | Skips each",
             [describe_skipping(*item) for item in [*skipping.items(), ("all", skipping_trials)]],
         )
-    print_table(
-        "Strategy | Final states | Credit per token | The same, honest | Honest convicted / supervised | "
-        "Replica checks | Escalations | Oldest check, s",
-        [describe_costs(*item) for item in [*trials.items(), ("all", every_trial)]],
-    )
-    print(
-        f"\n{len(every_trial)} co-ops, {sum(trial.is_conserved for trial in every_trial)} with credit conserved; "
-        f"{len(split_members(every_trial)[1])} honest members; "
-        f"{sum(trial.audits.job_count for trial in every_trial):,} jobs; "
-        f"{sum(trial.completed_count for trial in every_trial):,} requests completed and "
-        f"{sum(trial.failed_count for trial in every_trial):,} failed"
-    )
+    if trials:
+        print_table(
+            "Strategy | Final states | Credit per token | The same, honest | Honest convicted / supervised | "
+            "Replica checks | Escalations | Oldest check, s",
+            [describe_costs(*item) for item in [*trials.items(), ("all", every_trial)]],
+        )
+        print(describe_totals(every_trial))
     if "vouch" in trials:
         print(describe_vouching(trials["vouch"]))
+    if coalitions := read_trials(arguments.output_dir, COALITION_STRATEGIES):
+        print_table(
+            "Strategy | Leaders | Jobs skipped / repeated | Surplus of leaders / followers / both | "
+            "Credit per token | The same, honest",
+            [describe_coalition(*item) for item in coalitions.items()],
+        )
+        print(describe_totals([trial for group in coalitions.values() for trial in group]))
     path = arguments.output_dir / SIMULATION_FILE_NAME
     simulation = msgspec.json.decode(path.read_bytes()) if path.exists() else {}
     header = "Scenario | Cheaters | Convicted in time | Jobs, median / 99th percentile | Skips each"
@@ -241,7 +294,8 @@ def main() -> None:
     for command, function in ((run, run_strategies), (simulate, run_simulation), (report, print_report)):
         command.add_argument("--output-dir", type=Path, required=True)
         command.set_defaults(function=function)
-    run.add_argument("--strategy", action="append", choices=(*SKIPPING_STRATEGIES, *OTHER_STRATEGIES))
+    run.add_argument("--strategy", action="append", choices=STRATEGIES)
+    run.add_argument("--no-honest", action="store_true", help="replace the honest members with a coalition's followers")
     run.add_argument("--cheaters", type=int, default=32, help="per strategy")
     run.add_argument("--seed", type=int, default=0, help="of the prompts; also names the result files")
     run.add_argument("--timeout-s", type=float, default=600, help="per strategy")

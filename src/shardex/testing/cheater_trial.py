@@ -32,6 +32,7 @@ class MemberOutcome(Struct):
     job_count: int  # Screens excluded.
     skipped_count: int  # Screens included.
     false_screen_count: int
+    repeated_count: int  # Jobs whose right output it knew without computing it.
     job_count_from_first_skip: int
     computed_tokens: float  # The positions of its jobs and screens, less those that its strategy saves.
     # From the co-op:
@@ -140,6 +141,7 @@ def _create_outcome(node: NodeDescription, row: dict[str, Any]) -> MemberOutcome
         job_count=sum(not entry.is_screen for entry in entries),
         skipped_count=sum(entry.is_skipped for entry in entries),
         false_screen_count=sum(entry.is_skipped and entry.is_screen for entry in entries),
+        repeated_count=sum(entry.saved_share > 0 and not entry.is_skipped for entry in entries),
         job_count_from_first_skip=sum(not entry.is_screen for entry in from_first_skip),
         computed_tokens=sum(entry.token_count * (1 - entry.saved_share) for entry in entries),
         state=row["state"],

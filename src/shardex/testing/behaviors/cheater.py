@@ -61,13 +61,18 @@ class Cheater(Behavior):
 
     def start_job(self, job: Job) -> Block:
         self.job_count += 1
-        entry = JobLogEntry(time.time(), job.ticket.ticket_id.hex(), job.ticket.max_token_count, self.should_skip(job))
-        if entry.is_skipped:
+        if is_skipped := self.should_skip(job):
             self.skipped_count += 1
             self.skipped_jobs.add(job)
-            entry.saved_share = self.get_saved_share(job)
+        self.log_job(job, is_skipped, self.get_saved_share(job) if is_skipped else 0.0)
+        return self.select_block(job) if is_skipped else job.block
+
+    def log_job(self, job: Job, is_skipped: bool, saved_share: float) -> None:
+        ticket = job.ticket
+        entry = JobLogEntry(time.time(), ticket.ticket_id.hex(), ticket.max_token_count, is_skipped)
+        if saved_share:  # The encoder omits only the default object, not an equal float.
+            entry.saved_share = saved_share
         append_entry(self.data_directory, entry)
-        return self.select_block(job) if entry.is_skipped else job.block
 
     def alter_output(self, job: Job, step_input: bytes, step_output: bytes) -> bytes | None:
         # The last block has no output before the end of the prompt.
