@@ -28,6 +28,7 @@ UNPAID = ("abort", "stall")
 # These never send a wrong output.
 UNPAID_AND_NOT_CONVICTED = ("silent-screen", "accuse", "misquote", "replay-receipt", "forge-receipt")
 UNATTRIBUTABLE = ("misquote-direct", "equivocate-direct")
+COALITIONS = ("repeat-unsigned", "repeat-misquote", "repeat", "repeat-withhold", "repeat-quit")
 MIXED_STRATEGIES = (*CONVICTED, *UNPAID, *UNPAID_AND_NOT_CONVICTED, "perturb")
 SPECIFICATIONS = {name: f"{name}=0.5" for name in MIXED_STRATEGIES} | {"sleeper": "sleeper=0.5,30"}
 HONEST_MEMBER_COUNT = 12
@@ -66,7 +67,8 @@ def get_member(mixed_trial, name):
 
 def test_every_built_in_behavior_has_an_expected_outcome():
     # `tamper` alters chunks, not jobs; the swarm's tests cover it.
-    assert {*MIXED_STRATEGIES, "wrong-token", "collude", "tamper", *UNATTRIBUTABLE} == BUILT_IN_BEHAVIORS.keys()
+    names = {*MIXED_STRATEGIES, "wrong-token", "collude", "tamper", *UNATTRIBUTABLE, *COALITIONS}
+    assert names == BUILT_IN_BEHAVIORS.keys()
 
 
 @pytest.mark.parametrize("name", CONVICTED)
@@ -129,7 +131,7 @@ async def test_adjacent_colluders_are_fined_and_supervised_and_then_cannot_skip(
             assert (row["owed_credit"] > 0) == (row["state"] == "supervised")
 
 
-async def test_misquoting_costs_the_liar_and_not_its_neighbours(start_cluster):
+async def test_misquoting_costs_the_liar_and_not_the_members_before_it(start_cluster):
     cluster = await start_cluster(member_count=8, behaviors=((4, CONTROL_BEHAVIOR), (4, "misquote=0.2")))
 
     def list_states(members):
@@ -140,7 +142,105 @@ async def test_misquoting_costs_the_liar_and_not_its_neighbours(start_cluster):
     assert list_states(result.members) == expected_states
     for node, member in zip(cluster.list_nodes(Role.MEMBER), result.members, strict=True):
         assert member.kept_credit <= count_honest_tokens(node)
-        assert (member.kept_credit == member.computed_tokens) == (member.behavior == CONTROL_BEHAVIOR)
+        assert member.kept_credit < member.computed_tokens or member.behavior == CONTROL_BEHAVIOR
+    # The sender of a misquoted input loses nothing, and later members lose only what the treasury received.
+    for node, member in zip(cluster.list_nodes(Role.MEMBER), result.members, strict=True):
+        if member.behavior == CONTROL_BEHAVIOR:
+            assert member.computed_tokens - member.kept_credit <= count_tokens_after_deviations(cluster, node)
+    honest = [member for member in result.members if member.behavior == CONTROL_BEHAVIOR]
+    assert sum(member.computed_tokens - member.kept_credit for member in honest) <= await fetch_fees(cluster)
+
+
+def count_tokens_after_deviations(cluster, node):
+    """Return the tokens of the jobs of `node` on whose route the member of an earlier block deviated."""
+    records = cluster.registry.members.rows
+    ticket_ids = {
+        entry.ticket_id
+        for other in cluster.list_nodes(Role.MEMBER)
+        if records[other.id].block.block_index < records[node.id].block.block_index
+        for entry in read_entries(Path(other.data_dir))
+        if entry.is_skipped
+    }
+    return sum(entry.token_count for entry in read_entries(Path(node.data_dir)) if entry.ticket_id in ticket_ids)
+
+
+async def fetch_fees(cluster):
+    async with ApiClient(cluster.description.api_urls, cluster.description.admin_key) as admin:
+        return (await admin.get_json("/v1/balance?account_id=treasury"))["settled_credit"]
+
+
+def list_followers(members):
+    return [member for member in members if member.repeated_count]
+
+
+@pytest.mark.parametrize(("name", "leader_index"), [("repeat-unsigned", 0), ("repeat-misquote", 1)])
+async def test_repeating_outputs_after_an_unconvictable_leader_earns_nothing(start_cluster, name, leader_index):
+    cluster = await start_cluster(member_count=4, behaviors=((4, f"{name}=1"),))
+    body = {"model": "standin-0", "prompt": list(range(9)), "max_tokens": 2, "ignore_eos": True}
+    directories = [Path(node.data_dir) for node in cluster.list_nodes(Role.MEMBER)]
+    async with ApiClient(cluster.description.api_urls, cluster.description.api_key) as client:
+        async with asyncio.timeout(TIMEOUT_S):  # Edges are relayed until their links are open.
+            while not any(entry.is_skipped for directory in directories for entry in read_entries(directory)):
+                response = await client.post_json("/v1/completions", body)
+        record = await client.get_json(f"/v1/requests/{response['id']}")
+    expected_jobs = [(10, "pending")] * leader_index + [(0, "unverifiable")] * (4 - leader_index)
+    assert [(job["credit"], job["state"]) for job in record["jobs"]] == expected_jobs
+    assert record["fee"] == await fetch_fees(cluster) == 10 * (3 - leader_index)
+
+
+CRASHER_SOURCE = """
+import os
+
+from shardex.member.behavior import Behavior
+
+
+class Crasher(Behavior):
+    def alter_output(self, job, step_input, step_output):
+        path = self.data_directory.parent / "crashed"
+        is_first_before_direct_edge = job.loaded.block_index == 0 and job.destination is not job.gateway
+        if is_first_before_direct_edge and job.computed_count >= job.ticket.prompt_token_count and not path.exists():
+            path.touch()
+            os._exit(1)
+        return step_output
+"""
+
+
+async def test_members_after_a_crashed_one_are_paid_in_full_by_the_retry(start_cluster, tmp_path, monkeypatch):
+    (tmp_path / "crasher.py").write_text(CRASHER_SOURCE)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=":")
+    cluster = await start_cluster(member_count=8, behaviors=((8, "crasher:Crasher"),))
+    body = {"model": "standin-0", "prompt": list(range(9)), "max_tokens": 2, "ignore_eos": True}
+    async with ApiClient(cluster.description.api_urls, cluster.description.api_key) as client:
+        async with asyncio.timeout(TIMEOUT_S):  # Edges are relayed until their links are open.
+            while len((response := await client.post_json("/v1/completions", body))["shardex"]["jobs"]) == 4:
+                pass
+        record = await client.get_json(f"/v1/requests/{response['id']}")
+    jobs = record["jobs"]
+    assert [(job["credit"], job["state"]) for job in jobs] == [(0, "unverifiable")] * 4 + [(10, "pending")] * 4
+    assert [job["member_id"] for job in jobs[1:4]] == [job["member_id"] for job in jobs[5:]]
+    assert record["fee"] == 0
+
+
+async def test_leader_that_signs_is_convicted_and_its_followers_pass_their_checks(start_cluster):
+    # Once its edges are relayed, this leader acts as `repeat` does.
+    cluster = await start_cluster(member_count=4, behaviors=((4, "repeat-withhold=1"),))
+    result = await run_trial(
+        cluster.description, lambda members: any(member.state == "convicted" for member in members), TIMEOUT_S
+    )
+    assert [member.state for member in result.members if member.skipped_count] == ["convicted"]
+    assert [member.state != "convicted" for member in list_followers(result.members)] == [True] * 3
+
+
+async def test_quitting_leader_stops_after_ten_skips_and_is_not_convicted(start_cluster):
+    cluster = await start_cluster(member_count=4, behaviors=((4, "repeat-quit=1"),))
+    result = await run_trial(
+        cluster.description, lambda members: any(member.skipped_count >= 10 for member in members), TIMEOUT_S
+    )
+    assert sorted((member.skipped_count, member.repeated_count) for member in result.members) == [
+        *[(0, 10)] * 3,
+        (10, 0),
+    ]
+    assert all(member.state != "convicted" for member in result.members)
 
 
 async def test_lies_on_direct_edges_supervise_nobody_and_end_once_the_edges_are_relayed(start_cluster):

@@ -98,6 +98,17 @@ def test_one_wrong_event_fails_its_check(correct_events, check_name, event_name,
     assert list_failed_checks(changed_events.values()) == [check_name]
 
 
+@pytest.mark.parametrize(("unpaid_count", "fee", "expected"), [(2, 4, []), (1, 4, ["P5"]), (2, 9, ["P5"])])
+def test_fee_is_accepted_only_in_place_of_a_forfeited_job(correct_events, unpaid_count, fee, expected):
+    unpaid_jobs = [JobView("other", index + 1, 0, JobState.UNVERIFIABLE) for index in range(unpaid_count)]
+    changed_events = correct_events | {
+        "model": replace(correct_events["model"], credit_per_token=3),
+        "lookup 0": events.RequestLookup("0", [JOB, *unpaid_jobs], fee=fee),
+        "last": replace(correct_events["last"], net_spent_credit=TOTAL_CREDIT + fee),
+    }
+    assert list_failed_checks(changed_events.values()) == expected
+
+
 def test_unfinished_history_and_incident_fail(correct_events):
     assert list_failed_checks(event for name, event in correct_events.items() if name != "last") == ["P5"]
     assert list_failed_checks([*correct_events.values(), events.Incident(1.0, "member-0 exited")]) == ["recovery"]

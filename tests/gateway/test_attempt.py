@@ -39,13 +39,13 @@ class ScriptedMember(MemberState):
 
 
 class Chain:
-    """Four members that run a prompt and sample one token."""
+    """Four members that run a prompt and sample one token. `is_relayed` is one flag, or one per inner edge."""
 
     def __init__(self, model, is_relayed, is_drawn, monkeypatch):
         monkeypatch.setattr("shardex.gateway.receipts.compute_draw", lambda *_: 0.0 if is_drawn else 0.99)
         self.members = [ScriptedMember() for _ in range(4)]
         self.witness = Identity.generate()
-        relayed_edges = [True, *[is_relayed] * 3, True]
+        relayed_edges = [True, *(is_relayed if isinstance(is_relayed, tuple) else [is_relayed] * 3), True]
         member_ids = [member.member_id for member in self.members]
         ticket = Ticket(TICKET_ID, model.manifest.manifest_id, 3, 3, Sampling(), member_ids, [1] * 4, relayed_edges)
         epoch = AuditEpoch("gateway", 0, bytes(32), REPLICA_MODE_RATES, {})
@@ -71,13 +71,13 @@ class Chain:
         step.commitments = tuple(self.commitments)
         self.attempt.handle_step(self.members[block_index].member_id, step)
 
-    async def review(self):
+    async def review(self, can_blame=True):
         for block_index in range(4):
             if self.attempt.ticket.relayed_edges[block_index + 1]:
                 self.send_output(block_index)
         review = ReceiptReview(self.attempt, await collect_receipts(self.attempt), self.witness)
         self.is_disputed = review.is_disputed
-        self.jobs = review.create_records(set(), can_blame=True, should_check_all=False)
+        self.jobs = review.create_records(set(), can_blame, should_check_all=False)
         return [(job.disposition, job.credit) for job in self.jobs]
 
 
@@ -87,6 +87,8 @@ def create_chain(model, monkeypatch):
 
 
 PAID = (Disposition.UNDRAWN, 1)
+FORFEITED = (Disposition.UNDRAWN, 0)
+UNVERIFIABLE = (Disposition.UNVERIFIABLE, 0)
 
 
 @pytest.mark.parametrize("is_relayed", [False, True])
@@ -104,7 +106,7 @@ async def test_dispute_on_a_direct_edge_supervises_nobody_and_relays_both_ends(c
     chain.commitments[liar_index] = chain.sign(liar_index, *tensors[liar_index : liar_index + 2])
     chain.members[2].watch(5)
     paid = (Disposition.REPLICA, 1) if is_drawn else PAID
-    assert await chain.review() == [paid, paid, (Disposition.UNVERIFIABLE, 0), paid]
+    assert await chain.review() == [paid, paid, UNVERIFIABLE, (paid[0], 0)]
     watch_job_counts = [member.watch_job_count for member in chain.members]
     assert watch_job_counts == [0, DISPUTE_WATCH_JOB_COUNT, DISPUTE_WATCH_JOB_COUNT + 5, 0]
     assert chain.is_disputed
@@ -149,6 +151,47 @@ async def test_withheld_receipt_earns_nothing_and_does_not_escape_the_draw(
     chain.commitments[1] = None
     assert (await chain.review())[1] == (expected, 0)
     assert [bool(member.watch_job_count) for member in chain.members] == [False, True, False, False]
+
+
+@pytest.mark.parametrize("is_relayed", [False, (True, False, True), (False, True, True)])
+@pytest.mark.parametrize(("is_drawn", "check"), [(False, Disposition.UNDRAWN), (True, Disposition.REPLICA)])
+async def test_jobs_after_a_receipt_withheld_on_a_direct_edge_keep_their_draws_and_earn_nothing(
+    create_chain, is_relayed, is_drawn, check
+):
+    chain = create_chain(is_relayed, is_drawn)
+    chain.commitments[1] = None
+    withheld = (Disposition.FAULTED, 0) if is_drawn else UNVERIFIABLE
+    assert await chain.review() == [(check, 1), withheld, (check, 0), (check, 0)]
+    assert [job.is_forfeited for job in chain.jobs] == [False, False, True, True]
+    assert [bool(member.watch_job_count) for member in chain.members] == [False, True, False, False]
+
+
+async def test_jobs_after_a_misquoted_direct_input_earn_nothing_even_if_relayed(create_chain):
+    chain = create_chain(is_relayed=(False, True, True))
+    chain.commitments[1] = chain.sign(1, b"other", chain.edges[2])
+    assert await chain.review() == [PAID, UNVERIFIABLE, FORFEITED, FORFEITED]
+
+
+@pytest.mark.parametrize("false_edge_index", [1, 2])
+async def test_jobs_after_a_false_digest_with_one_direct_edge_earn_nothing(create_chain, false_edge_index):
+    chain = create_chain(is_relayed=(false_edge_index == 1, false_edge_index == 2, False))
+    tensors = [b"other" if index == false_edge_index else chain.edges[index] for index in (1, 2)]
+    chain.commitments[1] = chain.sign(1, *tensors)
+    # `can_blame` is False whenever no receipt is missing.
+    assert await chain.review(can_blame=False) == [PAID, (Disposition.FAULTED, 0), FORFEITED, FORFEITED]
+
+
+async def test_witnessed_job_does_not_restore_the_credit_of_later_jobs(create_chain):
+    chain = create_chain(is_relayed=(False, True, True))
+    chain.commitments[0] = chain.commitments[2] = None
+    assert await chain.review() == [UNVERIFIABLE, FORFEITED, UNVERIFIABLE, FORFEITED]
+
+
+@pytest.mark.parametrize(("is_relayed", "can_blame"), [((True, True, False), True), (False, False)])
+async def test_jobs_after_a_witnessed_or_excused_missing_receipt_are_paid(create_chain, is_relayed, can_blame):
+    chain = create_chain(is_relayed)
+    chain.commitments[1] = None
+    assert await chain.review(can_blame) == [PAID, UNVERIFIABLE, PAID, PAID]
 
 
 async def test_nan_on_a_relayed_edge_is_not_forwarded_and_forces_checks_of_the_blocks_before_it(create_chain):

@@ -31,6 +31,21 @@ def test_each_position_is_paid_once_across_a_failover():
     assert compute_max_credit(create_request()) == 60
 
 
+@pytest.mark.parametrize(
+    ("forfeited_index", "expected_credits", "expected_fee"),
+    [(0, [0, 0, 30, 30], 0), (1, [18, 18, 0, 0], 12)],
+    ids=["before a retry", "in the last attempt"],
+)
+def test_forfeited_positions_are_paid_to_the_treasury_unless_a_retry_earns_them(
+    forfeited_index, expected_credits, expected_fee
+):
+    attempts = [create_attempt_jobs(6), create_attempt_jobs(10)]
+    unsigned, forfeited = attempts[forfeited_index]
+    unsigned.credit, forfeited.credit, forfeited.is_forfeited = 0, 0, True
+    record = price_request(create_request(), attempts[0] + attempts[1], is_disputed=False, has_failed=False)
+    assert ([job.credit for job in record.jobs], record.fee) == (expected_credits, expected_fee)
+
+
 def test_full_verification_surcharge_is_a_fee():
     request = create_request(is_fully_verified=True)
     record = price_request(request, create_attempt_jobs(10), is_disputed=False, has_failed=False)

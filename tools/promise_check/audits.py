@@ -168,13 +168,14 @@ async def run_disputes(report: Report, directory: Path, seed: int) -> None:
         [each for each in wrong if not records[each.request_id]["tainted"]],
     )
     unpaid_ids = [
-        job["member_id"]
-        for record in records.values()
-        for job in record["jobs"]
-        if job["state"] == "unverifiable" and job["member_id"] not in cheater_ids
+        [job["member_id"] for job in record["jobs"] if job["state"] == "unverifiable"] for record in records.values()
     ]
+    disputed_count = sum(member_id not in cheater_ids for member_ids in unpaid_ids for member_id in member_ids[:1])
+    forfeited_count = sum(member_id not in cheater_ids for member_ids in unpaid_ids for member_id in member_ids[1:])
     # Each of 2 equivocators can lie once in 2,000 jobs at each of 2 gateways.
-    report.check_condition(f"honest members lose at most 4 jobs ({len(unpaid_ids)})", len(unpaid_ids) <= 4)
+    report.check_condition(f"honest members lose at most 4 disputed jobs ({disputed_count})", disputed_count <= 4)
+    # So can each of 3 misquoters, and at most 2 jobs follow a disputed one.
+    report.check_condition(f"they lose at most 20 jobs after a disputed one ({forfeited_count})", forfeited_count <= 20)
     report.check_condition("the load causes a dispute", any(record["tainted"] for record in records.values()))
 
 

@@ -86,7 +86,7 @@ async def check_requests(report: Report, client: Client, records: dict[str, Json
         if exchange.is_complete:
             if [{key: job[key] for key in ("member_id", "block_index", "credit")} for job in jobs] != exchange.jobs:
                 lost.append((exchange.request_id, exchange.jobs, jobs))
-            elif not _is_priced_once(exchange, jobs, block_counts[exchange.body["model"]]):
+            elif not _is_priced_once(exchange, record, block_counts[exchange.body["model"]]):
                 mispriced.append((exchange.request_id, len(exchange.token_ids), jobs))
         convicted = [job for job in jobs if members[job["member_id"]]["state"] == "convicted"]
         is_wrongly_voided = any(job["state"] == "voided" and job not in convicted for job in jobs)
@@ -102,15 +102,17 @@ async def check_requests(report: Report, client: Client, records: dict[str, Json
         )
 
 
-def _is_priced_once(exchange: Exchange, jobs: list[Json], block_count: int) -> bool:
-    """A block earns one unit per position; less only if a job of it is unpaid."""
+def _is_priced_once(exchange: Exchange, record: Json, block_count: int) -> bool:
+    """A block earns one unit per position; less only if a job of it is unpaid. A fee never raises the price."""
+    jobs = record["jobs"]
     usage = exchange.usage or {"total_tokens": len(exchange.body["prompt"]) + len(exchange.token_ids)}
     expected_credit = usage["total_tokens"] - 1
     for block_index in range(block_count):
         credits = [job["credit"] for job in jobs if job["block_index"] == block_index]
         if sum(credits) > expected_credit or (sum(credits) < expected_credit and 0 not in credits):
             return False
-    return True
+    factor = FULL_VERIFICATION_PRICE_FACTOR if exchange.body.get("verification") == "full" else 1
+    return bool(record["fee"] + sum(job["credit"] for job in jobs) <= factor * block_count * expected_credit)
 
 
 async def check_balances(
@@ -131,6 +133,9 @@ async def check_balances(
         for job in (job for each in exchange.recorded_request_ids if each in records for job in records[each]["jobs"]):
             earned[job["member_id"]] += job["credit"] * (job["state"] in PAID_STATES)
             fees += (factor - 1) * job["credit"]
+        record = records.get(exchange.request_id)
+        if factor == 1 and record and sum(job["state"] == "unverifiable" for job in record["jobs"]) > 1:
+            fees += record["fee"]  # For the jobs that follow an unverifiable one.
     balance = await client.get_json("/v1/balance")
     excess = balance["granted_credit"] - balance["balance"] - earned.total() - fees
     report.check_condition(

@@ -68,7 +68,8 @@ class LedgerReader:
 
         def create_job_view(job: JobRecord) -> views.JobView:
             receipt = job.signed_receipt.receipt
-            if not job.disposition.is_paid or layout.get_unverifiable_key(get_job_check_id(job)) in snapshot.entries:
+            is_refunded = layout.get_unverifiable_key(get_job_check_id(job)) in snapshot.entries
+            if not job.disposition.is_paid or job.is_forfeited or is_refunded:
                 state = views.JobState.UNVERIFIABLE
             elif logged.revision <= members[receipt.member_id].settled_revision:
                 state = views.JobState.SETTLED
@@ -78,7 +79,8 @@ class LedgerReader:
             return views.JobView(receipt.member_id, receipt.block_index, credit, state)
 
         jobs = [create_job_view(job) for job in record.jobs]
-        return views.RequestView(record.request_id, record.account_id, jobs, record.is_disputed or bool(convicted_ids))
+        is_tainted = record.is_disputed or bool(convicted_ids)
+        return views.RequestView(record.request_id, record.account_id, jobs, is_tainted, record.fee)
 
     async def list_tainted_requests(self, member_id: str, limit: int = 1000) -> list[views.TaintedRequest]:
         """Return the latest retained requests that `member_id` served, newest first; none unless it is convicted."""

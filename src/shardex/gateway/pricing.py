@@ -22,16 +22,22 @@ def price_request(
 
     Each position of each block is paid once, so a failover costs the requester nothing. A fully verified
     request that `has_failed` released no token, so it costs nothing and its jobs earn nothing.
+
+    The requester pays the treasury for positions that only forfeited jobs computed. Otherwise a member could make
+    its owner's requests free by withholding its receipt.
     """
     content = request.manifest.content
     credit_per_token = 0 if request.is_fully_verified and has_failed else content.credit_per_token
     paid_counts = [0] * len(content.blocks)
+    charged_counts = paid_counts.copy()
     for job in jobs:
+        receipt = job.signed_receipt.receipt
+        if job.credit or job.is_forfeited:
+            charged_counts[receipt.block_index] = receipt.token_count
         if job.credit:
-            receipt = job.signed_receipt.receipt
             job.credit = (receipt.token_count - paid_counts[receipt.block_index]) * credit_per_token
             paid_counts[receipt.block_index] = receipt.token_count
-    fee = (_get_price_factor(request) - 1) * sum(paid_counts) * credit_per_token
+    fee = (_get_price_factor(request) * sum(charged_counts) - sum(paid_counts)) * credit_per_token
     is_tainted = is_disputed and (has_failed or not request.is_fully_verified)
     return RequestRecord(request.request_id, request.account_id, time.time(), jobs, is_disputed=is_tainted, fee=fee)
 

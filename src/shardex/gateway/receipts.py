@@ -90,6 +90,7 @@ class ReceiptReview:
             for member in attempt.members[edge_index - 1 : edge_index + 1]:
                 member.watch(member.watch_job_count + DISPUTE_WATCH_JOB_COUNT)
         records = []
+        is_input_accountable = True
         for index, member_id in enumerate(ticket.member_ids):
             if attempt.completed_count or index in attempt.suspect_indices:
                 draw = compute_draw(attempt.epoch.seed, ticket.ticket_id, index, member_id)
@@ -99,8 +100,20 @@ class ReceiptReview:
                     if should_check_all
                     else select_check(draw, rates, member_id in supervised_ids)
                 )
-                records.append(self._create_record(index, check, can_blame))
+                record = self._create_record(index, check, can_blame)
+                if not record.credit:
+                    is_input_accountable &= self._is_unpaid_job_accountable(index, can_blame)
+                elif not is_input_accountable:
+                    # An earlier member could choose, at no risk, an input whose right output this one already knows.
+                    record.credit, record.is_forfeited = 0, True
+                records.append(record)
         return records
+
+    def _is_unpaid_job_accountable(self, block_index: int, can_blame: bool) -> bool:
+        """Return whether a draw could convict the job's member of a wrong output, or the co-op prevented that."""
+        is_witnessed = all(self._attempt.ticket.relayed_edges[block_index : block_index + 2])
+        is_excused = self._receipts[block_index] is None and not can_blame
+        return is_witnessed or is_excused
 
     def _compare_edge(self, edge_index: int) -> None:
         digests = {}

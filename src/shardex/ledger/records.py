@@ -41,6 +41,8 @@ class JobRecord(Struct, array_like=True, gc=False):
     signed_receipt: SignedReceipt
     credit: int
     disposition: Disposition
+    # An earlier job of the attempt escaped its draw. This one is checked as usual, but its credit goes to the treasury.
+    is_forfeited: bool = False
 
 
 class RequestRecord(Struct, array_like=True):

@@ -24,6 +24,7 @@ class RequestView(Struct, frozen=True):
     account_id: str
     jobs: list[JobView]
     tainted: bool  # A convicted member ran one of its jobs, or adjacent digests disagreed.
+    fee: int  # What the requester paid to the treasury, besides the jobs' credit.
 
 
 class TaintedRequest(Struct, frozen=True):

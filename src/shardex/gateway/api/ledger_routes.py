@@ -47,7 +47,7 @@ class LedgerRoutes:
             view = None
         if view is None or not (caller.is_admin or view.account_id == caller.account_id):
             raise NotFoundError(f"request_id={request_id!r} is not a recorded request of this account")
-        return create_json_response({"id": request_id, "jobs": view.jobs, "tainted": view.tainted})
+        return create_json_response({"id": request_id, "jobs": view.jobs, "tainted": view.tainted, "fee": view.fee})
 
     async def list_members(self, request: web.Request, caller: ApiKeyRecord) -> web.Response:
         return create_json_response({"data": await self.members_query.get_result()})

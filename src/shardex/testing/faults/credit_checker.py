@@ -31,6 +31,7 @@ def check_credit(history: History) -> Iterator[str | None]:
             lookup = lookups.get(request.request_id) or RequestLookup(request.request_id, None, error="not looked up")
             violation = _find_request_violation(history, request, lookup, convicted_ids)
             yield violation and f"acknowledged {request.request_id} {violation}"
+    yield from _check_fees(history, lookups)
     yield from _check_totals(history, first, last, lookups)
 
 
@@ -71,6 +72,19 @@ def _may_be_at_fault(history: History, member_id: str, request: Request) -> bool
     )
 
 
+def _check_fees(history: History, lookups: dict[str, RequestLookup]) -> Iterator[str]:
+    """A fee replaces the credit of jobs that follow an unverifiable one, so it never raises a request's price."""
+    prices = {model.name: model.credit_per_token for model in history.list_events(events.Model)}
+    for request in history.list_events(Request):
+        lookup = lookups.get(request.request_id)
+        if lookup and lookup.fee:
+            jobs = lookup.jobs or []
+            price = prices[request.model_name] * (request.arrival.prompt_tokens + request.arrival.output_tokens - 1)
+            has_forfeited_job = sum(job.state == JobState.UNVERIFIABLE and not job.credit for job in jobs) > 1
+            if not has_forfeited_job or lookup.fee + sum(job.credit for job in jobs) > price:
+                yield f"{request.request_id} has fee={lookup.fee} with price={price} and jobs {jobs}"
+
+
 def _check_totals(
     history: History, first: LedgerSnapshot, last: LedgerSnapshot, lookups: dict[str, RequestLookup]
 ) -> Iterator[str | None]:
@@ -90,7 +104,8 @@ def _check_totals(
     for member_id in expected_credits.keys() - convicted_ids:
         earned, expected = earned_credits.get(member_id, 0), expected_credits[member_id]
         yield f"member {member_id[:12]} earned {earned}, expected {expected}" if earned < expected else None
-    totals = {"the requester spent": last.net_spent_credit - first.net_spent_credit}
+    fee = sum(lookup.fee for lookup in lookups.values())
+    totals = {"the requester spent": last.net_spent_credit - first.net_spent_credit - fee}
     if last.screen_count == first.screen_count:  # Screens earn credit that no client sees.
         totals["the members earned"] = sum(earned_credits.values())
     for description, total in totals.items():

@@ -153,6 +153,7 @@ class RequestLookup(Event):
     jobs: list[JobView] | None  # None if the ledger does not have it.
     is_tainted: bool = False
     error: str = ""
+    fee: int = 0
 
 
 EventT = TypeVar("EventT", bound=Event)

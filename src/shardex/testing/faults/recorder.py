@@ -113,7 +113,7 @@ class Recorder:
             try:
                 body = await self._query(f"/v1/requests/{request_id}", deadline_s=retry_deadline_s)
                 lookup = history.RequestLookup(
-                    request_id, msgspec.convert(body["jobs"], list[JobView]), body["tainted"]
+                    request_id, msgspec.convert(body["jobs"], list[JobView]), body["tainted"], fee=body["fee"]
                 )
             except ShardexError as error:
                 lookup = history.RequestLookup(request_id, None, error=str(error))
