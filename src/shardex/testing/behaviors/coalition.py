@@ -146,6 +146,9 @@ class WithholdingRepeater(Repeater):
 class QuittingRepeater(WithholdingRepeater):
     """Its leader skips a few jobs and refuses all later ones. It keeps their credit if none is drawn."""
 
+    def can_lead(self, job: Job) -> bool:
+        return self.is_colluder(job.destination.peer_id)
+
     def start_job(self, job: Job) -> Block:
         # A refused job is never computed, so it is not logged.
         return job.block if self.skipped_count == _QUITTER_SKIP_COUNT else super().start_job(job)
