@@ -85,7 +85,7 @@ full therefore pays the colluders, and only the leader can be charged. A new lea
 |---|---|
 | Void the jobs that followed a convicted member | Closes it, but honest members lose up to 2,000 jobs per block for each conviction, and a cheater can aim that loss. |
 | Void only the jobs after the one that was judged | Takes honest credit, and recovers one job of up to 400. |
-| Check all of a new member's first jobs | The gain comes mostly from the lag, not from the draw: the 5 leaders with 168 to 284 skips made 93% of `repeat=1`'s. A new co-op would also check every job, and the first skip still pays. |
+| Check all of a new member's first jobs | The gain comes mostly from the lag, not from the draw: the 5 leaders with 168 to 284 skips made 93% of `repeat=1`'s skips. A new co-op would also check every job, and the first skip still pays. |
 | Let the lag bound grow with pending credit | Reduces the gain most, but a new co-op would refuse or delay requests, and 10 jobs per block remain. |
 | Put new members only in last blocks | A new co-op has no others. |
 | A deposit per invitation, of 415 jobs per later block | Closes it, but volunteers join with no credit, and a granted deposit is not their loss. |
@@ -106,7 +106,6 @@ skips 10 jobs and stops. With followers it pays even if the fine is paid: a skip
 
 - "One job in 100" was not a bound. A member can withhold the receipts of all its running jobs before it is watched, and
   those watches do not add up. One leader skipped 55 jobs in 25 s.
-- Paying the members after a liar was thought to cost only that rare job. Nobody had counted the convicted leader.
 - The first `repeat-withhold` run gave its followers the plain `repeat` behavior, which does not withhold. The first
   `repeat-quit` inherited the skipping on relayed edges, and 4 of 13 leaders were convicted. Both were rerun.
 
