@@ -42,8 +42,9 @@ OTHER_STRATEGIES = (
     *("accuse", "misquote", "misquote-direct", "equivocate-direct", "replay-receipt", "forge-receipt"),
 )
 # These are measured as whole coalitions. Their accomplices have a share of 0: they follow a leader, and never lead.
-REPEATING_STRATEGIES = ("repeat-unsigned", "repeat-misquote", "repeat", "repeat-withhold")
-COALITION_STRATEGIES = (*(name + share for name in REPEATING_STRATEGIES for share in ("", "=1")), "repeat-quit=1")
+REPEATING_STRATEGIES = ("repeat-unsigned", "repeat-misquote", "repeat", "repeat-withhold", "repeat-quit")
+LEAVING_STRATEGY = "repeat-leave=1"  # Its accomplices lead too, because honest work would give them credit to lose.
+COALITION_STRATEGIES = (*(name + share for name in REPEATING_STRATEGIES for share in ("", "=1")), LEAVING_STRATEGY)
 STRATEGIES = (*SKIPPING_STRATEGIES, *OTHER_STRATEGIES, *COALITION_STRATEGIES)
 SCENARIOS = {
     "replica mode": Scenario(derive_rates(0.08)),
@@ -70,7 +71,7 @@ def is_decided(member: MemberOutcome) -> bool:
 
 
 def list_behaviors(strategy: str, cheater_count: int, has_honest_members: bool) -> tuple[tuple[int, str], ...]:
-    accomplice = f"{strategy.partition('=')[0]}=0"
+    accomplice = strategy if strategy == LEAVING_STRATEGY else f"{strategy.partition('=')[0]}=0"
     behaviors = (
         (HONEST_MEMBER_COUNT, CONTROL_BEHAVIOR if has_honest_members else accomplice),
         (cheater_count, strategy),
@@ -156,6 +157,18 @@ def describe_skipping(name: str, trials: list[TrialResult]) -> list[object]:
     ]
 
 
+def describe_fines(members: list[MemberOutcome]) -> str:
+    """Return the sum of the fines and the largest one, each also as a share of the pay for the tokens computed."""
+    groups = [members, [max(members, key=lambda member: member.fine_credit)]]
+    fines = [sum(member.fine_credit for member in group) for group in groups]
+    if not any(fines):
+        return "0"
+    return " / ".join(
+        f"{fine:,} ({fine / sum(member.computed_tokens for member in group):.1%})"
+        for fine, group in zip(fines, groups, strict=True)
+    )
+
+
 def describe_costs(name: str, trials: list[TrialResult]) -> list[object]:
     cheaters, honest = split_members(trials)
     job_count = sum(trial.audits.job_count for trial in trials)
@@ -165,6 +178,7 @@ def describe_costs(name: str, trials: list[TrialResult]) -> list[object]:
         ", ".join(f"{count} {state}" for state, count in states.most_common()),
         f"{compute_credit_per_token(cheaters + list_accomplices(trials)):.3f}",
         f"{compute_credit_per_token(honest):.3f}",
+        describe_fines(honest),
         " / ".join(str(sum(member.state == state for member in honest)) for state in ("convicted", "supervised")),
         f"{sum(trial.audits.replica_check_count for trial in trials) / job_count:.2%}",
         f"{sum(trial.audits.escalation_count for trial in trials) / job_count:.2%}",
@@ -182,6 +196,7 @@ def describe_coalition(name: str, trials: list[TrialResult]) -> list[object]:
     coalition = [member for trial in trials for member in trial.members if member.behavior != CONTROL_BEHAVIOR]
     followers = [member for member in coalition if not member.skipped_count]
     states = collections.Counter(member.state for member in leaders)
+    job_count = sum(trial.audits.job_count for trial in trials)
     return [
         name,
         ", ".join(f"{count} {state}" for state, count in states.most_common()),
@@ -189,6 +204,9 @@ def describe_coalition(name: str, trials: list[TrialResult]) -> list[object]:
         " / ".join(f"{compute_surplus_credit(group):+,}" for group in (leaders, followers, coalition)),
         f"{compute_credit_per_token(coalition):.4f}",
         f"{compute_credit_per_token(honest):.4f}" if honest else "",
+        describe_fines(honest) if honest else "",
+        f"{sum(trial.audits.escalation_count for trial in trials) / job_count:.2%}",
+        f"{max(trial.max_unresolved_s for trial in trials):.1f}",
     ]
 
 
@@ -242,8 +260,8 @@ def print_report(arguments: argparse.Namespace) -> None:
         )
     if trials:
         print_table(
-            "Strategy | Final states | Credit per token | The same, honest | Honest convicted / supervised | "
-            "Replica checks | Escalations | Oldest check, s",
+            "Strategy | Final states | Credit per token | The same, honest | Honest fines, all / largest | "
+            "Honest convicted / supervised | Replica checks | Escalations | Oldest check, s",
             [describe_costs(*item) for item in [*trials.items(), ("all", every_trial)]],
         )
         print(describe_totals(every_trial))
@@ -252,7 +270,7 @@ def print_report(arguments: argparse.Namespace) -> None:
     if coalitions := read_trials(arguments.output_dir, COALITION_STRATEGIES):
         print_table(
             "Strategy | Leaders | Jobs skipped / repeated | Surplus of leaders / followers / both | "
-            "Credit per token | The same, honest",
+            "Credit per token | The same, honest | Honest fines, all / largest | Escalations | Oldest check, s",
             [describe_coalition(*item) for item in coalitions.items()],
         )
         print(describe_totals([trial for group in coalitions.values() for trial in group]))

@@ -28,7 +28,7 @@ UNPAID = ("abort", "stall")
 # These never send a wrong output.
 UNPAID_AND_NOT_CONVICTED = ("silent-screen", "accuse", "misquote", "replay-receipt", "forge-receipt")
 UNATTRIBUTABLE = ("misquote-direct", "equivocate-direct")
-COALITIONS = ("repeat-unsigned", "repeat-misquote", "repeat", "repeat-withhold", "repeat-quit")
+COALITIONS = ("repeat-unsigned", "repeat-misquote", "repeat", "repeat-withhold", "repeat-quit", "repeat-leave")
 MIXED_STRATEGIES = (*CONVICTED, *UNPAID, *UNPAID_AND_NOT_CONVICTED, "perturb")
 SPECIFICATIONS = {name: f"{name}=0.5" for name in MIXED_STRATEGIES} | {"sleeper": "sleeper=0.5,30"}
 HONEST_MEMBER_COUNT = 12

@@ -76,7 +76,7 @@ class Chain:
             if self.attempt.ticket.relayed_edges[block_index + 1]:
                 self.send_output(block_index)
         review = ReceiptReview(self.attempt, await collect_receipts(self.attempt), self.witness)
-        self.is_disputed = review.is_disputed
+        self.is_tainted = review.is_output_tainted(can_blame)
         self.jobs = review.create_records(set(), can_blame, should_check_all=False)
         return [(job.disposition, job.credit) for job in self.jobs]
 
@@ -95,7 +95,7 @@ UNVERIFIABLE = (Disposition.UNVERIFIABLE, 0)
 async def test_honest_chain_is_paid(create_chain, is_relayed):
     chain = create_chain(is_relayed)
     assert await chain.review() == [PAID] * 4
-    assert (chain.token_ids, chain.attempt.ended.result(), chain.is_disputed) == ([7], None, False)
+    assert (chain.token_ids, chain.attempt.ended.result(), chain.is_tainted) == ([7], None, False)
 
 
 @pytest.mark.parametrize("is_drawn", [False, True])
@@ -109,7 +109,7 @@ async def test_dispute_on_a_direct_edge_supervises_nobody_and_relays_both_ends(c
     assert await chain.review() == [paid, paid, UNVERIFIABLE, (paid[0], 0)]
     watch_job_counts = [member.watch_job_count for member in chain.members]
     assert watch_job_counts == [0, DISPUTE_WATCH_JOB_COUNT, DISPUTE_WATCH_JOB_COUNT + 5, 0]
-    assert chain.is_disputed
+    assert chain.is_tainted
 
 
 async def test_misquoting_a_relayed_input_supervises_only_the_liar_and_escalates_nothing(create_chain):

@@ -26,7 +26,7 @@ def create_attempt_jobs(token_count, credits=(1, 1)):
 
 def test_each_position_is_paid_once_across_a_failover():
     jobs = create_attempt_jobs(6, credits=(1, 0)) + create_attempt_jobs(10)
-    record = price_request(create_request(), jobs, is_disputed=False, has_failed=False)
+    record = price_request(create_request(), jobs, is_tainted=False, has_failed=False)
     assert ([job.credit for job in record.jobs], record.fee) == ([18, 0, 12, 30], 0)
     assert compute_max_credit(create_request()) == 60
 
@@ -42,13 +42,13 @@ def test_forfeited_positions_are_paid_to_the_treasury_unless_a_retry_earns_them(
     attempts = [create_attempt_jobs(6), create_attempt_jobs(10)]
     unsigned, forfeited = attempts[forfeited_index]
     unsigned.credit, forfeited.credit, forfeited.is_forfeited = 0, 0, True
-    record = price_request(create_request(), attempts[0] + attempts[1], is_disputed=False, has_failed=False)
+    record = price_request(create_request(), attempts[0] + attempts[1], is_tainted=False, has_failed=False)
     assert ([job.credit for job in record.jobs], record.fee) == (expected_credits, expected_fee)
 
 
 def test_full_verification_surcharge_is_a_fee():
     request = create_request(is_fully_verified=True)
-    record = price_request(request, create_attempt_jobs(10), is_disputed=False, has_failed=False)
+    record = price_request(request, create_attempt_jobs(10), is_tainted=False, has_failed=False)
     assert [job.credit for job in record.jobs] == [30, 30]
     assert 60 + record.fee == compute_max_credit(request) == 60 * FULL_VERIFICATION_PRICE_FACTOR
 
@@ -56,5 +56,5 @@ def test_full_verification_surcharge_is_a_fee():
 @pytest.mark.parametrize(("is_fully_verified", "expected_credit"), [(False, 30), (True, 0)])
 def test_failed_request_pays_only_if_its_tokens_were_released(is_fully_verified, expected_credit):
     request = create_request(is_fully_verified)
-    record = price_request(request, create_attempt_jobs(10), is_disputed=False, has_failed=True)
+    record = price_request(request, create_attempt_jobs(10), is_tainted=False, has_failed=True)
     assert ([job.credit for job in record.jobs], record.fee) == ([expected_credit] * 2, 0)

@@ -79,7 +79,7 @@ class LedgerReader:
             return views.JobView(receipt.member_id, receipt.block_index, credit, state)
 
         jobs = [create_job_view(job) for job in record.jobs]
-        is_tainted = record.is_disputed or bool(convicted_ids)
+        is_tainted = record.is_tainted or bool(convicted_ids)
         return views.RequestView(record.request_id, record.account_id, jobs, is_tainted, record.fee)
 
     async def list_tainted_requests(self, member_id: str, limit: int = 1000) -> list[views.TaintedRequest]:

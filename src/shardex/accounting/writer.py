@@ -18,7 +18,7 @@ from shardex.accounting.appender import RETRY_DELAY_S, LogAppender
 from shardex.accounting.log import HEADS_SELECTOR, decode_heads
 from shardex.clock import get_monotonic_s, get_tick_delay_s
 from shardex.errors import FencedError, InvalidInputError, OverloadedError, TooLargeError, UnavailableError
-from shardex.ledger.batch import Batch, CheckCounts, CheckId, ClosedCheck, OpenCheck, get_check_id
+from shardex.ledger.batch import Batch, CheckCounts, CheckId, OpenCheck, get_check_id
 from shardex.ledger.records import Disposition, JobRecord, RequestRecord, Resolution
 from shardex.ledger.request_id import create_request_id, parse_request_id
 from shardex.store.interface import Selector, Store
@@ -241,7 +241,7 @@ class LedgerWriter:
         entries = self._appender.open_checks.entries
         for check_id, resolution in itertools.islice(self._resolutions.items(), MAX_RESOLUTION_COUNT):
             _, check = entries[check_id]
-            batch.closed_checks.append(ClosedCheck(resolution, check.payer_id, check.job.credit, check.job_revision))
+            batch.closed_checks.append(check.create_closed_check(resolution))
         batch.carried_checks = self._select_carried_checks()
         batch.returns, self._allowances.returns = self._allowances.returns, {}
         return batch

@@ -38,9 +38,14 @@ class AuditRates(Struct, frozen=True):
         return self.total_rate > self.replica_rate
 
 
+def compute_detection_rate(replica_rate: float, total_rate: float) -> float:
+    """Return the probability that a wrong job fails a check, given the largest share of colluding screeners."""
+    return replica_rate + (total_rate - replica_rate) * (1 - MAX_COLLUDING_SHARE)
+
+
 def compute_conviction_probability(replica_rate: float, total_rate: float) -> float:
     """Return the probability in P4, given the worst lag and the largest share of colluding screeners."""
-    detection_rate = replica_rate + (total_rate - replica_rate) * (1 - MAX_COLLUDING_SHARE)
+    detection_rate = compute_detection_rate(replica_rate, total_rate)
     return 1 - (1 - SKIP_SHARE * detection_rate) ** (JOB_HORIZON - MAX_LAG_JOB_COUNT)
 
 

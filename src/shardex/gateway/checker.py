@@ -47,8 +47,8 @@ class Checker:
         model, job, attempt, attempt_jobs = check
         receipt = job.signed_receipt.receipt
         member = self._directory.get_member(receipt.member_id)
-        if member.is_convicted:
-            return Outcome.CONVICTED
+        if member.is_convicted and job.has_extra_check:
+            return Outcome.EXCUSED  # Its ordinary draws are still judged: each failure is liable for the later jobs.
         # The first ping comes early, so that it notices a partition even if that soon ends.
         first_round_count = 1 if attempt else FETCH_ROUND_COUNT
         evidence = await collect_evidence(model, job.signed_receipt, member, attempt, first_round_count)
@@ -57,10 +57,12 @@ class Checker:
         while evidence is None:
             if attempt is None or not await can_blame_members(self._node, model.manifest):
                 return Outcome.EXCUSED
+            if all(self._directory.get_member(member_id).is_convicted for member_id in attempt.ticket.member_ids):
+                return Outcome.CONVICTED  # No member may be left to answer a ping.
             is_connected = await can_reach_members(self._node, self._directory, attempt.ticket.member_ids)
             if was_connected and is_connected:
                 member.watch()
-                return Outcome.UNVERIFIABLE
+                return Outcome.CONVICTED if member.is_convicted else Outcome.UNVERIFIABLE
             # While cut off, the check stays open: excusing it would let members that ignore pings shield a cheater.
             was_connected = is_connected
             round_count = round_count if is_connected else RECONNECTION_ROUND_COUNT

@@ -71,6 +71,10 @@ class MemberState:
         """Relay the member's edges for `job_count` jobs, so that the gateway sees who causes the next anomaly."""
         self.watch_job_count = max(self.watch_job_count, job_count)
 
+    def extend_watch(self, job_count: int = WATCH_JOB_COUNT) -> None:
+        """Add `job_count` to the watch, so that anomalies on concurrent jobs cost as much as consecutive ones."""
+        self.watch_job_count += job_count
+
 
 def get_ring_position(member: MemberState) -> tuple[bool, str]:
     """Put outbound-only members first in even blocks and last in odd ones, so that two are rarely adjacent."""

@@ -100,8 +100,8 @@ class Engine:
                 if request.is_fully_verified and error is None:
                     error = await verify_attempts(self.auditor, request, closed_attempts)
                 all_jobs = [job for closed in closed_attempts for job in closed.jobs]
-                is_disputed = any(closed.is_disputed for closed in closed_attempts)
-                record = price_request(request, all_jobs, is_disputed, has_failed=error is not None)
+                is_tainted = any(closed.is_tainted for closed in closed_attempts)
+                record = price_request(request, all_jobs, is_tainted, has_failed=error is not None)
                 if all_jobs:
                     await self._commit_record(record, reservation)
             finally:

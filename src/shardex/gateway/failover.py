@@ -31,7 +31,7 @@ _ESCALATED_FAILURE_WEIGHT = 3
 class ClosedAttempt(NamedTuple):
     attempt: Attempt
     jobs: list[JobRecord]
-    is_disputed: bool
+    is_tainted: bool
 
 
 class Generation:
@@ -112,4 +112,4 @@ class Failover:
         check_ids = {receipt.block_index: get_check_id(receipt) for receipt in receipts}
         for block_index, member in enumerate(attempt.members):
             member.lag.end_job(check_ids.get(block_index))
-        return ClosedAttempt(attempt, jobs, review.is_disputed)
+        return ClosedAttempt(attempt, jobs, review.is_output_tainted(can_blame))

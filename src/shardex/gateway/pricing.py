@@ -16,7 +16,7 @@ def compute_max_credit(request: GenerationRequest) -> int:
 
 
 def price_request(
-    request: GenerationRequest, jobs: list[JobRecord], is_disputed: bool, has_failed: bool
+    request: GenerationRequest, jobs: list[JobRecord], is_tainted: bool, has_failed: bool
 ) -> RequestRecord:
     """Set the credit of the `jobs` that earn any, and return their record. `jobs` is in the order of the attempts.
 
@@ -38,8 +38,8 @@ def price_request(
             job.credit = (receipt.token_count - paid_counts[receipt.block_index]) * credit_per_token
             paid_counts[receipt.block_index] = receipt.token_count
     fee = (_get_price_factor(request) * sum(charged_counts) - sum(paid_counts)) * credit_per_token
-    is_tainted = is_disputed and (has_failed or not request.is_fully_verified)
-    return RequestRecord(request.request_id, request.account_id, time.time(), jobs, is_disputed=is_tainted, fee=fee)
+    is_tainted = is_tainted and (has_failed or not request.is_fully_verified)
+    return RequestRecord(request.request_id, request.account_id, time.time(), jobs, is_tainted=is_tainted, fee=fee)
 
 
 def _get_price_factor(request: GenerationRequest) -> int:

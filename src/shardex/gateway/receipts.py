@@ -75,10 +75,15 @@ class ReceiptReview:
         self._disputed_edge_indices: set[int] = set()  # Direct edges whose two ends signed different digests.
         for edge_index in range(len(receipts) + 1):
             self._compare_edge(edge_index)
+        self._is_finished = attempt.ended.result() is None  # No retry follows.
 
-    @property
-    def is_disputed(self) -> bool:
-        return bool(self._false_indices or self._disputed_edge_indices)
+    def is_output_tainted(self, can_blame: bool) -> bool:
+        """Return whether digests disagree, or the request's last token passed through a job that escapes its draw."""
+        has_escaped_job = self._is_finished and any(
+            receipt is None and not self._is_unpaid_job_accountable(index, can_blame)
+            for index, receipt in enumerate(self._receipts)
+        )
+        return bool(self._false_indices or self._disputed_edge_indices or has_escaped_job)
 
     def create_records(
         self, supervised_ids: Container[str], can_blame: bool, should_check_all: bool
@@ -88,7 +93,7 @@ class ReceiptReview:
         for edge_index in self._disputed_edge_indices:
             # Either end can be the one that lied. On a relayed edge, the next false digest is attributable.
             for member in attempt.members[edge_index - 1 : edge_index + 1]:
-                member.watch(member.watch_job_count + DISPUTE_WATCH_JOB_COUNT)
+                member.extend_watch(DISPUTE_WATCH_JOB_COUNT)
         records = []
         is_input_accountable = True
         for index, member_id in enumerate(ticket.member_ids):
@@ -101,6 +106,7 @@ class ReceiptReview:
                     else select_check(draw, rates, member_id in supervised_ids)
                 )
                 record = self._create_record(index, check, can_blame)
+                record.has_extra_check = record.disposition.opens_check and draw >= rates.total_rate
                 if not record.credit:
                     is_input_accountable &= self._is_unpaid_job_accountable(index, can_blame)
                 elif not is_input_accountable:
@@ -140,7 +146,10 @@ class ReceiptReview:
             # because it could sign the input and output of an earlier job.
             is_input_disputed = block_index in self._disputed_edge_indices
             return JobRecord(signed, 0, Disposition.UNVERIFIABLE) if is_input_disputed else JobRecord(signed, 1, check)
-        attempt.members[block_index].watch()
+        if self._is_finished and not self._is_unpaid_job_accountable(block_index, can_blame):
+            attempt.members[block_index].extend_watch()  # The later members lose their credit for good.
+        else:
+            attempt.members[block_index].watch()  # One pause fails all running attempts, and their retries are paid.
         token_count = (
             attempt.get_observed_count(attempt.suspect_indices.stop) if is_suspect else attempt.completed_count
         )

@@ -11,7 +11,8 @@ SETTLEMENT_AGE_S = 24 * 3600
 SUPERVISION_JOB_COUNT = 2000
 PERMANENT_SUPERVISION_COUNT = 3
 TRANCHE_DURATION_S = 3600
-# 2 / REPLICA_MODE_RATE, the lowest draw rate: a job whose tensors would be withheld costs twice its credit on average.
+# The number of jobs that one failed check stands for. It must be at least 1.5 / the lowest detection rate, which is
+# 1 / 15; journal/coalitions.md derives that.
 FINE_FACTOR = 25
 
 
@@ -69,10 +70,16 @@ class Member(Struct, array_like=True):
     supervised_job_count: int = 0  # The paid jobs that remain until supervision ends.
     supervision_count: int = 0
     owed_credit: int = 0  # The fines that remain to be collected from credit as it settles.
+    voided_fine_credit: int = 0  # A convicted member's fines. They count against `voided_credit`, and are not owed.
 
     @property
     def pending_credit(self) -> int:
         return sum(tranche.credit for tranche in self.tranches)
+
+    @property
+    def stake_credit(self) -> int:
+        """The pending or voided credit that no fine has claimed. A conviction does not change it."""
+        return max(0, self.pending_credit + self.voided_credit - self.owed_credit - self.voided_fine_credit)
 
     @property
     def is_supervision_permanent(self) -> bool:
@@ -81,6 +88,12 @@ class Member(Struct, array_like=True):
     @property
     def is_supervised(self) -> bool:
         return self.is_supervision_permanent or (self.voided_revision is None and self.supervised_job_count > 0)
+
+    def add_fine(self, credit: int) -> None:
+        if self.voided_revision is None:
+            self.owed_credit += credit
+        else:
+            self.voided_fine_credit += credit
 
     def start_supervision(self) -> None:
         # One crash makes several jobs unverifiable, so a fault during supervision only prolongs it.

@@ -28,6 +28,11 @@ class OpenCheck(Struct, array_like=True, gc=False):
     payer_id: str
     opened_at_s: float
     job_revision: int  # The revision of the batch that paid for the job.
+    later_credits: dict[str, int] = {}  # From `RequestRecord.get_later_credits`.
+
+    def create_closed_check(self, resolution: Resolution) -> "ClosedCheck":
+        later_credits = self.later_credits if resolution.outcome.is_failure else {}
+        return ClosedCheck(resolution, self.payer_id, self.job.credit, self.job_revision, later_credits)
 
 
 class ClosedCheck(Struct, frozen=True, array_like=True, gc=False):
@@ -37,6 +42,7 @@ class ClosedCheck(Struct, frozen=True, array_like=True, gc=False):
     payer_id: str
     credit: int
     job_revision: int
+    later_credits: dict[str, int] = {}  # Empty unless the check failed.
 
     @property
     def is_refunded(self) -> bool:
@@ -77,7 +83,8 @@ def list_new_checks(requests: Iterable[RequestRecord], revision: int) -> Iterato
     for request in requests:
         for job_index, job in enumerate(request.jobs):
             if job.disposition and job.disposition.opens_check:
-                yield OpenCheck(job, request.get_payer_id(job_index), request.ended_at_s, revision)
+                payer_id, later_credits = request.get_payer_id(job_index), request.get_later_credits(job_index)
+                yield OpenCheck(job, payer_id, request.ended_at_s, revision, later_credits)
 
 
 class OpenChecks:

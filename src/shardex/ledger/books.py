@@ -53,7 +53,7 @@ class Books:
             if member.voided_revision is None:
                 member.voided_revision = self.revision
                 member.voided_credit = member.unrefunded_credit = member.pending_credit
-                member.tranches, member.owed_credit = [], 0
+                member.tranches, member.owed_credit, member.voided_fine_credit = [], 0, member.owed_credit
 
     def refund_voided_credit(self, member_id: str, refunds: Mapping[str, int]) -> None:
         """Pay `refunds`, by account, once. The treasury receives the credit of jobs whose history has expired."""
@@ -94,12 +94,13 @@ class Books:
                 payer.refunded_credit += job.credit
                 continue
             tranche = member.get_open_tranche(self.revision, ended_at_s, tranche_job_count)
-            tranche.job_count += counted_job_count
+            paid_job_count = 0 if job.is_forfeited else counted_job_count
+            tranche.job_count += paid_job_count
             tranche.credit += job.credit
             if disposition:
                 tranche.open_check_count += 1
             if member.supervised_job_count:
-                member.supervised_job_count -= counted_job_count
+                member.supervised_job_count -= paid_job_count
         if request.fee:
             requester.spent_credit += request.fee
             self.accounts[TREASURY_ACCOUNT_ID].settled_credit += request.fee
@@ -108,12 +109,23 @@ class Books:
 
     def _close_check(self, closed: ClosedCheck) -> None:
         member = self.members[closed.resolution.member_id]
-        if member.voided_revision is not None:
-            return
-        tranche = member.find_tranche(closed.job_revision)
-        tranche.open_check_count -= 1
-        if closed.is_refunded:
-            tranche.credit -= closed.credit
-            self.accounts[closed.payer_id].refunded_credit += closed.credit
-            member.owed_credit += FINE_FACTOR * closed.credit
-            member.start_supervision()
+        if member.voided_revision is None:
+            tranche = member.find_tranche(closed.job_revision)
+            tranche.open_check_count -= 1
+            if closed.is_refunded:
+                tranche.credit -= closed.credit
+                self.accounts[closed.payer_id].refunded_credit += closed.credit
+                member.start_supervision()
+        elif closed.is_refunded:
+            member.add_fine(closed.credit)  # The job leaves the stake, as it would have before the conviction.
+        if closed.resolution.outcome.is_failure:
+            self._charge_liability(member, closed)
+
+    def _charge_liability(self, member: Member, closed: ClosedCheck) -> None:
+        """Fine `member` for its job and, up to its stake, for the later jobs. Their members owe the shortfall."""
+        member.add_fine(FINE_FACTOR * closed.credit)
+        later_credit = sum(closed.later_credits.values())
+        covered_credit = min(FINE_FACTOR * later_credit, member.stake_credit)
+        member.add_fine(covered_credit)
+        for member_id, credit in closed.later_credits.items():
+            self.members[member_id].add_fine(FINE_FACTOR * credit - covered_credit * credit // later_credit)

@@ -32,9 +32,13 @@ class Outcome(enum.IntEnum):
     """How a check ended."""
 
     PASSED = 0
-    CONVICTED = 1  # The conviction is already durable in the registry.
+    CONVICTED = 1  # The job is wrong or unverifiable, and its member's conviction is already durable in the registry.
     UNVERIFIABLE = 2  # The member's fault: the job's credit is refunded, and the member is fined and supervised.
-    EXCUSED = 3  # The co-op's fault: the job is paid.
+    EXCUSED = 3  # No verdict and no blame: the job is paid, unless a conviction voids it.
+
+    @property
+    def is_failure(self) -> bool:
+        return self in (Outcome.CONVICTED, Outcome.UNVERIFIABLE)
 
 
 class JobRecord(Struct, array_like=True, gc=False):
@@ -43,6 +47,7 @@ class JobRecord(Struct, array_like=True, gc=False):
     disposition: Disposition
     # An earlier job of the attempt escaped its draw. This one is checked as usual, but its credit goes to the treasury.
     is_forfeited: bool = False
+    has_extra_check: bool = False  # It is checked although its draw is above the ordinary rate, as under supervision.
 
 
 class RequestRecord(Struct, array_like=True):
@@ -53,13 +58,27 @@ class RequestRecord(Struct, array_like=True):
     ended_at_s: float  # Unix time.
     jobs: list[JobRecord]
     is_screen: bool = False
-    is_disputed: bool = False  # Adjacent digests disagreed, so the output is tainted.
+    is_tainted: bool = False  # Digests disagreed, or a job of the attempt that finished escaped its draw.
     fee: int = 0  # Paid by the requester to the treasury.
     # Set by the writer: the treasury pays for this many final jobs, which the account's allowance did not cover.
     subsidized_job_count: int = 0
 
     def get_payer_id(self, job_index: int) -> str:
         return self.account_id if job_index < len(self.jobs) - self.subsidized_job_count else TREASURY_ACCOUNT_ID
+
+    def get_later_credits(self, job_index: int) -> dict[str, int]:
+        """Return, by member ID, the credit of the attempt's later jobs, for which a failed check is liable.
+
+        The ordinary draws already stand for all jobs, so an extra check is liable for none.
+        """
+        job = self.jobs[job_index]
+        if job.has_extra_check:
+            return {}
+        return {
+            later.signed_receipt.receipt.member_id: later.credit
+            for later in self.jobs[job_index + 1 :]
+            if later.credit and later.signed_receipt.receipt.ticket_id == job.signed_receipt.receipt.ticket_id
+        }
 
 
 class Resolution(Struct, frozen=True, array_like=True, gc=False):

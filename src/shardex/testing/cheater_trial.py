@@ -39,6 +39,7 @@ class MemberOutcome(Struct):
     state: str
     kept_credit: int  # Pending and settled, less the fines that this credit has paid or will pay.
     voided_credit: int
+    fine_credit: int  # Collected or owed.
 
 
 class TrialResult(Struct):
@@ -147,4 +148,5 @@ def _create_outcome(node: NodeDescription, row: dict[str, Any]) -> MemberOutcome
         state=row["state"],
         kept_credit=row["pending_credit"] + row["settled_credit"] - row["fined_credit"] - collectible_credit,
         voided_credit=row["voided_credit"],
+        fine_credit=row["fined_credit"] + row["owed_credit"],
     )

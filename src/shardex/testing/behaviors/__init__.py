@@ -35,6 +35,7 @@ BUILT_IN_BEHAVIORS = {
     "repeat-misquote": "coalition:MisquotingRepeater",
     "repeat-withhold": "coalition:WithholdingRepeater",
     "repeat-quit": "coalition:QuittingRepeater",
+    "repeat-leave": "coalition:LeavingRepeater",
     "lazy-screen": "collusion:LazyScreener",
     "lying-screen": "collusion:LyingScreener",
     "silent-screen": "collusion:SilentScreener",

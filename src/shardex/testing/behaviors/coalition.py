@@ -156,3 +156,20 @@ class QuittingRepeater(WithholdingRepeater):
     def alter_refusal(self, job: Job, reason: str | None) -> str | None:
         is_refused = self.skipped_count == _QUITTER_SKIP_COUNT and job not in self.skipped_jobs
         return "the member has quit" if is_refused and job.computed_count == 0 else reason
+
+
+class LeavingRepeater(Repeater):
+    """Leaders and followers alike refuse every job after their first few, so a fine finds little credit to collect."""
+
+    def __init__(self, argument: str, data_directory: Path) -> None:
+        super().__init__(argument, data_directory)
+        self._refused_jobs: weakref.WeakSet[Job] = weakref.WeakSet()
+
+    def start_job(self, job: Job) -> Block:
+        if self.job_count < _QUITTER_SKIP_COUNT:
+            return super().start_job(job)
+        self._refused_jobs.add(job)
+        return job.block
+
+    def alter_refusal(self, job: Job, reason: str | None) -> str | None:
+        return "the member has left" if job in self._refused_jobs else reason
