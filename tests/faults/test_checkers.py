@@ -98,9 +98,13 @@ def test_one_wrong_event_fails_its_check(correct_events, check_name, event_name,
     assert list_failed_checks(changed_events.values()) == [check_name]
 
 
-@pytest.mark.parametrize(("unpaid_count", "fee", "expected"), [(2, 4, []), (1, 4, ["P5"]), (2, 9, ["P5"])])
-def test_fee_is_accepted_only_in_place_of_a_forfeited_job(correct_events, unpaid_count, fee, expected):
-    unpaid_jobs = [JobView("other", index + 1, 0, JobState.UNVERIFIABLE) for index in range(unpaid_count)]
+@pytest.mark.parametrize(
+    ("unpaid_indices", "fee", "expected"),
+    [((1, 2), 4, []), ((1,), 4, ["P5"]), ((1, 2), 5, ["P5"]), ((1, 0), 1, ["P5"])],
+    ids=["forfeited", "no later job", "above the forfeited credit", "in separate attempts"],
+)
+def test_fee_is_accepted_only_in_place_of_a_forfeited_job(correct_events, unpaid_indices, fee, expected):
+    unpaid_jobs = [JobView("other", index, 0, JobState.UNVERIFIABLE) for index in unpaid_indices]
     changed_events = correct_events | {
         "model": replace(correct_events["model"], credit_per_token=3),
         "lookup 0": events.RequestLookup("0", [JOB, *unpaid_jobs], fee=fee),

@@ -13,7 +13,7 @@ from blake3 import blake3
 
 from promise_check.client import Client, create_body
 from promise_check.coop import Coop, Json, is_running, send_signal, wait_until
-from promise_check.history import check_convictions, check_history, check_no_penalties, fetch_records, wait_for_checks
+from promise_check.history import check_convictions, check_history, check_penalties, fetch_records, wait_for_checks
 from promise_check.oracle import list_wrong_answers
 from promise_check.report import Report
 
@@ -40,7 +40,7 @@ async def run_lost_gateway(report: Report, directory: Path, seed: int) -> None:
             await _interrupt_gateway(client, signal_number, duration_s)
         report.check_violations("no request fails", client.list_errors())
         await check_history(report, client, cheater_ids=())
-        check_no_penalties(report, await client.get_members())
+        await check_penalties(report, client)
         epochs = (await client.get_json("/v1/audits/epochs", 1))["data"]
     events = [json.loads(line) for line in (directory / "evidence.jsonl").read_text().splitlines()]
     _check_drawn_jobs(report, events, epochs, fault_times_s)
@@ -120,7 +120,7 @@ async def run_many_models(report: Report, directory: Path, seed: int) -> None:
         await streams
         check_convictions(report, await client.get_members(), [cheater_id])
         await check_history(report, client, [cheater_id])
-        check_no_penalties(report, await client.get_members(), [cheater_id])
+        await check_penalties(report, client, [cheater_id])
 
 
 async def _send_after_delay(client: Client, body: Json, delay_s: float) -> None:
@@ -160,7 +160,7 @@ async def run_disputes(report: Report, directory: Path, seed: int) -> None:
             await asyncio.sleep(30)
         report.check_violations("no request fails", client.list_errors())
         await check_history(report, client, cheater_ids)
-        check_no_penalties(report, await client.get_members(), cheater_ids)
+        await check_penalties(report, client, cheater_ids)
         records = await fetch_records(client)
     wrong = await list_wrong_answers(coop, client.exchanges)
     report.check_violations(
@@ -176,7 +176,20 @@ async def run_disputes(report: Report, directory: Path, seed: int) -> None:
     report.check_condition(f"honest members lose at most 4 disputed jobs ({disputed_count})", disputed_count <= 4)
     # So can each of 3 misquoters, and at most 2 jobs follow a disputed one.
     report.check_condition(f"they lose at most 20 jobs after a disputed one ({forfeited_count})", forfeited_count <= 20)
+    report.check_violations(
+        "jobs are unpaid only from a cheater's edge onward, in a tainted request",
+        [record for record in records.values() if not _is_loss_explained(record, cheater_ids)],
+    )
     report.check_condition("the load causes a dispute", any(record["tainted"] for record in records.values()))
+
+
+def _is_loss_explained(record: Json, cheater_ids: list[str]) -> bool:
+    jobs = record["jobs"]
+    for index, job in enumerate(jobs):
+        if job["state"] == "unverifiable":
+            edge_jobs = jobs[max(0, index - 1) : index + 1]
+            return bool(record["tainted"]) and any(each["member_id"] in cheater_ids for each in edge_jobs)
+    return True
 
 
 async def run_withheld_answers(report: Report, directory: Path, seed: int) -> None:

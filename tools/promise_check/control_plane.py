@@ -12,7 +12,7 @@ import psutil
 from promise_check.client import Client, create_body
 from promise_check.coop import Coop, Json, is_running, send_signal, wait_until
 from promise_check.faults import run_load_until_convicted
-from promise_check.history import check_convictions, check_history, check_no_penalties
+from promise_check.history import check_convictions, check_history, check_penalties
 from promise_check.report import Report
 from promise_check.revocation import REVOCATION_TIMEOUT_S
 
@@ -170,4 +170,4 @@ async def run_service_revocation(
             await run_load_until_convicted(client, generator, cheater_ids)
             check_convictions(report, await client.get_members(), cheater_ids)
         await check_history(report, client, cheater_ids)
-        check_no_penalties(report, await client.get_members(), cheater_ids)
+        await check_penalties(report, client, cheater_ids)

@@ -3,13 +3,15 @@
 import asyncio
 import collections
 import json
-from collections.abc import Container
+import re
+from collections.abc import Callable, Container
 
 from promise_check.client import Client, Exchange
 from promise_check.coop import Json, wait_until
 from promise_check.oracle import list_wrong_answers
 from promise_check.report import Report
 
+FINE_FACTOR = 25
 FULL_VERIFICATION_PRICE_FACTOR = 4
 MAX_CONVICTION_JOB_COUNT = 2000
 PAID_STATES = ("pending", "settled")
@@ -79,21 +81,24 @@ async def check_answers(report: Report, client: Client, records: dict[str, Json]
 
 async def check_requests(report: Report, client: Client, records: dict[str, Json], members: dict[str, Json]) -> None:
     block_counts = await _fetch_block_counts(client)
-    lost, mispriced, misstated = [], [], []
+    lost, mispriced, overcharged, misstated = [], [], [], []
     for exchange in client.exchanges:
-        record = records.get(exchange.request_id, {"jobs": [], "tainted": False})
+        record = records.get(exchange.request_id, {"jobs": [], "tainted": False, "fee": 0})
         jobs = record["jobs"]
         if exchange.is_complete:
             if [{key: job[key] for key in ("member_id", "block_index", "credit")} for job in jobs] != exchange.jobs:
                 lost.append((exchange.request_id, exchange.jobs, jobs))
-            elif not _is_priced_once(exchange, record, block_counts[exchange.body["model"]]):
+            elif not _is_priced_once(exchange, jobs, block_counts[exchange.body["model"]]):
                 mispriced.append((exchange.request_id, len(exchange.token_ids), jobs))
+        if not _is_fee_valid(exchange, record):
+            overcharged.append(record)
         convicted = [job for job in jobs if members[job["member_id"]]["state"] == "convicted"]
         is_wrongly_voided = any(job["state"] == "voided" and job not in convicted for job in jobs)
         if is_wrongly_voided or any(job["state"] == "pending" or not record["tainted"] for job in convicted):
             misstated.append(record)
     report.check_violations("P5: every acknowledged receipt is in the ledger", lost)
     report.check_violations("P5: each position of each block is paid once", mispriced)
+    report.check_violations("P5: a fee pays only for full verification or forfeited jobs", overcharged)
     report.check_violations("P5: exactly the convicted members' jobs are voided, and taint their requests", misstated)
     if discarded_ids := [each for exchange in client.exchanges for each in exchange.discarded_request_ids]:
         report.check_violations(
@@ -102,17 +107,41 @@ async def check_requests(report: Report, client: Client, records: dict[str, Json
         )
 
 
-def _is_priced_once(exchange: Exchange, record: Json, block_count: int) -> bool:
-    """A block earns one unit per position; less only if a job of it is unpaid. A fee never raises the price."""
-    jobs = record["jobs"]
-    usage = exchange.usage or {"total_tokens": len(exchange.body["prompt"]) + len(exchange.token_ids)}
-    expected_credit = usage["total_tokens"] - 1
+def _count_positions(exchange: Exchange) -> int:
+    """Return the number of positions computed, or its upper bound if `exchange` is incomplete."""
+    if exchange.usage:
+        return int(exchange.usage["total_tokens"]) - 1
+    output_count = len(exchange.token_ids) if exchange.is_complete else int(exchange.body["max_tokens"])
+    return len(exchange.body["prompt"]) + output_count - 1
+
+
+def _list_jobs_after(jobs: list[Json], is_cause: Callable[[Json], bool]) -> list[Json]:
+    """Return the jobs whose own attempt has an earlier job that satisfies `is_cause`."""
+    return [job for index, job in enumerate(jobs) if any(map(is_cause, jobs[index - job["block_index"] : index]))]
+
+
+def _is_unpaid(job: Json) -> bool:
+    return job["state"] == "unverifiable" and not job["credit"]
+
+
+def _is_fee_valid(exchange: Exchange, record: Json) -> bool:
+    """A fee is the exact surcharge, or at most the unearned credit of the blocks that have a forfeited job."""
+    jobs, fee = record["jobs"], int(record["fee"])
+    if exchange.body.get("verification") == "full":
+        return bool(fee == (FULL_VERIFICATION_PRICE_FACTOR - 1) * sum(job["credit"] for job in jobs))
+    block_indices = {job["block_index"] for job in _list_jobs_after(jobs, _is_unpaid) if _is_unpaid(job)}
+    earned_credit = sum(job["credit"] for job in jobs if job["block_index"] in block_indices)
+    return not fee or fee <= len(block_indices) * _count_positions(exchange) - earned_credit
+
+
+def _is_priced_once(exchange: Exchange, jobs: list[Json], block_count: int) -> bool:
+    """A block earns one unit per position; less only if a job of it is unpaid."""
+    expected_credit = _count_positions(exchange)
     for block_index in range(block_count):
         credits = [job["credit"] for job in jobs if job["block_index"] == block_index]
         if sum(credits) > expected_credit or (sum(credits) < expected_credit and 0 not in credits):
             return False
-    factor = FULL_VERIFICATION_PRICE_FACTOR if exchange.body.get("verification") == "full" else 1
-    return bool(record["fee"] + sum(job["credit"] for job in jobs) <= factor * block_count * expected_credit)
+    return True
 
 
 async def check_balances(
@@ -158,15 +187,37 @@ async def _fetch_block_counts(client: Client) -> dict[str, int]:
     return {model["id"]: len(model["holder_counts"]) for model in (await client.get_json("/v1/models"))["data"]}
 
 
-def check_no_penalties(report: Report, members: dict[str, Json], cheater_ids: Container[str] = ()) -> None:
-    penalized = [
-        member
-        for member in members.values()
-        if member["state"] in ("supervised", "convicted") or member["owed_credit"] or member["fined_credit"]
-    ]
+async def check_penalties(report: Report, client: Client, cheater_ids: Container[str] = ()) -> None:
+    """Each failed check of a convicted cheater may fine one later job of a member. Nothing else may."""
+    members = await client.get_members()
+    convicted_ids = {member_id for member_id, member in members.items() if member["state"] == "convicted"}
+    later_credits = collections.defaultdict(list)
+    failed_check_count = 0
+    if convicted_ids:
+        failed_check_count = await _fetch_convicting_check_count(client)
+        for record in (await fetch_records(client)).values():
+            for job in _list_jobs_after(record["jobs"], lambda job: job["state"] == "voided"):
+                later_credits[job["member_id"]].append(job["credit"])
+
+    def is_penalized(member: Json) -> bool:
+        max_fine = FINE_FACTOR * sum(sorted(later_credits[member["id"]], reverse=True)[:failed_check_count])
+        fine = member["owed_credit"] + member["fined_credit"]
+        return member["state"] in ("supervised", "convicted") or fine > max_fine
+
     report.check_violations(
-        "no honest member is supervised or fined", [member for member in penalized if member["id"] not in cheater_ids]
+        f"no honest member is supervised, or fined for more than {failed_check_count} jobs after a convicted member",
+        [member for member in members.values() if member["id"] not in cheater_ids and is_penalized(member)],
     )
+
+
+async def _fetch_convicting_check_count(client: Client) -> int:
+    """Sum the counters of the gateways, none of which may have restarted."""
+    check_count = 0
+    for gateway_index in range(len(client.coop.description["api_urls"])):
+        async with client.send_request("GET", "/metrics", gateway_index) as response:
+            (value,) = re.findall(r"^\w+_checks_convicted_total (\S+)$", await response.text(), re.MULTILINE)
+        check_count += int(float(value))
+    return check_count
 
 
 def check_convictions(report: Report, members: dict[str, Json], cheater_ids: Container[str]) -> None:

@@ -3,7 +3,7 @@
 import collections
 from collections.abc import Iterator
 
-from shardex.ledger.views import JobState
+from shardex.ledger.views import JobState, JobView
 from shardex.testing.faults import history as events
 from shardex.testing.faults.history import History, LedgerSnapshot, MemberAccount, PaidJob, Request, RequestLookup
 
@@ -73,16 +73,27 @@ def _may_be_at_fault(history: History, member_id: str, request: Request) -> bool
 
 
 def _check_fees(history: History, lookups: dict[str, RequestLookup]) -> Iterator[str]:
-    """A fee replaces the credit of jobs that follow an unverifiable one, so it never raises a request's price."""
+    """A fee is at most the unearned credit of the blocks that have a forfeited job."""
     prices = {model.name: model.credit_per_token for model in history.list_events(events.Model)}
     for request in history.list_events(Request):
         lookup = lookups.get(request.request_id)
         if lookup and lookup.fee:
             jobs = lookup.jobs or []
             price = prices[request.model_name] * (request.arrival.prompt_tokens + request.arrival.output_tokens - 1)
-            has_forfeited_job = sum(job.state == JobState.UNVERIFIABLE and not job.credit for job in jobs) > 1
-            if not has_forfeited_job or lookup.fee + sum(job.credit for job in jobs) > price:
+            if lookup.fee > _compute_max_fee(jobs, price):
                 yield f"{request.request_id} has fee={lookup.fee} with price={price} and jobs {jobs}"
+
+
+def _compute_max_fee(jobs: list[JobView], price: int) -> int:
+    """An unpaid job can be forfeited only if an earlier job of its own attempt is unpaid too."""
+    is_unpaid = [job.state == JobState.UNVERIFIABLE and not job.credit for job in jobs]
+    block_indices = {
+        job.block_index
+        for index, job in enumerate(jobs)
+        if is_unpaid[index] and any(is_unpaid[index - job.block_index : index])
+    }
+    block_price = price // (1 + max((job.block_index for job in jobs), default=0))
+    return len(block_indices) * block_price - sum(job.credit for job in jobs if job.block_index in block_indices)
 
 
 def _check_totals(
