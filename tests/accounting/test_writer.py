@@ -16,11 +16,11 @@ from shardex.errors import (
     OverloadedError,
     UnavailableError,
 )
-from shardex.ledger.accounts import SETTLEMENT_JOB_COUNT
+from shardex.ledger.accounts import FINE_FACTOR, SETTLEMENT_JOB_COUNT
 from shardex.ledger.records import TREASURY_ACCOUNT_ID, Disposition, Outcome, RequestRecord
 from shardex.tasks import retry_until_available
 from tests.accounting.simulation import simulate
-from tests.ledger.builders import create_job, create_resolution
+from tests.ledger.builders import create_chain_jobs, create_job, create_resolution
 
 
 async def start_gateways(cooperative, gateway_count, credit=10**9):
@@ -179,6 +179,21 @@ async def test_paused_gateway_is_adopted_once_and_fenced_when_it_wakes(cooperati
         await paused.writer.commit(record, reservation)
     await paused.commit_request([create_job("member")], TREASURY_ACCOUNT_ID)
     assert (paused.fenced_count, paused.open_jobs, await cooperative.get_balance()) == (1, [], 0)
+
+
+@simulate
+async def test_follower_is_fined_once_for_a_check_that_two_gateways_resolve(cooperative):
+    paused, adopter = await start_gateways(cooperative, 2)
+    jobs = create_chain_jobs({"leader": 10, "follower": 10})
+    await paused.commit_request(jobs)
+    paused.store.is_partitioned = True
+    await asyncio.sleep(ADOPTION_TIMEOUT_S + 2)
+    await cooperative.convictions.put("leader", "reason")
+    paused.store.is_partitioned = False
+    for gateway in (paused, adopter, adopter):
+        gateway.writer.resolve(create_resolution(jobs[0], Outcome.CONVICTED))
+        await asyncio.sleep(1)
+    assert (await cooperative.reader.list_members())["follower"].owed_credit == 10 * FINE_FACTOR
 
 
 @simulate

@@ -8,10 +8,12 @@ import contextlib
 import re
 from pathlib import Path
 
+import aiohttp
 import pytest
 
 from shardex.accounting.operations import grant_credit
 from shardex.cluster.api_client import ApiClient, ApiError
+from shardex.ledger.accounts import FINE_FACTOR
 from shardex.registry.access import add_api_key
 from shardex.testing.behaviors import BUILT_IN_BEHAVIORS
 from shardex.testing.behaviors.job_log import read_entries
@@ -229,6 +231,38 @@ async def test_leader_that_signs_is_convicted_and_its_followers_pass_their_check
     )
     assert [member.state for member in result.members if member.skipped_count] == ["convicted"]
     assert [member.state != "convicted" for member in list_followers(result.members)] == [True] * 3
+
+
+async def test_followers_owe_what_the_leaders_voided_credit_does_not_cover(start_cluster):
+    cluster = await start_cluster(member_count=4, behaviors=((4, "repeat=1"),))
+    body = {"model": "standin-0", "prompt": list(range(10)), "max_tokens": 1}
+    async with ApiClient(cluster.description.api_urls, cluster.description.api_key) as client:
+        async with asyncio.timeout(TIMEOUT_S):
+            while not cluster.registry.convictions.rows:
+                with contextlib.suppress(ApiError):
+                    await client.post_json("/v1/completions", body)
+                await cluster.registry.convictions.refresh()
+    result = await run_trial(cluster.description, lambda _: True, TIMEOUT_S, concurrency=0)
+    async with aiohttp.request("GET", f"{cluster.description.api_urls[0]}/metrics") as response:
+        failed_count = float(re.search(r"\n\w+_checks_convicted_total (\S+)", await response.text())[1])
+    (leader,) = [member for member in result.members if member.skipped_count]
+    max_fine = failed_count * FINE_FACTOR * 10
+    min_fine = max_fine - leader.voided_credit / 4
+    followers = list_followers(result.members)
+    assert [(member.state, min_fine <= member.fine_credit <= max_fine) for member in followers] == [
+        ("active", True)
+    ] * 3
+    assert result.is_conserved
+
+
+async def test_leaving_members_serve_ten_jobs_each(start_cluster):
+    cluster = await start_cluster(member_count=4, behaviors=((4, "repeat-leave=0"),))
+    body = {"model": "standin-0", "prompt": [5], "max_tokens": 1}
+    async with ApiClient(cluster.description.api_urls, cluster.description.api_key) as client:
+        for _ in range(10):
+            await client.post_json("/v1/completions", body)
+        with pytest.raises(ApiError, match="HTTP 503"):
+            await client.post_json("/v1/completions", body)
 
 
 async def test_quitting_leader_stops_after_ten_skips_and_is_not_convicted(start_cluster):

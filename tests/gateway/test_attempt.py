@@ -1,5 +1,7 @@
 """The gateway's view of one attempt, with scripted members."""
 
+import asyncio
+
 import numpy as np
 import pytest
 
@@ -7,9 +9,9 @@ from shardex.audit.draw import AuditEpoch
 from shardex.audit.rates import REPLICA_MODE_RATES
 from shardex.chain.messages import Commitment, FailureCause, JobFailed, Step
 from shardex.chain.ticket import Ticket, TicketVerifier
-from shardex.errors import NotFoundError
+from shardex.errors import NotFoundError, UnavailableError
 from shardex.gateway.attempt import Attempt
-from shardex.gateway.directory import MemberState
+from shardex.gateway.directory import WATCH_JOB_COUNT, MemberState
 from shardex.gateway.receipts import DISPUTE_WATCH_JOB_COUNT, ReceiptReview, collect_receipts
 from shardex.gateway.router import Route
 from shardex.ledger.receipt import compute_digest, sign_receipt, verify_receipt
@@ -71,13 +73,17 @@ class Chain:
         step.commitments = tuple(self.commitments)
         self.attempt.handle_step(self.members[block_index].member_id, step)
 
-    async def review(self, can_blame=True):
+    async def review(self, can_blame=True, supervised_ids=(), error=None):
+        """With `error`, the attempt counts as having failed after its token."""
         for block_index in range(4):
             if self.attempt.ticket.relayed_edges[block_index + 1]:
                 self.send_output(block_index)
+        if error:
+            self.attempt.ended = asyncio.Future()
+            self.attempt.end(error)
         review = ReceiptReview(self.attempt, await collect_receipts(self.attempt), self.witness)
         self.is_tainted = review.is_output_tainted(can_blame)
-        self.jobs = review.create_records(set(), can_blame, should_check_all=False)
+        self.jobs = review.create_records(supervised_ids, can_blame, should_check_all=False)
         return [(job.disposition, job.credit) for job in self.jobs]
 
 
@@ -192,6 +198,35 @@ async def test_jobs_after_a_witnessed_or_excused_missing_receipt_are_paid(create
     chain = create_chain(is_relayed)
     chain.commitments[1] = None
     assert await chain.review(can_blame) == [PAID, UNVERIFIABLE, PAID, PAID]
+
+
+@pytest.mark.parametrize(
+    ("is_relayed", "options", "has_escaped"),
+    [
+        (False, {}, True),
+        (True, {}, False),
+        (False, {"can_blame": False}, False),
+        (False, {"error": UnavailableError("paused")}, False),
+    ],
+    ids=["escaped", "witnessed", "excused", "failover"],
+)
+async def test_only_a_draw_escaped_in_a_finished_attempt_taints_it_and_extends_the_watch(
+    create_chain, is_relayed, options, has_escaped
+):
+    chain = create_chain(is_relayed)
+    chain.commitments[1] = None
+    chain.members[1].watch()
+    await chain.review(**options)
+    assert chain.is_tainted == has_escaped
+    assert chain.members[1].watch_job_count == (1 + has_escaped) * WATCH_JOB_COUNT
+
+
+@pytest.mark.parametrize(("draw", "has_extra_check"), [(0.07, False), (0.09, True)])
+async def test_only_the_draws_that_supervision_adds_are_extra_checks(create_chain, monkeypatch, draw, has_extra_check):
+    chain = create_chain(is_relayed=True)
+    monkeypatch.setattr("shardex.gateway.receipts.compute_draw", lambda *_: draw)
+    await chain.review(supervised_ids={chain.members[0].member_id})
+    assert [job.has_extra_check for job in chain.jobs] == [has_extra_check, False, False, False]
 
 
 async def test_nan_on_a_relayed_edge_is_not_forwarded_and_forces_checks_of_the_blocks_before_it(create_chain):

@@ -86,6 +86,33 @@ async def test_member_is_blamed_only_for_a_fetch_between_two_answered_pings(
     assert await checker.Checker(directory, mock.Mock(), judges, mock.Mock(), node).check_job(check) == expected
 
 
+@pytest.mark.parametrize(
+    ("is_mismatch", "has_extra_check", "route_ids", "expected"),
+    [
+        (False, False, ["member", "other"], Outcome.PASSED),
+        (True, False, ["member", "other"], Outcome.CONVICTED),
+        (None, False, ["member", "other"], Outcome.CONVICTED),
+        (None, False, ["member"], Outcome.CONVICTED),
+        (True, True, ["member", "other"], Outcome.EXCUSED),
+    ],
+    ids=["right", "wrong", "withheld", "no member is left", "extra check"],
+)
+async def test_convicted_members_draw_fails_only_if_wrong_or_withheld(
+    model, monkeypatch, is_mismatch, has_extra_check, route_ids, expected
+):
+    evidence = create_witnessed_evidence(model, 1.0)
+    fetch_results = [None, None] if is_mismatch is None else [evidence]
+    monkeypatch.setattr(checker, "collect_evidence", mock.AsyncMock(side_effect=fetch_results))
+    node, directory = create_network(["other" in route_ids] * 2, route_ids)
+    directory.get_member("member").is_convicted = True
+    directory.mark_convicted = mock.Mock()
+    judges = mock.AsyncMock()
+    judges.judge_job.return_value = Verdict(bool(is_mismatch), False, 0.0, "")
+    job = JobRecord(evidence.signed_receipt, 1, Disposition.REPLICA, has_extra_check=has_extra_check)
+    check = checker.Check(model, job, SimpleNamespace(ticket=SimpleNamespace(member_ids=route_ids)), [])
+    assert await checker.Checker(directory, mock.Mock(), judges, mock.Mock(), node).check_job(check) == expected
+
+
 @pytest.mark.parametrize("silent_id", ["member", "other"])
 async def test_one_answer_shows_that_the_gateway_is_connected(silent_id):
     node, directory = create_network([True], ("member", "other"))

@@ -1,12 +1,12 @@
 import pytest
 
-from shardex.audit.rates import REPLICA_MODE_RATE, SCREEN_MODE_RATE
+from shardex.audit.rates import REPLICA_MODE_RATE, SCREEN_MODE_RATE, compute_detection_rate
 from shardex.ledger.accounts import FINE_FACTOR, SETTLEMENT_AGE_S, SETTLEMENT_JOB_COUNT, SUPERVISION_JOB_COUNT, Funding
-from shardex.ledger.batch import Batch, ClosedCheck
+from shardex.ledger.batch import Batch, ClosedCheck, list_new_checks
 from shardex.ledger.books import MIN_TRANCHE_JOB_COUNT, Books
 from shardex.ledger.conservation import check_conservation
 from shardex.ledger.records import TREASURY_ACCOUNT_ID, Disposition, Outcome, RequestRecord
-from tests.ledger.builders import create_job, create_resolution
+from tests.ledger.builders import create_chain_jobs, create_job, create_resolution
 
 GRANTED_CREDIT = 10**9
 
@@ -37,6 +37,19 @@ class Ledger:
 
     def add_unverifiable_check(self):
         self.close_check(*self.add_jobs(1, Disposition.REPLICA), Outcome.UNVERIFIABLE)
+
+    def commit_jobs(self, jobs):
+        """Commit one request, and return its open checks."""
+        requests = [RequestRecord("id", "requester", 0.0, jobs)]
+        self.apply_batch(Batch(requests=requests))
+        return list(list_new_checks(requests, self.books.revision))
+
+    def resolve_checks(self, checks, outcome):
+        for check in checks:
+            self.apply_batch(Batch(closed_checks=[check.create_closed_check(create_resolution(check.job, outcome))]))
+
+    def get_owed_credits(self):
+        return {member_id: member.owed_credit for member_id, member in self.books.members.items() if member.owed_credit}
 
     def get_balance(self, account_id):
         return self.books.accounts[account_id].compute_balance(Funding())
@@ -185,6 +198,86 @@ def test_conviction_refunds_the_requester_in_full_and_cancels_the_owed_fine(ledg
     ledger.add_unverifiable_check()
     ledger.books.convict_members(["member"])
     assert (ledger.member.owed_credit, ledger.member.unrefunded_credit) == (0, 100)
+
+
+def test_forfeited_jobs_neither_settle_credit_nor_shorten_supervision(ledger):
+    ledger.add_jobs(100)
+    jobs = [create_job("member", 0) for _ in range(2 * SETTLEMENT_JOB_COUNT)]
+    for job in jobs:
+        job.is_forfeited = True
+    ledger.commit_jobs(jobs)
+    assert ledger.settle_member() == 0
+    ledger.add_jobs(1, Disposition.FAULTED)
+    ledger.commit_jobs(jobs)
+    assert ledger.member.supervised_job_count == SUPERVISION_JOB_COUNT
+
+
+def test_fine_factor_suffices_for_a_coalition_at_the_lowest_detection_rate():
+    assert FINE_FACTOR * min(REPLICA_MODE_RATE, compute_detection_rate(0.0, SCREEN_MODE_RATE)) >= 1.5
+
+
+FAILURES = [Outcome.CONVICTED, Outcome.UNVERIFIABLE]
+CHAIN_CREDITS = {"member": 2, "second": 1, "third": 3}
+
+
+@pytest.mark.parametrize("outcome", FAILURES)
+@pytest.mark.parametrize("leader_credit", [2, 0], ids=["paid", "witnessed"])
+def test_followers_of_a_leader_without_stake_pay_as_their_credit_settles(ledger, outcome, leader_credit):
+    ledger.commit_jobs([create_job("second", 100), create_job("third", 100)])
+    ledger.resolve_checks(ledger.commit_jobs(create_chain_jobs(CHAIN_CREDITS | {"member": leader_credit})), outcome)
+    second, third = ledger.books.members["second"], ledger.books.members["third"]
+    assert (second.owed_credit, third.owed_credit) == (FINE_FACTOR, 3 * FINE_FACTOR)
+    assert (second.pending_credit, second.supervision_count) == (101, 0)
+    third.lift_supervision()
+    ledger.settle_member(SETTLEMENT_AGE_S)
+    balances = [ledger.get_balance(account_id) for account_id in ("second", "third", TREASURY_ACCOUNT_ID)]
+    assert balances == [101 - FINE_FACTOR, 103, FINE_FACTOR]
+
+
+@pytest.mark.parametrize(
+    ("outcome", "expected"), [(Outcome.CONVICTED, {}), (Outcome.UNVERIFIABLE, {"member": 6 * FINE_FACTOR})]
+)
+def test_established_leader_covers_the_later_jobs_alone(ledger, outcome, expected):
+    ledger.commit_jobs([create_job("member", 1000)])
+    ledger.resolve_checks(ledger.commit_jobs(create_chain_jobs(CHAIN_CREDITS)), outcome)
+    assert ledger.get_owed_credits() == expected
+
+
+@pytest.mark.parametrize("conviction_index", range(3))
+@pytest.mark.parametrize("outcome", FAILURES)
+def test_stake_is_used_once_whenever_the_conviction_is_applied(ledger, outcome, conviction_index):
+    # The stake covers the first check, the leader's own share of the second, and 20 more.
+    voided_job_credit = 4 if outcome is Outcome.CONVICTED else 0
+    ledger.commit_jobs([create_job("member", 8 * FINE_FACTOR + 20 - voided_job_credit)])
+    checks = ledger.commit_jobs(create_chain_jobs(CHAIN_CREDITS) + create_chain_jobs(CHAIN_CREDITS))
+    ledger.resolve_checks(checks[:conviction_index], outcome)
+    ledger.books.convict_members(["member"])
+    ledger.resolve_checks(checks[conviction_index:], outcome)
+    assert ledger.get_owed_credits() == {"second": FINE_FACTOR - 5, "third": 3 * FINE_FACTOR - 15}
+
+
+@pytest.mark.parametrize("outcome", [Outcome.PASSED, Outcome.EXCUSED])
+def test_convicted_members_job_that_does_not_fail_costs_nobody(ledger, outcome):
+    checks = ledger.commit_jobs(create_chain_jobs(CHAIN_CREDITS))
+    ledger.books.convict_members(["member"])
+    ledger.resolve_checks(checks, outcome)
+    assert (ledger.get_owed_credits(), ledger.member.stake_credit) == ({}, 2)
+
+
+def test_earlier_jobs_other_attempts_and_convicted_followers_owe_nothing(ledger):
+    jobs = create_chain_jobs({"earlier": 1} | CHAIN_CREDITS)
+    jobs[0].disposition, jobs[1].disposition = Disposition.UNDRAWN, Disposition.SCREEN
+    checks = ledger.commit_jobs([*jobs, create_job("retry", block_index=3)])
+    ledger.books.convict_members(["third"])
+    ledger.resolve_checks(checks, Outcome.CONVICTED)
+    assert ledger.get_owed_credits() == {"second": FINE_FACTOR}
+
+
+def test_extra_check_is_not_liable_for_later_jobs(ledger):
+    jobs = create_chain_jobs(CHAIN_CREDITS)
+    jobs[0].has_extra_check = True
+    ledger.resolve_checks(ledger.commit_jobs(jobs), Outcome.CONVICTED)
+    assert ledger.get_owed_credits() == {}
 
 
 def test_self_dealing_gains_nothing(ledger):
