@@ -3,12 +3,14 @@
 Example: python benchmarks/inference.py short:2000:60 short:4000:30 -- --standin-count 40 --members 750 --gateways 8
 
 A phase is WORKLOAD:RATE:DURATION_S, optionally followed by :kill or :pause, which stops a tenth of the members
-halfway through it. RATE and DURATION_S may list consecutive segments, as in short:2000+6000+2000:10+30+10.
+halfway through it, or by :one-holder, which pauses all but one holder of a block of the most requested model.
+RATE and DURATION_S may list consecutive segments, as in short:2000+6000+2000:10+30+10.
 A RATE such as 3x is a multiple of the on-time rate of the last phase that had one segment and no fault.
 Arguments after `--` go to `shardex up`.
 """
 
 import argparse
+import collections
 import itertools
 import json
 import os
@@ -32,7 +34,7 @@ from shardex.testing.workloads import generate_arrivals
 
 SHARDEX = [sys.executable, "-m", "shardex"]
 CONTEXT_LENGTH = 8192
-FAULT_SIGNALS = {"kill": signal.SIGKILL, "pause": signal.SIGSTOP}
+FAULT_SIGNALS = {"kill": signal.SIGKILL, "pause": signal.SIGSTOP, "one-holder": signal.SIGSTOP}
 
 
 def fetch_json(cluster, path):
@@ -58,15 +60,43 @@ def measure_memory(cluster):
     return {role: round(sum(values) / len(values), 1) for role, values in sizes.items()}
 
 
-def write_trace(path, workload, rates, durations_s, model_count):
-    """Write consecutive segments, and return their total duration."""
+def write_trace(path, workload, rates, durations_s, models):
+    """Write consecutive segments, and return the number of requests by model name."""
     seed, start_s = secrets.randbits(32), 0.0
+    request_counts = collections.Counter()
     with path.open("wb") as file:
         for rate, duration_s in zip(map(float, rates), map(float, durations_s), strict=True):
-            for arrival in generate_arrivals(workload, rate, duration_s, model_count, CONTEXT_LENGTH, seed):
+            for arrival in generate_arrivals(workload, rate, duration_s, len(models), CONTEXT_LENGTH, seed):
                 file.write(msgspec.json.encode(replace(arrival, arrival_s=start_s + arrival.arrival_s)) + b"\n")
+                request_counts[models[arrival.model_index]["name"]] += 1
             seed, start_s = seed + 1, start_s + duration_s
-    return start_s
+    return request_counts
+
+
+def fetch_holders(cluster):
+    """Return the PIDs of the serving members by model name and block index."""
+    pids = {node["id"]: node["pid"] for node in cluster["nodes"]}
+    holders = collections.defaultdict(set)
+    for member in fetch_json(cluster, "/v1/members")["data"]:
+        if member["state"] in ("active", "supervised"):
+            holders[member["model"], member["block_index"]].add(pids[member["id"]])
+    return holders
+
+
+def select_failed_pids(cluster, fault, holders, request_counts):
+    if fault == "one-holder":
+        return sorted(holders[max(request_counts, key=request_counts.get), 1])[1:]
+    member_pids = [node["pid"] for node in cluster["nodes"] if node["role"] == "member"]
+    return random.sample(member_pids, len(member_pids) // 10)
+
+
+def format_coverage(holders, failed_pids, request_counts):
+    """Return the shares of the requests whose model has a block with no remaining holder, and with one."""
+    shares = collections.Counter()
+    for name, request_count in request_counts.items():
+        holder_count = min(len(pids.difference(failed_pids)) for key, pids in holders.items() if key[0] == name)
+        shares[holder_count] += request_count / request_counts.total()
+    return f"load left with no holder {shares[0]:.1%} and with one {shares[1]:.1%}, "
 
 
 def resolve_rates(phase, reference_per_s):
@@ -76,20 +106,21 @@ def resolve_rates(phase, reference_per_s):
 def run_phase(cluster_path, cluster, phase, bench_arguments):
     workload, rates, durations_s, *fault = phase.split(":")
     trace_path = cluster_path.with_name("trace.jsonl")
-    duration_s = write_trace(trace_path, workload, rates.split("+"), durations_s.split("+"), len(cluster["models"]))
+    request_counts = write_trace(trace_path, workload, rates.split("+"), durations_s.split("+"), cluster["models"])
     command = [*SHARDEX, "bench", "inference", "--cluster", cluster_path, "--json", *bench_arguments]
     command += ["--trace", trace_path]
-    member_pids = [node["pid"] for node in cluster["nodes"] if node["role"] == "member"]
-    failed_pids = random.sample(member_pids, len(member_pids) // 10) if fault else []
+    holders = fetch_holders(cluster)
+    failed_pids = select_failed_pids(cluster, fault[0], holders, request_counts) if fault else []
     started_at_s, steal_s = time.monotonic(), psutil.cpu_times().steal
     with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as process:
         if fault:
-            time.sleep(duration_s / 2)
+            time.sleep(sum(map(float, durations_s.split("+"))) / 2)
             for pid in filter(psutil.pid_exists, failed_pids):
                 os.kill(pid, FAULT_SIGNALS[fault[0]])
         report = json.load(process.stdout)
     # The cores that a VM's host gave to other tenants while they had work to do.
     report["stolen_core_count"] = (psutil.cpu_times().steal - steal_s) / (time.monotonic() - started_at_s)
+    report["coverage"] = format_coverage(holders, failed_pids, request_counts) if fault else ""
     for pid in filter(psutil.pid_exists, failed_pids):
         os.kill(pid, signal.SIGCONT)
     return report
@@ -108,7 +139,7 @@ def format_report(phase, report):
     return (
         f"{phase}: on time {report['on_time_per_s']:.0f}/s ({report['on_time_share']:.2%}, "
         f"strict {report.get('strict_on_time_share', float('nan')):.2%}), "
-        f"{format_segments(phase, report)}"
+        f"{format_segments(phase, report)}{report['coverage']}"
         f"late {report['late_count']}, refused {report['refused_count']}, failed {report['failed_count']}, "
         f"wrong from honest chains {report['wrong_honest_chain_count']} of {report['checked_count']}; "
         f"first token p50 {report['first_token_ms'].get('p50')} p99 {report['first_token_ms'].get('p99')} ms; "

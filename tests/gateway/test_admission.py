@@ -52,6 +52,17 @@ def test_model_that_is_always_slow_is_not_congested():
     assert admission.limit == 2 * BURST_CONCURRENCY
 
 
+def test_limit_allows_a_backlog_of_one_second_of_requests():
+    admission = AdmissionControl()
+    requests_per_s = 1000
+    for _ in range(50):
+        for _ in range(round(requests_per_s * INTERVAL_S)):
+            admission.enter(request := create_request())
+            admission.leave(request)
+        run_intervals(admission, 1, 0.01)
+    assert 0.8 * requests_per_s < admission.limit < requests_per_s
+
+
 @pytest.mark.parametrize(("offered_count", "is_overloaded"), [(0, False), (50, True)])
 def test_shorter_loop_delay_is_enforced_only_while_many_requests_are_refused(offered_count, is_overloaded):
     admission = AdmissionControl()

@@ -12,7 +12,8 @@ from shardex.gateway.request import GenerationRequest
 
 MIN_CONCURRENCY = 48
 MAX_CONCURRENCY = 4096
-# Above this, the limit stays within twice the running requests, so that a sudden overload cannot build a long queue.
+# Above this, the limit exceeds the running requests by at most their number or one second's admissions, whichever is
+# larger. That holds the backlog of a failover, and keeps a sudden overload from building a longer queue.
 BURST_CONCURRENCY = 192
 MAX_QUEUEING_DELAY_S = 0.2
 MAX_LOOP_DELAY_S = 0.075
@@ -66,7 +67,7 @@ class AdmissionControl:
         self.limit: float = BURST_CONCURRENCY
         self.mean_latency_s = 0.0  # Of recent steps.
         self.is_overloaded = False
-        self._admitted_count = self._refused_count = 0.0  # Of recent requests.
+        self._admitted_count = self._refused_count = 0.0  # Of about the last second.
         self._models = collections.defaultdict[str, _ModelLoad](_ModelLoad)  # By manifest ID.
         self._step_count = 0
         self._delayed_count = 0
@@ -146,7 +147,8 @@ class AdmissionControl:
                 self.limit = max(MIN_CONCURRENCY, self.limit * _DECREASE_FACTOR ** (min(elapsed_s, 0.5) / INTERVAL_S))
         else:
             self._congested_s = max(0.0, self._congested_s - elapsed_s)
-            ceiling = min(MAX_CONCURRENCY, max(BURST_CONCURRENCY, 2 * self.running_count))
+            headroom_count = max(self.running_count, self._admitted_count)
+            ceiling = min(MAX_CONCURRENCY, max(BURST_CONCURRENCY, self.running_count + headroom_count))
             self.limit = min(ceiling, _INCREASE_FACTOR * self.limit)
 
 
