@@ -313,6 +313,6 @@ def test_checker_detects_a_build_that_repeats_a_timed_out_write(run_scenario, mo
 
 
 def test_checker_detects_a_build_without_fines(run_scenario, monkeypatch):
-    monkeypatch.setattr("shardex.ledger.books.FINE_FACTOR", 0)
+    monkeypatch.setattr("shardex.ledger.books.Books._charge_liability", lambda *_: None)
     with pytest.raises(AssertionError, match="lost fines"):
         run_scenario(0)

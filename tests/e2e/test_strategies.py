@@ -12,6 +12,7 @@ import aiohttp
 import pytest
 
 from shardex.accounting.operations import grant_credit
+from shardex.audit.probation import CERTAIN_CHECK_WEIGHT
 from shardex.cluster.api_client import ApiClient, ApiError
 from shardex.ledger.accounts import FINE_FACTOR
 from shardex.registry.access import add_api_key
@@ -246,8 +247,9 @@ async def test_followers_owe_what_the_leaders_voided_credit_does_not_cover(start
     async with aiohttp.request("GET", f"{cluster.description.api_urls[0]}/metrics") as response:
         failed_count = float(re.search(r"\n\w+_checks_convicted_total (\S+)", await response.text())[1])
     (leader,) = [member for member in result.members if member.skipped_count]
-    max_fine = failed_count * FINE_FACTOR * 10
-    min_fine = max_fine - leader.voided_credit / 4
+    # The leader's first job is always drawn, and later ones have larger weights.
+    max_fine = (CERTAIN_CHECK_WEIGHT + (failed_count - 1) * FINE_FACTOR) * 10
+    min_fine = failed_count * CERTAIN_CHECK_WEIGHT * 10 - leader.voided_credit / 4
     followers = list_followers(result.members)
     assert [(member.state, min_fine <= member.fine_credit <= max_fine) for member in followers] == [
         ("active", True)
@@ -284,7 +286,6 @@ async def test_lies_on_direct_edges_supervise_nobody_and_end_once_the_edges_are_
     )
     assert {member.state for member in result.members} == {"active"}
     assert 0 < sum(member.skipped_count for member in result.members) <= 2 * len(result.members)
-    assert result.audits.escalation_count == 0
 
 
 async def test_requester_pays_nothing_for_an_answer_that_fails_full_verification(start_cluster):

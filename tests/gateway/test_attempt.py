@@ -6,9 +6,11 @@ import numpy as np
 import pytest
 
 from shardex.audit.draw import AuditEpoch
+from shardex.audit.probation import StakeWindow
 from shardex.audit.rates import REPLICA_MODE_RATES
 from shardex.chain.messages import Commitment, FailureCause, JobFailed, Step
 from shardex.chain.ticket import Ticket, TicketVerifier
+from shardex.clock import get_monotonic_s
 from shardex.errors import NotFoundError, UnavailableError
 from shardex.gateway.attempt import Attempt
 from shardex.gateway.directory import WATCH_JOB_COUNT, MemberState
@@ -30,6 +32,7 @@ class ScriptedMember(MemberState):
         self.session_key = self.identity.seed
         self.received = []
         self.direct_commitment = None
+        self.stake.add_job(1000, get_monotonic_s())  # Ends its probation.
 
     def send(self, message):
         self.received.append(message)
@@ -219,6 +222,23 @@ async def test_only_a_draw_escaped_in_a_finished_attempt_taints_it_and_extends_t
     await chain.review(**options)
     assert chain.is_tainted == has_escaped
     assert chain.members[1].watch_job_count == (1 + has_escaped) * WATCH_JOB_COUNT
+
+
+async def test_first_job_of_a_member_is_checked_with_those_before_it(create_chain):
+    chain = create_chain()
+    chain.members[2].stake = StakeWindow()
+    assert await chain.review() == [(Disposition.ESCALATION, 1)] * 3 + [PAID]
+    assert {(job.check_weight, job.has_extra_check) for job in chain.jobs[:3]} == {(3, False)}
+    assert chain.members[2].stake.get_token_count(get_monotonic_s()) == len(PROMPT)
+
+
+async def test_missing_receipt_of_a_new_member_neither_supervises_it_nor_adds_stake(create_chain):
+    chain = create_chain()
+    chain.commitments[2] = None
+    for member in chain.members[2:]:
+        member.stake = StakeWindow()
+    assert (await chain.review())[2] == (Disposition.UNVERIFIABLE, 0)
+    assert [member.stake.get_token_count(get_monotonic_s()) for member in chain.members[2:]] == [0, 0]
 
 
 @pytest.mark.parametrize(("draw", "has_extra_check"), [(0.07, False), (0.09, True)])

@@ -280,6 +280,13 @@ def test_extra_check_is_not_liable_for_later_jobs(ledger):
     assert ledger.get_owed_credits() == {}
 
 
+def test_check_under_probation_stands_for_fewer_jobs(ledger):
+    jobs = create_chain_jobs(CHAIN_CREDITS)
+    jobs[0].check_weight = 3
+    ledger.resolve_checks(ledger.commit_jobs(jobs), Outcome.UNVERIFIABLE)
+    assert ledger.get_owed_credits() == {"member": 6, "second": 3, "third": 9}
+
+
 def test_self_dealing_gains_nothing(ledger):
     funding = ledger.fundings["member"] = Funding(100, 100)
     ledger.apply_batch(Batch(withdrawals={"member": 100}))

@@ -39,10 +39,10 @@ def compute_draw(seed: bytes, ticket_id: bytes, block_index: int, member_id: str
     return int.from_bytes(digest) / (1 << 48)
 
 
-def select_check(draw: float, rates: AuditRates, is_supervised: bool) -> Disposition:
-    """Return the check that `draw` selects. Supervision only adds checks, and in screen mode only screens."""
+def select_check(draw: float, rates: AuditRates, is_supervised: bool, min_rate: float = 0.0) -> Disposition:
+    """Return the check that `draw` selects. Supervision and `min_rate` add checks; in screen mode, only screens."""
     if draw < rates.replica_rate:
         return Disposition.REPLICA
-    if draw < rates.total_rate * (SUPERVISION_RATE_FACTOR if is_supervised else 1):
+    if draw < min_rate or draw < rates.total_rate * (SUPERVISION_RATE_FACTOR if is_supervised else 1):
         return Disposition.SCREEN if rates.uses_screens else Disposition.ESCALATION
     return Disposition.UNDRAWN

@@ -5,6 +5,7 @@ import functools
 from collections.abc import Callable
 
 from shardex.accounting.writer import LedgerWriter
+from shardex.audit.probation import CERTAIN_CHECK_WEIGHT
 from shardex.errors import FencedError, RevokedError
 from shardex.gateway.attempt import Attempt, Model
 from shardex.gateway.check_batches import CheckBatches
@@ -99,7 +100,9 @@ class Auditor:
 
     async def _run_check(self, check: Check) -> Outcome:
         receipt = check.job.signed_receipt.receipt
-        if check.attempt and check.job.disposition != Disposition.ESCALATION:
+        # A member's first job is checked at once, so that one that skips every job corrupts few requests.
+        is_urgent = check.job.disposition == Disposition.ESCALATION or check.job.check_weight == CERTAIN_CHECK_WEIGHT
+        if check.attempt and not is_urgent:
             await self.batches.wait_for_batch(receipt.manifest_id, self._directory.get_member(receipt.member_id).lag)
         try:
             return await self._checker.check_job(check)

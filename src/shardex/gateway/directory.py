@@ -6,6 +6,7 @@ import os
 from collections.abc import Callable
 
 from shardex.audit.lag import LagWindow
+from shardex.audit.probation import StakeWindow
 from shardex.chain.layout import BlockKey
 from shardex.chain.messages import MemberStatus, OpenSession, RequestSession
 from shardex.chain.ticket import SESSION_KEY_SIZE_BYTES
@@ -38,6 +39,7 @@ class MemberState:
         self.linked_ids: frozenset[str] = frozenset()
         self.link_requested_at_s = 0.0
         self.lag = LagWindow()
+        self.stake = StakeWindow()
         self.is_convicted = False
         self.is_unresponsive = False
         self.backoff_until_s = 0.0

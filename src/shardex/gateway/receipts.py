@@ -4,7 +4,9 @@ import asyncio
 from collections.abc import Container
 
 from shardex.audit.draw import compute_draw, select_check
+from shardex.audit.probation import compute_check_weight, compute_probation_rate
 from shardex.chain.messages import Commitment, EndJob
+from shardex.clock import get_monotonic_s
 from shardex.errors import ShardexError, UnavailableError, VerificationError
 from shardex.gateway.attempt import Attempt
 from shardex.ledger.receipt import SignedReceipt, compute_digest, sign_receipt, verify_receipt
@@ -96,30 +98,42 @@ class ReceiptReview:
                 member.extend_watch(DISPUTE_WATCH_JOB_COUNT)
         records = []
         is_input_accountable = True
+        now_s = get_monotonic_s()
+        stake_counts = [member.stake.get_token_count(now_s) for member in attempt.members]
         for index, member_id in enumerate(ticket.member_ids):
             if attempt.completed_count or index in attempt.suspect_indices:
                 draw = compute_draw(attempt.epoch.seed, ticket.ticket_id, index, member_id)
                 rates = attempt.epoch.get_rates(ticket.manifest_id, index)
+                # The later members gain from a skipped job too, so the smallest of the stakes counts.
+                can_convict = self._receipts[index] or self._is_witnessed(index)
+                min_rate = (
+                    compute_probation_rate(attempt.completed_count, min(stake_counts[index:])) if can_convict else 0
+                )
                 check = (
                     Disposition.ESCALATION
                     if should_check_all
-                    else select_check(draw, rates, member_id in supervised_ids)
+                    else select_check(draw, rates, member_id in supervised_ids, min_rate)
                 )
                 record = self._create_record(index, check, can_blame)
-                record.has_extra_check = record.disposition.opens_check and draw >= rates.total_rate
+                if record.disposition.opens_check:
+                    rate = max(min_rate, rates.total_rate)
+                    record.has_extra_check, record.check_weight = draw >= rate, compute_check_weight(rate)
                 if not record.credit:
                     is_input_accountable &= self._is_unpaid_job_accountable(index, can_blame)
                 elif not is_input_accountable:
                     # An earlier member could choose, at no risk, an input whose right output this one already knows.
                     record.credit, record.is_forfeited = 0, True
+                else:
+                    attempt.members[index].stake.add_job(attempt.completed_count, now_s)
                 records.append(record)
         return records
 
     def _is_unpaid_job_accountable(self, block_index: int, can_blame: bool) -> bool:
         """Return whether a draw could convict the job's member of a wrong output, or the co-op prevented that."""
-        is_witnessed = all(self._attempt.ticket.relayed_edges[block_index : block_index + 2])
-        is_excused = self._receipts[block_index] is None and not can_blame
-        return is_witnessed or is_excused
+        return self._is_witnessed(block_index) or (self._receipts[block_index] is None and not can_blame)
+
+    def _is_witnessed(self, block_index: int) -> bool:
+        return all(self._attempt.ticket.relayed_edges[block_index : block_index + 2])
 
     def _compare_edge(self, edge_index: int) -> None:
         digests = {}

@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 from msgspec import Struct, field
 
+from shardex.ledger.accounts import FINE_FACTOR
 from shardex.ledger.encoding import decode_value
 from shardex.ledger.receipt import Receipt
 from shardex.ledger.records import JobRecord, Outcome, RequestRecord, Resolution
@@ -32,7 +33,9 @@ class OpenCheck(Struct, array_like=True, gc=False):
 
     def create_closed_check(self, resolution: Resolution) -> "ClosedCheck":
         later_credits = self.later_credits if resolution.outcome.is_failure else {}
-        return ClosedCheck(resolution, self.payer_id, self.job.credit, self.job_revision, later_credits)
+        return ClosedCheck(
+            resolution, self.payer_id, self.job.credit, self.job_revision, later_credits, self.job.check_weight
+        )
 
 
 class ClosedCheck(Struct, frozen=True, array_like=True, gc=False):
@@ -43,6 +46,7 @@ class ClosedCheck(Struct, frozen=True, array_like=True, gc=False):
     credit: int
     job_revision: int
     later_credits: dict[str, int] = {}  # Empty unless the check failed.
+    weight: int = FINE_FACTOR
 
     @property
     def is_refunded(self) -> bool:

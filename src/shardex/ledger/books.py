@@ -4,7 +4,7 @@ import collections
 import math
 from collections.abc import Iterable, Mapping
 
-from shardex.ledger.accounts import FINE_FACTOR, Account, Member
+from shardex.ledger.accounts import Account, Member
 from shardex.ledger.batch import Batch, CheckCounts, ClosedCheck
 from shardex.ledger.records import TREASURY_ACCOUNT_ID, Disposition, Outcome, RequestRecord
 
@@ -123,9 +123,9 @@ class Books:
 
     def _charge_liability(self, member: Member, closed: ClosedCheck) -> None:
         """Fine `member` for its job and, up to its stake, for the later jobs. Their members owe the shortfall."""
-        member.add_fine(FINE_FACTOR * closed.credit)
+        member.add_fine(closed.weight * closed.credit)
         later_credit = sum(closed.later_credits.values())
-        covered_credit = min(FINE_FACTOR * later_credit, member.stake_credit)
+        covered_credit = min(closed.weight * later_credit, member.stake_credit)
         member.add_fine(covered_credit)
         for member_id, credit in closed.later_credits.items():
-            self.members[member_id].add_fine(FINE_FACTOR * credit - covered_credit * credit // later_credit)
+            self.members[member_id].add_fine(closed.weight * credit - covered_credit * credit // later_credit)

@@ -4,6 +4,7 @@ import enum
 
 from msgspec import Struct
 
+from shardex.ledger.accounts import FINE_FACTOR
 from shardex.ledger.receipt import SignedReceipt
 
 TREASURY_ACCOUNT_ID = "treasury"
@@ -47,7 +48,8 @@ class JobRecord(Struct, array_like=True, gc=False):
     disposition: Disposition
     # An earlier job of the attempt escaped its draw. This one is checked as usual, but its credit goes to the treasury.
     is_forfeited: bool = False
-    has_extra_check: bool = False  # It is checked although its draw is above the ordinary rate, as under supervision.
+    has_extra_check: bool = False  # It is checked although its draw is above its rate, as under supervision.
+    check_weight: int = FINE_FACTOR  # The number of jobs that its check stands for; fewer under probation.
 
 
 class RequestRecord(Struct, array_like=True):
