@@ -122,15 +122,15 @@ async def test_one_answer_shows_that_the_gateway_is_connected(silent_id):
 
 @pytest.mark.parametrize("is_reachable", [True, False])
 async def test_missing_receipts_count_only_if_the_gateway_reaches_a_member(model, monkeypatch, is_reachable):
-    review = mock.Mock()
-    review.create_records.return_value = []
+    review_type = mock.Mock()
+    review_type.return_value.create_records.return_value = []
     monkeypatch.setattr(failover, "collect_receipts", mock.AsyncMock(return_value=[None]))
-    monkeypatch.setattr(failover, "ReceiptReview", lambda *_: review)
+    monkeypatch.setattr(failover, "ReceiptReview", review_type)
     node, directory = create_network([is_reachable], ("member", "other"))
     attempt = mock.Mock(completed_count=1, members=[], ticket=SimpleNamespace(member_ids=["member"]))
     closer = failover.Failover(node, directory, mock.Mock(), mock.Mock(), mock.Mock(), mock.Mock())
     await closer._close_attempt(attempt, mock.Mock(manifest=model.manifest))
-    review.create_records.assert_called_once_with(mock.ANY, is_reachable, mock.ANY)
+    review_type.assert_called_once_with(attempt, [None], node.identity, is_reachable)
     retry = mock.call(attempt, should_retry_unresponsive=True)
     assert failover.collect_receipts.call_args_list == [mock.call(attempt), *([retry] if is_reachable else [])]
 

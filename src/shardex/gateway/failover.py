@@ -14,8 +14,9 @@ from shardex.gateway.blame import can_blame_members, can_reach_members
 from shardex.gateway.chains import Chains
 from shardex.gateway.directory import Directory, MemberState
 from shardex.gateway.epochs import Epochs
-from shardex.gateway.receipts import ReceiptReview, collect_receipts
+from shardex.gateway.receipts import collect_receipts
 from shardex.gateway.request import GenerationRequest
+from shardex.gateway.review import ReceiptReview
 from shardex.ledger.batch import get_check_id
 from shardex.ledger.records import JobRecord
 from shardex.node.runtime import Node
@@ -105,11 +106,11 @@ class Failover:
             if can_blame:
                 # A partition may just have ended, and TCP retransmits to each member at a different time.
                 signed_receipts = await collect_receipts(attempt, should_retry_unresponsive=True)
-        review = ReceiptReview(attempt, signed_receipts, self._node.identity)
-        jobs = review.create_records(self._writer.supervised_member_ids, can_blame, request.is_fully_verified)
+        review = ReceiptReview(attempt, signed_receipts, self._node.identity, can_blame)
+        jobs = review.create_records(self._writer.supervised_member_ids, request.is_fully_verified)
         self._epochs.close_ticket(attempt.epoch)
         receipts = (job.signed_receipt.receipt for job in jobs if job.disposition.opens_check)
         check_ids = {receipt.block_index: get_check_id(receipt) for receipt in receipts}
         for block_index, member in enumerate(attempt.members):
             member.lag.end_job(check_ids.get(block_index))
-        return ClosedAttempt(attempt, jobs, review.is_output_tainted(can_blame))
+        return ClosedAttempt(attempt, jobs, review.is_output_tainted)

@@ -23,7 +23,7 @@ class RequestView(Struct, frozen=True):
     request_id: str
     account_id: str
     jobs: list[JobView]
-    tainted: bool  # A convicted member ran one of its jobs, or adjacent digests disagreed.
+    tainted: bool  # A convicted member ran one of its jobs, or `RequestRecord.is_tainted` is set.
     fee: int  # What the requester paid to the treasury, besides the jobs' credit.
 
 
