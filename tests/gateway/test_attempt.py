@@ -242,6 +242,28 @@ async def test_missing_receipt_of_a_new_member_neither_supervises_it_nor_adds_st
     assert [member.stake.get_token_count(get_monotonic_s()) for member in chain.members[2:]] == [0, 0]
 
 
+@pytest.mark.parametrize("is_relayed", [False, True])
+async def test_member_that_is_never_paid_does_not_keep_earlier_members_on_probation(create_chain, is_relayed):
+    chain = create_chain(is_relayed)
+    chain.members[3].stake = StakeWindow()
+    chain.commitments[3] = None
+    assert await chain.review() == [PAID, PAID, PAID, UNVERIFIABLE]
+
+
+async def test_false_digest_supervises_a_member_without_stake(create_chain):
+    chain = create_chain(is_relayed=True)
+    chain.members[2].stake = StakeWindow()
+    chain.commitments[2] = chain.sign(2, b"other", chain.edges[3])
+    assert await chain.review() == [PAID, PAID, (Disposition.FAULTED, 0), PAID]
+
+
+async def test_unpaid_job_before_the_first_job_of_a_member_is_checked(create_chain):
+    chain = create_chain(is_relayed=True)
+    chain.members[1].stake = StakeWindow()
+    chain.commitments[0] = None
+    assert await chain.review() == [(Disposition.ESCALATION, 0), (Disposition.ESCALATION, 1), PAID, PAID]
+
+
 @pytest.mark.parametrize(("draw", "has_extra_check"), [(0.07, False), (0.09, True)])
 async def test_only_the_draws_that_supervision_adds_are_extra_checks(create_chain, monkeypatch, draw, has_extra_check):
     chain = create_chain(is_relayed=True)

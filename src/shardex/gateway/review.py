@@ -48,7 +48,7 @@ class ReceiptReview:
         self._watch_members()
         now_s = get_monotonic_s()
         paid_indices = self._list_paid_indices()
-        min_rates = self._compute_probation_rates(now_s)
+        min_rates = self._compute_probation_rates(paid_indices, now_s)
         records = []
         for index in self._job_indices:
             member = self._attempt.members[index]
@@ -117,16 +117,17 @@ class ReceiptReview:
             else:
                 members[index].watch()  # One pause fails all running attempts, and their retries are paid.
 
-    def _compute_probation_rates(self, now_s: float) -> list[float]:
-        """Return each block's rate. The later members gain from a skipped job too, so the smallest stake counts."""
+    def _compute_probation_rates(self, paid_indices: list[int], now_s: float) -> list[float]:
+        """Return each block's rate: the highest among the paid jobs from it onward, which all gain if it is skipped.
+
+        An unpaid job gains nothing and adds no stake, so counting it would let its member raise the rates forever.
+        """
         attempt = self._attempt
-        stake_counts = [member.stake.get_token_count(now_s) for member in attempt.members]
-        return [
-            compute_probation_rate(attempt.completed_count, min(stake_counts[index:]))
-            if receipt or self._is_witnessed(index)
-            else 0.0
-            for index, receipt in enumerate(self._receipts)
-        ]
+        rates = [0.0] * len(attempt.members)
+        for index in paid_indices:
+            stake_token_count = attempt.members[index].stake.get_token_count(now_s)
+            rates[index] = compute_probation_rate(attempt.completed_count, stake_token_count)
+        return [max(rates[index:]) for index in range(len(rates))]
 
     def _draw_job(self, block_index: int, min_rate: float, is_supervised: bool, is_check_forced: bool) -> JobRecord:
         epoch, ticket = self._attempt.epoch, self._attempt.ticket
