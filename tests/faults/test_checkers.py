@@ -100,8 +100,8 @@ def test_one_wrong_event_fails_its_check(correct_events, check_name, event_name,
 
 @pytest.mark.parametrize(
     ("unpaid_indices", "fee", "expected"),
-    [((1, 2), 4, []), ((1,), 4, ["P5"]), ((1, 2), 5, ["P5"]), ((1, 0), 1, ["P5"])],
-    ids=["forfeited", "no later job", "above the forfeited credit", "in separate attempts"],
+    [((1, 2), 4, []), ((1,), 4, ["P5"]), ((1, 2), 5, ["P5"]), ((1, 0), 1, ["P5"]), ((1, 2), -1, ["P5"])],
+    ids=["forfeited", "no later job", "above the forfeited credit", "in separate attempts", "negative"],
 )
 def test_fee_is_accepted_only_in_place_of_a_forfeited_job(correct_events, unpaid_indices, fee, expected):
     unpaid_jobs = [JobView("other", index, 0, JobState.UNVERIFIABLE) for index in unpaid_indices]

@@ -2,6 +2,7 @@
 
 import asyncio
 import collections
+import itertools
 import json
 import random
 import signal
@@ -11,10 +12,11 @@ from pathlib import Path
 import aiohttp
 from blake3 import blake3
 
-from promise_check.client import Client, create_body
+from promise_check.client import Client, Exchange, create_body
 from promise_check.coop import Coop, Json, is_running, send_signal, wait_until
-from promise_check.history import check_convictions, check_history, check_penalties, fetch_records, wait_for_checks
+from promise_check.history import check_convictions, check_history, fetch_records, wait_for_checks
 from promise_check.oracle import list_wrong_answers
+from promise_check.penalties import check_penalties
 from promise_check.report import Report
 
 REPLICA_RATE = 0.08
@@ -156,6 +158,7 @@ async def run_disputes(report: Report, directory: Path, seed: int) -> None:
     behaviors = [part for specification in specifications for part in ("--behavior", specification)]
     async with Coop(directory / "coop", "--gateways", 2, "--members", 20, *behaviors) as coop, Client(coop) as client:
         cheater_ids = [node["id"] for node in coop.list_nodes("member") if node["behavior"]]
+        [misquoter_id] = [node["id"] for node in coop.list_nodes("member") if node["behavior"] == "misquote=0.5"]
         async with client.run_background_load(lambda: create_body(generator, "standin-0", 8, 4), 50):
             await asyncio.sleep(30)
         report.check_violations("no request fails", client.list_errors())
@@ -167,20 +170,48 @@ async def run_disputes(report: Report, directory: Path, seed: int) -> None:
         f"each of {len(wrong)} wrong answers is tainted",
         [each for each in wrong if not records[each.request_id]["tainted"]],
     )
-    unpaid_ids = [
-        [job["member_id"] for job in record["jobs"] if job["state"] == "unverifiable"] for record in records.values()
-    ]
-    disputed_count = sum(member_id not in cheater_ids for member_ids in unpaid_ids for member_id in member_ids[:1])
-    forfeited_count = sum(member_id not in cheater_ids for member_ids in unpaid_ids for member_id in member_ids[1:])
-    # Each of 2 equivocators can lie once in 2,000 jobs at each of 2 gateways.
-    report.check_condition(f"honest members lose at most 4 disputed jobs ({disputed_count})", disputed_count <= 4)
-    # So can each of 3 misquoters, and at most 2 jobs follow a disputed one.
-    report.check_condition(f"they lose at most 20 jobs after a disputed one ({forfeited_count})", forfeited_count <= 20)
+    _check_repeated_disputes(report, client.exchanges, records, misquoter_id)
     report.check_violations(
         "jobs are unpaid only from a cheater's edge onward, in a tainted request",
         [record for record in records.values() if not _is_loss_explained(record, cheater_ids)],
     )
     report.check_condition("the load causes a dispute", any(record["tainted"] for record in records.values()))
+
+
+def _check_repeated_disputes(
+    report: Report, exchanges: list[Exchange], records: dict[str, Json], misquoter_id: str
+) -> None:
+    """A dispute relays both ends for 2,000 jobs, which is more than a gateway gets here.
+
+    A gateway learns of a lie from the receipts, so it cannot prevent those on requests that are already running.
+    """
+    first_ended_at_s: dict[tuple[int, str], float] = {}  # By gateway index and member ID.
+    repeated, disputed_count = [], 0
+    for exchange in sorted(exchanges, key=lambda each: each.ended_at_s):
+        if member_ids := _list_disputing_ids(records.get(exchange.request_id, {"jobs": []})["jobs"], misquoter_id):
+            disputed_count += 1
+            keys = [(exchange.gateway_index, member_id) for member_id in member_ids]
+            if min(first_ended_at_s.setdefault(key, exchange.ended_at_s) for key in keys) < exchange.started_at_s:
+                repeated.append(records[exchange.request_id])
+    report.check_violations(
+        f"none of {disputed_count} disputed requests was sent after its gateway answered one with the same member",
+        repeated,
+    )
+
+
+def _list_disputing_ids(jobs: list[Json], misquoter_id: str) -> list[str]:
+    """Return both ends of each edge from which jobs are unpaid.
+
+    `misquoter_id` lies on relayed edges too. That does not relay its sender, and may cost only its own job.
+    """
+    member_ids = []
+    for is_unpaid, group in itertools.groupby(range(len(jobs)), lambda index: jobs[index]["state"] == "unverifiable"):
+        first_index, *later_indices = group
+        if is_unpaid and jobs[first_index]["member_id"] != misquoter_id:
+            member_ids += [job["member_id"] for job in jobs[max(0, first_index - 1) : first_index + 1]]
+        elif is_unpaid and later_indices:
+            member_ids.append(misquoter_id)
+    return member_ids
 
 
 def _is_loss_explained(record: Json, cheater_ids: list[str]) -> bool:

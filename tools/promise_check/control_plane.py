@@ -12,7 +12,8 @@ import psutil
 from promise_check.client import Client, create_body
 from promise_check.coop import Coop, Json, is_running, send_signal, wait_until
 from promise_check.faults import run_load_until_convicted
-from promise_check.history import check_convictions, check_history, check_penalties
+from promise_check.history import check_convictions, check_history
+from promise_check.penalties import check_penalties
 from promise_check.report import Report
 from promise_check.revocation import REVOCATION_TIMEOUT_S
 

@@ -3,7 +3,6 @@
 import asyncio
 import collections
 import json
-import re
 from collections.abc import Callable, Container
 
 from promise_check.client import Client, Exchange
@@ -11,7 +10,6 @@ from promise_check.coop import Json, wait_until
 from promise_check.oracle import list_wrong_answers
 from promise_check.report import Report
 
-FINE_FACTOR = 25
 FULL_VERIFICATION_PRICE_FACTOR = 4
 MAX_CONVICTION_JOB_COUNT = 2000
 PAID_STATES = ("pending", "settled")
@@ -115,7 +113,7 @@ def _count_positions(exchange: Exchange) -> int:
     return len(exchange.body["prompt"]) + output_count - 1
 
 
-def _list_jobs_after(jobs: list[Json], is_cause: Callable[[Json], bool]) -> list[Json]:
+def list_jobs_after(jobs: list[Json], is_cause: Callable[[Json], bool]) -> list[Json]:
     """Return the jobs whose own attempt has an earlier job that satisfies `is_cause`."""
     return [job for index, job in enumerate(jobs) if any(map(is_cause, jobs[index - job["block_index"] : index]))]
 
@@ -129,9 +127,9 @@ def _is_fee_valid(exchange: Exchange, record: Json) -> bool:
     jobs, fee = record["jobs"], int(record["fee"])
     if exchange.body.get("verification") == "full":
         return bool(fee == (FULL_VERIFICATION_PRICE_FACTOR - 1) * sum(job["credit"] for job in jobs))
-    block_indices = {job["block_index"] for job in _list_jobs_after(jobs, _is_unpaid) if _is_unpaid(job)}
+    block_indices = {job["block_index"] for job in list_jobs_after(jobs, _is_unpaid) if _is_unpaid(job)}
     earned_credit = sum(job["credit"] for job in jobs if job["block_index"] in block_indices)
-    return not fee or fee <= len(block_indices) * _count_positions(exchange) - earned_credit
+    return not fee or 0 < fee <= len(block_indices) * _count_positions(exchange) - earned_credit
 
 
 def _is_priced_once(exchange: Exchange, jobs: list[Json], block_count: int) -> bool:
@@ -185,39 +183,6 @@ async def check_balances(
 
 async def _fetch_block_counts(client: Client) -> dict[str, int]:
     return {model["id"]: len(model["holder_counts"]) for model in (await client.get_json("/v1/models"))["data"]}
-
-
-async def check_penalties(report: Report, client: Client, cheater_ids: Container[str] = ()) -> None:
-    """Each failed check of a convicted cheater may fine one later job of a member. Nothing else may."""
-    members = await client.get_members()
-    convicted_ids = {member_id for member_id, member in members.items() if member["state"] == "convicted"}
-    later_credits = collections.defaultdict(list)
-    failed_check_count = 0
-    if convicted_ids:
-        failed_check_count = await _fetch_convicting_check_count(client)
-        for record in (await fetch_records(client)).values():
-            for job in _list_jobs_after(record["jobs"], lambda job: job["state"] == "voided"):
-                later_credits[job["member_id"]].append(job["credit"])
-
-    def is_penalized(member: Json) -> bool:
-        max_fine = FINE_FACTOR * sum(sorted(later_credits[member["id"]], reverse=True)[:failed_check_count])
-        fine = member["owed_credit"] + member["fined_credit"]
-        return member["state"] in ("supervised", "convicted") or fine > max_fine
-
-    report.check_violations(
-        f"no honest member is supervised, or fined for more than {failed_check_count} jobs after a convicted member",
-        [member for member in members.values() if member["id"] not in cheater_ids and is_penalized(member)],
-    )
-
-
-async def _fetch_convicting_check_count(client: Client) -> int:
-    """Sum the counters of the gateways, none of which may have restarted."""
-    check_count = 0
-    for gateway_index in range(len(client.coop.description["api_urls"])):
-        async with client.send_request("GET", "/metrics", gateway_index) as response:
-            (value,) = re.findall(r"^\w+_checks_convicted_total (\S+)$", await response.text(), re.MULTILINE)
-        check_count += int(float(value))
-    return check_count
 
 
 def check_convictions(report: Report, members: dict[str, Json], cheater_ids: Container[str]) -> None:

@@ -124,6 +124,14 @@ def alter_streamed_tokens():
     mock.patch.object(Engine, "generate", generate_altered).start()
 
 
+def shorten_dispute_watch():
+    mock.patch("shardex.gateway.review.DISPUTE_WATCH_JOB_COUNT", 50).start()
+
+
+def disable_probation():
+    mock.patch("shardex.gateway.review.compute_probation_rate", lambda *_: 0.0).start()
+
+
 DEFECTS_BY_ROLE = {
     "member": [
         skip_verification_on_read,
@@ -132,7 +140,13 @@ DEFECTS_BY_ROLE = {
         keep_serving_revoked_blocks,
     ],
     "replica": [convict_without_mismatch, never_convict, skip_verification_on_read],
-    "gateway": [acknowledge_before_commit, commit_twice, alter_streamed_tokens],
+    "gateway": [
+        acknowledge_before_commit,
+        commit_twice,
+        alter_streamed_tokens,
+        shorten_dispute_watch,
+        disable_probation,
+    ],
 }
 
 

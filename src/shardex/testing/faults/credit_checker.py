@@ -80,7 +80,7 @@ def _check_fees(history: History, lookups: dict[str, RequestLookup]) -> Iterator
         if lookup and lookup.fee:
             jobs = lookup.jobs or []
             price = prices[request.model_name] * (request.arrival.prompt_tokens + request.arrival.output_tokens - 1)
-            if lookup.fee > _compute_max_fee(jobs, price):
+            if not 0 < lookup.fee <= _compute_max_fee(jobs, price):
                 yield f"{request.request_id} has fee={lookup.fee} with price={price} and jobs {jobs}"
 
 
