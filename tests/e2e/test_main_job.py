@@ -8,6 +8,7 @@ import pytest
 from shardex.cache.verification import verify_cache
 from shardex.cluster.api_client import ApiClient, ApiError
 from shardex.cluster.client import open_client_node
+from shardex.ledger.accounts import SETTLEMENT_JOB_COUNT
 from shardex.trust.identity import Role
 from tests.support import run_shardex, wait_until
 
@@ -36,8 +37,12 @@ async def test_skipping_member_is_convicted_and_drifting_members_are_paid(start_
         await wait_until(send_requests_and_find_conviction, timeout_s=240)
         members = await wait_until(find_voided_credit)
         cheater = members.pop(cheater_id)
-        assert (cheater["pending_credit"], cheater["settled_credit"]) == (0, 0)
         jobs = [(response["id"], job) for response in responses for job in response["shardex"]["jobs"]]
+        credits = [job["credit"] for _, job in jobs if job["member_id"] == cheater_id]
+        # About one run in 3,000 exceeds SETTLEMENT_JOB_COUNT, and one in 10 million exceeds twice that.
+        assert len(credits) <= 2 * SETTLEMENT_JOB_COUNT
+        assert cheater["settled_credit"] <= sum(sorted(credits)[SETTLEMENT_JOB_COUNT:])
+        assert (cheater["pending_credit"], cheater["settled_credit"] + cheater["voided_credit"]) == (0, sum(credits))
         for member_id, member in members.items():
             expected_credit = sum(job["credit"] for _, job in jobs if job["member_id"] == member_id)
             assert member["state"] == "active"
@@ -46,7 +51,8 @@ async def test_skipping_member_is_convicted_and_drifting_members_are_paid(start_
         tainted_ids = {request_id for request_id, job in jobs if job["member_id"] == cheater_id}
         listed = await client.get_json(f"/v1/members/{cheater_id}/tainted-requests")
         assert {request["request_id"] for request in listed["data"]} == tainted_ids
-        request = await client.get_json(f"/v1/requests/{min(tainted_ids)}")
+        recent_ids = sorted(tainted_ids)[-SETTLEMENT_JOB_COUNT // 2 :]
+        request = await client.get_json(f"/v1/requests/{recent_ids[0]}")
         assert request["tainted"]
         assert [job["member_id"] for job in request["jobs"] if job["state"] == "voided"] == [cheater_id]
         assert (await client.get_json("/v1/ledger"))["is_conserved"]

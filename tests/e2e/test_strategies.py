@@ -12,9 +12,8 @@ import aiohttp
 import pytest
 
 from shardex.accounting.operations import grant_credit
-from shardex.audit.probation import CERTAIN_CHECK_WEIGHT
+from shardex.audit.probation import compute_check_weight, compute_probation_rate
 from shardex.cluster.api_client import ApiClient, ApiError
-from shardex.ledger.accounts import FINE_FACTOR
 from shardex.registry.access import add_api_key
 from shardex.testing.behaviors import BUILT_IN_BEHAVIORS
 from shardex.testing.behaviors.job_log import read_entries
@@ -245,11 +244,16 @@ async def test_followers_owe_what_the_leaders_voided_credit_does_not_cover(start
                 await cluster.registry.convictions.refresh()
     result = await run_trial(cluster.description, lambda _: True, TIMEOUT_S, concurrency=0)
     async with aiohttp.request("GET", f"{cluster.description.api_urls[0]}/metrics") as response:
-        failed_count = float(re.search(r"\n\w+_checks_convicted_total (\S+)", await response.text())[1])
+        failed_count = int(re.search(r"\n\w+_checks_convicted_total (\d+)", await response.text())[1])
     (leader,) = [member for member in result.members if member.skipped_count]
     # The leader's first job is always drawn, and later ones have larger weights.
-    max_fine = (CERTAIN_CHECK_WEIGHT + (failed_count - 1) * FINE_FACTOR) * 10
-    min_fine = failed_count * CERTAIN_CHECK_WEIGHT * 10 - leader.voided_credit / 4
+    first_fine, *later_fines = (
+        10 * compute_check_weight(compute_probation_rate(10, stake)) for stake in range(0, leader.voided_credit, 10)
+    )
+    max_fine = first_fine + sum(later_fines[::-1][: failed_count - 1])
+    # The leader's own fine comes first, and takes at least a quarter of the stake that is used.
+    max_covered_credit = min((leader.voided_credit - first_fine) / 3, leader.voided_credit / 4)
+    min_fine = first_fine + sum(later_fines[: failed_count - 1]) - max(0, max_covered_credit)
     followers = list_followers(result.members)
     assert [(member.state, min_fine <= member.fine_credit <= max_fine) for member in followers] == [
         ("active", True)
@@ -279,13 +283,17 @@ async def test_quitting_leader_stops_after_ten_skips_and_is_not_convicted(start_
     assert all(member.state != "convicted" for member in result.members)
 
 
-async def test_lies_on_direct_edges_supervise_nobody_and_end_once_the_edges_are_relayed(start_cluster):
+async def test_lies_on_direct_edges_supervise_nobody_and_end_once_the_edges_are_relayed(start_cluster, monkeypatch):
+    # The draws that probation adds count as escalations, and would hide any that a dispute causes.
+    monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[1] / "faults" / "broken_build"), prepend=":")
+    monkeypatch.setenv("SHARDEX_TEST_DEFECTS", "disable_probation")
     cluster = await start_cluster(member_count=8, behaviors=tuple((4, f"{name}=0.5") for name in UNATTRIBUTABLE))
     result = await run_trial(
         cluster.description, lambda members: min(member.job_count for member in members) > 30, TIMEOUT_S, concurrency=2
     )
     assert {member.state for member in result.members} == {"active"}
     assert 0 < sum(member.skipped_count for member in result.members) <= 2 * len(result.members)
+    assert result.audits.escalation_count == 0
 
 
 async def test_requester_pays_nothing_for_an_answer_that_fails_full_verification(start_cluster):
