@@ -1,4 +1,4 @@
-"""Checks that wait for their batch, long turns, digest disputes and withheld answers."""
+"""Checks that wait for their batch, long turns, digest disputes, fines and withheld answers."""
 
 import asyncio
 import collections
@@ -221,6 +221,27 @@ def _is_loss_explained(record: Json, cheater_ids: list[str]) -> bool:
             edge_jobs = jobs[max(0, index - 1) : index + 1]
             return bool(record["tainted"]) and any(each["member_id"] in cheater_ids for each in edge_jobs)
     return True
+
+
+async def run_fines(report: Report, directory: Path, seed: int) -> None:
+    """Every block has a cheater that starts to skip once its stake covers a failed check and the later jobs."""
+    generator = random.Random(seed)
+    coop = Coop(directory / "coop", "--members", 16, "--behavior", "4:sleeper=0.1,300")
+    async with coop, Client(coop) as client:
+        cheater_ids = [node["id"] for node in coop.list_nodes("member") if node["behavior"]]
+        members = await client.get_members()
+        block_indices = sorted(members[member_id]["block_index"] for member_id in cheater_ids)
+        report.check_condition("honest members follow a cheater", block_indices[0] < 3, block_indices)
+
+        async def are_convicted() -> bool:
+            members = await client.get_members()
+            return all(members[member_id]["state"] == "convicted" for member_id in cheater_ids)
+
+        async with client.run_background_load(lambda: create_body(generator, "standin-0", 4, 1), 100):
+            await wait_until(are_convicted, 180)
+        check_convictions(report, await client.get_members(), cheater_ids)
+        await check_history(report, client, cheater_ids)
+        await check_penalties(report, client, cheater_ids)
 
 
 async def run_withheld_answers(report: Report, directory: Path, seed: int) -> None:
