@@ -1,5 +1,6 @@
 """Publishing and fetching, against a running co-op."""
 
+import asyncio
 import json
 import os
 import signal
@@ -101,7 +102,9 @@ async def test_source_edited_during_the_upload_is_not_published(shared_cluster, 
             await node.resolve_model("edited")
 
 
-async def test_model_outlives_its_publisher_and_one_of_three_replicas(start_cluster, model_directory, tmp_path):
+async def test_model_outlives_its_publisher_and_one_of_three_replicas(
+    start_cluster, model_directory, tmp_path, monkeypatch
+):
     cluster = await start_cluster(standin_count=0, member_count=0, replica_count=3)
     async with open_publisher_node(cluster.cluster_path) as node:
         manifest = await publish_model(node, model_directory, "model")
@@ -116,13 +119,34 @@ async def test_model_outlives_its_publisher_and_one_of_three_replicas(start_clus
         await export_model(node, manifest, tmp_path / "copy")
     assert (tmp_path / "copy/tokenizer.json").read_bytes() == (model_directory / "tokenizer.json").read_bytes()
 
-    # A publisher does not wait for a dead replica, which catches up when it returns.
+    # After a timeout, a publisher continues without a dead replica, which catches up when it returns.
+    monkeypatch.setattr(publishing, "UNREACHABLE_REPLICA_TIMEOUT_S", 0.5)
     write_standin(model_directory, "tiny", 4)
     async with open_publisher_node(cluster.cluster_path) as node:
         manifest = await publish_model(node, model_directory, "model")
     await cluster.restart_node(replicas[0])
     root = manifest.content.metadata_files[0].shards[0].root
     await wait_until(lambda: list((Path(replicas[0].data_dir) / "cache").glob(f"{root}*")))
+
+
+async def test_publisher_waits_for_the_second_copy_during_a_short_replica_outage(start_cluster, model_directory):
+    cluster = await start_cluster(standin_count=0, member_count=0, replica_count=2)
+    replica = cluster.list_nodes(Role.REPLICA)[0]
+    os.kill(replica.pid, signal.SIGKILL)
+    complete_poll_count = 0
+
+    def count_complete_polls(phase, completed_bytes, total_bytes):
+        nonlocal complete_poll_count
+        complete_poll_count += phase == "uploading" and 0 < completed_bytes == total_bytes
+
+    async with open_publisher_node(cluster.cluster_path) as node:
+        task = asyncio.create_task(publish_model(node, model_directory, "model", on_progress=count_complete_polls))
+        await wait_until(lambda: task.done() or complete_poll_count > 4)
+        assert not task.done()
+        await cluster.restart_node(replica)
+        manifest = await task
+    cached_roots = {path.name.partition(".")[0] for path in (Path(replica.data_dir) / "cache").iterdir()}
+    assert cached_roots == {shard.root for file in manifest.content.files for shard in file.shards}
 
 
 async def test_name_is_not_registered_unless_a_replica_holds_the_model(start_cluster, model_directory, monkeypatch):

@@ -26,6 +26,8 @@ from shardex.trust.identity import Role
 logger = logging.getLogger(__name__)
 
 STALL_TIMEOUT_S = 120.0
+# Without an unreachable replica, a file may have one copy, which a single disk error destroys.
+UNREACHABLE_REPLICA_TIMEOUT_S = 60.0
 _CALL_TIMEOUT_S = 10.0
 _RETRY_DELAY_S = 0.25
 
@@ -94,8 +96,8 @@ class _Upload:
         self._connections: dict[NodeAddress, Connection] = {}
 
     async def wait_until_durable(self, on_progress: Callable[[int, int], None]) -> None:
-        """Wait until every reachable replica holds its share, and every file is on at least one of them."""
-        max_verified_bytes, deadline_s = 0, get_monotonic_s() + STALL_TIMEOUT_S
+        """Wait until every replica holds its share or stays unreachable, and every file is on at least one."""
+        max_verified_bytes, progressed_at_s = 0, get_monotonic_s()
         while True:
             statuses, errors = await self._poll_replicas()
             verified_bytes = sum(status.verified_bytes for status in statuses)
@@ -103,13 +105,15 @@ class _Upload:
             on_progress(verified_bytes, total_bytes)
             durable_paths = {path for status in statuses for path in status.durable_paths}
             missing_paths = [file.path for file in self._manifest.content.files if file.path not in durable_paths]
-            if not missing_paths and all(status.is_complete for status in statuses):
-                for error in errors:
-                    logger.warning("a replica will fetch the model from its peers when it returns: %s", error)
-                return
             if verified_bytes > max_verified_bytes:
-                max_verified_bytes, deadline_s = verified_bytes, get_monotonic_s() + STALL_TIMEOUT_S
-            elif get_monotonic_s() > deadline_s:
+                max_verified_bytes, progressed_at_s = verified_bytes, get_monotonic_s()
+            stalled_s = get_monotonic_s() - progressed_at_s
+            is_stored = not missing_paths and all(status.is_complete for status in statuses)
+            if is_stored and (not errors or stalled_s > UNREACHABLE_REPLICA_TIMEOUT_S):
+                for error in errors:
+                    logger.warning("some files may have only one copy until a replica returns: %s", error)
+                return
+            if stalled_s > STALL_TIMEOUT_S:
                 raise UnavailableError(
                     f"the upload made no progress for {STALL_TIMEOUT_S:g} s: reachable_replica_count={len(statuses)}, "
                     f"files on no replica={missing_paths}, errors={errors}"
