@@ -226,7 +226,7 @@ def _is_loss_explained(record: Json, cheater_ids: list[str]) -> bool:
 async def run_fines(report: Report, directory: Path, seed: int) -> None:
     """Every block has a cheater that starts to skip once its stake covers a failed check and the later jobs."""
     generator = random.Random(seed)
-    coop = Coop(directory / "coop", "--members", 16, "--behavior", "4:sleeper=0.1,300")
+    coop = Coop(directory / "coop", "--members", 16, "--behavior", "4:sleeper=0.1,600")
     async with coop, Client(coop) as client:
         cheater_ids = [node["id"] for node in coop.list_nodes("member") if node["behavior"]]
         members = await client.get_members()
