@@ -3,8 +3,10 @@
     python benchmarks/cheaters.py run --output-dir DIR [--strategy NAME]... [--cheaters 32] [--no-honest]
     python benchmarks/cheaters.py simulate --output-dir DIR [--cheaters 100000]
     python benchmarks/cheaters.py report --output-dir DIR [--plot FILE]
+    python benchmarks/cheaters.py probation --output-dir DIR [--seed 0]
 
 `run` starts one co-op per strategy, with --replica-budget 0.005 and three gateways, and saves one result per co-op.
+`probation` counts the checks that probation adds in a new co-op of honest members, in each mode.
 """
 
 import argparse
@@ -20,7 +22,14 @@ from pathlib import Path
 import msgspec
 import uvloop
 
-from shardex.audit.rates import CONVICTION_PROBABILITY, JOB_HORIZON, MAX_COLLUDING_SHARE, SKIP_SHARE, derive_rates
+from shardex.audit.rates import (
+    CONVICTION_PROBABILITY,
+    JOB_HORIZON,
+    MAX_COLLUDING_SHARE,
+    REPLICA_MODE_RATE,
+    SKIP_SHARE,
+    derive_rates,
+)
 from shardex.cluster.local import LocalClusterOptions, start_local_cluster
 from shardex.testing.audit_simulation import Scenario, simulate_cheater
 from shardex.testing.cheater_trial import CONTROL_BEHAVIOR, MemberOutcome, TrialResult, run_trial
@@ -28,6 +37,7 @@ from shardex.testing.cheater_trial import CONTROL_BEHAVIOR, MemberOutcome, Trial
 REPLICA_BUDGET = 0.005
 GATEWAY_COUNT = 3
 CONCURRENCY = 48
+PROBATION_DURATION_S = 20.0
 HONEST_MEMBER_COUNT = 44  # Enough for every block to stay in screen mode after the last conviction.
 # These vouch for the `vouch` members and skip no job, so a third of the screeners collude after every conviction too.
 ACCOMPLICE_BEHAVIOR = "vouch=0"
@@ -47,7 +57,7 @@ LEAVING_STRATEGY = "repeat-leave=1"  # Its accomplices lead too, because honest 
 COALITION_STRATEGIES = (*(name + share for name in REPEATING_STRATEGIES for share in ("", "=1")), LEAVING_STRATEGY)
 STRATEGIES = (*SKIPPING_STRATEGIES, *OTHER_STRATEGIES, *COALITION_STRATEGIES)
 SCENARIOS = {
-    "replica mode": Scenario(derive_rates(0.08)),
+    "replica mode": Scenario(derive_rates(REPLICA_MODE_RATE)),
     "screen mode": Scenario(derive_rates(REPLICA_BUDGET)),
     "screen mode, a third collude": Scenario(derive_rates(REPLICA_BUDGET), MAX_COLLUDING_SHARE),
 }
@@ -111,6 +121,32 @@ def run_strategies(arguments: argparse.Namespace) -> None:
         (arguments.output_dir / f"{strategy}.{arguments.seed}.trial").write_bytes(msgspec.json.encode(result))
         states = collections.Counter(member.state for member in list_cheaters(result.members))
         print(f"{strategy}: {dict(states)}, {result.completed_count} requests in {result.duration_s:.0f} s", flush=True)
+
+
+async def run_honest_trial(replica_budget: float, seed: int) -> TrialResult:
+    options = {"member_count": HONEST_MEMBER_COUNT, "behaviors": ((HONEST_MEMBER_COUNT, CONTROL_BEHAVIOR),)}
+    with tempfile.TemporaryDirectory() as directory:
+        async with start_local_cluster(
+            LocalClusterOptions(Path(directory), gateway_count=GATEWAY_COUNT, replica_budget=replica_budget, **options)
+        ) as cluster:
+            return await run_trial(cluster.description, lambda _: False, PROBATION_DURATION_S, CONCURRENCY, seed)
+
+
+def measure_probation(arguments: argparse.Namespace) -> None:
+    for replica_budget in (REPLICA_MODE_RATE, REPLICA_BUDGET):
+        result = uvloop.run(run_honest_trial(replica_budget, arguments.seed))
+        path = arguments.output_dir / f"honest-{replica_budget}.{arguments.seed}.trial"
+        path.write_bytes(msgspec.json.encode(result))
+        rates, audits = derive_rates(replica_budget), result.audits
+        job_counts = [member.job_count for member in result.members if member.job_count]
+        expected_screen_count = (rates.total_rate - rates.replica_rate) * sum(job_counts)
+        extra_count = audits.escalation_count + audits.screen_count - expected_screen_count
+        print(
+            f"replica_budget={replica_budget}: {len(job_counts)} members, {sum(job_counts):,} jobs, "
+            f"{audits.escalation_count:,} escalations, {audits.screen_count:,} screens; "
+            f"{extra_count / len(job_counts) / GATEWAY_COUNT:.1f} extra checks per member and gateway",
+            flush=True,
+        )
 
 
 def run_simulation(arguments: argparse.Namespace) -> None:
@@ -308,14 +344,16 @@ def save_plot(path: Path, cheaters_by_strategy: dict[str, list[MemberOutcome]]) 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     commands = parser.add_subparsers(required=True)
-    run, simulate, report = (commands.add_parser(name) for name in ("run", "simulate", "report"))
-    for command, function in ((run, run_strategies), (simulate, run_simulation), (report, print_report)):
+    run, simulate, report, probation = map(commands.add_parser, ("run", "simulate", "report", "probation"))
+    functions = {run: run_strategies, simulate: run_simulation, report: print_report, probation: measure_probation}
+    for command, function in functions.items():
         command.add_argument("--output-dir", type=Path, required=True)
         command.set_defaults(function=function)
     run.add_argument("--strategy", action="append", choices=STRATEGIES)
     run.add_argument("--no-honest", action="store_true", help="replace the honest members with a coalition's followers")
     run.add_argument("--cheaters", type=int, default=32, help="per strategy")
-    run.add_argument("--seed", type=int, default=0, help="of the prompts; also names the result files")
+    for command in (run, probation):
+        command.add_argument("--seed", type=int, default=0, help="of the prompts; also names the result files")
     run.add_argument("--timeout-s", type=float, default=600, help="per strategy")
     simulate.add_argument("--cheaters", type=int, default=100_000, help="per scenario")
     report.add_argument("--plot", type=Path)

@@ -138,7 +138,7 @@ escalations before, and 70, 54 and 53 after. The oldest check was 1.1 to 2.1 s b
 A review of design 1 found that forfeited jobs counted toward the 2,000 of settlement and supervision. Followers could
 produce them without computing, and so settle their stake early. They no longer count.
 
-### What still gains
+### What still gained
 
 A fine needs credit to collect. In `repeat-leave`, leaders and followers all leave after 10 jobs. The expectation is
 10 × 0.9^10 = 3.5 jobs per identity. It measured 2.6, with fewer than two followers per skip, and 3.2 in
@@ -154,3 +154,73 @@ Watches for missing receipts now add up, and taint the request, but only in an a
 its attempts, so its 30 running jobs still cost one watch of 100 jobs instead of 3,000, and no ordinary failover is tainted.
 A member that fails its attempts on purpose costs the later members no credit, because the retry pays them. The first burst
 is not prevented: `repeat-unsigned=1` leaders still skipped up to 45 jobs in 25 s.
+
+## Design 3: add probation (chosen)
+
+Under design 2, `repeat-leave` was the last strategy that kept more credit per token than honest work.
+
+Let the stake S be the positions of a member's paid jobs at one gateway in a 12 h window; none can have settled by age. If it
+skips a job of c positions that is drawn with probability p, it expects to hold (S + c)(1 - p). That is at most S if
+p >= c / (S + c). So expected kept credit never exceeds computed work, whatever the job lengths or the stopping rule.
+
+- The rate is 1.5 times that, for colluding screeners, and is capped at 1.
+- It uses the smallest stake among the member and the later ones, because followers gain too.
+- A failed check stands for min(25, ceil(2.5 / rate)) jobs, so the expected fine per skip stays about the same.
+- A first job is always checked, and at once, so that a member that skips everything is convicted before a long lag builds up.
+
+| Rejected, not built | Why |
+|---|---|
+| A longer admission probe | It is tuned to one job length. |
+| An unpaid first N jobs | It costs honest members, and an undetected skipper still beats them. |
+| No settlement by age before N jobs | A member can skip first, and then work. |
+
+### Results
+
+Design 2 is 1ce985e and design 3 is 6549ec1, with `--no-honest`. They were not run alternately.
+
+| Leader | Runs | Design 2: surplus, credit per token | Design 3 | Design 3, each run |
+|---|---|---|---|---|
+| `repeat-leave=1` | 3, 10 | +17,873, 5.37 | -90,914, 0.23 | -7,903 to -10,463 |
+| `repeat`, 5% | 1, 1 | -27,444, 0.9794 | -25,261, 0.9844 | |
+| `repeat=1` | 3, 3 | -56,449, 0.9864 | -13,887, 0.9970 | -739, -12,296, -852 |
+| `repeat-withhold`, 5% | 3, 3 | -46,546, 0.9896 | -67,541, 0.9849 | -22,373, -24,881, -20,287 |
+| `repeat-withhold=1` | 3, 3 | -325,639, 0.9215 | -73,630, 0.9824 | -38,268, -32,184, -3,178 |
+| `repeat-quit`, 5% | 1, 1 | -8,075, 0.9941 | -458, 0.9997 | |
+| `repeat-quit=1` | 3, 3 | -29,424, 0.9933 | -37,414, 0.9917 | -12,053, -14,545, -10,816 |
+
+Of 210 `repeat-leave` leaders, 196 were convicted. The other 14 kept exactly what they had computed. Among honest members,
+one run of `repeat-withhold` skipped one job and gained 39 credits; the other two lost 6,258 and 2,772.
+
+| Honest fines beside | Design 2: all / largest of one member | Design 3 |
+|---|---|---|
+| The 30 strategies without followers | 52,518 / 3,275 | 24,394 / 4,175 |
+| `repeat=1`, three runs | 38,242 / 13,844 | 20,687 / 6,123 |
+| `repeat-withhold=1`, three runs | 83,120 / 25,278 | 26,316 / 24,042 |
+| `repeat-leave=1`, three runs | 10,065 / 1,350 | 7,240 / 1,649 |
+
+The totals fell, but the worst member's fine hardly did. The immediate check does not always prevent a long lag: 23 of 27
+`repeat=1` leaders were convicted after one or two skips, and the others after 36, 95, 96 and 115. Six of 20
+`repeat-withhold=1` leaders skipped 157 to 363 jobs. The cause was not traced.
+
+The estimate was 3 to 5 extra checks per member, gateway and window. It measured 3.6 to 4.0 escalations in replica mode, and
+3.2 to 4.4 screens in screen mode. An exact count in the audit cost benchmark, with 6 blocks, gave 927 for 288 pairs of member
+and gateway, or 3.2. All fell in its warm-up, so its figures exclude probation. Its `undrawn` hook replaces `select_check`, and so
+suppresses probation in the baseline too.
+
+### Unpaid jobs
+
+At 6549ec1 a member that was never paid kept a stake of 0, so every job before it was checked without end. Since 7da45a1 only
+paid jobs set a rate. At 09fec9f, 34 of the 79 runs were repeated: those of `repeat-leave=1`, of `skip` and of 14 strategies with
+unpaid jobs. `repeat-leave=1 --no-honest` lost 85,876 in ten runs (0.25 credits per token), and no run gained.
+
+### What remains, by analysis
+
+- At rate 1, a third of colluding screeners still pass a third of first jobs.
+- Settlement after 2,000 jobs can release stake that the window still counts.
+- A gateway's restart only restarts probation.
+
+### A late conviction
+
+In one run of `tests/e2e/test_main_job.py`, a 5% skipper in replica mode was convicted only about 2,450 jobs after its first
+skip. Recomputing every draw from the stored seed showed that its first drawn skip was job 2,358, which has a probability of
+about 1e-4. So it was chance, and not a dropped check.
