@@ -81,16 +81,10 @@ by a fifth. Refusing only the model whose streams are delayed does better. `medi
 
 The rule applies from 48 running requests of the model at one gateway, so that a slow member cannot close a model. With 12
 gateways that floor is twice as many requests, and `medium:600:25` on 32 cores still made 8 to 15% of the admitted requests
-late. A floor that is divided among the gateways was not tried.
+late. On 16 cores, three phases each of `medium:750:25` with floors of 48, 12 and 4 made 77 to 132, 5 to 81 and 40 to 99 requests late,
+and kept 342 to 417, 310 to 387 and 303 to 387/s on time. So the floor stays; a lower one was not tried on 32 cores.
 
 ## Not built
 
 A refusal passes through aiohttp's parser, router and response writer, and a socket read and write. In a gateway's profile
 under overload, no function of ours on that path has 1%. A cheaper refusal would need a second HTTP server in front of the first.
-
-## Open: a paused tenth at 80% of the peak
-
-With the cheaper load generator the peak is higher, and so is 80% of it. Three of seven such phases kept only 95% on time,
-mostly through refusals; killing a tenth kept over 99%. Two guesses were not tested. Stalled requests count against the
-gateway's limit until their ping times out. And resumed members that missed a drawn receipt are supervised, which relays
-their edges: one co-op had 29,766 escalations after four pauses, and its peak after the first fell from 5,624 to 3,322/s.

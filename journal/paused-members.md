@@ -1,0 +1,65 @@
+# A tenth of the members paused at 80% of the peak
+
+## Problem
+
+Three of seven such phases kept only 95% on time, against a target of 99%. Killing a tenth kept over 99%.
+
+Counters in every process, read every 0.2 s, showed what follows a pause. Unless stated, figures are from 20 cores with 25
+`tiny` models, 470 members and 8 gateways, in phases of `short:0.8x:12:pause`. Variants were switched inside one co-op where
+possible. Each phase pauses other members, and the host's speed moves by 15% between phases, so single figures are noisy.
+
+## What was changed
+
+**The ping timeout was stale.** It was 0.25 s plus four times a moving mean of the round trips. Pings are sent only when a step
+is late, so the mean still held the last overload, and the late answers of the last pause. The first failover came 0.4 to 0.8 s
+after the first ping. With the median of the last 15 answers it comes after 0.2 to 0.4 s, because the route's healthy members
+have just answered.
+
+**The admission limit had no room for the backlog.** It was at most twice the running requests, about 0.6 s of arrivals, so a
+gateway refused requests while first tokens took under 1 s. Bursts alone cost 0.7 to 1.1% without any fault. The limit may now
+exceed the running requests by one second's admissions. In three phases each, the peak was 3,331 to 3,731/s with that and 3,074
+to 3,714 without, and a 3x overload made no request late with either.
+
+On 32 cores with 750 members, three alternating co-ops each ran three phases of `short:0.8x:16:pause`:
+
+| Host's peak | Version | On time, % | Late requests |
+|---|---|---|---|
+| 2,700 to 4,000/s, up to 4 cores stolen | `ecce0b6` | 100, 100, 100, 99.9, 99.9, 99.5, 99.8, 99.5, 98.2 | 98 |
+| | The median alone | 99.8, 99.2, 100, 100, 100, 98.5, 98.6, 100, 100 | 210 |
+| | Both changes | 98.6, 100, 98.3, 99.3, 100, 100, 99.8, 100, 99.5 | 122 |
+| 2,700 to 3,700/s, quiet | `ecce0b6` | 93.3, 99.4, 98.0, 99.4, 94.1, 99.9, 97.9, 99.8, 96.1 | 1,721 |
+| | `6549ec1`: both, and probation | 89.2, 98.6, 99.1, 98.6, 100, 100, 95.5, 99.5, 98.3 | 874 |
+
+On the quiet host, the median of the first token's p99 fell from 1.18 to 0.79 s. **The on-time share did not improve.** I had
+expected it to, because on 20 cores the median alone cut late requests from 1,163 to 134 in four phases.
+
+## What limits it
+
+**A block without a holder.** 750 members give each of 240 blocks three holders. Pausing a tenth takes all three of some block in
+about one phase of four, and its model is refused. That cost 0.5 to 1.4% of a phase, and 7% once, when a popular model was hit.
+
+**A block with one holder.** P4 allows a member 400 jobs that are running or past its oldest open check. The most popular model has
+a quarter of the load, and is left with such a block in about one phase of six. `short:2700:16:one-holder` sends that holder 700
+requests/s. In three phases each, 100, 99.1 and 99.3% were on time, and 100% in all three with the bound doubled, which P4 does not allow
+in screen mode.
+
+**CPU.** Batches are smaller below the peak. On the quiet host a request took a median of 8.5 ms at the peak and 9.6 ms in the paused
+phases, so 80% of the peak needs about 90% of the cores. A backlog of half a second, and the repeated work, then take seconds to
+clear. A further 10% is within the difference between two consecutive peaks of one co-op, which was up to 18%.
+
+Members that were paused during a drawn job are also supervised, which relays their edges. That adds to the next phases' cost.
+
+## Designs that did not win
+
+All are in experiments/chain.
+
+| Design | On time with it, % | Without it, % | Conditions |
+|---|---|---|---|
+| A hedged attempt on another route after 0.25 s | 99.9, 97.7, 88.7, 89.6 | 99.7, 95.1, 92.6, 100 | 16 cores, at 92% of the peak. Its third phase lost a model with 14% of the load. A hedge needs CPU and lag, which are the two limits. |
+| No wait for a batch near the lag bound | 97.3, 97.8, 98.7, 99.0 | 96.0, 87.0, 98.3, 98.3 | One holder, and the bound scaled to 20 cores. The 87.0 had no holder for a time. |
+| Checks before the commit near the lag bound | 96.0, 100, 99.0, 98.6 | the same | the same |
+| Both of those | 100, 98.3, 100, 97.6 | the same | On 32 cores: 99.3, 99.8, 99.8 against 99.8, 98.7, 99.9. |
+| Routes that keep a first member's jobs together | 98.7, 100, 100, 96.6, 99.1, 99.3 | 97.1, 100, 94.1, 99.6, 98.7, 99.7 | 32 cores, alternating. It also batches the checks of probation. |
+
+The last one follows from the counters: for 2 s after a failover, the same load causes twice as many batches. Its mean is 0.8
+points higher, which is inside the noise of six phases. It is the most promising of them.
