@@ -104,9 +104,11 @@ saturated: 1.45 ms per request caps it near 600/s. The ledger's commit interval 
 so they need more open requests. With two gateways and 256 to 512 open requests, `small` went from 528-547 to 801-835
 requests/s, at 5.8 to 6.1 CPU ms each; three gateways gave 675-794. That gain is the benchmark's configuration, not the code's.
 
-## The result
+## The first result
 
-At commit 3aaa1e8, `small` reached 21 times Petals and SmolLM2 12 times. Against llama.cpp the co-op runs at 1.0 to 1.5
+At commit 3aaa1e8, `small` seemed to meet its target, with 764 requests/s against 36, and SmolLM2 reached 12 times Petals.
+**That did not hold on a quieter VM**, where Petals gains more than the co-op: `small` is at 18 times (see the last section).
+Against llama.cpp the co-op ran at 1.0 to 1.5
 times its one-thread speed, and at 0.5 to 1.2 times its best. The one-thread ratios for 16 streams are below the earlier
 1.6; the runs were hours apart under different load, and the two versions were not alternated here. The second gateway is
 not the cause on SmolLM2: 186-252 tokens/s with two, and 200-227 with one, in alternation.
@@ -116,3 +118,68 @@ not the cause on SmolLM2: 186-252 tokens/s with two, and 200-227 with one, in al
 llama.cpp wins on 16 SmolLM2 streams by running one batch on several threads, so we tried the same: no limit on a batch's
 share of the jobs, on 6 busy cores. With 3 threads per member that gave 183 to 206 tokens/s, and with 4 threads 77 to 96,
 against 189 to 200 for the default (three measurements in one co-op each). Not kept.
+
+## Twenty times Petals on `small`: missed
+
+On the quieter VM, 26a9ba9 gave 1,031 requests/s against 60, or 17 times. The measurements below ran at 09fec9f on 6 cores,
+with 6 members, 8 + 1 tokens and 256 open requests. Each run checked a sample of 40 answers.
+
+### CPU time per request
+
+Median and range of 15 runs of 5 s, with three gateways and the load generator's client, at 1,096 to 1,278 requests/s:
+
+| Part | ms |
+|---|---|
+| Members: passes, of 58 tokens on average | 1.73 (1.50-1.90) |
+| Members: tickets, receipts, TLS and the event loop | 0.87 (0.73-1.01) |
+| Gateways | 1.14 (0.95-1.34) |
+| Replica | 0.26 (0.21-0.31) |
+| Client | 0.09 (0.08-0.12) |
+| Coordinator | 0.04 (0.03-0.05) |
+| **All processes** | 4.12 (3.50-4.72) |
+| Idle cores, by the kernel's separate count | 0.98 (0.62-1.33) |
+
+The matrix products alone take 0.85 to 1.2 ms per request, at 8 to 512 rows. The six passes in one process take 1.7 to 1.9 ms
+at 64 tokens per batch, and 1.5 ms at 256.
+
+**The wrong guess was that a request cost too much CPU.** Fully busy cores would serve about 1,460 requests/s, but a sixth of
+their time is idle, and a quarter with two gateways. Requests wait at the audit lag bound of 400 jobs per member, of which
+each of n gateways may use 400 / (n + 1). A job counts against it until every earlier check is resolved, which takes a
+group commit (up to 100 ms), the replica's batch delay (30 ms) and the replay. On 4 cores, one gateway stayed at 600 to 612
+requests/s from 128 to 320 open requests, with 29% of the time idle. With two, a request slept 1.7 times for 50 ms before it
+had a route. Scheduling contributes too: in one sample, 5.2 of the 6 cores could have had a runnable process, and 4.7 did.
+
+### Attempts
+
+The VM's speed drifts by 20% or more within a minute, so both versions ran at the same time on two sets of 6 cores, and
+swapped sets between pairs. The last four rows use three gateways and the load generator's client on both sides.
+
+| Change by itself | Requests/s before | After | Gain | Kept |
+|---|---|---|---|---|
+| The load generator's client instead of aiohttp | 1,021, 1,056, 1,034 | 1,114, 1,098, 1,170 | 4 to 13% | Yes |
+| Three gateways instead of two | 1,141, 1,124, 1,125 | 1,278, 1,218, 1,254 | 8 to 12% | Yes |
+| `MIN_PIPELINED_PREFILL_TOKEN_COUNT` 128 | 1,178, 1,207, 1,269 | 1,199, 1,237, 1,276 | 1 to 2% | No |
+| One attention call for new prompts of equal length | 1,170, 1,167, 1,139 | 1,207, 1,157, 1,198 | -1 to 5% | No |
+| The replica's `BATCH_DELAY_S` 0.003 | 1,205, 1,219, 1,165 | 1,239, 1,312, 1,222 | 3 to 8% | No |
+| `GROUP_COMMIT_INTERVAL_S` 0.05 | 1,188, 1,257, 1,096 | 1,390, 1,289, 1,123 | 2 to 17% | No |
+
+- **The two kept gains are the benchmark's, not the co-op's.** aiohttp cost 0.37 ms per request instead of 0.09. On SmolLM2
+  the two together gave 180 to 196 requests/s against 174 to 190, and 29 to 34 tokens/s on one stream against 28 to 41.
+- Larger batches save the members 0.1 to 0.3 ms, but much of that becomes idle time.
+- The two delays lower the cost of audits and of etcd in a large co-op (audit-cost.md, store-cost.md). Shorter ones were not
+  measured there, so the defaults stay.
+- Single runs showed no clear gain from 4 or 6 gateways, 128 to 320 open requests, a prefill floor of 256 tokens, members
+  pinned to cores, or staggered commit ticks. A shorter retry interval for routes was not tried.
+
+### The result
+
+Six alternating runs of the whole comparison at 220a98a with the new driver, every answer checked. In the last three, a
+co-op with all three constants changed ran at the same time on 6 other cores.
+
+| System | Requests/s | Ratio of the medians |
+|---|---|---|
+| Petals | 69, 51, 60; 80, 57, 71 | |
+| **Defaults** | 1,141, 1,159, 1,087; 1,198, 1,149, 1,143 | 17.8 (19.0; 16.1) |
+| The three constants changed | 1,378, 1,247, 1,365 | 19.1, against Petals' last three |
+
+Single pairs gave 15 to 23 times, so Petals' variation exceeds the gap. The limit is the audit's latency, not the hardware.

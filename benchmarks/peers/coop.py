@@ -8,19 +8,23 @@ import random
 import statistics
 import tempfile
 import time
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from http import HTTPStatus
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
+
+import msgspec
 
 from benchmarks.peers.workload import DECODE_TOKEN_COUNT, LOAD_DURATION_S, PROMPT_TOKEN_COUNT, STREAM_COUNT
-from shardex.cluster.api_client import ApiClient, ApiError
+from shardex.cluster.api_client import ApiError
 from shardex.cluster.local import LocalClusterOptions, start_local_cluster
 from shardex.model.job import Sampling
 from shardex.model.reference import ReferenceModel
+from shardex.testing.load_connections import ConnectionPool
 
 LOAD_CONCURRENCIES = (48, 256)  # The better rate is reported.
-GATEWAY_COUNT = 2  # One gateway saturates its core before the members do.
+GATEWAY_COUNT = 3  # Fewer gateways use less of the audit lag bound; see journal/peer-comparison.md.
 RETRY_DELAY_S = 0.1
 
 
@@ -32,21 +36,39 @@ class Completion(NamedTuple):
     ended_at_s: float  # The receipts are durable by then.
 
 
+def parse_events(parts: list[tuple[float, bytes]]) -> Iterator[tuple[float, Any]]:
+    """Yield (arrival time, event), given the (arrival time, bytes) of each part of an event stream."""
+    remainder = b""
+    for received_at_s, part in parts:
+        *lines, remainder = (remainder + part).split(b"\n")
+        for line in lines:
+            if line.startswith(b"data: {"):
+                yield received_at_s, msgspec.json.decode(line.removeprefix(b"data: "))
+
+
 class Driver:
-    def __init__(self, clients: list[ApiClient], model_name: str) -> None:
-        self._clients = itertools.cycle(clients)
+    def __init__(self, pools: list[ConnectionPool], model_name: str) -> None:
+        self._pools = itertools.cycle(pools)
         self._body = {"model": model_name, "temperature": 0, "ignore_eos": True, "return_token_ids": True}
         self.completions: list[Completion] = []
 
     async def request_completion(self, token_count: int) -> Completion:
         prompt_ids = random.choices(range(1000), k=PROMPT_TOKEN_COUNT)
-        body = self._body | {"prompt": prompt_ids, "max_tokens": token_count}
+        body = self._body | {"prompt": prompt_ids, "max_tokens": token_count, "stream": True}
+        parts: list[tuple[float, bytes]] = []
         output_ids, times_s = [], [time.perf_counter()]
-        async for event in next(self._clients).stream_events("/v1/completions", body):
+        status = await next(self._pools).post_body(
+            msgspec.json.encode(body), lambda part: parts.append((time.perf_counter(), part))
+        )
+        if status != HTTPStatus.OK:
+            raise ApiError(status, msgspec.json.decode(b"".join(part for _, part in parts)))
+        for received_at_s, event in parse_events(parts):
+            if "error" in event:
+                raise ApiError(status, event)
             for choice in event["choices"]:
                 output_ids += choice.get("token_ids") or []
             if output_ids:
-                times_s.append(time.perf_counter())
+                times_s.append(received_at_s)
         if len(output_ids) != token_count:
             raise RuntimeError(f"received {len(output_ids)} tokens; expected {token_count}")
         self.completions.append(Completion(prompt_ids, output_ids, *times_s[:2], time.perf_counter()))
@@ -101,10 +123,10 @@ async def measure_coop(model_directory: Path, member_count: int, core_count: int
         )
         async with start_local_cluster(options) as cluster, contextlib.AsyncExitStack() as stack:
             description = cluster.description
-            clients = [
-                await stack.enter_async_context(ApiClient([url], description.api_key)) for url in description.api_urls
-            ]
-            driver = Driver(clients, description.models[0].name)
+            pools = [ConnectionPool(f"{url}/v1/completions", description.api_key) for url in description.api_urls]
+            for pool in pools:
+                stack.callback(pool.close)
+            driver = Driver(pools, description.models[0].name)
             figures = await driver.measure_one_stream()
             if core_count == 1:
                 figures |= await driver.measure_many_streams()
