@@ -8,7 +8,7 @@ Counters in every process, read every 0.2 s, showed what follows a pause. Unless
 `tiny` models, 470 members and 8 gateways, in phases of `short:0.8x:12:pause`. Variants were switched inside one co-op where
 possible. Each phase pauses other members, and the host's speed moves by 15% between phases, so single figures are noisy.
 
-## What was changed
+## Two changes, of which one was kept
 
 **The ping timeout was stale.** It was 0.25 s plus four times a moving mean of the round trips. Pings are sent only when a step
 is late, so the mean still held the last overload, and the late answers of the last pause. The first failover came 0.4 to 0.8 s
@@ -32,6 +32,11 @@ On 32 cores with 750 members, three alternating co-ops each ran three phases of 
 
 On the quiet host, the median of the first token's p99 fell from 1.18 to 0.79 s. **The on-time share did not improve.** I had
 expected it to, because on 20 cores the median alone cut late requests from 1,163 to 134 in four phases.
+
+**The median was then reverted.** With 6,000 members at 4,000 requests/s, 18 honest members of one machine became supervised
+within a minute, 17 of them for a missing receipt. Some machines of that run had 40 to 50% of their CPU time stolen. A median ignores a
+slow minority, and a gateway waits only 0.5 s for the receipt of a member that it considers unresponsive. That cause is inferred from
+the code, and the run was not repeated with the mean. The designs below were measured with the median.
 
 ## What limits it
 

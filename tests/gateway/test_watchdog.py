@@ -2,8 +2,6 @@ import asyncio
 import time
 import types
 
-import pytest
-
 from shardex.gateway.admission import AdmissionControl
 from shardex.gateway.directory import MemberState
 from shardex.gateway.watchdog import Watchdog
@@ -58,14 +56,15 @@ def measure_failover_delays(model, monkeypatch, routes):
         return runner.run(run_attempts())
 
 
-@pytest.mark.parametrize("earlier_round_trip_s", [0.001, 0.2, 10.0], ids=["idle", "overload", "pause"])
-def test_earlier_slow_pings_do_not_delay_the_failover_from_a_paused_member(model, monkeypatch, earlier_round_trip_s):
-    routes = [[earlier_round_trip_s] * BLOCK_COUNT] * 10 + [[0.001] * (BLOCK_COUNT - 1) + [10.0]]
-    assert 0.4 <= measure_failover_delays(model, monkeypatch, routes)[-1] < 0.55
-
-
-def test_ping_timeout_adapts_to_a_slow_network(model, monkeypatch):
-    routes = [[0.6] * BLOCK_COUNT] * 2 + [[0.6] * (BLOCK_COUNT - 1) + [10.0]]
-    _, healthy_delay_s, paused_delay_s = measure_failover_delays(model, monkeypatch, routes)
+def test_attempt_fails_over_only_if_a_member_does_not_answer(model, monkeypatch):
+    routes = [[0.001] * BLOCK_COUNT, [0.001] * (BLOCK_COUNT - 1) + [10.0]]
+    healthy_delay_s, paused_delay_s = measure_failover_delays(model, monkeypatch, routes)
     assert healthy_delay_s is None
-    assert paused_delay_s < 3
+    assert 0.4 <= paused_delay_s < 0.55
+
+
+def test_ping_timeout_adapts_to_a_minority_of_slow_members(model, monkeypatch):
+    routes = [[0.001] * (BLOCK_COUNT - 2) + [0.4] * 2] * 20
+    delays_s = measure_failover_delays(model, monkeypatch, routes)
+    assert delays_s[0] is not None
+    assert delays_s[-1] is None

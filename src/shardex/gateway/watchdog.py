@@ -1,8 +1,6 @@
 """Finds the member that stalls an attempt. A timeout reroutes the request; it never convicts."""
 
 import asyncio
-import collections
-import statistics
 from collections.abc import Collection
 from typing import NoReturn
 
@@ -27,7 +25,6 @@ MIN_MULTIPLICATIONS_PER_S = 5e8
 MIN_BYTES_PER_S = 1e6
 _PING_ALL_INTERVAL_S = 5.0
 _PROGRESS_TIMEOUT_S = 1.0
-_ROUND_TRIP_SAMPLE_COUNT = 15
 _MEAN_QUEUED_TOKEN_COUNT = 16  # Per job, when some are in prefill.
 
 
@@ -40,10 +37,9 @@ class Watchdog:
         self._admission = admission
         self._ping_after_s = MIN_PING_AFTER_S
         self._attempts = attempts
-        self._pinged_at_s: dict[MemberState, float] = {}  # Only unanswered pings.
+        self._ping_deadlines_s: dict[MemberState, float] = {}
         self._answered_at_s: dict[MemberState, float] = {}
-        self._round_trips_s = collections.deque[float](maxlen=_ROUND_TRIP_SAMPLE_COUNT)
-        self._median_round_trip_s = 0.0
+        self._mean_round_trip_s = 0.0
         self._pinged_all_at_s = 0.0
         self._resumed_at_s = 0.0
         self._diagnosed_attempts: set[Attempt] = set()
@@ -74,7 +70,7 @@ class Watchdog:
             self._ping_member(member, now_s)
         if waited_s > SLOW_STEP_S and attempt not in self._diagnosed_attempts:
             # Slow pings show congestion or a distant network, for which no single member is to blame.
-            waited_s -= 8 * self._median_round_trip_s
+            waited_s -= 8 * self._mean_round_trip_s
             # Jobs accumulate at a slow member, so they extend the first threshold as little as possible.
             is_slow = not attempt.is_reported_slow and waited_s > SLOW_STEP_S + _compute_work_time_s(attempt, 1)
             is_overdue = waited_s > MIN_STEP_TIMEOUT_S + _compute_work_time_s(attempt, _MEAN_QUEUED_TOKEN_COUNT)
@@ -84,11 +80,11 @@ class Watchdog:
 
     def _ping_member(self, member: MemberState, now_s: float) -> None:
         is_due = now_s - self._answered_at_s.get(member, 0.0) > self._ping_after_s
-        if is_due and member.connection and member not in self._pinged_at_s:
-            self._pinged_at_s[member] = now_s
-            start_task(self._await_ping(member))
+        if is_due and member.connection and member not in self._ping_deadlines_s:
+            self._ping_deadlines_s[member] = now_s + MIN_PING_TIMEOUT_S + 4 * self._mean_round_trip_s
+            start_task(self._await_ping(member, now_s))
 
-    async def _await_ping(self, member: MemberState) -> None:
+    async def _await_ping(self, member: MemberState, sent_at_s: float) -> None:
         connection = member.connection
         try:
             await member.call(Ping(), DISCONNECT_AFTER_S)
@@ -97,19 +93,17 @@ class Watchdog:
                 connection.close(str(error))
         else:
             self._answered_at_s[member] = now_s = get_monotonic_s()
-            # Pings are rare, so a mean would still reflect the last overload or pause when the next member fails.
-            self._round_trips_s.append(min(now_s - self._pinged_at_s[member], 1.0))
-            self._median_round_trip_s = statistics.median_low(self._round_trips_s)
+            round_trip_s = min(now_s, self._ping_deadlines_s[member]) - sent_at_s
+            self._mean_round_trip_s += 0.02 * (min(round_trip_s, 1.0) - self._mean_round_trip_s)
             member.is_unresponsive = False
         finally:
-            del self._pinged_at_s[member]
+            del self._ping_deadlines_s[member]
 
     def _expire_pings(self, now_s: float) -> None:
-        timeout_s = MIN_PING_TIMEOUT_S + 4 * self._median_round_trip_s
         expired = [
             member
-            for member, pinged_at_s in self._pinged_at_s.items()
-            if now_s > pinged_at_s + timeout_s and not member.is_unresponsive
+            for member, deadline_s in self._ping_deadlines_s.items()
+            if now_s > deadline_s and not member.is_unresponsive
         ]
         for member in expired:
             member.is_unresponsive = True
