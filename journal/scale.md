@@ -95,3 +95,52 @@ latency. At `3aaa1e8`, 150/s held and 200/s did not: 12% were late and 3% refuse
 each member's job count with the clients' count, which covers the rest. In each run the counts were equal to the job.
 One check reported 6,099 violations because I passed the files in the wrong order, which swapped the two ledger
 snapshots; the script now sorts them.
+
+## The repeat at `6549ec1`
+
+The same topology on new machines, with Debian's Python, and one co-op for all runs. Each ran once.
+
+### Refunds fall behind in a co-op with a history
+
+The 25 minutes convict every cheater, so this time I added 120 more for the later runs. The P5 checker then failed on the
+losses at peak: the requester spent 122,034,729, against 121,957,950 plus at most 27,320.
+
+I had expected that total to fail for another reason: fees for forfeited jobs in requests outside the 1% sample. But the
+treasury had received no fee. Gross spending was 122,092,308, exactly the paid jobs plus 133,407 voided and 951 unverifiable.
+Only 57,579 had been refunded in that time. `unrefunded` had been growing since the new cheaters' first convictions, and was
+698,119 at the end, some of it ten minutes old. It was not the archive's backlog, which was 0 for the minute before the
+checker's snapshot.
+
+From the code, not from a profile: a voided range starts at `settled_revision + 1`, which is 1 for a member that never
+settled, however late it joined. `compute_refunds` searches those segments one by one, for one member after another. The
+750-member rehearsal at `8c6a796` passed the same check with 1.4 million jobs and 14 convictions. Not fixed here. Starting the
+range at the member's first pending job would bound it for new members, and one pass for all convicted members would bound it
+for bursts. The settler exports no metric for this backlog, and conservation holds throughout, so only the checker noticed.
+
+### A slow machine gets honest members supervised
+
+For 26 minutes with 40 ms, every supervised member had been killed. One minute at 4,000 requests/s without the delay
+supervised 18 that had no fault, all on one machine with 50% steal time; 17 had no fine, which points to missing receipts. After
+`full` and the losses there were 90. My reading, not traced: a ping expires after 0.25 s plus four median round trips, a member
+that is marked unresponsive gets one 0.5 s call for its receipt, and a drawn job without a receipt is a fault. The history
+checkers do not look at supervision. `37ae95b` returns to the mean round trip; it was not run at this scale.
+
+### Less CPU, more misses
+
+| | `3aaa1e8` | `6549ec1` |
+|---|---|---|
+| CPU ms per request, 2,000/s with 40 ms | 23.1 | 20.9 |
+| Misses, of 3,000,000 | 8 | 1,241 |
+| Misses at 4,000/s, of 240,000: 40 ms; one site | 9; 4 | 182; 840 |
+| `full` at 150/s, on time | 100% | 84.9% |
+| Losses at peak: late; refused | 4; 15 | 1,982; 1,292 |
+| Jobs from the first skip: median / maximum | 137 / 971 | 39 / 705 |
+
+Code, interpreter and machines all changed, so none of these differences has a measured cause. The worst member machine had
+41 to 60% steal time in the `short` runs, and 21% in `full`. 2,000/s on one site missed as often as 4,000/s, which suggests the
+machines rather than the load. A run of `full` at 100/s had not reported after 217 s, when the machines' time ended.
+
+- The 1,292 refusals came as 600 members restarted, 25 new interpreters on each machine. The rehearsal had 450 at the same
+  point. The revocation was 5 s earlier in both, so a later schedule should separate the two.
+- During the two `full` runs, 10 members were still draining 30 s after SIGTERM. Their restarts found the data directory in
+  use, and the churn script did not retry, so 4 members were missing from the losses at peak.
