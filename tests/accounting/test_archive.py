@@ -34,6 +34,12 @@ async def archive_requests(cooperative, request_count=5, **options):
     return request_ids
 
 
+async def delete_payer_index(cooperative):
+    """Make refunds depend on the receipts, as they do for jobs from before an upgrade."""
+    prefixes = layout.PAYMENTS_PREFIX, layout.PAYERS_PREFIX
+    await cooperative.store.transact({}, {}, [key for key in cooperative.memory.entries if key.startswith(prefixes)])
+
+
 def count_copies(hosts):
     return set(collections.Counter(path.name for host in hosts for path in host.directory.glob("*")).values())
 
@@ -156,6 +162,7 @@ async def test_unreachable_host_is_replaced_at_once_only_below_two_copies(cooper
 @simulate
 async def test_lost_segment_does_not_block_the_other_refunds(cooperative):
     lost_id, *_ = await archive_requests(cooperative)
+    await delete_payer_index(cooperative)
     paths = [path for host in cooperative.hosts.values() for path in host.directory.glob("*")]
     for path in [path for path in paths if lost_id.encode() in path.read_bytes()]:
         path.unlink()
@@ -169,10 +176,11 @@ async def test_lost_segment_does_not_block_the_other_refunds(cooperative):
 
 
 @simulate
-async def test_refund_waits_until_a_large_backlog_is_archived(cooperative):
+async def test_unindexed_refund_waits_until_a_large_backlog_is_archived(cooperative):
     for host in cooperative.hosts.values():
         host.is_down = True
     await archive_requests(cooperative, 3)
+    await delete_payer_index(cooperative)
     with mock.patch.object(settler, "BACKLOG_BATCH_COUNT", 2):
         await cooperative.convictions.put("member", "reason")
         await asyncio.sleep(20)
@@ -188,6 +196,7 @@ async def test_refund_waits_until_a_large_backlog_is_archived(cooperative):
 async def test_empty_disk_with_the_other_holder_down_is_not_reported_as_not_found(cooperative):
     del cooperative.hosts["host-2"], cooperative.hosts["host-3"]
     (request_id,) = await archive_requests(cooperative, 1)
+    await delete_payer_index(cooperative)
     shutil.rmtree(cooperative.hosts["host-0"].directory)
     cooperative.hosts["host-1"].is_down = True
     with pytest.raises(UnavailableError):

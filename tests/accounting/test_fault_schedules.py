@@ -83,8 +83,19 @@ class Scenario:
         for task in clients:
             assert task.cancel(), task.exception()
         await asyncio.sleep(60)
+        await self.check_history()
+        await self.fail_last_check()
+        await asyncio.sleep(60)
         assert checker.cancel(), checker.exception()
         await self.check_history()
+
+    async def fail_last_check(self):
+        """The lifts may have cancelled every fine of the schedule, which leaves the checker none to compare."""
+        for node in (*self.gateways, *self.coordinators):
+            node.store.timeout_probability = 0.0
+        gateway, job = self.gateways[0], create_job(MEMBER_IDS[-1], disposition=Disposition.REPLICA)
+        self.record_outcome(job, Outcome.UNVERIFIABLE)
+        self.records.append(RequestRecord(await gateway.commit_request([job], "large"), "large", time.time(), [job]))
 
     async def run_client(self):
         while True:
@@ -262,6 +273,7 @@ def run_scenario(tmp_path, monkeypatch, caplog):
         run_simulation(
             lambda each: Scenario(each, fault_names).run_with_monitor(), tmp_path, monkeypatch, seed, timeout_s
         )
+        assert "payer index" not in caplog.text, "a refund fell back to the receipts"
 
     return run_seed
 

@@ -49,6 +49,14 @@ def test_books_keep_their_balances_and_close_a_carried_check(load_books):
     assert check_conservation(books, {"requester": Funding(100, 100)}, 3).is_conserved
 
 
+def test_pending_jobs_are_not_in_the_payer_index():
+    books = load_checkpoint()
+    books.start_recording_payments()
+    assert not books.members["follower"].has_indexed_payers
+    assert not books.members["convicted"].has_indexed_payers
+    assert books.members["new"].has_indexed_payers
+
+
 def test_segment_is_searchable():
     requests = search_segment(VALUES["segment_name"], io.BytesIO(VALUES["segment"]), RequestQuery(member_id="follower"))
     assert [[job.credit for job in request.record.jobs] for request in requests] == [[10, 10]] * 3

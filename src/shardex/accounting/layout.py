@@ -23,6 +23,8 @@ REVISION_OFFSET_KEY = "ledger/revision-offset"  # Written only by a restore; see
 SUMMARY_KEY = "ledger/summary"
 ACCOUNTS_PREFIX = "ledger/accounts/"  # + partition: Account by ID.
 MEMBERS_PREFIX = "ledger/members/"  # + partition: Member by ID.
+PAYMENTS_PREFIX = "ledger/payments/"  # + partition and checkpoint revision: Payments by member ID, until compacted.
+PAYERS_PREFIX = "ledger/payers/"  # + partition and member ID: PayerTotals.
 ARCHIVE_KEY = "ledger/archive"
 CATALOG_PREFIX = "ledger/catalog/"  # + the page's first revision: a list of Segment.
 
@@ -82,8 +84,20 @@ def get_batch_key(writer_id: str, sequence: int) -> str:
     return f"{BATCH_PREFIX}{writer_id}/{sequence:012}"
 
 
+def get_partition(account_id: str) -> int:
+    return zlib.crc32(account_id.encode()) % PARTITION_COUNT
+
+
 def get_partition_key(prefix: str, account_id: str) -> str:
-    return f"{prefix}{zlib.crc32(account_id.encode()) % PARTITION_COUNT}"
+    return f"{prefix}{get_partition(account_id)}"
+
+
+def get_payments_prefix(partition: int) -> str:
+    return f"{PAYMENTS_PREFIX}{partition}/"
+
+
+def get_payers_prefix(partition: int) -> str:
+    return f"{PAYERS_PREFIX}{partition}/"
 
 
 def get_unverifiable_key(check_id: CheckId) -> str:

@@ -1,5 +1,7 @@
 """Settlement: applies the gateways' logs to the books, and checkpoints the result."""
 
+import asyncio
+import collections
 import logging
 from typing import Any
 
@@ -7,6 +9,7 @@ from shardex.accounting import layout
 from shardex.accounting.checkpoint import CHECKPOINT_SELECTORS, decode_books, encode_books
 from shardex.accounting.history import History, VoidedRange
 from shardex.accounting.log import HEADS_SELECTOR, get_agreed_time_s, get_last_sequences, iterate_logs
+from shardex.accounting.payer_index import PayerIndex, encode_payments
 from shardex.clock import get_monotonic_s
 from shardex.errors import UnavailableError
 from shardex.ledger.books import Books
@@ -25,6 +28,8 @@ MAX_ROUND_SIZE_BYTES = 32 << 20
 CHECKPOINT_BYTES_PER_S = 500_000
 MAX_PAUSE_S = 1.0
 MAX_LIFT_COUNT = 500  # Per round.
+MAX_REFUNDED_MEMBER_COUNT = 1000  # Per round.
+CONCURRENT_PARTITION_COUNT = 8
 
 
 class Settler:
@@ -39,6 +44,7 @@ class Settler:
         self.unsettled_batch_count = 0
         self.unarchived_batch_count = 0  # Applied to the books, and still in the store.
         self._store = store
+        self._payer_index = PayerIndex(store)
         self._convictions = convictions
         self._history = history
         self._settler_id = settler_id
@@ -47,7 +53,13 @@ class Settler:
         self._summary_revision = -1
         self._summary_changed_at_s = self._idle_at_s = self._paused_until_s = 0.0
         self._voided_ranges: list[VoidedRange] = []
+        self._payer_ids: list[str] = []  # Of the books that `_voided_ranges` is from.
+        self._unindexed_member_ids: set[str] = set()
         self._refunds: dict[str, dict[str, int]] = {}  # By member ID, then account ID.
+
+    @property
+    def unrefunded_member_count(self) -> int:
+        return len(self._voided_ranges) if self.is_leader else 0
 
     async def settle_when_due(self) -> None:
         """Apply the new batches, convictions, refunds and operator orders, if this settler leads or should."""
@@ -87,8 +99,27 @@ class Settler:
 
     async def compute_refunds(self) -> None:
         """Find who paid for the voided jobs of convicted members; the next round refunds them."""
+        member_ids = {voided.member_id for voided in self._voided_ranges} if self.is_leader else set()
+        member_ids -= self._unindexed_member_ids.union(self._refunds)
+        partitions: dict[int, list[str]] = collections.defaultdict(list)
+        for member_id in sorted(member_ids)[: max(0, MAX_REFUNDED_MEMBER_COUNT - len(self._refunds))]:
+            partitions[layout.get_partition(member_id)].append(member_id)
+        items = list(partitions.items())
+        for start in range(0, len(items), CONCURRENT_PARTITION_COUNT):
+            group = items[start : start + CONCURRENT_PARTITION_COUNT]
+            await asyncio.gather(*(self._compute_partition_refunds(*item) for item in group))
+
+    async def _compute_partition_refunds(self, partition: int, member_ids: list[str]) -> None:
+        payer_ids = self._payer_ids
+        refunds = await self._payer_index.read_refunds(partition, member_ids)
+        for member_id, credits in refunds.items():
+            self._refunds[member_id] = {payer_ids[number]: credit for number, credit in credits.items()}
+        self._unindexed_member_ids.update(member_ids - refunds.keys())
+
+    async def compute_unindexed_refunds(self) -> None:
+        """Search the receipts of the members whose voided jobs are not all in the payer index, as after an upgrade."""
         for voided in self._voided_ranges if self.is_leader else ():
-            if voided.member_id not in self._refunds:
+            if voided.member_id in self._unindexed_member_ids and voided.member_id not in self._refunds:
                 try:
                     if await self._history.count_unarchived_batches(voided.last_revision) > BACKLOG_BATCH_COUNT:
                         continue  # Segments are indexed by member; the logs would be read in full for each one.
@@ -128,7 +159,9 @@ class Settler:
         if layout.get_revision(snapshot, layout.SUMMARY_KEY) != self._summary_revision:
             raise UnavailableError(f"another settler wrote a checkpoint after revision={self._summary_revision}")
         self._stored_values = {key: entry.value for key, entry in snapshot.entries.items()}
-        return decode_books(snapshot)
+        books = decode_books(snapshot)
+        books.start_recording_payments()
+        return books
 
     def _apply_lifts(self, books: Books, snapshot: Snapshot, transaction: Transaction) -> None:
         for key, entry in snapshot.entries.items():
@@ -143,17 +176,22 @@ class Settler:
         transaction.conditions[layout.SUMMARY_KEY] = self._summary_revision
         transaction.puts = {key: value for key, value in values.items() if value != self._stored_values.get(key)}
         transaction.puts[layout.SUMMARY_KEY] = values[layout.SUMMARY_KEY]
+        pause_s = min(sum(map(len, transaction.puts.values())) / CHECKPOINT_BYTES_PER_S, MAX_PAUSE_S)
+        # A payment implies a new batch, so no earlier checkpoint has used this revision in a key.
+        transaction.puts.update(encode_payments(books.payments, books.revision))
+        books.payments.clear()
         revision = await transaction.commit()
         if revision is None:
             return
         self.is_leader = True
         self._books, self._stored_values = books, values
         self._summary_revision, self._summary_changed_at_s = revision, get_monotonic_s()
-        pause_s = min(sum(map(len, transaction.puts.values())) / CHECKPOINT_BYTES_PER_S, MAX_PAUSE_S)
         self._paused_until_s = get_monotonic_s() + pause_s
         self._voided_ranges = [
             VoidedRange(member_id, member.settled_revision + 1, member.voided_revision)
             for member_id, member in books.members.items()
             if member.unrefunded_credit and member.voided_revision is not None
         ]
+        self._payer_ids = books.payer_ids
+        self._unindexed_member_ids.intersection_update(voided.member_id for voided in self._voided_ranges)
         self._refunds = {key: value for key, value in self._refunds.items() if books.members[key].unrefunded_credit}

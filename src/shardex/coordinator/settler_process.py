@@ -47,6 +47,7 @@ _METRIC_DESCRIPTIONS = {
     "unarchived_batches": "Batches of receipts that are applied, and still in the store.",
     "degraded_segments": "Archive segments with fewer reachable copies than the target; from the settlement leader.",
     "unreachable_segments": "Archive segments with no reachable copy; from the settlement leader.",
+    "unrefunded_members": "Convicted members whose voided credit is not refunded yet; from the settlement leader.",
 }
 
 

@@ -32,6 +32,7 @@ class Account(Struct, array_like=True):
     returned_credit: int = 0
     allowances: dict[str, int] = {}  # The current allowance of each writer.
     fined_credit: int = 0  # The part of `settled_credit` that paid fines to the treasury.
+    payer_number: int | None = None  # Its index in `Books.payer_ids`, from its first recorded payment.
 
     def compute_balance(self, funding: Funding) -> int:
         return self._compute_income(funding) - self.spent_credit
@@ -71,6 +72,13 @@ class Member(Struct, array_like=True):
     supervision_count: int = 0
     owed_credit: int = 0  # The fines that remain to be collected from credit as it settles.
     voided_fine_credit: int = 0  # A convicted member's fines. They count against `voided_credit`, and are not owed.
+    # The payments for later jobs are recorded. A settler that records none drops this field, which resets it to None.
+    unindexed_revision: int | None = None
+
+    @property
+    def has_indexed_payers(self) -> bool:
+        """Whether the payments for all of its pending or voided jobs are recorded."""
+        return self.unindexed_revision is not None and self.unindexed_revision <= self.settled_revision
 
     @property
     def pending_credit(self) -> int:

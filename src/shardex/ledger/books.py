@@ -6,6 +6,7 @@ from collections.abc import Iterable, Mapping
 
 from shardex.ledger.accounts import Account, Member
 from shardex.ledger.batch import Batch, CheckCounts, ClosedCheck
+from shardex.ledger.payers import Payments
 from shardex.ledger.records import TREASURY_ACCOUNT_ID, Disposition, Outcome, RequestRecord
 
 # A job settles up to two tranches late. Tranches grow with the member count, which bounds the checkpoint's size.
@@ -22,7 +23,20 @@ class Books:
         self.sequences: dict[str, int] = {}  # The last batch applied from each writer.
         self.check_counts = CheckCounts()
         self.accounts: dict[str, Account] = collections.defaultdict(Account)
-        self.members: dict[str, Member] = collections.defaultdict(Member)
+        self.members: dict[str, Member] = collections.defaultdict(lambda: Member(unindexed_revision=0))
+        self.payments: dict[str, Payments] = collections.defaultdict(list)  # By member ID, since the last checkpoint.
+        self.payer_ids: list[str] = []
+        self._is_recording_payments = False
+
+    def start_recording_payments(self) -> None:
+        """Maintain `payments` and `payer_ids`, which only the settler needs."""
+        self._is_recording_payments = True
+        payer_ids = {each.payer_number: key for key, each in self.accounts.items() if each.payer_number is not None}
+        self.payer_ids = [payer_ids[index] for index in range(len(payer_ids))]
+        for member in self.members.values():
+            if member.unindexed_revision is None:
+                last_revision = member.tranches[-1].last_revision if member.tranches else member.voided_revision
+                member.unindexed_revision = last_revision or 0
 
     def apply_batch(self, batch: Batch, writer_id: str, sequence: int, revision: int) -> None:
         """Apply a batch. The caller applies each batch once, in the order of `revision`."""
@@ -80,14 +94,16 @@ class Books:
         requester = self.accounts[request.account_id]
         previously_spent_credit = requester.spent_credit
         for job_index, job in enumerate(request.jobs):
-            member = self.members[job.signed_receipt.receipt.member_id]
+            member_id = job.signed_receipt.receipt.member_id
+            member = self.members[member_id]
             member.job_count += counted_job_count
             disposition = job.disposition
             if disposition and not disposition.is_paid:
                 if disposition is Disposition.FAULTED:
                     member.start_supervision()
                 continue
-            payer = self.accounts[request.get_payer_id(job_index)] if request.subsidized_job_count else requester
+            payer_id = request.get_payer_id(job_index) if request.subsidized_job_count else request.account_id
+            payer = self.accounts[payer_id]
             payer.spent_credit += job.credit
             if member.voided_revision is not None:
                 member.voided_credit += job.credit
@@ -97,6 +113,8 @@ class Books:
             paid_job_count = 0 if job.is_forfeited else counted_job_count
             tranche.job_count += paid_job_count
             tranche.credit += job.credit
+            if self._is_recording_payments:
+                self._record_payment(member_id, self.revision, payer_id, job.credit)
             if disposition:
                 tranche.open_check_count += 1
             if member.supervised_job_count:
@@ -107,13 +125,23 @@ class Books:
         if request.account_id != TREASURY_ACCOUNT_ID:
             requester.add_allowance(writer_id, previously_spent_credit - requester.spent_credit)
 
+    def _record_payment(self, member_id: str, job_revision: int, payer_id: str, credit: int) -> None:
+        payer = self.accounts[payer_id]
+        if payer.payer_number is None:
+            payer.payer_number = len(self.payer_ids)
+            self.payer_ids.append(payer_id)
+        self.payments[member_id].extend((job_revision, payer.payer_number, credit))
+
     def _close_check(self, closed: ClosedCheck) -> None:
-        member = self.members[closed.resolution.member_id]
+        member_id = closed.resolution.member_id
+        member = self.members[member_id]
         if member.voided_revision is None:
             tranche = member.find_tranche(closed.job_revision)
             tranche.open_check_count -= 1
             if closed.is_refunded:
                 tranche.credit -= closed.credit
+                if self._is_recording_payments:
+                    self._record_payment(member_id, closed.job_revision, closed.payer_id, -closed.credit)
                 self.accounts[closed.payer_id].refunded_credit += closed.credit
                 member.start_supervision()
         elif closed.is_refunded:
