@@ -10,7 +10,7 @@ Network namespaces with no route out, each with its own `/var/lib/shardex` and `
 operator, a volunteer with a public address, and a volunteer and publisher behind an nftables NAT. The package was
 installed into `/opt/shardex` with Debian's Python, and the model was SmolLM2-135M.
 
-systemd was not running on that machine, so the units have still not run under it. They pass `systemd-analyze verify`
+That trial had no systemd; [a second one](#under-systemd) did. The units pass `systemd-analyze verify`
 (252). Each `ExecStart` line ran through `setpriv` as the user `shardex`, with the unit's capabilities, umask and empty
 environment, a private `/tmp`, no `/home`, and everything read-only except its state directory. `LimitNOFILE`,
 `PrivateDevices`, `KillMode` and `Restart` were not exercised.
@@ -43,3 +43,38 @@ before any key exists, so a terminal is asked and a script is warned.
 Pydantic 0.21. Suspending garbage collection during imports and freezing the modules took it from 0.87, 0.67 and 0.73 s to
 0.52, 0.39 and 0.57 s, alternated on a busy core. A second HTTP client on `urllib` would save aiohttp's share, but would
 duplicate the failover and error handling.
+
+## Under systemd
+
+Four `systemd-nspawn` containers of Debian 12 (systemd 252, Python 3.11.2, etcd 3.4.23) shared four cores and a private
+bridge. They ran the units unchanged, with nine members, one of them `shardex@member`. The host capped `LimitNOFILE` at 20,000.
+
+| Trial | Result |
+|---|---|
+| Restart each of the 10 units in turn, then SIGKILL each, under `short` on `tiny` at 30/s | 3,300 of 3,300 on time and right |
+| Certificates shortened to 40 s and renewed every 10 s, and 4 HTTPS renewals per gateway on port 443, at 50/s for 80 s | 4,000 of 4,000; a member reconnected after the first certificates had expired |
+| Back up, empty all three store nodes, restore | The balances of the backup; a later grant was gone; all members returned |
+| Boot a host 6 s before its address exists | The store's unit failed three times, and then everything served |
+| Stop a gateway during requests of 55 s | It closed them after 10 s. The guide now says so. |
+
+## Stopping a member during a long request
+
+At scale, members still ran 30 s after SIGTERM. That is within the bound of 60 s, and a median `full` request took 12 to
+16 s there. But the bound itself lost credit: the member exited without signing its running jobs. With two requests of
+1,300 tokens on SmolLM2-135M, one run each:
+
+| Drain | The member's credit | Answers |
+|---|---|---|
+| Exit at 60 s | 0 and 0, for about 1,120 and 1,110 positions | unchanged |
+| Fail the jobs at 40 s, and stay for their receipts | 883 and 829, for as many positions | unchanged |
+
+The second uses the existing `JobFailed` message. `join-many` also sent SIGKILL once no member had exited for 10 s; it now
+waits for the drain.
+
+A gateway starts the checks of a failed attempt only when the whole request commits, so the member may have exited by then.
+Its neighbours supply the tensors. If a neighbour on a direct edge has exited too, a drawn job is unverifiable, and since it
+now has a receipt, it is fined as well as supervised. Fetching the evidence when the attempt closes would remove that case,
+and was not built.
+
+A first version logged abandoned jobs in `except TimeoutError`, and the line never appeared: in a task that was already
+cancelled, `asyncio.timeout` of Python 3.11.2 raises `CancelledError`.

@@ -70,7 +70,7 @@ def describe_state(member: "Member", credit: MemberView | None) -> str:
     follower = member.follower
     assignment = follower.assignment
     if member.is_stopping.is_set():
-        return "stopping: running jobs are finishing; press Ctrl-C again to abandon them"
+        return f"stopping: waiting for jobs ({member.worker.count_unreleased_jobs()}); another Ctrl-C abandons them"
     if not member.node.trust.has_lease:
         return f"idle: no trust lease ({member.node.link.last_error})"
     if assignment.block is None:

@@ -23,7 +23,7 @@ from shardex.clock import get_monotonic_s
 from shardex.cluster.description import NodeDescription
 from shardex.cluster.identities import get_identities_directory, restore_identity, save_identity
 from shardex.errors import ShardexError, UnavailableError
-from shardex.node.config import load_config
+from shardex.node.config import MEMBER_DRAIN_TIMEOUT_S, load_config
 from shardex.node.directory import NodeDirectory, get_lock_holder_pid, hold_lock
 from shardex.tasks import run_periodically, start_task
 from shardex.trust.identity import Role
@@ -143,12 +143,18 @@ class NodeGroup:
                 self._failed_directories.append(directory)
 
     async def stop_nodes(self, directories: list[Path]) -> None:
-        """Send SIGTERM, and SIGKILL once no node has ended for STOP_TIMEOUT_S. Return when all have ended."""
+        """Send SIGTERM, and SIGKILL once no node has ended for STOP_TIMEOUT_S. Return when all have ended.
+
+        Members get MEMBER_DRAIN_TIMEOUT_S in addition.
+        """
         self._stopping_directories.update(directories)
         try:
-            for signal_numbers in ((signal.SIGTERM, signal.SIGCONT), (signal.SIGKILL,)):
-                self._send_signals(directories, signal_numbers)
-                await self._wait_for_exits(directories)
+            self._send_signals(directories, (signal.SIGTERM, signal.SIGCONT))
+            member_directories = set(self.list_directories(Role.MEMBER)).intersection(directories)
+            await self._wait_for_exits(list(member_directories), MEMBER_DRAIN_TIMEOUT_S)
+            await self._wait_for_exits(directories, STOP_TIMEOUT_S)
+            self._send_signals(directories, (signal.SIGKILL,))
+            await self._wait_for_exits(directories, STOP_TIMEOUT_S)
         finally:
             self._stopping_directories.difference_update(directories)
 
@@ -174,11 +180,11 @@ class NodeGroup:
             with contextlib.suppress(ProcessLookupError):
                 os.kill(pid, signal_number)
 
-    async def _wait_for_exits(self, directories: list[Path]) -> None:
-        deadline_s = get_monotonic_s() + STOP_TIMEOUT_S
+    async def _wait_for_exits(self, directories: list[Path], timeout_s: float) -> None:
+        deadline_s = get_monotonic_s() + timeout_s
         while running_directories := list(filter(self._find_pid, directories)):
             if len(running_directories) < len(directories):
-                directories, deadline_s = running_directories, get_monotonic_s() + STOP_TIMEOUT_S
+                directories, deadline_s = running_directories, get_monotonic_s() + timeout_s
             elif get_monotonic_s() > deadline_s:
                 return
             await asyncio.sleep(_POLL_INTERVAL_S)

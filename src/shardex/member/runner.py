@@ -66,6 +66,12 @@ class JobRunner:
             if job.cache is not None and (job.gateway.is_closed or job.source.is_closed or job.destination.is_closed):
                 self._fail_job(job, FailureCause.LINK, "a connection of the job closed")
 
+    def fail_running_jobs(self) -> None:
+        """End the running jobs. Their gateways collect receipts for the completed positions, and fail over."""
+        for job in self.jobs.values():
+            if job.cache is not None:
+                self._fail_job(job, FailureCause.BUSY, "the member is stopping")
+
     def discard_abandoned_jobs(self) -> None:
         deadline_s = get_monotonic_s() - JOB_RETENTION_S
         for ticket_id in [ticket_id for ticket_id, job in self.jobs.items() if job.active_at_s < deadline_s]:

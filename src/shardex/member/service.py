@@ -9,12 +9,14 @@ from typing import Any, NamedTuple
 from shardex.member.assignment import AssignmentFollower
 from shardex.member.behavior import Behavior
 from shardex.member.worker import Worker
+from shardex.node.config import MEMBER_DRAIN_TIMEOUT_S
 from shardex.node.runtime import Node
 from shardex.tasks import run_together
 
 logger = logging.getLogger(__name__)
 
-DRAIN_TIMEOUT_S = 60.0
+# The remainder of MEMBER_DRAIN_TIMEOUT_S is for the receipts and checks of the jobs that fail over.
+DRAIN_JOB_TIMEOUT_S = 40.0
 
 
 class Member(NamedTuple):
@@ -43,11 +45,13 @@ async def run_member(node: Node, behavior: Behavior | None = None, observer: Mem
         await asyncio.shield(serving)
     except asyncio.CancelledError:
         member.is_stopping.set()
-        logger.info("draining running jobs for at most %g s", DRAIN_TIMEOUT_S)
+        logger.info("draining running jobs for at most %g s", MEMBER_DRAIN_TIMEOUT_S)
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(DRAIN_TIMEOUT_S):
-                await worker.drain()
+            async with asyncio.timeout(MEMBER_DRAIN_TIMEOUT_S):
+                await worker.drain(DRAIN_JOB_TIMEOUT_S)
         raise
     finally:
+        if any(jobs := worker.count_unreleased_jobs()):
+            logger.warning("abandoning jobs: %s", jobs)
         serving.cancel()
         await asyncio.wait([serving])

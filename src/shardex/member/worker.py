@@ -1,12 +1,14 @@
 """The part of a member that gateways see: its sessions, its loaded blocks and its jobs."""
 
 import asyncio
+import logging
 from collections.abc import Container, Iterable
-from typing import NoReturn
+from typing import NamedTuple, NoReturn
 
 from shardex.chain.layout import BlockKey, ChainLayout
 from shardex.chain.messages import MemberStatus, OpenSession, Ping, RequestSession
 from shardex.chain.ticket import TicketVerifier
+from shardex.clock import get_monotonic_s
 from shardex.manifest.schema import VerifiedManifest
 from shardex.member.behavior import Behavior
 from shardex.member.job import LoadedBlock
@@ -20,8 +22,20 @@ from shardex.transport.messages import NodeAddress
 from shardex.transport.pool import ConnectionPool
 from shardex.trust.identity import Role
 
+logger = logging.getLogger(__name__)
+
 _CLEANUP_INTERVAL_S = 120.0
 _DRAIN_POLL_INTERVAL_S = 0.25
+
+
+class UnreleasedJobs(NamedTuple):
+    """The jobs that a drain waits for."""
+
+    running_count: int
+    ended_count: int  # Their gateways may still ask for receipts, or for tensors to check.
+
+    def __str__(self) -> str:
+        return f"{self.running_count} running, {self.ended_count} awaiting checks"
 
 
 class Worker:
@@ -63,14 +77,32 @@ class Worker:
         while any(job.gateway.peer_id in gateway_ids and not job.gateway.is_closed for job in jobs):
             await asyncio.sleep(_DRAIN_POLL_INTERVAL_S)
 
-    async def drain(self) -> None:
-        """Ask for no more jobs, and wait until the connected gateways have released every job."""
+    def count_unreleased_jobs(self) -> UnreleasedJobs:
+        jobs = [job for job in self._runner.jobs.values() if not job.gateway.is_closed]
+        running_count = sum(job.cache is not None for job in jobs)
+        return UnreleasedJobs(running_count, len(jobs) - running_count)
+
+    async def drain(self, job_timeout_s: float) -> None:
+        """Ask for no more jobs, and wait until the connected gateways have released every job.
+
+        Jobs that still run after `job_timeout_s` fail over. If the member exited instead, they would have no
+        receipts: it and the later members of their chains would be unpaid, and it could be supervised.
+        """
         self._is_draining = True
         self._send_status()
+        deadline_s = get_monotonic_s() + job_timeout_s
+        logged_jobs = None
         while self._sessions:
             await asyncio.sleep(_DRAIN_POLL_INTERVAL_S)  # Jobs that were already routed may still arrive.
-            if all(job.gateway.is_closed for job in self._runner.jobs.values()):
+            jobs = self.count_unreleased_jobs()
+            if not any(jobs):
                 return
+            if jobs != logged_jobs:
+                logger.info("waiting for jobs: %s", jobs)
+                logged_jobs = jobs
+            if jobs.running_count and get_monotonic_s() >= deadline_s:
+                logger.info("failing over %d running jobs to other members", jobs.running_count)
+                self._runner.fail_running_jobs()
 
     async def run(self) -> NoReturn:
         try:

@@ -17,6 +17,7 @@ from shardex.files import write_atomically
 from shardex.transport.messages import NodeAddress
 from shardex.trust.identity import Role
 
+MEMBER_DRAIN_TIMEOUT_S = 60.0  # Launchers and deploy/shardex@.service wait longer than this before SIGKILL.
 CONFIG_FILE_NAME = "config.toml"
 ENVIRONMENT_PREFIX = "SHARDEX_NODE_"
 # Loading holds a 16-bit file beside its float32 weights; later that third of the memory holds KV caches.

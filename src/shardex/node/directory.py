@@ -105,7 +105,9 @@ def hold_lock(path: Path) -> Iterator[None]:
         try:
             fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
-            raise UnavailableError(f"{path.parent} is in use by process {path.read_text()}") from None
+            raise UnavailableError(
+                f"{path.parent} is in use by process {path.read_text()}; if it is stopping, retry once it has exited"
+            ) from None
         file.truncate(0)
         file.write(str(os.getpid()))
         file.flush()
