@@ -66,3 +66,13 @@ async def test_shutdown_starts_every_batch_without_its_timer(timers):
     await asyncio.sleep(0)
     assert all(check.done() for check in checks)
     await run_timer(timers[0])
+
+
+async def test_waiting_request_starts_only_the_batch_of_its_model(timers):
+    batches = CheckBatches(lambda: LAG_SHARE)
+    checks = [await start_check(batches, manifest_id) for manifest_id in "ab"]
+    for manifest_id in "aac":
+        batches.start_now(manifest_id)
+    await asyncio.sleep(0)
+    assert [check.done() for check in checks] == [True, False]
+    await run_timer(timers[1])

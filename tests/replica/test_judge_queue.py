@@ -77,7 +77,7 @@ async def test_concurrent_calls_share_one_batch_per_block(model, queue, monkeypa
 
 async def test_busy_block_does_not_starve_another(model, queue, monkeypatch):
     monkeypatch.setattr(judge_queue, "MAX_BATCH_JOB_COUNT", 2)
-    monkeypatch.setattr(judge_queue, "BATCH_DELAY_S", 0)
+    monkeypatch.setattr(judge_queue, "MAX_BATCH_DELAY_S", 0)
     await queue.judge_claims([*(model.create_claim(1, seed) for seed in range(6)), model.create_claim(2, 0)])
     assert [batch[:2] for batch in model.batches] == [(1, 2), (2, 1), (1, 2), (1, 2)]
 
@@ -96,7 +96,7 @@ async def test_verdict_cache_stays_below_300_bytes_per_entry_of_its_limit(model,
     monkeypatch.setattr(
         judge_queue, "judge_jobs", lambda _, jobs: [Verdict(False, False, index / 7, "") for index in range(len(jobs))]
     )
-    monkeypatch.setattr(judge_queue, "BATCH_DELAY_S", 0)
+    monkeypatch.setattr(judge_queue, "MAX_BATCH_DELAY_S", 0)
     claim = model.create_claim(1, 0)
     tracemalloc.start()
     try:
@@ -128,3 +128,14 @@ async def test_failure_to_load_is_raised_and_not_cached(model, queue):
         await queue.judge_claims([claim])
     model.load_error = None
     assert (await queue.judge_claims([claim]))[0].is_mismatch
+
+
+async def test_frequent_batches_of_a_block_wait_less(model, queue, monkeypatch):
+    delays_s, sleep, now_s = [], asyncio.sleep, 100.0
+    monkeypatch.setattr(judge_queue, "get_monotonic_s", lambda: now_s)
+    monkeypatch.setattr(asyncio, "sleep", lambda delay_s: delays_s.append(delay_s) or sleep(0))
+    for seed, (block_index, idle_s) in enumerate([(1, 0), (1, 0), (2, 0), (1, 4)]):
+        now_s += idle_s
+        await queue.judge_claims([model.create_claim(block_index, seed)])
+    longest_s, shortest_s = judge_queue.MAX_BATCH_DELAY_S, judge_queue.MIN_BATCH_DELAY_S
+    assert list(filter(None, delays_s)) == [longest_s, shortest_s, longest_s, longest_s]

@@ -16,7 +16,7 @@ from shardex.gateway.judges import Judges
 from shardex.gateway.releases import Releases
 from shardex.ledger.batch import CheckId, get_check_id
 from shardex.ledger.receipt import Receipt
-from shardex.ledger.records import Disposition, JobRecord, Outcome
+from shardex.ledger.records import JobRecord, Outcome
 from shardex.node.runtime import Node
 from shardex.tasks import start_task
 
@@ -41,7 +41,7 @@ class Auditor:
 
     def start_early_check(self, attempt: Attempt, job: JobRecord, jobs: list[JobRecord]) -> asyncio.Task[Outcome]:
         """Check `job` before its commit. `start_checks` then records the outcome, or `abandon_checks` drops it."""
-        check = start_task(self._run_check(Check(attempt.model, job, attempt, jobs)))
+        check = start_task(self._run_check(Check(attempt.model, job, attempt, jobs), is_awaited=True))
         self._early_checks[get_check_id(job.signed_receipt.receipt)] = check
         return check
 
@@ -98,11 +98,9 @@ class Auditor:
         if not check.cancelled() and not check.exception():
             self._checker.record_outcome(receipt, check.result())
 
-    async def _run_check(self, check: Check) -> Outcome:
+    async def _run_check(self, check: Check, is_awaited: bool = False) -> Outcome:
         receipt = check.job.signed_receipt.receipt
-        # A member's first job is checked at once, so that one that skips every job corrupts few requests.
-        is_urgent = check.job.disposition == Disposition.ESCALATION or check.job.check_weight == CERTAIN_CHECK_WEIGHT
-        if check.attempt and not is_urgent:
+        if not is_awaited and _can_wait_for_batch(check):
             await self.batches.wait_for_batch(receipt.manifest_id, self._directory.get_member(receipt.member_id).lag)
         try:
             return await self._checker.check_job(check)
@@ -110,3 +108,10 @@ class Auditor:
             return Outcome.EXCUSED
         except FencedError:
             raise asyncio.CancelledError from None
+
+
+def _can_wait_for_batch(check: Check) -> bool:
+    """An adopted check blocks its member. A suspect or a new member may be corrupting every request meanwhile."""
+    if check.attempt is None or check.attempt.suspect_indices:
+        return False
+    return check.job.check_weight != CERTAIN_CHECK_WEIGHT

@@ -1,6 +1,5 @@
 """Starts attempts, delivers their members' messages to them, and ends those whose member or model is lost."""
 
-import asyncio
 import collections
 from collections.abc import Callable, Sequence
 
@@ -13,6 +12,7 @@ from shardex.gateway.attempt import Attempt, Model
 from shardex.gateway.directory import Directory, MemberState
 from shardex.gateway.epochs import Epochs
 from shardex.gateway.request import GenerationRequest
+from shardex.gateway.route_queue import RouteQueue
 from shardex.gateway.router import PACED_TURN_DURATION_S, TURN_DURATION_S, Route, Router
 from shardex.node.runtime import Node
 from shardex.transport.connection import Connection
@@ -20,7 +20,6 @@ from shardex.trust.identity import Role
 
 NEW_REQUEST_ROUTE_TIMEOUT_S = 0.5
 FAILOVER_ROUTE_TIMEOUT_S = 10.0
-_ROUTE_RETRY_INTERVAL_S = 0.05
 _MAX_FAILURE_COUNT_PER_ROUTE = 3
 # A few busy chains form batches by queueing. Load that is spread over many models does not, and costs one process
 # wake-up per step, so there the first members wait for steps. See journal/batching.md.
@@ -31,11 +30,22 @@ _UNPACED_MODEL_COUNT = 3
 
 
 class Chains:
+    """`start_checks` receives the ID of a manifest, repeatedly, while its attempts wait at the lag bound."""
+
     def __init__(
-        self, node: Node, directory: Directory, router: Router, epochs: Epochs, admission: AdmissionControl
+        self,
+        node: Node,
+        directory: Directory,
+        router: Router,
+        epochs: Epochs,
+        admission: AdmissionControl,
+        start_checks: Callable[[str], None],
     ) -> None:
         self.attempts: dict[bytes, Attempt] = {}  # By ticket ID.
         self._attempt_counts: collections.Counter[str] = collections.Counter()  # By manifest ID; never zero.
+        # By manifest ID and whether the attempts are failovers, whose timeout is longer.
+        self._route_queues = collections.defaultdict[tuple[str, bool], RouteQueue[Attempt]](RouteQueue)
+        self._start_checks = start_checks
         self._node = node
         self._router = router
         self._epochs = epochs
@@ -58,7 +68,54 @@ class Chains:
 
         `failure_count` is the number of failed attempts since the last token.
         """
-        route = await self._wait_for_route(model, request, previous_members, failure_count)
+        manifest_id = model.manifest.manifest_id
+        is_failover = bool(previous_members)
+        deadline_s = get_monotonic_s() + (FAILOVER_ROUTE_TIMEOUT_S if is_failover else NEW_REQUEST_ROUTE_TIMEOUT_S)
+
+        def start_if_routed() -> Attempt | None:
+            self._node.trust.require(model.manifest)
+            try:
+                route = self._select_route(model, request, previous_members, failure_count)
+            except UnavailableError as error:
+                is_lag_bound = isinstance(error, OverloadedError)
+                if not (is_failover or is_lag_bound) or get_monotonic_s() > deadline_s:
+                    raise
+                if is_lag_bound:
+                    self._start_checks(manifest_id)
+                return None
+            return self._start_attempt(model, request, generated_ids, route, handle_token)
+
+        attempt = await self._route_queues[manifest_id, is_failover].start_in_order(start_if_routed)
+        try:
+            await attempt.ended
+        finally:
+            del self.attempts[attempt.ticket.ticket_id]
+            self._attempt_counts[manifest_id] -= 1
+            if not self._attempt_counts[manifest_id]:
+                del self._attempt_counts[manifest_id]
+        return attempt
+
+    def _select_route(
+        self, model: Model, request: GenerationRequest, previous_members: Sequence[MemberState], failure_count: int
+    ) -> Route:
+        # Repeated failures may come from a member that answers pings, so no previous member is then kept.
+        should_reroute = failure_count >= _MAX_FAILURE_COUNT_PER_ROUTE
+        return self._router.select_route(
+            model.manifest.manifest_id,
+            model.layout,
+            () if should_reroute else previous_members,
+            request.is_fully_verified or self._node.config.relay_all_edges,
+            None if should_reroute else self._select_turn_duration_s(),
+        )
+
+    def _start_attempt(
+        self,
+        model: Model,
+        request: GenerationRequest,
+        generated_ids: list[int],
+        route: Route,
+        handle_token: Callable[[Attempt, int], bool],
+    ) -> Attempt:
         ticket_id, epoch = self._epochs.open_ticket()
         for member in route.members:
             member.start_job()
@@ -77,39 +134,8 @@ class Chains:
             self._compute_batch_interval_s(request),
         )
         self.attempts[ticket_id] = attempt = Attempt(model, ticket, epoch, route, handle_token)
-        try:
-            attempt.start(self._node.node_id, token_ids)
-            await attempt.ended
-        finally:
-            del self.attempts[ticket_id]
-            self._attempt_counts[manifest_id] -= 1
-            if not self._attempt_counts[manifest_id]:
-                del self._attempt_counts[manifest_id]
+        attempt.start(self._node.node_id, token_ids)
         return attempt
-
-    async def _wait_for_route(
-        self, model: Model, request: GenerationRequest, previous_members: Sequence[MemberState], failure_count: int
-    ) -> Route:
-        is_relayed = request.is_fully_verified or self._node.config.relay_all_edges
-        deadline_s = get_monotonic_s() + (FAILOVER_ROUTE_TIMEOUT_S if previous_members else NEW_REQUEST_ROUTE_TIMEOUT_S)
-        # Repeated failures may come from a member that answers pings, so no previous member is then kept.
-        should_reroute = failure_count >= _MAX_FAILURE_COUNT_PER_ROUTE
-        kept_members = () if should_reroute else previous_members
-        while True:
-            self._node.trust.require(model.manifest)
-            try:
-                return self._router.select_route(
-                    model.manifest.manifest_id,
-                    model.layout,
-                    kept_members,
-                    is_relayed,
-                    None if should_reroute else self._select_turn_duration_s(),
-                )
-            except UnavailableError as error:
-                can_wait = previous_members or isinstance(error, OverloadedError)
-                if not can_wait or get_monotonic_s() > deadline_s:
-                    raise
-            await asyncio.sleep(_ROUTE_RETRY_INTERVAL_S)
 
     def _compute_batch_interval_s(self, request: GenerationRequest) -> float:
         can_wait_longer = self._admission.is_overloaded and request.max_tokens <= LONG_STREAM_TOKEN_COUNT

@@ -47,10 +47,14 @@ class CheckBatches:
                 delay_s = get_tick_delay_s(interval_s, time.time() - phase_s)
                 asyncio.get_running_loop().call_later(delay_s, self._start_batch, manifest_id, batch)
 
+    def start_now(self, manifest_id: str) -> None:
+        if batch := self._batches.get(manifest_id):
+            self._start_batch(manifest_id, batch)
+
     def start_all(self) -> None:
         """Start every waiting batch now, as before a shutdown."""
-        for manifest_id, batch in list(self._batches.items()):
-            self._start_batch(manifest_id, batch)
+        for manifest_id in list(self._batches):
+            self.start_now(manifest_id)
 
     def _start_batch(self, manifest_id: str, batch: _Batch) -> None:
         if not batch.started.is_set():

@@ -43,7 +43,9 @@ class Engine:
         )
         self._node = node
         self._router = Router(self.directory, lambda: self.writer.supervised_member_ids)
-        self.chains = Chains(node, self.directory, self._router, self.epochs, self.admission)
+        self.chains = Chains(
+            node, self.directory, self._router, self.epochs, self.admission, self.auditor.batches.start_now
+        )
         self.failover = Failover(node, self.directory, self.chains, self.epochs, self.admission, self.writer)
         self._fully_verified_tasks: set[asyncio.Task[RequestRecord | ShardexError]] = set()
         self._models: dict[str, Model] = {}

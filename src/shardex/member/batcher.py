@@ -22,7 +22,7 @@ MAX_INLINE_MULTIPLICATION_COUNT = 200_000_000
 MIN_PIPELINED_PARAMETER_COUNT = 1_000_000
 # Batches are not divided below these sizes, at which reading the weights dominates a pass.
 MIN_PIPELINED_JOB_COUNT = 4
-MIN_PIPELINED_PREFILL_TOKEN_COUNT = 64
+MIN_PIPELINED_PREFILL_TOKEN_COUNT = 128
 _TOKENS_PER_WEIGHT_READ = 8  # A pass of up to this many tokens takes about as long as a pass of one.
 
 

@@ -13,6 +13,7 @@ from blake3 import blake3
 from shardex.audit.judge import judge_jobs
 from shardex.audit.verdict import Verdict
 from shardex.chain.layout import ChainLayout
+from shardex.clock import get_monotonic_s
 from shardex.errors import OverloadedError
 from shardex.manifest.schema import VerifiedManifest
 from shardex.model.block import Block
@@ -22,7 +23,10 @@ from shardex.tasks import start_task
 MAX_QUEUED_JOB_COUNT = 8192
 MAX_QUEUED_SIZE_BYTES = 512 << 20  # An empty queue accepts any one call.
 # Gateways start a model's checks at one instant, and their calls then arrive within about this time.
-BATCH_DELAY_S = 0.03
+MAX_BATCH_DELAY_S = 0.03
+# They start batches more often near the lag bound, where a delay holds up requests. See journal/peer-comparison.md.
+MIN_BATCH_DELAY_S = 0.003
+BATCH_DELAY_SHARE = 0.1  # Of the time for which the block's queue was empty.
 MAX_BATCH_JOB_COUNT = 64
 MAX_BATCH_SIZE_BYTES = 2 << 20  # A larger job is a batch by itself.
 MAX_CACHED_VERDICT_COUNT = 4096
@@ -61,6 +65,7 @@ class JudgeQueue:
         # Each block submits one batch at a time, so the executor's FIFO order is round robin over the blocks.
         self._executor = ThreadPoolExecutor(thread_count, "judge")
         self._queues: dict[tuple[str, int], collections.deque[Claim]] = {}
+        self._emptied_at_s: dict[tuple[str, int], float] = {}
         self._tasks: set[asyncio.Task[None]] = set()
         self._pending: dict[bytes, asyncio.Future[Verdict]] = {}
         self._finished: collections.OrderedDict[bytes, Verdict] = collections.OrderedDict()
@@ -113,7 +118,7 @@ class JudgeQueue:
 
     async def _drain_queue(self, block_key: tuple[str, int]) -> None:
         queue = self._queues[block_key]
-        await asyncio.sleep(BATCH_DELAY_S)
+        await asyncio.sleep(compute_batch_delay_s(get_monotonic_s() - self._emptied_at_s.get(block_key, 0.0)))
         while queue:
             batch = _take_batch(queue)
             try:
@@ -125,6 +130,7 @@ class JudgeQueue:
                 for claim, verdict in zip(batch, verdicts, strict=True):
                     self._finish_claim(claim, verdict)
         del self._queues[block_key]
+        self._emptied_at_s[block_key] = get_monotonic_s()
 
     async def _judge_batch(self, batch: list[Claim]) -> list[Verdict]:
         jobs = [(claim.job, claim.output) for claim in batch]
@@ -144,6 +150,10 @@ class JudgeQueue:
         self._remove_claim(claim).set_result(verdict)
         if len(self._finished) > MAX_CACHED_VERDICT_COUNT:
             self._finished.popitem(last=False)
+
+
+def compute_batch_delay_s(idle_s: float) -> float:
+    return min(MAX_BATCH_DELAY_S, max(MIN_BATCH_DELAY_S, BATCH_DELAY_SHARE * idle_s))
 
 
 def _count_multiplications(block: Block, batch: list[Claim]) -> int:
