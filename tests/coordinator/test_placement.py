@@ -10,6 +10,7 @@ from shardex.coordinator.placement.model import BlockCost
 from shardex.coordinator.placement.planner import PlacementInput, Planner
 from shardex.coordinator.placement.presence import LOST_AFTER_S, STALLED_AFTER_S
 from shardex.coordinator.placement.screeners import LOADED_COUNT_PER_BLOCK
+from shardex.coordinator.placement.standbys import LOADED_COUNT_WITH_STANDBYS
 from shardex.registry.records import BlockId, Capacity, MemberRecord
 
 COST = BlockCost(memory_bytes=10, disk_bytes=10, work=1e6)
@@ -242,3 +243,28 @@ def test_screeners_are_assigned_within_capacity_and_replaced():
     assert not any(records[member_id].screen_blocks for member_id in small_ids)
     simulation.uses_screens = False
     assert not any(record.screen_blocks for record in simulation.run_for(4).records.values())
+
+
+def list_standbys(simulation):
+    return {member_id: record.screen_blocks for member_id, record in simulation.records.items() if record.screen_blocks}
+
+
+@pytest.mark.parametrize("had_screeners", [False, True])
+def test_standbys_complete_every_block_within_capacity_and_stay(had_screeners):
+    simulation = Simulation([4] * 4, 46, uses_screens=had_screeners)
+    small_ids = simulation.add_members(2, memory_bytes=COST.memory_bytes)
+    simulation.run_for(10).uses_screens = False
+    records, standbys = simulation.run_for(10).records, list_standbys(simulation)
+    loaded_counts = collections.Counter(block for record in records.values() for block in record.assigned_blocks)
+    assert set(loaded_counts.values()) == {LOADED_COUNT_WITH_STANDBYS}
+    assert standbys.keys().isdisjoint(small_ids)
+    assert all(block.manifest_id != records[member_id].block.manifest_id for member_id, (block,) in standbys.items())
+    simulation.absent_ids = set(list(standbys)[:2])
+    simulation.run_for(30).absent_ids = set()
+    simulation.replace_leader()
+    assert list_standbys(simulation.run_for(100)) == standbys
+
+
+@pytest.mark.parametrize(("block_counts", "member_count"), [([4, 4], 23), ([4, 4], 40), ([4], 12)])
+def test_no_standby_without_three_holders_or_with_five_or_with_one_model(block_counts, member_count):
+    assert not list_standbys(Simulation(block_counts, member_count).run_for(20))

@@ -51,7 +51,7 @@ def list_status_lines(member: "Member", credit: MemberView | None) -> dict[str, 
         block_count, name = len(manifest.content.blocks), manifest.content.name
         lines["Block"] = f"{assignment.block.block_index} of {name}, which has blocks 0 to {block_count - 1}"
         if assignment.screen_blocks:
-            lines["Block"] += f", and {len(assignment.screen_blocks)} more to check others' work"
+            lines["Block"] += f", and {len(assignment.screen_blocks)} more as a screener or standby"
     if progress := follower.progress:
         remaining = "waiting for a source" if progress.remaining_s is None else f"{progress.remaining_s:.0f} s left"
         amount = f"{decimal(progress.verified_bytes)} of {decimal(progress.total_bytes)}"

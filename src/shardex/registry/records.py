@@ -27,7 +27,7 @@ class MemberRecord(Struct, frozen=True, gc=False):
     capacity: Capacity
     cell: int | None = None  # None until the first placement.
     block: BlockId | None = None  # The block that the member runs in chains.
-    screen_blocks: tuple[BlockId, ...] = ()  # Blocks that it loads only to screen others' jobs.
+    screen_blocks: tuple[BlockId, ...] = ()  # Blocks that it loads as a screener or a standby.
     admitted_blocks: tuple[BlockId, ...] = ()  # Those of `assigned_blocks` whose probe it has passed.
     is_online: bool = True  # Connected to a coordinator; lags by several seconds.
 

@@ -10,7 +10,8 @@ from msgspec.structs import replace
 from shardex.coordinator.placement.holders import assign_free_members, create_slots, follow_demand, repair_coverage
 from shardex.coordinator.placement.model import BlockCost, Member, ModelLoad
 from shardex.coordinator.placement.presence import PresenceTracker
-from shardex.coordinator.placement.screeners import assign_screeners, remove_screeners
+from shardex.coordinator.placement.screeners import assign_screeners
+from shardex.coordinator.placement.standbys import assign_standbys
 from shardex.registry.records import MemberRecord
 
 # While members keep arriving they fill the gaps, so moves and screeners wait for a pause, but not forever.
@@ -94,5 +95,5 @@ class Planner:
             if state.uses_screens:
                 assign_screeners(slots, self._generator)
             else:
-                remove_screeners(members)
+                assign_standbys(slots, self._generator)
         self.uncovered_slot_count = sum(slot.coverage == 0 for slot in slots)

@@ -22,12 +22,6 @@ def assign_screeners(slots: list[Slot], generator: random.Random) -> None:
         _assign_cell_screeners(cell_slots, generator)
 
 
-def remove_screeners(members: list[Member]) -> None:
-    for member in members:
-        if member.record.screen_blocks:
-            member.set_blocks(member.record.cell, member.record.block)
-
-
 def _assign_cell_screeners(slots: list[Slot], generator: random.Random) -> None:
     costs = {slot.block: slot.cost for slot in slots}
     members = [member for slot in slots for member in slot.holders]
