@@ -7,7 +7,7 @@ import pytest
 from shardex.chain.messages import MAX_LINK_COUNT
 from shardex.errors import OverloadedError, UnavailableError
 from shardex.gateway.directory import MemberState, get_ring_position
-from shardex.gateway.router import Router
+from shardex.gateway.router import PACED_TURN_DURATION_S, Router
 from shardex.transport.messages import NodeAddress
 
 BLOCK_COUNT = 4
@@ -119,3 +119,20 @@ def test_member_at_its_lag_bound_gets_no_job():
         select_route(router)
     lag.resolve_check("check")
     assert select_route(router).members[2].member_id == "2-0"
+
+
+def test_paced_jobs_of_one_first_member_stay_together_when_a_later_holder_fails(monkeypatch):
+    monkeypatch.setattr("time.time", lambda: 0.0)
+    router, _ = create_router(3)
+    router.set_gateways(0, 16)
+    router.lag_share = 100
+    first_route = select_route(router, turn_duration_s=PACED_TURN_DURATION_S)
+    first_route.members[1].is_unresponsive = True
+    first_route.members[2].lag.running_count = 5  # Failed attempts that await their receipts.
+    chains = collections.Counter()
+    for _ in range(24):
+        members = select_route(router, turn_duration_s=PACED_TURN_DURATION_S).members
+        chains[tuple(members)] += 1
+        for member in members:
+            member.start_job()
+    assert list(chains.values()) == [12, 12]

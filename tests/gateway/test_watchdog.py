@@ -68,3 +68,13 @@ def test_ping_timeout_adapts_to_a_minority_of_slow_members(model, monkeypatch):
     delays_s = measure_failover_delays(model, monkeypatch, routes)
     assert delays_s[0] is not None
     assert delays_s[-1] is None
+
+
+def test_fast_answers_shorten_the_timeout_of_a_ping_sent_after_congestion(model, monkeypatch):
+    routes = [[0.5] * BLOCK_COUNT] * 5 + [[0.001] * 80 + [10.0]]
+    assert measure_failover_delays(model, monkeypatch, routes)[-1] < 0.6
+
+
+def test_answers_after_an_outage_do_not_delay_the_next_failover(model, monkeypatch):
+    delays_s = measure_failover_delays(model, monkeypatch, [[10.0] * BLOCK_COUNT] * 5)
+    assert max(delays_s) < 0.55

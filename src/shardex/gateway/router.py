@@ -78,6 +78,11 @@ class Router:
                 members.append(previous)
             else:
                 members.append(self._select_member(key, ring_fraction, job_limit, members))
+            if block_index == 0 and turn_duration_s == PACED_TURN_DURATION_S and members[0].chain_block == key:
+                # Batches form at the first member, and never merge once divided. So its jobs continue from its
+                # fraction of the rings, and a later member has room for a failed neighbour's jobs too.
+                ring_fraction = self._move_ring_fraction(ring_fraction, key, members[0])
+                job_limit *= 2
         return Route(members, self._select_relayed_edges(members, is_relayed))
 
     def _compute_ring_fraction(self, manifest_id: str, batch_job_count: int, turn_duration_s: float | None) -> float:
@@ -88,6 +93,11 @@ class Router:
         group_count = math.ceil(self._gateway_count / batch_job_count)
         phase = compute_phase(manifest_id)  # Models change their chains at different times.
         return ((time.time() / turn_duration_s + phase) / holder_count + self._gateway_index / group_count) % 1
+
+    def _move_ring_fraction(self, ring_fraction: float, key: BlockKey, holder: MemberState) -> float:
+        """Return the fraction that has the same offset within `holder`'s part of the ring."""
+        holders = self._directory.holders[key]
+        return (holders.index(holder) + ring_fraction * len(holders) % 1) / len(holders) % 1
 
     def _select_member(
         self, key: BlockKey, ring_fraction: float, job_limit: int, earlier: list[MemberState]

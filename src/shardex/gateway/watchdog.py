@@ -24,6 +24,8 @@ MIN_STEP_TIMEOUT_S = 2.0  # The request then fails over.
 MIN_MULTIPLICATIONS_PER_S = 5e8
 MIN_BYTES_PER_S = 1e6
 _PING_ALL_INTERVAL_S = 5.0
+_ROUND_TRIP_WEIGHT = 0.05
+_OUTAGE_ROUND_TRIP_S = 2.0  # A later answer marks the end of an outage, and says nothing about the latency.
 _PROGRESS_TIMEOUT_S = 1.0
 _MEAN_QUEUED_TOKEN_COUNT = 16  # Per job, when some are in prefill.
 
@@ -37,7 +39,7 @@ class Watchdog:
         self._admission = admission
         self._ping_after_s = MIN_PING_AFTER_S
         self._attempts = attempts
-        self._ping_deadlines_s: dict[MemberState, float] = {}
+        self._pinged_at_s: dict[MemberState, float] = {}  # Until the answer.
         self._answered_at_s: dict[MemberState, float] = {}
         self._mean_round_trip_s = 0.0
         self._pinged_all_at_s = 0.0
@@ -80,11 +82,11 @@ class Watchdog:
 
     def _ping_member(self, member: MemberState, now_s: float) -> None:
         is_due = now_s - self._answered_at_s.get(member, 0.0) > self._ping_after_s
-        if is_due and member.connection and member not in self._ping_deadlines_s:
-            self._ping_deadlines_s[member] = now_s + MIN_PING_TIMEOUT_S + 4 * self._mean_round_trip_s
-            start_task(self._await_ping(member, now_s))
+        if is_due and member.connection and member not in self._pinged_at_s:
+            self._pinged_at_s[member] = now_s
+            start_task(self._await_ping(member))
 
-    async def _await_ping(self, member: MemberState, sent_at_s: float) -> None:
+    async def _await_ping(self, member: MemberState) -> None:
         connection = member.connection
         try:
             await member.call(Ping(), DISCONNECT_AFTER_S)
@@ -93,17 +95,26 @@ class Watchdog:
                 connection.close(str(error))
         else:
             self._answered_at_s[member] = now_s = get_monotonic_s()
-            round_trip_s = min(now_s, self._ping_deadlines_s[member]) - sent_at_s
-            self._mean_round_trip_s += 0.02 * (min(round_trip_s, 1.0) - self._mean_round_trip_s)
+            self._record_round_trip(now_s - self._pinged_at_s[member])
             member.is_unresponsive = False
         finally:
-            del self._ping_deadlines_s[member]
+            del self._pinged_at_s[member]
+
+    def _record_round_trip(self, round_trip_s: float) -> None:
+        if round_trip_s < _OUTAGE_ROUND_TRIP_S:
+            sample_s = min(round_trip_s, self._compute_ping_timeout_s(), 1.0)
+            self._mean_round_trip_s += _ROUND_TRIP_WEIGHT * (sample_s - self._mean_round_trip_s)
+
+    def _compute_ping_timeout_s(self) -> float:
+        return MIN_PING_TIMEOUT_S + 4 * self._mean_round_trip_s
 
     def _expire_pings(self, now_s: float) -> None:
+        # The mean is stale when a ping is sent, and current once the route's other members have answered.
+        oldest_s = now_s - self._compute_ping_timeout_s()
         expired = [
             member
-            for member, deadline_s in self._ping_deadlines_s.items()
-            if now_s > deadline_s and not member.is_unresponsive
+            for member, pinged_at_s in self._pinged_at_s.items()
+            if pinged_at_s < oldest_s and not member.is_unresponsive
         ]
         for member in expired:
             member.is_unresponsive = True
