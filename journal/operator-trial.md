@@ -73,8 +73,8 @@ waits for the drain.
 
 A gateway starts the checks of a failed attempt only when the whole request commits, so the member may have exited by then.
 Its neighbours supply the tensors. If a neighbour on a direct edge has exited too, a drawn job is unverifiable, and since it
-now has a receipt, it is fined as well as supervised. Fetching the evidence when the attempt closes would remove that case,
-and was not built.
+now has a receipt, it is fined as well as supervised. So a gateway now fetches the evidence of a failed attempt's drawn jobs
+if the request still runs 2 s later. Fetching at once would add to the CPU peak that follows a mass failover.
 
 A first version logged abandoned jobs in `except TimeoutError`, and the line never appeared: in a task that was already
 cancelled, `asyncio.timeout` of Python 3.11.2 raises `CancelledError`.

@@ -81,7 +81,7 @@ async def test_member_is_blamed_only_for_a_fetch_between_two_answered_pings(
     node, directory = create_network(reachabilities, online_ids)
     judges = mock.AsyncMock()
     judges.judge_job.return_value = Verdict(False, False, 0.0, "")
-    attempt = SimpleNamespace(ticket=SimpleNamespace(member_ids=["member"]))
+    attempt = SimpleNamespace(preserved_evidence={}, ticket=SimpleNamespace(member_ids=["member"]))
     check = checker.Check(model, JobRecord(evidence.signed_receipt, 1, Disposition.REPLICA), attempt, [])
     assert await checker.Checker(directory, mock.Mock(), judges, mock.Mock(), node).check_job(check) == expected
 
@@ -109,7 +109,9 @@ async def test_convicted_members_draw_fails_only_if_wrong_or_withheld(
     judges = mock.AsyncMock()
     judges.judge_job.return_value = Verdict(bool(is_mismatch), False, 0.0, "")
     job = JobRecord(evidence.signed_receipt, 1, Disposition.REPLICA, has_extra_check=has_extra_check)
-    check = checker.Check(model, job, SimpleNamespace(ticket=SimpleNamespace(member_ids=route_ids)), [])
+    check = checker.Check(
+        model, job, SimpleNamespace(preserved_evidence={}, ticket=SimpleNamespace(member_ids=route_ids)), []
+    )
     assert await checker.Checker(directory, mock.Mock(), judges, mock.Mock(), node).check_job(check) == expected
 
 
@@ -143,3 +145,31 @@ async def test_receipt_of_a_removed_witness_is_not_retried(model):
         judges = Judges(mock.Mock(), registry, SimpleNamespace(is_revoked=lambda _: False))
     with pytest.raises(RevokedError, match="witness"):
         await asyncio.wait_for(judges.judge_job(model, create_witnessed_evidence(model, 1.0)), 30)
+
+
+async def test_members_of_a_failed_attempt_may_leave_before_a_long_request_ends(model, monkeypatch):
+    monkeypatch.setattr(failover, "EVIDENCE_PRESERVATION_DELAY_S", 0)
+    evidence = create_witnessed_evidence(model, 1.0)
+    job = JobRecord(evidence.signed_receipt, 1, Disposition.REPLICA)
+    member = mock.Mock(is_convicted=False)
+    member.call = mock.AsyncMock(side_effect=[JobTensors(evidence.input, evidence.output)])  # It then leaves.
+    failed = mock.Mock(model=model, members=[member] * 3, suspect_indices=range(0), preserved_evidence={})
+    failed.get_observed_tensor.return_value = None
+    failed.ended.result.return_value = UnavailableError("the member is stopping")
+
+    async def run_attempt(_model, _request, _token_ids, previous_members, *_):
+        if not previous_members:
+            return failed
+        for _ in range(100):
+            await asyncio.sleep(0)
+        return mock.Mock(ended=SimpleNamespace(result=lambda: None))
+
+    runner = failover.Failover(None, None, SimpleNamespace(run_attempt=run_attempt), None, None, None)
+    runner._close_attempt = mock.AsyncMock(return_value=failover.ClosedAttempt(failed, [job], False))
+    await runner.run_attempts(failover.Generation(mock.Mock(), model, lambda _: True))
+    assert member.call.await_count == 1
+    judges = mock.AsyncMock()
+    judges.judge_job.return_value = Verdict(False, False, 0.0, "")
+    job_checker = checker.Checker(SimpleNamespace(get_member=lambda _: member), None, judges, mock.Mock(), None)
+    assert await job_checker.check_job(checker.Check(model, job, failed, [job])) == Outcome.PASSED
+    judges.judge_job.assert_awaited_once_with(model, evidence)

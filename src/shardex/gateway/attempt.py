@@ -6,6 +6,7 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 from shardex.audit.draw import AuditEpoch
+from shardex.audit.evidence import Evidence
 from shardex.chain.layout import ChainLayout
 from shardex.chain.messages import Commitment, FailureCause, JobFailed, Step
 from shardex.chain.ticket import Ticket, seal_ticket
@@ -47,6 +48,7 @@ class Attempt:
         self.commitments: tuple[Commitment | None, ...] = ()
         # The blocks that led to an inadmissible tensor, as far back as the gateway saw their inputs.
         self.suspect_indices = range(0)
+        self.preserved_evidence: dict[int, Evidence] = {}  # By block index.
         self._handle_token = handle_token
 
     def start(self, gateway_id: str, token_ids: list[int]) -> None:

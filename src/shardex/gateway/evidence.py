@@ -10,6 +10,7 @@ from shardex.gateway.attempt import Attempt, Model
 from shardex.gateway.directory import MemberState
 from shardex.gateway.watchdog import MIN_BYTES_PER_S
 from shardex.ledger.receipt import SignedReceipt, compute_digest
+from shardex.ledger.records import JobRecord
 from shardex.model.admissibility import is_admissible
 
 FETCH_TIMEOUT_S = 1.0
@@ -71,3 +72,14 @@ async def collect_evidence(
     found = await search_tensors()
     # An honest member refuses an inadmissible input, and no output can be judged against one.
     return found if found and is_admissible(model.manifest.content, index, found.input, _RANGE_FACTOR) else None
+
+
+async def preserve_evidence(attempt: Attempt, jobs: list[JobRecord]) -> None:
+    """Store the tensors of the drawn `jobs` in `attempt`, in case their members leave before the checks start."""
+
+    async def preserve_job(signed: SignedReceipt) -> None:
+        index = signed.receipt.block_index
+        if evidence := await collect_evidence(attempt.model, signed, attempt.members[index], attempt):
+            attempt.preserved_evidence[index] = evidence
+
+    await asyncio.gather(*(preserve_job(job.signed_receipt) for job in jobs if job.disposition.opens_check))

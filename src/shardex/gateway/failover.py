@@ -14,6 +14,7 @@ from shardex.gateway.blame import can_blame_members, can_reach_members
 from shardex.gateway.chains import Chains
 from shardex.gateway.directory import Directory, MemberState
 from shardex.gateway.epochs import Epochs
+from shardex.gateway.evidence import preserve_evidence
 from shardex.gateway.receipts import collect_receipts
 from shardex.gateway.request import GenerationRequest
 from shardex.gateway.review import ReceiptReview
@@ -27,6 +28,8 @@ logger = logging.getLogger(__name__)
 MAX_FAILURE_COUNT = 8  # Attempts that fail without a token in between.
 # An escalated attempt counts as several: it costs replica checks, and the prompt itself may be the cause.
 _ESCALATED_FAILURE_WEIGHT = 3
+# Checks start when the request commits. If it runs this much longer than an attempt, that one's evidence is fetched.
+EVIDENCE_PRESERVATION_DELAY_S = 2.0
 
 
 class ClosedAttempt(NamedTuple):
@@ -43,7 +46,7 @@ class Generation:
         self.model = model
         self.on_token = on_token
         self.token_ids: list[int] = []
-        self.is_cancelled = False
+        self.is_cancelled = False  # Also once the request has ended.
 
 
 class Failover:
@@ -96,6 +99,8 @@ class Failover:
             logger.debug("request_id=%s fails over: %s", request.request_id, error)
             self.failover_count += 1
             close_tasks.append(start_task(self._close_attempt(attempt, request)))
+            if attempt.completed_count:
+                start_task(_preserve_if_running(generation, close_tasks[-1]))
 
     async def _close_attempt(self, attempt: Attempt, request: GenerationRequest) -> ClosedAttempt:
         signed_receipts = await collect_receipts(attempt)
@@ -114,3 +119,10 @@ class Failover:
         for block_index, member in enumerate(attempt.members):
             member.lag.end_job(check_ids.get(block_index))
         return ClosedAttempt(attempt, jobs, review.is_output_tainted)
+
+
+async def _preserve_if_running(generation: Generation, close_task: asyncio.Task[ClosedAttempt]) -> None:
+    attempt, jobs, _ = await close_task
+    await asyncio.sleep(EVIDENCE_PRESERVATION_DELAY_S)
+    if not generation.is_cancelled:
+        await preserve_evidence(attempt, jobs)
