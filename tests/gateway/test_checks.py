@@ -7,6 +7,7 @@ from unittest import mock
 import numpy as np
 import pytest
 
+from shardex.accounting.writer import MAX_BATCH_JOB_COUNT
 from shardex.audit.evidence import Evidence
 from shardex.audit.verdict import Verdict
 from shardex.chain.checks import JobTensors
@@ -17,6 +18,7 @@ from shardex.gateway.evidence import collect_evidence
 from shardex.gateway.judges import Judges
 from shardex.ledger.receipt import Receipt, compute_digest, sign_receipt
 from shardex.ledger.records import Disposition, JobRecord, Outcome
+from shardex.manifest.limits import MAX_BLOCK_COUNT
 from shardex.model.job import Sampling
 from shardex.transport.messages import NodeAddress
 from shardex.trust.identity import Identity
@@ -173,3 +175,17 @@ async def test_members_of_a_failed_attempt_may_leave_before_a_long_request_ends(
     job_checker = checker.Checker(SimpleNamespace(get_member=lambda _: member), None, judges, mock.Mock(), None)
     assert await job_checker.check_job(checker.Check(model, job, failed, [job])) == Outcome.PASSED
     judges.judge_job.assert_awaited_once_with(model, evidence)
+
+
+async def test_member_that_fails_after_each_token_cannot_make_the_record_too_large_to_commit(model, monkeypatch):
+    monkeypatch.setattr(failover, "_preserve_if_running", mock.AsyncMock())
+    error = UnavailableError("the member refused the step")
+    attempt = mock.Mock(members=[None] * MAX_BLOCK_COUNT, suspect_indices=range(0), completed_count=1)
+    attempt.ended.result.return_value = error
+    chains = SimpleNamespace(run_attempt=mock.AsyncMock(side_effect=[attempt] * 1000 + [error]))
+    runner = failover.Failover(None, None, chains, None, None, None)
+    runner._close_attempt = mock.AsyncMock()
+    closed_attempts, raised = await runner.run_attempts(failover.Generation(mock.Mock(), model, lambda _: True))
+    assert raised is error
+    assert len(closed_attempts) * MAX_BLOCK_COUNT <= MAX_BATCH_JOB_COUNT
+    assert len(closed_attempts) == chains.run_attempt.await_count

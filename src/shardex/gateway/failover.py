@@ -5,7 +5,7 @@ import logging
 from collections.abc import Callable
 from typing import NamedTuple
 
-from shardex.accounting.writer import LedgerWriter
+from shardex.accounting.writer import MAX_BATCH_JOB_COUNT, LedgerWriter
 from shardex.clock import get_monotonic_s
 from shardex.errors import LeaseExpiredError, RevokedError, ShardexError
 from shardex.gateway.admission import AdmissionControl
@@ -20,11 +20,14 @@ from shardex.gateway.request import GenerationRequest
 from shardex.gateway.review import ReceiptReview
 from shardex.ledger.batch import get_check_id
 from shardex.ledger.records import JobRecord
+from shardex.manifest.limits import MAX_BLOCK_COUNT
 from shardex.node.runtime import Node
 from shardex.tasks import start_task
 
 logger = logging.getLogger(__name__)
 
+# The ledger would refuse the record of more attempts, which would drop their checks and their charges.
+MAX_ATTEMPT_COUNT = MAX_BATCH_JOB_COUNT // MAX_BLOCK_COUNT
 MAX_FAILURE_COUNT = 8  # Attempts that fail without a token in between.
 # An escalated attempt counts as several: it costs replica checks, and the prompt itself may be the cause.
 _ESCALATED_FAILURE_WEIGHT = 3
@@ -93,7 +96,7 @@ class Failover:
             weight = _ESCALATED_FAILURE_WEIGHT if attempt.suspect_indices else 1
             failure_count = 0 if attempt.completed_count else failure_count + weight
             is_final = error is None or isinstance(error, RevokedError | LeaseExpiredError) or generation.is_cancelled
-            if is_final or failure_count >= MAX_FAILURE_COUNT:
+            if is_final or failure_count >= MAX_FAILURE_COUNT or len(close_tasks) + 1 >= MAX_ATTEMPT_COUNT:
                 last_attempt = await self._close_attempt(attempt, request)
                 return [*[await task for task in close_tasks], last_attempt], error
             logger.debug("request_id=%s fails over: %s", request.request_id, error)
