@@ -200,3 +200,18 @@ def test_racing_and_interrupted_compactions_keep_refunds_exact(tmp_path, monkeyp
     monkeypatch.setattr(interface, "BATCH_KEY_COUNT", 2)
     monkeypatch.setattr(payer_index, "MAX_COMPACTED_KEY_COUNT", 2)
     run_simulation(run_test, tmp_path, monkeypatch, seed)
+
+
+@simulate
+async def test_backlog_whose_payments_exceed_a_transaction_is_settled_in_smaller_rounds(cooperative):
+    await grant_credit(cooperative.store, "alice", 10**6)
+    gateway = await cooperative.start_gateway("gateway")
+    for _ in range(20):
+        await gateway.commit_request([create_job("member") for _ in range(50)], "alice")
+    with mock.patch.object(interface, "MAX_TRANSACTION_SIZE_BYTES", 2000):  # The books need less than half of it.
+        coordinator = cooperative.start_coordinator()
+        await asyncio.sleep(3)
+        assert not coordinator.task.done(), coordinator.task.exception()
+        await cooperative.convictions.put("member", "reason")
+        await asyncio.sleep(3)
+    assert await get_refunds(cooperative) == {"alice": 10_000}

@@ -11,7 +11,7 @@ from shardex.accounting.history import History, VoidedRange
 from shardex.accounting.log import HEADS_SELECTOR, get_agreed_time_s, get_last_sequences, iterate_logs
 from shardex.accounting.payer_index import PayerIndex, encode_payments
 from shardex.clock import get_monotonic_s
-from shardex.errors import UnavailableError
+from shardex.errors import TooLargeError, UnavailableError
 from shardex.ledger.books import Books
 from shardex.store.interface import Selector, Snapshot, Store
 from shardex.store.table import Table, Transaction
@@ -40,7 +40,7 @@ class Settler:
 
     def __init__(self, store: Store, convictions: Table[Any], history: History, settler_id: str) -> None:
         self.is_leader = False
-        self.is_catching_up = False  # The latest round ended at MAX_ROUND_SIZE_BYTES.
+        self.is_catching_up = False  # The latest round ended at its size limit.
         self.unsettled_batch_count = 0
         self.unarchived_batch_count = 0  # Applied to the books, and still in the store.
         self._store = store
@@ -63,14 +63,22 @@ class Settler:
 
     async def settle_when_due(self) -> None:
         """Apply the new batches, convictions, refunds and operator orders, if this settler leads or should."""
+        max_size_bytes = MAX_ROUND_SIZE_BYTES
         try:
-            while (self.is_catching_up or get_monotonic_s() >= self._paused_until_s) and await self._run_round():
+            while self.is_catching_up or get_monotonic_s() >= self._paused_until_s:
+                try:
+                    if not await self._run_round(max_size_bytes):
+                        return
+                except TooLargeError as error:  # A backlog's payments may not fit beside large books.
+                    if not (max_size_bytes := max_size_bytes // 4):
+                        raise
+                    logger.warning("repeating the round with max_size_bytes=%d: %s", max_size_bytes, error)
                 self.is_catching_up = True
         finally:
             self.is_catching_up = False
 
-    async def _run_round(self) -> bool:
-        """Return whether batches remain."""
+    async def _run_round(self, max_size_bytes: int) -> bool:
+        """Apply batches until they total `max_size_bytes`, and return whether any remain."""
         lifts = Selector(layout.LIFT_PREFIX, is_prefix=True, limit=MAX_LIFT_COUNT)
         roots = Selector(layout.SUMMARY_KEY), Selector(layout.ARCHIVE_KEY)
         snapshot = await self._store.read(HEADS_SELECTOR, *roots, lifts)
@@ -83,10 +91,10 @@ class Settler:
         async for stored in iterate_logs(self._store, books.sequences, get_last_sequences(snapshot)):
             books.apply_batch(stored.decode_batch(), stored.writer_id, stored.sequence, stored.revision)
             size_bytes += len(stored.encoded)
-            if size_bytes >= MAX_ROUND_SIZE_BYTES:
+            if size_bytes >= max_size_bytes:
                 break
         transaction = Transaction(self._store)
-        if size_bytes < MAX_ROUND_SIZE_BYTES:  # A lift must follow the faults that preceded it.
+        if size_bytes < max_size_bytes:  # A lift must follow the faults that preceded it.
             self._apply_lifts(books, snapshot, transaction)
         await self._convictions.refresh()
         self._convictions.add_mirror_condition(transaction)  # No credit settles after a durable conviction.
@@ -95,7 +103,7 @@ class Settler:
             books.refund_voided_credit(member_id, refunds)
         books.settle_members(get_agreed_time_s(snapshot))
         await self._write_checkpoint(books, transaction)
-        return size_bytes >= MAX_ROUND_SIZE_BYTES
+        return size_bytes >= max_size_bytes
 
     async def compute_refunds(self) -> None:
         """Find who paid for the voided jobs of convicted members; the next round refunds them."""
