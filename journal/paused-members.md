@@ -56,7 +56,7 @@ Members that were paused during a drawn job are also supervised, which relays th
 
 ## Designs that did not win
 
-All are in experiments/chain.
+All but the last, which was adopted later, are in experiments/chain.
 
 | Design | On time with it, % | Without it, % | Conditions |
 |---|---|---|---|
@@ -68,3 +68,36 @@ All are in experiments/chain.
 
 The last one follows from the counters: for 2 s after a failover, the same load causes twice as many batches. Its mean is 0.8
 points higher, which is inside the noise of six phases. It is the most promising of them.
+
+## Standbys, and a timeout that is evaluated late
+
+Two of the three limits were placement's, not the hardware's. In screen mode a block has 12 loaders, which serve it when no holder
+can. In replica mode it had only its three holders. Now five members load each block. A member is a standby for at most one
+block, of another model, and only if both fit its limits. An idle `tiny` member still takes 15 MiB.
+
+With standbys alone, five phases on 20 cores kept only 86 to 94% on time, although one of them served most of a model that had lost
+all holders of a block. The counters showed why: the first failovers came 0.8 to 1.4 s after the first pings. A ping's deadline
+was fixed when it was sent, from a mean that still held the last overload and the answers of the members that had last been resumed.
+Meanwhile 500 slow steps were diagnosed, each with six calls.
+
+The deadline is now computed at every sweep, from a mean that the route's healthy members have just updated, with a weight of
+0.05 instead of 0.02. Answers after more than 2 s are not counted. Unlike the median, it still adapts to a slow minority. The first
+failovers then came 0.2 to 0.4 s after the first pings.
+
+| Added in turn, 20 cores | On time, % | Conditions |
+|---|---|---|
+| Standbys | 93.5, 90.8, 86.4, 86.4, 91.1 | 2,510/s |
+| The late deadline | 100, 95.0, 99.8, 100 | 2,569/s |
+
+Two more designs were switched inside one co-op, while other work ran on 12 more cores:
+
+| | Fixed order, 2,472/s | Shuffled, 2,077/s, supervisions lifted between phases |
+|---|---|---|
+| Neither | 100, 69.2, 83.9, 81.1 | 100, 100, 99.96, 99.9, 96.3 |
+| **Routes that keep a first member's jobs together** | 100, 100, 100, 100 | 100, 100, 100, 100, 100 |
+| Members at niceness 10 | 100, 100, 97.9, 99.9 | 100, 100, 100, 100, 100 |
+| Both | 97.7, 100, 82.0, 87.4 | 100, 100, 100, 100, 96.6 |
+
+The first column overstates the differences. In its bad phases the cores were already saturated before the pause, at the same
+load, so the host was slower then. The routes were kept. Niceness was not: at the peak it moved the queue to the members, where
+admission control sees it later, and the strict rule's share fell from 73-80% to 67-69%.

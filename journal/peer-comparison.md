@@ -107,7 +107,8 @@ requests/s, at 5.8 to 6.1 CPU ms each; three gateways gave 675-794. That gain is
 ## The first result
 
 At commit 3aaa1e8, `small` seemed to meet its target, with 764 requests/s against 36, and SmolLM2 reached 12 times Petals.
-**That did not hold on a quieter VM**, where Petals gains more than the co-op: `small` is at 18 times (see the last section).
+**That did not hold on a quieter VM**, where Petals gains more than the co-op: `small` fell to 18 times, and the last two
+sections bring it back to 22.
 Against llama.cpp the co-op ran at 1.0 to 1.5
 times its one-thread speed, and at 0.5 to 1.2 times its best. The one-thread ratios for 16 streams are below the earlier
 1.6; the runs were hours apart under different load, and the two versions were not alternated here. The second gateway is
@@ -119,7 +120,7 @@ llama.cpp wins on 16 SmolLM2 streams by running one batch on several threads, so
 share of the jobs, on 6 busy cores. With 3 threads per member that gave 183 to 206 tokens/s, and with 4 threads 77 to 96,
 against 189 to 200 for the default (three measurements in one co-op each). Not kept.
 
-## Twenty times Petals on `small`: missed
+## Eighteen times Petals on `small`
 
 On the quieter VM, 26a9ba9 gave 1,031 requests/s against 60, or 17 times. The measurements below ran at 09fec9f on 6 cores,
 with 6 members, 8 + 1 tokens and 256 open requests. Each run checked a sample of 40 answers.
@@ -183,3 +184,31 @@ co-op with all three constants changed ran at the same time on 6 other cores.
 | The three constants changed | 1,378, 1,247, 1,365 | 19.1, against Petals' last three |
 
 Single pairs gave 15 to 23 times, so Petals' variation exceeds the gap. The limit is the audit's latency, not the hardware.
+
+## Twenty-two times: the delay that I had not counted
+
+The list of a check's delays above lacks one. Near the lag bound, a gateway still started a model's checks only every 62.5 ms.
+Three co-ops ran at once on three sets of 6 cores, and rotated; each figure is the mean of three runs of 5 s.
+
+| Change by itself, on top of those above it | Requests/s before | After | Gain | Kept |
+|---|---|---|---|---|
+| Waiting requests form a queue, whose head is retried every 5 ms instead of all every 50 ms | 1,212 | 1,243 | 3%, one pair | Yes |
+| A waiting request starts its model's checks at once | 1,243, 1,181, 1,213, 1,237 | 1,317, 1,259, 1,306, 1,299 | 5 to 8% | Yes |
+| The replica's delay is a tenth of the time since the block's last batch | 1,259, 1,306, 1,299 | 1,308, 1,258, 1,382 | -4 to 6% | Yes |
+| `MIN_PIPELINED_PREFILL_TOKEN_COUNT` 128 | 1,066, 1,396, 1,349 | 1,175, 1,397, 1,425 | 0 to 10% | Yes |
+| **All four** | 1,007, 1,171, 1,171 | 1,175, 1,397, 1,425 | 17 to 22% | |
+| A waiting request also shortens the commit interval to 25 ms | 1,372, 1,294 | 1,403, 1,310 | 1 to 2% | No |
+| The same, and so do 16 queued records | 1,403, 1,335 | 1,451, 1,364 | 2 to 3% | No |
+
+**The wrong guess was the polling**, which gained least. The queue's use is that it knows when a request waits, so the
+delays shrink only then, and a large co-op keeps its cheap batches. Idle time fell from about 1.0 ms per request to between 0.4 and
+0.7. Faster commits recover another 0.1 ms, and are not worth more writes to etcd during an overload.
+
+Six alternating runs of the whole comparison at 2c6d541, every answer checked:
+
+| System | Requests/s |
+|---|---|
+| shardex | 1,333, 1,372, 1,215, 1,271, 1,328, 1,392 |
+| Petals | 69.6, 66.2, 61.6, 56.6, 58.9, 61.6 |
+
+The medians give 21.6 times. Two of the six pairs are below 20: 19.1 and 19.7.
