@@ -72,7 +72,26 @@ payment takes 1.0 µs, encoding it 0.2 µs and compacting it 1.4 µs. The index 
 - That the range's start at revision 1 was the cause. It explains late joiners, but a member that is really pending since the
   start costs the same, and ordinary members waited too.
 - That `benchmarks.ledger` could supply the load. With 32 writers and 1,000 accounts in one process, its store calls timed
-  out, commit p99 was 60 s and 10% of requests were refused, on both versions. I discarded those two runs and did not find
-  the cause. The load now appends batches directly, from four processes.
+  out, commit p99 was 60 s and 10% of requests were refused, on both versions. I discarded those two runs. The load now
+  appends batches directly, from four processes. The cause is [below](#the-stall-of-benchmarksledger).
 - That the fault schedules always check a fine. Compaction's reads shifted the seeded schedule, seed 0's lifts then cancelled
   every fine, and the build without fines passed. Each schedule now ends with one more fine and a second check of the history.
+- That a round's payments always fit its transaction. A full round of 99,000 receipts adds 1.4 MiB with 6,000 members and
+  2.0 MiB with 15,000. Beside books of over 6 MiB, the settler would crash on the same round after each restart. It now
+  repeats such a round with a quarter of the batches.
+
+## The stall of `benchmarks.ledger`
+
+Its one load process runs out of CPU; the withdrawals are not at fault. A copy of the benchmark divided the 32 writers among
+processes. One run each at `2c6d541`, with 6,000 members and three etcd nodes, on AMD EPYC cores:
+
+| Processes | Cores in all | Receipts/s | Accounts | CPU of one event loop | Commit p99 | Refused |
+|---|---|---|---|---|---|---|
+| 1 | 5 | 24,000 | 1,000 | 85 to 99% | 0.61 s | 0 |
+| 8 | 11 | 24,000 | 1,000 | 16 to 22% | 0.12 s | 0 |
+| 1 | 3 | 48,000 | 1,000 | 90 to 100% | 34 s | 40% |
+| 1 | 3 | 48,000 | 1 | 91 to 100% | 31 s | 18% |
+| 8 | 10 | 48,000 | 1,000 | 21 to 30% | 0.15 s | 0 |
+
+One account needs almost no withdrawals, and stalls as well. With 32 processes on 10 cores at 24,000 receipts/s, etcd was
+paused for 7 s at the start, when almost no account had an allowance. The writer that was sampled caught up within 4 s.
