@@ -81,7 +81,8 @@ was fixed when it was sent, from a mean that still held the last overload and th
 Meanwhile 500 slow steps were diagnosed, each with six calls.
 
 The deadline is now computed at every sweep, from a mean that the route's healthy members have just updated, with a weight of
-0.05 instead of 0.02. Answers after more than 2 s are not counted. Unlike the median, it still adapts to a slow minority. The first
+0.05 instead of 0.02. Answers after more than 5 s are not counted; with 2 s, as in this section's runs, a gateway never adapted to
+round trips of 2.5 s. Unlike the median, it still adapts to a slow minority. The first
 failovers then came 0.2 to 0.4 s after the first pings.
 
 | Added in turn, 20 cores | On time, % | Conditions |

@@ -78,3 +78,7 @@ def test_fast_answers_shorten_the_timeout_of_a_ping_sent_after_congestion(model,
 def test_answers_after_an_outage_do_not_delay_the_next_failover(model, monkeypatch):
     delays_s = measure_failover_delays(model, monkeypatch, [[10.0] * BLOCK_COUNT] * 5)
     assert max(delays_s) < 0.55
+
+
+def test_ping_timeout_adapts_to_round_trips_of_seconds(model, monkeypatch):
+    assert measure_failover_delays(model, monkeypatch, [[2.5] * BLOCK_COUNT] * 10)[-1] is None

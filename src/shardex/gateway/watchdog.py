@@ -25,7 +25,7 @@ MIN_MULTIPLICATIONS_PER_S = 5e8
 MIN_BYTES_PER_S = 1e6
 _PING_ALL_INTERVAL_S = 5.0
 _ROUND_TRIP_WEIGHT = 0.05
-_OUTAGE_ROUND_TRIP_S = 2.0  # A later answer marks the end of an outage, and says nothing about the latency.
+_OUTAGE_ROUND_TRIP_S = 5.0  # Above any ping timeout. A later answer ends an outage, and does not measure latency.
 _PROGRESS_TIMEOUT_S = 1.0
 _MEAN_QUEUED_TOKEN_COUNT = 16  # Per job, when some are in prefill.
 
