@@ -143,3 +143,13 @@ def test_long_prompt_is_admitted_without_a_queue(prompt_count, waited_s):
     admission, _ = create_admission_with_waiting_prompts(prompt_count, waited_s)
     admission.enter(create_request(1600))
     assert admission.running_count == prompt_count + 1
+
+
+def test_late_event_loop_saturates_the_gateway_before_any_refusal():
+    admission = AdmissionControl()
+    run_intervals(admission, 1, 0.01, 0.04)
+    assert not admission.is_saturated
+    run_intervals(admission, 3, 0.01, 0.04)
+    assert (admission.is_saturated, admission.limit) == (True, BURST_CONCURRENCY)
+    run_intervals(admission, 3, 0.01)
+    assert not admission.is_saturated

@@ -31,7 +31,8 @@ LONG_STREAM_TOKEN_COUNT = 8
 MAX_STREAM_DELAY_S = 0.15
 MAX_DELAYED_STREAM_STEP_SHARE = 0.25
 _MIN_DELAYED_STREAM_STEP_COUNT = 16
-_STEP_COUNT_DECAY_FACTOR = 0.7  # Per interval, as are the next three.
+_STEP_COUNT_DECAY_FACTOR = 0.7  # Per interval, as are the next four.
+_LOOP_DELAY_WEIGHT = 0.3
 _REQUEST_COUNT_DECAY_FACTOR = 0.9
 _DECREASE_FACTOR = 0.92
 _INCREASE_FACTOR = 1.06
@@ -67,6 +68,7 @@ class AdmissionControl:
         self.limit: float = BURST_CONCURRENCY
         self.mean_latency_s = 0.0  # Of recent steps.
         self.is_overloaded = False
+        self._mean_loop_delay_s = 0.0
         self._admitted_count = self._refused_count = 0.0  # Of about the last second.
         self._models = collections.defaultdict[str, _ModelLoad](_ModelLoad)  # By manifest ID.
         self._step_count = 0
@@ -74,6 +76,11 @@ class AdmissionControl:
         self._congested_s = 0.0
         self._long_prompts: dict[str, tuple[GenerationRequest, float]] = {}  # Until the first token; by request ID.
         self._delayed_prompt_counts: collections.Counter[str] = collections.Counter()  # By account and manifest ID.
+
+    @property
+    def is_saturated(self) -> bool:
+        """Whether CPU time is scarcer than latency, as it also is while the backlog of a failover lasts."""
+        return self.is_overloaded or self._mean_loop_delay_s > MAX_OVERLOAD_LOOP_DELAY_S
 
     def require_capacity(self) -> None:
         if self.running_count >= self.limit:
@@ -135,6 +142,7 @@ class AdmissionControl:
         self._refused_count *= _REQUEST_COUNT_DECAY_FACTOR
         request_count = self._admitted_count + self._refused_count
         self.is_overloaded = self._refused_count > max(1, OVERLOAD_REFUSAL_SHARE * request_count)
+        self._mean_loop_delay_s += _LOOP_DELAY_WEIGHT * (elapsed_s - INTERVAL_S - self._mean_loop_delay_s)
         max_delay_s = MAX_OVERLOAD_LOOP_DELAY_S if self.is_overloaded else MAX_LOOP_DELAY_S
         is_congested = elapsed_s > INTERVAL_S + max_delay_s or 2 * self._delayed_count > self._step_count
         self._step_count = self._delayed_count = 0

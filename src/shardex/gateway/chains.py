@@ -138,7 +138,7 @@ class Chains:
         return attempt
 
     def _compute_batch_interval_s(self, request: GenerationRequest) -> float:
-        can_wait_longer = self._admission.is_overloaded and request.max_tokens <= LONG_STREAM_TOKEN_COUNT
+        can_wait_longer = self._admission.is_saturated and request.max_tokens <= LONG_STREAM_TOKEN_COUNT
         max_interval_s = MAX_OVERLOAD_BATCH_INTERVAL_S if can_wait_longer else MAX_BATCH_INTERVAL_S
         return min(max_interval_s, _BATCH_INTERVAL_PER_MODEL_S * self._count_paced_models())
 
