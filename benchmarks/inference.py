@@ -121,15 +121,18 @@ def run_phase(cluster_path, cluster, phase, bench_arguments):
     command += ["--trace", trace_path]
     holders = fetch_holders(cluster)
     failed_pids = select_failed_pids(cluster, fault[0], holders, request_counts) if fault else []
-    started_at_s, steal_s = time.monotonic(), psutil.cpu_times().steal
+    started_at_s, cpu_times = time.monotonic(), psutil.cpu_times()
     with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as process:
         if fault:
             time.sleep(sum(map(float, durations_s.split("+"))) / 2)
             for pid in filter(psutil.pid_exists, failed_pids):
                 os.kill(pid, FAULT_SIGNALS[fault[0]])
         report = json.load(process.stdout)
+    elapsed_s = time.monotonic() - started_at_s
     # The cores that a VM's host gave to other tenants while they had work to do.
-    report["stolen_core_count"] = (psutil.cpu_times().steal - steal_s) / (time.monotonic() - started_at_s)
+    report["stolen_core_count"] = (psutil.cpu_times().steal - cpu_times.steal) / elapsed_s
+    # This includes page faults that wait for the host to supply memory.
+    report["kernel_core_count"] = (psutil.cpu_times().system - cpu_times.system) / elapsed_s
     report["coverage"] = format_coverage(holders, failed_pids, request_counts) if fault else ""
     for pid in filter(psutil.pid_exists, failed_pids):
         os.kill(pid, signal.SIGCONT)
@@ -155,7 +158,7 @@ def format_report(phase, report):
         f"first token p50 {report['first_token_ms'].get('p50')} p99 {report['first_token_ms'].get('p99')} ms; "
         f"send delay p99 {report['send_delay_ms'].get('p99')} ms; CPU ms {cpu_ms}; "
         f"client CPU ms per offered request {report['client_cpu_ms_per_request']:.2f}; "
-        f"stolen cores {report['stolen_core_count']:.1f}"
+        f"stolen cores {report['stolen_core_count']:.1f}; kernel cores {report['kernel_core_count']:.1f}"
     )
 
 
