@@ -10,7 +10,7 @@ from pathlib import Path
 import psutil
 
 from promise_check.client import Client, create_body
-from promise_check.coop import Coop, Json, is_running, send_signal, wait_until
+from promise_check.coop import Coop, Json, is_running, send_signal, track_process, wait_until
 from promise_check.faults import run_load_until_convicted
 from promise_check.history import check_convictions, check_history
 from promise_check.penalties import check_penalties
@@ -48,7 +48,10 @@ async def run_settler_faults(report: Report, directory: Path, seed: int) -> None
 
 
 def _list_settler_pids(node: Json) -> list[int]:
-    return [child.pid for child in psutil.Process(node["pid"]).children() if is_running(child.pid)]
+    pids = [child.pid for child in psutil.Process(node["pid"]).children()]
+    for pid in pids:
+        track_process(pid)
+    return list(filter(is_running, pids))
 
 
 async def _inject_settler_fault(

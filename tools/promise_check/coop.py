@@ -18,6 +18,7 @@ START_TIMEOUT_S = 150
 STOP_TIMEOUT_S = 45
 COMMAND_TIMEOUT_S = 120
 Json = dict[str, Any]
+_tracked_processes: dict[int, psutil.Process] = {}
 
 
 async def wait_until(condition: Callable[[], Awaitable[bool]], timeout_s: float) -> bool:
@@ -44,9 +45,22 @@ async def run_shardex(*arguments: object) -> tuple[int, str, str]:
     return await process.wait(), output.decode(), errors.decode()
 
 
+def track_process(pid: int) -> None:
+    """Record which process has `pid` now. After it exits, another process or thread may reuse the number."""
+    with contextlib.suppress(psutil.NoSuchProcess):
+        _tracked_processes[pid] = psutil.Process(pid)
+
+
+def _get_process(pid: int) -> psutil.Process:
+    process = _tracked_processes.get(pid) or psutil.Process(pid)
+    if not process.is_running():  # This compares the creation time too.
+        raise psutil.NoSuchProcess(pid)
+    return process
+
+
 def is_running(pid: int) -> bool:
     try:
-        return psutil.Process(pid).status() != psutil.STATUS_ZOMBIE
+        return _get_process(pid).status() != psutil.STATUS_ZOMBIE
     except psutil.NoSuchProcess:
         return False
 
@@ -77,6 +91,8 @@ class Coop:
             await self.__aexit__()
             raise RuntimeError(f"`shardex up` wrote no cluster.json; see {self.log_path}")
         self.description = json.loads(self.cluster_path.read_text())
+        for node in self.description["nodes"]:
+            track_process(node["pid"])
         return self
 
     async def __aexit__(self, *_: object) -> None:
@@ -117,12 +133,14 @@ class Coop:
 
     async def _start_process(self, *command: str | Path) -> asyncio.subprocess.Process:
         with self.log_path.open("ab") as log:
-            return await asyncio.create_subprocess_exec(*command, stdout=log, stderr=log, env=self._environment)
+            process = await asyncio.create_subprocess_exec(*command, stdout=log, stderr=log, env=self._environment)
+        track_process(process.pid)
+        return process
 
 
 def send_signal(pid: int, signal_number: int) -> None:
     """Signal a node and its children; a store node's child is etcd."""
     with contextlib.suppress(psutil.NoSuchProcess):
-        process = psutil.Process(pid)
+        process = _get_process(pid)
         for each in [process, *process.children()]:
             each.send_signal(signal_number)
