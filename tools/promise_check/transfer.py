@@ -8,7 +8,7 @@ import time
 from pathlib import Path
 
 from promise_check.client import Client, create_body
-from promise_check.coop import SHARDEX_COMMAND, Coop, wait_until
+from promise_check.coop import SHARDEX_COMMAND, Coop, Json, wait_until
 from promise_check.faults import hash_shards
 from promise_check.oracle import list_wrong_answers
 from promise_check.report import Report
@@ -78,11 +78,29 @@ async def _check_killed_fetches(report: Report, coop: Coop, generator: random.Ra
     )
 
 
+async def _count_assigned_shards(coop: Coop, node: Json) -> int:
+    """Load the member's block into an empty cache, because its cache may also hold the shards of a former block."""
+    data_directory = Path(node["data_dir"])
+    await coop.kill_node(node)
+    for path in (data_directory / "cache").iterdir():
+        path.unlink()
+    log_path = data_directory / "node.log"
+    log_offset = log_path.stat().st_size
+    await coop.restart_node(node)
+
+    async def has_loaded() -> bool:
+        return b"loaded block" in log_path.read_bytes()[log_offset:]
+
+    if not await wait_until(has_loaded, DOWNLOAD_TIMEOUT_S):
+        raise RuntimeError(f"the member loaded no block; see {log_path}")
+    return len(hash_shards([node]))
+
+
 async def _check_killed_member(report: Report, coop: Coop, generator: random.Random) -> None:
     published_digests = hash_shards(coop.list_nodes("replica"))
     node = next(node for node in coop.list_nodes("member") if not node["behavior"])
     data_directory = Path(node["data_dir"])
-    shard_count = len(hash_shards([node]))
+    shard_count = await _count_assigned_shards(coop, node)
     invalid_digests: list[str] = []
     partial_count = 0
     await coop.kill_node(node)
