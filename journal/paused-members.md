@@ -73,7 +73,7 @@ points higher, which is inside the noise of six phases. It is the most promising
 
 Two of the three limits were placement's, not the hardware's. In screen mode a block has 12 loaders, which serve it when no holder
 can. In replica mode it had only its three holders. Now five members load each block. A member is a standby for at most one
-block, of another model, and only if both fit its limits. An idle `tiny` member still takes 15 MiB.
+block, of another model, and only if both fit its limits. An idle `tiny` member takes 17 MiB instead of 15.
 
 With standbys alone, five phases on 20 cores kept only 86 to 94% on time, although one of them served most of a model that had lost
 all holders of a block. The counters showed why: the first failovers came 0.8 to 1.4 s after the first pings. A ping's deadline
@@ -82,7 +82,7 @@ Meanwhile 500 slow steps were diagnosed, each with six calls.
 
 The deadline is now computed at every sweep, from a mean that the route's healthy members have just updated, with a weight of
 0.05 instead of 0.02. Answers after more than 5 s are not counted; with 2 s, as in this section's runs, a gateway never adapted to
-round trips of 2.5 s. Unlike the median, it still adapts to a slow minority. The first
+round trips of 2.5 s. The cost, on a virtual clock: after 75 members answer 3 s late, the next failover takes up to 1.65 s instead of 0.5. Unlike the median, it still adapts to a slow minority. The first
 failovers then came 0.2 to 0.4 s after the first pings.
 
 | Added in turn, 20 cores | On time, % | Conditions |
@@ -100,5 +100,30 @@ Two more designs were switched inside one co-op, while other work ran on 12 more
 | Both | 97.7, 100, 82.0, 87.4 | 100, 100, 100, 100, 96.6 |
 
 The first column overstates the differences. In its bad phases the cores were already saturated before the pause, at the same
-load, so the host was slower then. The routes were kept. Niceness was not: at the peak it moved the queue to the members, where
+load; the next section has the cause. The routes were kept. Niceness was not: at the peak it moved the queue to the members, where
 admission control sees it later, and the strict rule's share fell from 73-80% to 67-69%.
+
+## On 32 cores: the host's memory
+
+With all three changes, nine phases on 32 cores kept 100, 98.2, 100, 86.6, 96.3, 100, 100, 63.4 and 98.3%, against 99.9, 90.4, 98.5,
+99.6, 98.2, 96.8, 92.7, 87.9 and 81.0% for 0b267fe in alternation. So the good phases were better, and the worst was worse.
+
+**"The host was slower" was the wrong guess.** A fixed loop, timed every 0.2 s, ran as fast in the bad phases as in the good ones.
+Kernel time is what differed: 10 to 16 cores instead of 3, often starting before the pause. `perf` put a third of all samples in
+`post_alloc_hook`, where a new page is first written. During those episodes, free memory fell at 300 to 400 MiB/s whatever the load,
+although start-up takes 1,300 MiB/s. The VM returns free memory to its host, and gets it back at a limited rate. Each phase has other
+popular models, whose members' heaps grow by about 2 GiB in its first 6 s, and a failover moves that load again.
+
+| Design, switched inside one co-op at about 3,600/s | On time with it, % | Without it, % | Kept |
+|---|---|---|---|
+| Batches of 100 ms while a gateway's loop is 20 ms late on average | 99.9, 100, 98.9 | 95.7, 100, 92.7 | Yes |
+| The same, on top of the next row | 100, 100, 96.4, 99.7 | 98.9, 56.9, 94.9, 91.9 | |
+| Releases of evidence at 384 KiB instead of 2 MiB | 98.9, 56.9, 94.9, 91.9 | 89.9, 100, 94.0, 99.4 | No: as many page faults |
+| Members at niceness 10 | 29.8, 90.0, 100 | 95.7, 100, 92.7 | No |
+
+In the first row's two bad phases without the design, models with 12 and 25% of the load ran on standbys alone.
+
+At fd84bcc the alternation again showed no clear gain: medians of 98.0 and 96.4%, and worst phases of 62.9 and 81.6%. All phases below 65%
+were with standbys, which touch memory on more members, so they may make these episodes worse. To test the cause, one co-op first ran
+`medium` twice, which leaves the guest kernel with freed pages. Its six paused phases were all 100% on time, with 1.8 to 1.9 cores in the kernel.
+`medium` itself took 111, 90 and then 66 ms per request, with 6.6, 4.1 and 1.5 cores in the kernel.

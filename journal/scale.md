@@ -144,3 +144,22 @@ machines rather than the load. A run of `full` at 100/s had not reported after 2
   point. The revocation was 5 s earlier in both, so a later schedule should separate the two.
 - During the two `full` runs, 10 members were still draining 30 s after SIGTERM. Their restarts found the data directory in
   use, and the churn script did not retry, so 4 members were missing from the losses at peak.
+
+## The losses again, at `3a6d6a7`
+
+With the payer index (refunds.md), the same schedule and seed passed every checker. The co-op was new, and had 238 cores instead
+of 282, so this run shows that the index keeps up at 4,000 requests/s, not that it copes with a long history; `benchmarks/refunds.py`
+shows that. `shardex_unrefunded_members` never exceeded 3.
+
+| | `6549ec1` | `3a6d6a7` |
+|---|---|---|
+| Late; refused | 1,982; 1,292 | 366; 1,684 |
+| Late before the revocation | 1,670 | 0 |
+| Never-killed members that became supervised | 59 | 2 |
+| Worst steal time on a member machine | 41 to 60% | 33% |
+
+The machines were quieter, so the ping timeout's share in those gains is unknown. The refusals again came as 600 interpreters started.
+
+Killing a tenth of the members at once fined 16 of them 175,720 credits, one of them 53,696. A fine of that kind needs a signed job
+whose tensors no neighbour can supply, and a check waits up to 4 s for its batch. That is the documented price of making
+"sign, then disappear" unprofitable, and an operator can cancel it, but a shared power cut looks the same.
