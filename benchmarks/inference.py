@@ -35,6 +35,7 @@ from shardex.testing.workloads import generate_arrivals
 
 SHARDEX = [sys.executable, "-m", "shardex"]
 CONTEXT_LENGTH = 8192
+RECOVERED_ON_TIME_SHARE = 0.99
 FAULT_SIGNALS = {"kill": signal.SIGKILL, "pause": signal.SIGSTOP, "one-holder": signal.SIGSTOP}
 
 
@@ -147,12 +148,26 @@ def format_segments(phase, report):
     return f"by segment {'+'.join(f'{rate:.0f}' for rate in rates)}/s, " if len(rates) > 1 else ""
 
 
+def format_recovery(phase, report):
+    """Return the time from the start of the last segment until every later second is on time."""
+    *earlier_durations_s, last_duration_s = map(float, phase.split(":")[2].split("+"))
+    if not earlier_durations_s:
+        return ""
+    seconds = report["series"][int(sum(earlier_durations_s)) :]
+    degraded_ends_s = [
+        end_s
+        for end_s, second in enumerate(seconds, 1)
+        if second["on_time_count"] < RECOVERED_ON_TIME_SHARE * second["offered_count"]
+    ]
+    return f"recovered after {max(degraded_ends_s, default=0)} of {last_duration_s:g} s, "
+
+
 def format_report(phase, report):
     cpu_ms = " ".join(f"{role} {value:.2f}" for role, value in report["cpu_ms_per_request"].items())
     return (
         f"{phase}: on time {report['on_time_per_s']:.0f}/s ({report['on_time_share']:.2%}, "
         f"strict {report.get('strict_on_time_share', float('nan')):.2%}), "
-        f"{format_segments(phase, report)}{report['coverage']}"
+        f"{format_segments(phase, report)}{format_recovery(phase, report)}{report['coverage']}"
         f"late {report['late_count']}, refused {report['refused_count']}, failed {report['failed_count']}, "
         f"wrong from honest chains {report['wrong_honest_chain_count']} of {report['checked_count']}; "
         f"first token p50 {report['first_token_ms'].get('p50')} p99 {report['first_token_ms'].get('p99')} ms; "
@@ -166,7 +181,7 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("phases", nargs="+")
     parser.add_argument("--check-fraction", default="1")
-    parser.add_argument("--series", action="store_true", help="Print the on-time count of every second.")
+    parser.add_argument("--series", action="store_true", help="Print the on-time and offered counts of every second.")
     parser.add_argument(
         "--client-cores", type=int, default=0, help="Reserve this many cores for the load generator; 0 shares all."
     )
@@ -198,7 +213,7 @@ def main():
                     if "+" not in phase and phase.count(":") == 2:
                         reference_per_s = report["on_time_per_s"]
                     if arguments.series:
-                        print(*(second["on_time_count"] for second in report["series"]))
+                        print(*("{on_time_count}/{offered_count}".format(**second) for second in report["series"]))
                 print(
                     f"failovers {count_failovers(cluster)}; PSS MiB {measure_memory(cluster)};",
                     f"audits {fetch_json(cluster, '/v1/audits')}",
