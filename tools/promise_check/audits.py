@@ -52,7 +52,7 @@ async def _interrupt_gateway(client: Client, signal_number: int, duration_s: flo
     node = client.coop.list_nodes("gateway")[1]
 
     async def has_exited() -> bool:
-        return not is_running(node["pid"])
+        return not is_running(node["process"])
 
     async def is_serving() -> bool:
         try:
@@ -60,10 +60,10 @@ async def _interrupt_gateway(client: Client, signal_number: int, duration_s: flo
         except (aiohttp.ClientError, KeyError):
             return False
 
-    send_signal(node["pid"], signal_number)
+    send_signal(node["process"], signal_number)
     await asyncio.sleep(duration_s)
     if signal_number == signal.SIGSTOP:
-        send_signal(node["pid"], signal.SIGCONT)
+        send_signal(node["process"], signal.SIGCONT)
     else:
         await wait_until(has_exited, 45)
         await client.coop.restart_node(node)
@@ -133,7 +133,7 @@ async def _send_after_delay(client: Client, body: Json, delay_s: float) -> None:
 async def _check_lag_bound(report: Report, client: Client, body: Json) -> None:
     """One gateway's share is 200 jobs. The 200 before a member's first open check all miss the draw once in 10^7."""
     [replica] = client.coop.list_nodes("replica")
-    send_signal(replica["pid"], signal.SIGSTOP)
+    send_signal(replica["process"], signal.SIGSTOP)
     start_index = len(client.exchanges)
     async with asyncio.TaskGroup() as group:
         # Arrival times are absolute, so a late event loop does not lower the request count.
@@ -142,7 +142,7 @@ async def _check_lag_bound(report: Report, client: Client, body: Json) -> None:
         await asyncio.sleep(14)
         exchanges = client.exchanges[start_index:]
         counts = collections.Counter(job["member_id"] for each in exchanges for job in each.jobs or [])
-        send_signal(replica["pid"], signal.SIGCONT)
+        send_signal(replica["process"], signal.SIGCONT)
     report.check_condition(
         f"P4: a member gets at most 400 jobs without a verdict ({max(counts.values())}, of {len(exchanges)} requests)",
         MAX_LAG_JOB_COUNT // 4 < max(counts.values()) <= MAX_LAG_JOB_COUNT and len(exchanges) > 2 * MAX_LAG_JOB_COUNT,

@@ -10,7 +10,7 @@ from pathlib import Path
 import psutil
 
 from promise_check.client import Client, create_body
-from promise_check.coop import Coop, Json, is_running, send_signal, track_process, wait_until
+from promise_check.coop import Coop, Json, is_running, send_signal, wait_until
 from promise_check.faults import run_load_until_convicted
 from promise_check.history import check_convictions, check_history
 from promise_check.penalties import check_penalties
@@ -43,15 +43,12 @@ async def run_settler_faults(report: Report, directory: Path, seed: int) -> None
                     revoked_ids.append(await _inject_settler_fault(report, client, node, signal_number, targets))
         report.check_violations("no request fails", client.list_errors())
         await check_history(report, client, revoked_ids)
-        settler_pids = [pid for node in coop.list_nodes("coordinator") for pid in _list_settler_pids(node)]
-    report.check_violations("SIGTERM to `up` stops every settler", list(filter(is_running, settler_pids)))
+        settlers = [settler for node in coop.list_nodes("coordinator") for settler in _list_settlers(node)]
+    report.check_violations("SIGTERM to `up` stops every settler", list(filter(is_running, settlers)))
 
 
-def _list_settler_pids(node: Json) -> list[int]:
-    pids = [child.pid for child in psutil.Process(node["pid"]).children()]
-    for pid in pids:
-        track_process(pid)
-    return list(filter(is_running, pids))
+def _list_settlers(node: Json) -> list[psutil.Process]:
+    return list(filter(is_running, node["process"].children()))
 
 
 async def _inject_settler_fault(
@@ -59,8 +56,8 @@ async def _inject_settler_fault(
 ) -> str:
     """Revoke a member during the fault, because only a settler computes its refunds. Return the member's ID."""
     name = f"{signal_number.name} to {' and '.join(targets)}"
-    [settler_pid] = _list_settler_pids(node)
-    processes = [psutil.Process(settler_pid if target == "settler" else node["pid"]) for target in targets]
+    [settler] = _list_settlers(node)
+    processes = [settler if target == "settler" else node["process"] for target in targets]
     for process in processes:
         process.send_signal(signal_number)
     member_id = await _revoke_member(report, client)
@@ -69,12 +66,12 @@ async def _inject_settler_fault(
         for process in processes:
             process.resume()
     else:
-        report.check_condition(f"{name}: the settler exits", not is_running(settler_pid))
+        report.check_condition(f"{name}: the settler exits", not is_running(settler))
         if "coordinator" in targets:
             await client.coop.restart_node(node)
 
     async def has_one_settler() -> bool:
-        return len(_list_settler_pids(node)) == 1
+        return len(_list_settlers(node)) == 1
 
     report.check_condition(f"{name}: one settler runs again", await wait_until(has_one_settler, RESTART_TIMEOUT_S))
     await asyncio.sleep(3)
@@ -114,9 +111,9 @@ async def run_store_leader_loss(report: Report, directory: Path, seed: int) -> N
                 await coop.run_command("publish", coop.description["models"][0]["directory"], "--name", name)
                 is_served = functools.partial(_has_status, probe_client, create_body(generator, name, 4, 2), 200)
                 report.check_condition(f"{name} becomes servable", await wait_until(is_served, 60))
-                send_signal(node["pid"], signal.SIGSTOP)
+                send_signal(node["process"], signal.SIGSTOP)
                 await _check_propagation(report, client, probe_client, create_body(generator, name, 4, 2))
-                send_signal(node["pid"], signal.SIGCONT)
+                send_signal(node["process"], signal.SIGCONT)
                 await asyncio.sleep(4)
         report.check_violations("no request to the other model fails", client.list_errors())
         report.check_violations("no node logs an unhandled exception", coop.list_tracebacks())

@@ -18,7 +18,6 @@ START_TIMEOUT_S = 150
 STOP_TIMEOUT_S = 45
 COMMAND_TIMEOUT_S = 120
 Json = dict[str, Any]
-_tracked_processes: dict[int, psutil.Process] = {}
 
 
 async def wait_until(condition: Callable[[], Awaitable[bool]], timeout_s: float) -> bool:
@@ -45,28 +44,18 @@ async def run_shardex(*arguments: object) -> tuple[int, str, str]:
     return await process.wait(), output.decode(), errors.decode()
 
 
-def track_process(pid: int) -> None:
-    """Record which process has `pid` now. After it exits, another process or thread may reuse the number."""
-    with contextlib.suppress(psutil.NoSuchProcess):
-        _tracked_processes[pid] = psutil.Process(pid)
-
-
-def _get_process(pid: int) -> psutil.Process:
-    process = _tracked_processes.get(pid) or psutil.Process(pid)
-    if not process.is_running():  # This compares the creation time too.
-        raise psutil.NoSuchProcess(pid)
-    return process
-
-
-def is_running(pid: int) -> bool:
+def is_running(process: psutil.Process) -> bool:
     try:
-        return _get_process(pid).status() != psutil.STATUS_ZOMBIE
+        return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
     except psutil.NoSuchProcess:
         return False
 
 
 class Coop:
-    """Entering the context runs `shardex up`; entering it again resumes the same directory."""
+    """Entering the context runs `shardex up`; entering it again resumes the same directory.
+
+    Each node's `pid` is replaced by a `process`, which psutil distinguishes from a later one with the same PID.
+    """
 
     def __init__(self, directory: Path, *options: object) -> None:
         self.directory = directory
@@ -84,7 +73,7 @@ class Coop:
         self._launcher = await self._start_process(*SHARDEX_COMMAND, "up", "--data-dir", self.directory, *self.options)
 
         async def has_started() -> bool:
-            return self.cluster_path.exists() or self._launcher.returncode is not None
+            return self.cluster_path.exists() or not is_running(self._launcher)
 
         await wait_until(has_started, START_TIMEOUT_S)
         if not self.cluster_path.exists():
@@ -92,23 +81,25 @@ class Coop:
             raise RuntimeError(f"`shardex up` wrote no cluster.json; see {self.log_path}")
         self.description = json.loads(self.cluster_path.read_text())
         for node in self.description["nodes"]:
-            track_process(node["pid"])
+            node["process"] = psutil.Process(node.pop("pid"))
         return self
 
     async def __aexit__(self, *_: object) -> None:
-        pids = [node["pid"] for node in self.description.get("nodes", [])]
-        for pid in filter(is_running, pids):
-            send_signal(pid, signal.SIGCONT)
-        if self._launcher.returncode is None:
+        processes = [node["process"] for node in self.description.get("nodes", [])]
+        for process in processes:
+            send_signal(process, signal.SIGCONT)
+        with contextlib.suppress(psutil.NoSuchProcess):
             self._launcher.terminate()
+        processes.append(self._launcher)
 
         async def has_stopped() -> bool:
-            return self._launcher.returncode is not None and not any(map(is_running, pids))
+            return not any(map(is_running, processes))
 
         await wait_until(has_stopped, STOP_TIMEOUT_S)
-        self.leaked_pids = list(filter(is_running, [self._launcher.pid, *pids]))
-        for pid in self.leaked_pids:
-            send_signal(pid, signal.SIGKILL)
+        leaked_processes = list(filter(is_running, processes))
+        self.leaked_pids = [process.pid for process in leaked_processes]
+        for process in leaked_processes:
+            send_signal(process, signal.SIGKILL)
 
     def list_nodes(self, role: str) -> list[Json]:
         return [node for node in self.description["nodes"] if node["role"] == role]
@@ -123,24 +114,33 @@ class Coop:
 
     async def kill_node(self, node: Json) -> None:
         async def has_exited() -> bool:
-            return not is_running(node["pid"])
+            return not is_running(node["process"])
 
-        send_signal(node["pid"], signal.SIGKILL)
+        send_signal(node["process"], signal.SIGKILL)
         await wait_until(has_exited, STOP_TIMEOUT_S)
 
     async def restart_node(self, node: Json) -> None:
-        node["pid"] = (await self._start_process(*node["command"])).pid
+        node["process"] = await self._start_process(*node["command"])
 
-    async def _start_process(self, *command: str | Path) -> asyncio.subprocess.Process:
+    async def _start_process(self, *command: str | Path) -> psutil.Process:
         with self.log_path.open("ab") as log:
             process = await asyncio.create_subprocess_exec(*command, stdout=log, stderr=log, env=self._environment)
-        track_process(process.pid)
-        return process
+        return psutil.Process(process.pid)
 
 
-def send_signal(pid: int, signal_number: int) -> None:
+def send_signal(process: psutil.Process, signal_number: int) -> None:
     """Signal a node and its children; a store node's child is etcd."""
     with contextlib.suppress(psutil.NoSuchProcess):
-        process = _get_process(pid)
         for each in [process, *process.children()]:
             each.send_signal(signal_number)
+
+
+def create_load_condition(member: Json) -> Callable[[], Awaitable[bool]]:
+    """Return a condition that holds once `member` has loaded a block after this call."""
+    log_path = Path(member["data_dir"], "node.log")
+    log_offset = log_path.stat().st_size
+
+    async def has_loaded() -> bool:
+        return b"loaded block" in log_path.read_bytes()[log_offset:]
+
+    return has_loaded

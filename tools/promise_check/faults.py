@@ -16,8 +16,8 @@ from typing import NamedTuple
 import aiohttp
 
 from promise_check.client import Client, Exchange, create_body
-from promise_check.coop import Coop, Json, is_running, run_shardex, send_signal, wait_until
-from promise_check.history import check_convictions, check_history
+from promise_check.coop import Coop, Json, create_load_condition, is_running, run_shardex, send_signal, wait_until
+from promise_check.history import check_convictions, check_history, wait_for_checks
 from promise_check.report import Report
 from promise_check.revocation import check_revocation
 
@@ -63,11 +63,19 @@ async def run_faults(report: Report, directory: Path, seed: int, replica_budget:
             await check_history(report, client, behaviors, has_screens=replica_budget < 0.08)
             check_convictions(report, await client.get_members(), skipper_ids)
             await _check_caches(report, coop, shard_digests)
+            await wait_for_checks(report, client)  # That download may have convicted the tamperer.
             credit = await _fetch_credit(client)
         report.check_violations("SIGTERM to `up` stops every node", coop.leaked_pids)
         async with coop:
             resumed_credit = await _fetch_credit(client)
-            report.check_condition("`up` resumes with the same identities and credit", resumed_credit == credit)
+            report.check_violations(
+                "`up` resumes with the same identities and credit",
+                [
+                    (key, credit.get(key), resumed_credit.get(key))
+                    for key in credit | resumed_credit
+                    if credit.get(key) != resumed_credit.get(key)
+                ],
+            )
             await check_revocation(report, client, generator)
 
 
@@ -127,9 +135,9 @@ def _copy_directory(source: Path, destination: Path) -> None:
 
 async def _inject_fault(coop: Coop, node: Json, kind: str, backup_directory: Path) -> None:
     if kind == "pause":
-        send_signal(node["pid"], signal.SIGSTOP)
+        send_signal(node["process"], signal.SIGSTOP)
         await asyncio.sleep(PAUSE_DURATION_S)
-        send_signal(node["pid"], signal.SIGCONT)
+        send_signal(node["process"], signal.SIGCONT)
         return
     await coop.kill_node(node)
     await asyncio.sleep(DOWN_DURATION_S)
@@ -153,7 +161,7 @@ async def _has_recovered(client: Client, node: Json, index: int) -> bool:
     await asyncio.sleep(4 if node["role"] == "store" else 1)
     if node["role"] == "member" and (await client.get_members())[node["id"]]["state"] not in ("active", "supervised"):
         return False
-    return is_running(node["pid"])
+    return is_running(node["process"])
 
 
 def _check_availability(report: Report, exchanges: list[Exchange], faults: list[Fault]) -> None:
@@ -215,13 +223,16 @@ async def _check_caches(report: Report, coop: Coop, published_digests: set[str])
         return (await run_shardex("cache", "verify", "--data-dir", node["data_dir"]))[0] == 0
 
     report.check_condition("`cache verify` fails on a corrupt shard", not await is_cache_valid())
+    has_loaded = create_load_condition(node)
     await coop.restart_node(node)
     report.check_condition("P2: a restart removes a corrupt shard", await wait_until(is_cache_valid, 20))
+    report.check_condition("the member loads a block again", await wait_until(has_loaded, RECOVERY_TIMEOUT_S))
 
 
-async def _fetch_credit(client: Client) -> tuple[int, dict[str, tuple[bool, int]]]:
+async def _fetch_credit(client: Client) -> Json:
+    """Return the requester's balance, and whether each member is convicted with its credit."""
     members = {
         member_id: (member["state"] == "convicted", member["pending_credit"] + member["settled_credit"])
         for member_id, member in (await client.get_members()).items()
     }
-    return (await client.get_json("/v1/balance"))["balance"], members
+    return {"requester": (await client.get_json("/v1/balance"))["balance"], **members}

@@ -181,7 +181,7 @@ async def run_long_prompts(report: Report, directory: Path, seed: int) -> None:
         async with client.run_background_load(lambda: create_body(generator, "standin-0", 300, 2), 5):
             for signal_number in (signal.SIGSTOP, signal.SIGCONT):
                 for node in coop.list_nodes("member"):
-                    send_signal(node["pid"], signal_number)
+                    send_signal(node["process"], signal_number)
                 await asyncio.sleep(3)
         exchange = await client.send_completion(long_body)
         report.check_condition("a long prompt is served after the overload", exchange.is_complete, exchange.error)

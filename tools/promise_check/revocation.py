@@ -28,11 +28,11 @@ async def check_revocation(report: Report, client: Client, generator: random.Ran
 
     report.check_condition("the new model becomes servable", await wait_until(is_other_served, 45))
     stream = asyncio.create_task(client.send_completion(create_body(generator, model["name"], 8, 8000, stream=True)))
-    paused_pid = coop.list_nodes("gateway")[1]["pid"]
-    send_signal(paused_pid, signal.SIGSTOP)
+    paused_process = coop.list_nodes("gateway")[1]["process"]
+    send_signal(paused_process, signal.SIGSTOP)
     status, _, errors = await coop.run_command("revoke", "--manifest", model["manifest_id"])
     revoked_at_s = time.monotonic()
-    send_signal(paused_pid, signal.SIGCONT)
+    send_signal(paused_process, signal.SIGCONT)
     report.check_condition("`revoke --manifest` succeeds", status == 0, errors)
     exchange = await stream
     is_stopped = "revoked" in exchange.error and exchange.ended_at_s < revoked_at_s + REVOCATION_TIMEOUT_S

@@ -8,7 +8,7 @@ import time
 from pathlib import Path
 
 from promise_check.client import Client, create_body
-from promise_check.coop import SHARDEX_COMMAND, Coop, Json, wait_until
+from promise_check.coop import SHARDEX_COMMAND, Coop, create_load_condition, wait_until
 from promise_check.faults import hash_shards
 from promise_check.oracle import list_wrong_answers
 from promise_check.report import Report
@@ -20,12 +20,13 @@ DOWNLOAD_TIMEOUT_S = 40
 async def run_interrupted_transfers(report: Report, directory: Path, seed: int) -> None:
     generator = random.Random(seed)
     coop = Coop(directory / "coop", "--standin", "small", "--members", 12, "--behavior", "2:tamper=0.3")
+    fetched_directory = directory / "fetched" / "model"
     async with coop, Client(coop) as client:
         async with client.run_background_load(lambda: create_body(generator, "standin-0", 8, 4), 2):
-            await _check_killed_fetches(report, coop, generator, directory / "fetched" / "model")
-            await _check_killed_member(report, coop, generator)
+            await _check_killed_fetches(report, coop, generator, fetched_directory)
+            await _check_killed_member(report, client, generator, fetched_directory)
         report.check_violations("no request fails", client.list_errors())
-        for model_directory in ("", str(directory / "fetched" / "model")):
+        for model_directory in ("", str(fetched_directory)):
             wrong = await list_wrong_answers(coop, client.exchanges, model_directory)
             report.check_violations(f"answers match the {'fetched' if model_directory else 'original'} model", wrong)
         report.check_violations("no node logs an unhandled exception", coop.list_tracebacks())
@@ -78,29 +79,20 @@ async def _check_killed_fetches(report: Report, coop: Coop, generator: random.Ra
     )
 
 
-async def _count_assigned_shards(coop: Coop, node: Json) -> int:
-    """Load the member's block into an empty cache, because its cache may also hold the shards of a former block."""
-    data_directory = Path(node["data_dir"])
-    await coop.kill_node(node)
-    for path in (data_directory / "cache").iterdir():
-        path.unlink()
-    log_path = data_directory / "node.log"
-    log_offset = log_path.stat().st_size
-    await coop.restart_node(node)
-
-    async def has_loaded() -> bool:
-        return b"loaded block" in log_path.read_bytes()[log_offset:]
-
-    if not await wait_until(has_loaded, DOWNLOAD_TIMEOUT_S):
-        raise RuntimeError(f"the member loaded no block; see {log_path}")
-    return len(hash_shards([node]))
-
-
-async def _check_killed_member(report: Report, coop: Coop, generator: random.Random) -> None:
+async def _check_killed_member(
+    report: Report, client: Client, generator: random.Random, fetched_directory: Path
+) -> None:
+    coop = client.coop
+    # Each block of this model is one file of one shard.
+    block_digests = [digest for name, digest in sorted(_hash_files(fetched_directory).items()) if "-of-" in name]
     published_digests = hash_shards(coop.list_nodes("replica"))
     node = next(node for node in coop.list_nodes("member") if not node["behavior"])
     data_directory = Path(node["data_dir"])
-    shard_count = await _count_assigned_shards(coop, node)
+
+    async def has_assigned_shard() -> bool:
+        block_index = (await client.get_members())[node["id"]]["block_index"]
+        return block_index is not None and block_digests[block_index] in hash_shards([node])
+
     invalid_digests: list[str] = []
     partial_count = 0
     await coop.kill_node(node)
@@ -114,13 +106,14 @@ async def _check_killed_member(report: Report, coop: Coop, generator: random.Ran
         await asyncio.sleep(generator.uniform(0, 0.8))
         await coop.kill_node(node)
         invalid_digests += hash_shards([node]) - published_digests
-        partial_count += len(hash_shards([node])) < shard_count
+        partial_count += not hash_shards([node])
     report.check_violations("P2: a killed download leaves only published shards", invalid_digests)
     report.check_condition(f"{partial_count} kills interrupt a download", partial_count >= KILL_COUNT // 2)
+    has_loaded = create_load_condition(node)
     await coop.restart_node(node)
 
     async def is_complete() -> bool:
-        return len(hash_shards([node]) & published_digests) >= shard_count
+        return await has_loaded() and await has_assigned_shard()
 
     report.check_condition("the download resumes and completes", await wait_until(is_complete, DOWNLOAD_TIMEOUT_S))
     report.check_violations(
