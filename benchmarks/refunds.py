@@ -121,7 +121,7 @@ async def generate_history(options):
                 head = layout.Head(0, sequence=stored.sequence, replay_sequence=stored.sequence + 1)
                 memory.apply_transaction({}, {layout.HEAD_PREFIX + HISTORY_WRITER_ID: encode_value(head)}, ())
                 await settlement._settler._run_round()  # `run` would pause between rounds.
-                await settlement._compact_payer_index()
+                await settlement._settler.compact_payer_index()
                 memory.apply_transaction({}, {}, [key for key in memory.entries if key.startswith(layout.BATCH_PREFIX)])
     history.values = {key: entry.value for key, entry in memory.entries.items()}
     return history

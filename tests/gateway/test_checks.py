@@ -83,7 +83,7 @@ async def test_member_is_blamed_only_for_a_fetch_between_two_answered_pings(
     node, directory = create_network(reachabilities, online_ids)
     judges = mock.AsyncMock()
     judges.judge_job.return_value = Verdict(False, False, 0.0, "")
-    attempt = SimpleNamespace(preserved_evidence={}, ticket=SimpleNamespace(member_ids=["member"]))
+    attempt = SimpleNamespace(ticket=SimpleNamespace(member_ids=["member"]))
     check = checker.Check(model, JobRecord(evidence.signed_receipt, 1, Disposition.REPLICA), attempt, [])
     assert await checker.Checker(directory, mock.Mock(), judges, mock.Mock(), node).check_job(check) == expected
 
@@ -111,9 +111,7 @@ async def test_convicted_members_draw_fails_only_if_wrong_or_withheld(
     judges = mock.AsyncMock()
     judges.judge_job.return_value = Verdict(bool(is_mismatch), False, 0.0, "")
     job = JobRecord(evidence.signed_receipt, 1, Disposition.REPLICA, has_extra_check=has_extra_check)
-    check = checker.Check(
-        model, job, SimpleNamespace(preserved_evidence={}, ticket=SimpleNamespace(member_ids=route_ids)), []
-    )
+    check = checker.Check(model, job, SimpleNamespace(ticket=SimpleNamespace(member_ids=route_ids)), [])
     assert await checker.Checker(directory, mock.Mock(), judges, mock.Mock(), node).check_job(check) == expected
 
 

@@ -92,6 +92,10 @@ def get_partition_key(prefix: str, account_id: str) -> str:
     return f"{prefix}{get_partition(account_id)}"
 
 
+def get_members_key(partition: int) -> str:
+    return f"{MEMBERS_PREFIX}{partition}"
+
+
 def get_payments_prefix(partition: int) -> str:
     return f"{PAYMENTS_PREFIX}{partition}/"
 

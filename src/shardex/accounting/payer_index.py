@@ -46,7 +46,7 @@ class PayerIndex:
         Omit each member for which the index is incomplete.
         """
         snapshot = await self._store.read(
-            Selector(f"{layout.MEMBERS_PREFIX}{partition}"),
+            Selector(layout.get_members_key(partition)),
             Selector(layout.get_payments_prefix(partition), is_prefix=True),
             *(Selector(layout.get_payers_prefix(partition) + member_id) for member_id in member_ids),
         )
@@ -66,7 +66,7 @@ class PayerIndex:
         partition = self._compacted_partition = (self._compacted_partition + 1) % layout.PARTITION_COUNT
         payments_prefix, payers_prefix = layout.get_payments_prefix(partition), layout.get_payers_prefix(partition)
         snapshot = await self._store.read(
-            Selector(f"{layout.MEMBERS_PREFIX}{partition}"),
+            Selector(layout.get_members_key(partition)),
             Selector(payments_prefix, is_prefix=True, limit=MAX_COMPACTED_KEY_COUNT),
             Selector(payers_prefix, is_prefix=True),
         )
@@ -85,7 +85,7 @@ class PayerIndex:
 
 
 def _decode_members(snapshot: Snapshot, partition: int) -> dict[str, Member]:
-    return layout.decode_entry(snapshot, f"{layout.MEMBERS_PREFIX}{partition}", dict[str, Member])
+    return layout.decode_entry(snapshot, layout.get_members_key(partition), dict[str, Member])
 
 
 def _sum_payments(snapshot: Snapshot, partition: int, members: Mapping[str, Member]) -> dict[str, PayerTotals]:

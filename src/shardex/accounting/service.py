@@ -10,7 +10,6 @@ from shardex.accounting.archive_client import ArchiveClient
 from shardex.accounting.archive_host import ArchiveHost
 from shardex.accounting.archiver import Archiver
 from shardex.accounting.history import History
-from shardex.accounting.payer_index import PayerIndex
 from shardex.accounting.reader import LedgerReader
 from shardex.accounting.repair import Repairer
 from shardex.accounting.settler import Settler
@@ -54,7 +53,6 @@ class Settlement:
         self, store: Store, convictions: Table[Any], archive: ArchiveClient, node_id: str, retention_s: float
     ) -> None:
         self._settler = Settler(store, convictions, History(store, archive), node_id)
-        self._payer_index = PayerIndex(store)
         self._archiver = Archiver(store, archive, retention_s)
         self._repairer = Repairer(store, archive)
 
@@ -63,7 +61,7 @@ class Settlement:
             run_periodically(self._settler.settle_when_due, SETTLEMENT_INTERVAL_S, is_aligned=True),
             run_periodically(self._settler.compute_refunds, SETTLEMENT_INTERVAL_S),
             run_periodically(self._settler.compute_unindexed_refunds, SETTLEMENT_INTERVAL_S),
-            run_periodically(self._compact_payer_index, COMPACTION_INTERVAL_S),
+            run_periodically(self._settler.compact_payer_index, COMPACTION_INTERVAL_S),
             run_periodically(self._seal_segments, ARCHIVE_INTERVAL_S),
             run_periodically(self._expire_segments, EXPIRY_INTERVAL_S),
             run_periodically(self._probe_hosts, PROBE_INTERVAL_S),
@@ -79,10 +77,6 @@ class Settlement:
             self._repairer.unreachable_segment_count,
             self._settler.unrefunded_member_count,
         )
-
-    async def _compact_payer_index(self) -> None:
-        if self._settler.is_leader:
-            await self._payer_index.compact_next_partition()
 
     async def _seal_segments(self) -> None:
         if self._archiver.is_due(self._settler.is_leader, self._settler.unarchived_batch_count):

@@ -105,6 +105,10 @@ class Settler:
         await self._write_checkpoint(books, transaction)
         return size_bytes >= max_size_bytes
 
+    async def compact_payer_index(self) -> None:
+        if self.is_leader:
+            await self._payer_index.compact_next_partition()
+
     async def compute_refunds(self) -> None:
         """Find who paid for the voided jobs of convicted members; the next round refunds them."""
         member_ids = {voided.member_id for voided in self._voided_ranges} if self.is_leader else set()

@@ -2,17 +2,15 @@
 
 import asyncio
 import collections
-import random
 from typing import Any
 
 import aiohttp
 
 from shardex.audit.rates import derive_rates
 from shardex.cluster.description import ClusterDescription
-from shardex.coordinator.placement.holders import create_slots
-from shardex.coordinator.placement.model import MIN_HOLDER_COUNT, Member, ModelLoad, estimate_block_costs
+from shardex.coordinator.placement.model import MIN_HOLDER_COUNT
 from shardex.coordinator.placement.screeners import LOADED_COUNT_PER_BLOCK
-from shardex.coordinator.placement.standbys import assign_standbys
+from shardex.coordinator.placement.standbys import are_first_standbys_pending
 from shardex.registry.records import MemberRecord
 from shardex.registry.registry import Registry
 from shardex.trust.identity import Role
@@ -40,7 +38,7 @@ async def find_unmet_condition(registry: Registry, description: ClusterDescripti
     uses_screens = derive_rates(registry.get_settings().replica_budget).uses_screens
     if uses_screens and _lacks_screeners(admitted_records):
         return "screeners are being assigned"
-    if not uses_screens and _awaits_first_standbys(registry, sorted(cells)):
+    if not uses_screens and are_first_standbys_pending(registry.members.rows, manifests, sorted(cells)):
         return "standbys are being assigned"
     headers = {"Authorization": f"Bearer {description.admin_key}"}
     async with aiohttp.ClientSession(headers=headers, timeout=_HTTP_TIMEOUT, raise_for_status=True) as session:
@@ -65,17 +63,6 @@ def _lacks_screeners(records: list[MemberRecord]) -> bool:
     cell_sizes = collections.Counter(record.cell for record in records)
     loaded_counts = collections.Counter((record.cell, block) for record in records for block in record.assigned_blocks)
     return any(count < min(LOADED_COUNT_PER_BLOCK, cell_sizes[cell]) for (cell, _), count in loaded_counts.items())
-
-
-def _awaits_first_standbys(registry: Registry, cells: list[int]) -> bool:
-    """Whether no member is a standby, although a dry run of placement makes one."""
-    rows = registry.members.rows.items()
-    members = [Member(member_id, record) for member_id, record in rows if record.is_online and record.block]
-    if not cells or any(member.record.screen_blocks for member in members):
-        return False
-    models = [ModelLoad(each.manifest_id, estimate_block_costs(each), 0) for each in registry.list_current_manifests()]
-    assign_standbys(create_slots(models, cells, members), random.Random())
-    return any(member.record.screen_blocks for member in members)
 
 
 async def _check_gateway(

@@ -51,8 +51,7 @@ class Checker:
             return Outcome.EXCUSED  # Its ordinary draws are still judged: each failure is liable for the later jobs.
         # The first ping comes early, so that it notices a partition even if that soon ends.
         first_round_count = 1 if attempt else FETCH_ROUND_COUNT
-        evidence = attempt.preserved_evidence.get(receipt.block_index) if attempt else None
-        evidence = evidence or await collect_evidence(model, job.signed_receipt, member, attempt, first_round_count)
+        evidence = await collect_evidence(model, job.signed_receipt, member, attempt, first_round_count)
         round_count = FETCH_ROUND_COUNT - first_round_count
         was_connected = False
         while evidence is None:

@@ -34,6 +34,8 @@ async def collect_evidence(
     """
     receipt = signed.receipt
     index = receipt.block_index
+    if attempt and index in attempt.preserved_evidence:
+        return attempt.preserved_evidence[index]
     digests = (receipt.input_digest, receipt.output_digest)
     sizes_bytes = [
         model.layout.get_edge_size_bytes(edge, receipt.token_count, receipt.prompt_token_count)

@@ -114,7 +114,7 @@ class Router:
         return min(full_holders or self._list_fallbacks(key, earlier), key=lambda member: member.lag.running_count)
 
     def _list_fallbacks(self, key: BlockKey, earlier: list[MemberState]) -> list[MemberState]:
-        """Return the block's healthy screeners or, failing that, its members that are in backoff."""
+        """Return the block's healthy screeners or standbys or, failing that, its members that are in backoff."""
         loaders = [member for member in self._directory.loaders[key] if member not in earlier]
         available = [member for member in loaders if self._is_available(member)]
         if not available:

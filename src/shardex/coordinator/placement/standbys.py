@@ -2,8 +2,12 @@
 
 import collections
 import random
+from collections.abc import Iterable, Mapping
 
-from shardex.coordinator.placement.model import PREFERRED_HOLDER_COUNT, Member, Slot
+from shardex.coordinator.placement.holders import create_slots
+from shardex.coordinator.placement.model import PREFERRED_HOLDER_COUNT, Member, ModelLoad, Slot, estimate_block_costs
+from shardex.manifest.schema import VerifiedManifest
+from shardex.registry.records import MemberRecord
 
 # Holders and standbys. Losing a tenth of the members leaves 1 in 2,000 such blocks with fewer than two, and 1 in 36
 # blocks that have three. See journal/paused-members.md.
@@ -44,3 +48,15 @@ def assign_standbys(slots: list[Slot], generator: random.Random) -> None:
             for member, own_slot in generator.sample(cell_candidates, min(len(cell_candidates), _CANDIDATE_COUNT)):
                 if not member.record.screen_blocks and is_suitable(member, own_slot, slot):
                     set_standby(member, slot)
+
+
+def are_first_standbys_pending(
+    records: Mapping[str, MemberRecord], manifests: Iterable[VerifiedManifest], cells: list[int]
+) -> bool:
+    """Whether no member is a standby, although a dry run of `assign_standbys` makes one."""
+    members = [Member(member_id, record) for member_id, record in records.items() if record.is_online and record.block]
+    if not cells or any(member.record.screen_blocks for member in members):
+        return False
+    models = [ModelLoad(manifest.manifest_id, estimate_block_costs(manifest), 0) for manifest in manifests]
+    assign_standbys(create_slots(models, cells, members), random.Random())
+    return any(member.record.screen_blocks for member in members)
