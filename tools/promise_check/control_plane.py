@@ -44,6 +44,7 @@ async def run_settler_faults(report: Report, directory: Path, seed: int) -> None
         report.check_violations("no request fails", client.list_errors())
         await check_history(report, client, revoked_ids)
         settlers = [settler for node in coop.list_nodes("coordinator") for settler in _list_settlers(node)]
+        report.check_condition("each coordinator has a settler", len(settlers) == len(coop.list_nodes("coordinator")))
     report.check_violations("SIGTERM to `up` stops every settler", list(filter(is_running, settlers)))
 
 

@@ -79,9 +79,14 @@ class Coop:
         if not self.cluster_path.exists():
             await self.__aexit__()
             raise RuntimeError(f"`shardex up` wrote no cluster.json; see {self.log_path}")
-        self.description = json.loads(self.cluster_path.read_text())
-        for node in self.description["nodes"]:
-            node["process"] = psutil.Process(node.pop("pid"))
+        description = json.loads(self.cluster_path.read_text())
+        try:
+            for node in description["nodes"]:
+                node["process"] = psutil.Process(node.pop("pid"))
+        except psutil.NoSuchProcess:
+            await self.__aexit__()
+            raise
+        self.description = description
         return self
 
     async def __aexit__(self, *_: object) -> None:

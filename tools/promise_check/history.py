@@ -14,7 +14,7 @@ FULL_VERIFICATION_PRICE_FACTOR = 4
 MAX_CONVICTION_JOB_COUNT = 2000
 PAID_STATES = ("pending", "settled")
 _QUIESCENCE_TIMEOUT_S = 40
-_REFUND_DELAY_S = 4
+REFUND_DELAY_S = 4
 
 
 async def wait_for_checks(report: Report, client: Client) -> None:
@@ -22,7 +22,7 @@ async def wait_for_checks(report: Report, client: Client) -> None:
         return (await client.get_json("/v1/audits")).get("oldest_unresolved_s") == 0
 
     report.check_condition("every check is resolved", await wait_until(are_checks_resolved, _QUIESCENCE_TIMEOUT_S))
-    await asyncio.sleep(_REFUND_DELAY_S)
+    await asyncio.sleep(REFUND_DELAY_S)
 
 
 async def fetch_records(client: Client) -> dict[str, Json]:
