@@ -159,7 +159,8 @@ def format_recovery(phase, report):
         for end_s, second in enumerate(seconds, 1)
         if second["on_time_count"] < RECOVERED_ON_TIME_SHARE * second["offered_count"]
     ]
-    return f"recovered after {max(degraded_ends_s, default=0)} of {last_duration_s:g} s, "
+    recovery_s = max(degraded_ends_s, default=0)
+    return f"recovered after {recovery_s} s, " if recovery_s < last_duration_s else "not recovered, "
 
 
 def format_report(phase, report):

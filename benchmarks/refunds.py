@@ -30,6 +30,7 @@ from shardex.accounting.appender import LogAppender
 from shardex.accounting.archiver import PAGE_SEGMENT_COUNT
 from shardex.accounting.checkpoint import CHECKPOINT_SELECTORS, decode_books
 from shardex.accounting.revisions import stamp_value
+from shardex.accounting.settler import MAX_ROUND_SIZE_BYTES
 from shardex.cluster.operator import Operator
 from shardex.ledger.batch import Batch, StoredBatch
 from shardex.ledger.encoding import encode_value
@@ -120,7 +121,8 @@ async def generate_history(options):
             if len(history.segments) % ROUND_SEGMENT_COUNT == 0 or not pending:
                 head = layout.Head(0, sequence=stored.sequence, replay_sequence=stored.sequence + 1)
                 memory.apply_transaction({}, {layout.HEAD_PREFIX + HISTORY_WRITER_ID: encode_value(head)}, ())
-                await settlement._settler._run_round()  # `run` would pause between rounds.
+                while await settlement._settler._run_round(MAX_ROUND_SIZE_BYTES):  # `run` would pause between rounds.
+                    pass
                 await settlement._settler.compact_payer_index()
                 memory.apply_transaction({}, {}, [key for key in memory.entries if key.startswith(layout.BATCH_PREFIX)])
     history.values = {key: entry.value for key, entry in memory.entries.items()}

@@ -67,7 +67,7 @@ class History:
 
     async def compute_refunds(self, voided: VoidedRange) -> dict[str, int]:
         """Return what each account paid for the voided jobs, except those already refunded as unverifiable."""
-        selector = Selector(f"{layout.UNVERIFIABLE_PREFIX}{voided.member_id}/", is_prefix=True)
+        selector = Selector(layout.get_unverifiable_prefix(voided.member_id), is_prefix=True)
         markers = (await self._store.read(selector)).entries
         refunded_keys = {key for key, entry in markers.items() if unstamp_entry(entry).revision <= voided.last_revision}
         refunds: dict[str, int] = collections.defaultdict(int)

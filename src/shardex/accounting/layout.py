@@ -104,9 +104,17 @@ def get_payers_prefix(partition: int) -> str:
     return f"{PAYERS_PREFIX}{partition}/"
 
 
+def get_lane_prefix(account_id: str) -> str:
+    return f"{LANE_PREFIX}{account_id}/"
+
+
+def get_unverifiable_prefix(member_id: str) -> str:
+    return f"{UNVERIFIABLE_PREFIX}{member_id}/"
+
+
 def get_unverifiable_key(check_id: CheckId) -> str:
     ticket_id, block_index, member_id = check_id
-    return f"{UNVERIFIABLE_PREFIX}{member_id}/{ticket_id.hex()}/{block_index}"
+    return f"{get_unverifiable_prefix(member_id)}{ticket_id.hex()}/{block_index}"
 
 
 def get_page_key(page: CatalogPage) -> str:

@@ -173,7 +173,6 @@ def _create_member_view(member: Member, account: Account) -> views.MemberView:
         account.settled_credit,
         member.voided_credit,
         member.is_supervised,
-        member.is_supervision_permanent,
         member.owed_credit,
         account.fined_credit,
     )

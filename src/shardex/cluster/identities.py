@@ -6,15 +6,11 @@ The copies are hard links. A node replaces its files by renaming, so a copy keep
 import os
 from pathlib import Path
 
-_FILE_NAMES = (
-    "config.toml",
-    "identity.key",
-    "invitation.txt",
-    "certificate.pem",
-    "authority.pem",
-    "authority.key",
-    "store-credentials.json",
-)
+from shardex.node.config import CONFIG_FILE_NAME
+from shardex.node.directory import NodeDirectory
+from shardex.store.credentials import CREDENTIALS_FILE_NAME
+
+_FILE_NAMES = (CONFIG_FILE_NAME, *(path.name for path in NodeDirectory(Path()).credential_paths), CREDENTIALS_FILE_NAME)
 
 
 def get_identities_directory(launcher_directory: Path) -> Path:

@@ -32,13 +32,13 @@ async def find_unmet_condition(registry: Registry, description: ClusterDescripti
     if len(admitted_records) < len(records):
         return f"{len(admitted_records)} of {len(records)} members admitted"
     block_count = sum(len(manifest.content.blocks) for manifest in manifests)
-    cells = {gateway.cell for gateway in registry.list_services(Role.GATEWAY)}
+    cells = registry.list_cells()
     if lacks_chains(admitted_records, len(cells) * block_count):
         return "members are moving between cells"
     uses_screens = derive_rates(registry.get_settings().replica_budget).uses_screens
     if uses_screens and _lacks_screeners(admitted_records):
         return "screeners are being assigned"
-    if not uses_screens and are_first_standbys_pending(registry.members.rows, manifests, sorted(cells)):
+    if not uses_screens and are_first_standbys_pending(registry.members.rows, manifests, cells):
         return "standbys are being assigned"
     headers = {"Authorization": f"Bearer {description.admin_key}"}
     async with aiohttp.ClientSession(headers=headers, timeout=_HTTP_TIMEOUT, raise_for_status=True) as session:

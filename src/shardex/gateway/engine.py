@@ -14,7 +14,7 @@ from shardex.gateway.chains import Chains
 from shardex.gateway.directory import Directory
 from shardex.gateway.epochs import Epochs
 from shardex.gateway.failover import Failover, Generation
-from shardex.gateway.full_verification import check_full_verification_limits, verify_attempts
+from shardex.gateway.full_verification import require_full_verification_capacity, verify_attempts
 from shardex.gateway.judges import Judges
 from shardex.gateway.pricing import compute_max_credit, price_request
 from shardex.gateway.request import GenerationRequest
@@ -77,7 +77,7 @@ class Engine:
         """
         self._node.trust.require(request.manifest)
         if request.is_fully_verified:
-            check_full_verification_limits(request, len(self._fully_verified_tasks))
+            require_full_verification_capacity(len(self._fully_verified_tasks))
         self._demand[request.manifest.manifest_id] += len(request.prompt_token_ids)
         self.admission.enter(request)
         generation = Generation(request, self._get_model(request.manifest), on_token)

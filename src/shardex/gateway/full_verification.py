@@ -2,7 +2,7 @@
 
 import asyncio
 
-from shardex.errors import OverloadedError, ShardexError, TooLargeError, UnavailableError, VerificationError
+from shardex.errors import OverloadedError, ShardexError, UnavailableError, VerificationError
 from shardex.gateway.auditor import Auditor
 from shardex.gateway.failover import ClosedAttempt
 from shardex.gateway.request import GenerationRequest
@@ -13,10 +13,8 @@ MAX_FULLY_VERIFIED_REQUEST_COUNT = 32  # Per gateway.
 FULL_VERIFICATION_TIMEOUT_S = 120.0
 
 
-def check_full_verification_limits(request: GenerationRequest, running_count: int) -> None:
+def require_full_verification_capacity(running_count: int) -> None:
     """`running_count` is the number of this gateway's fully verified requests."""
-    if request.max_position_count > MAX_FULLY_VERIFIED_TOKEN_COUNT:
-        raise TooLargeError(f"verification='full' allows {MAX_FULLY_VERIFIED_TOKEN_COUNT} prompt and output tokens")
     if running_count >= MAX_FULLY_VERIFIED_REQUEST_COUNT:
         raise OverloadedError(f"the gateway has {MAX_FULLY_VERIFIED_REQUEST_COUNT} requests with verification='full'")
 

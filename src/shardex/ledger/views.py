@@ -39,7 +39,6 @@ class MemberView(Struct, frozen=True):
     settled_credit: int = 0  # Cumulative; spending and fines do not reduce it.
     voided_credit: int = 0
     is_supervised: bool = False
-    is_supervision_permanent: bool = False
     owed_credit: int = 0  # Fines not yet collected.
     fined_credit: int = 0  # Fines collected.
 

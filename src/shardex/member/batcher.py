@@ -113,7 +113,7 @@ class Batcher:
         _, block_index, _, layout = next(iter(self._waiting_jobs)).loaded
         if layout.parameter_counts[block_index] < MIN_PIPELINED_PARAMETER_COUNT:
             return len(self._waiting_jobs)
-        self._pipelined_jobs = {job for job in (*self._pipelined_jobs, *self._waiting_jobs) if job.cache is not None}
+        self._pipelined_jobs = {job for job in (*self._pipelined_jobs, *self._waiting_jobs) if job.is_running}
         return max(MIN_PIPELINED_JOB_COUNT, -(-len(self._pipelined_jobs) // layout.block_count))
 
     @contextlib.contextmanager

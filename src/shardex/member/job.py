@@ -58,6 +58,10 @@ class Job:
         self._inputs: list[bytes] = []
         self._outputs: list[bytes] = []
 
+    @property
+    def is_running(self) -> bool:
+        return self.cache is not None
+
     def accept_step(self, step: Step) -> int:
         """Queue `step` and return its token count. Raise InvalidInputError if it is not a valid continuation."""
         manifest, block_index, _, layout = self.loaded

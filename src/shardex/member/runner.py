@@ -63,13 +63,13 @@ class JobRunner:
     def fail_broken_jobs(self) -> None:
         """End the running jobs that have lost a connection."""
         for job in self.jobs.values():
-            if job.cache is not None and (job.gateway.is_closed or job.source.is_closed or job.destination.is_closed):
+            if job.is_running and (job.gateway.is_closed or job.source.is_closed or job.destination.is_closed):
                 self._fail_job(job, FailureCause.LINK, "a connection of the job closed")
 
     def fail_running_jobs(self) -> None:
         """End the running jobs. Their gateways collect receipts for the completed positions, and fail over."""
         for job in self.jobs.values():
-            if job.cache is not None:
+            if job.is_running:
                 self._fail_job(job, FailureCause.BUSY, "the member is stopping")
 
     def discard_abandoned_jobs(self) -> None:
@@ -82,7 +82,7 @@ class JobRunner:
         job = self.jobs.get(step.ticket_id)
         if job is None and step.ticket is not None and step.ticket_id not in self._cancelled_ids:
             job = self._start_job(connection, step, step.ticket)
-        if job is None or job.cache is None or connection is not job.source:
+        if job is None or not job.is_running or connection is not job.source:
             return False
         reason = None
         try:
@@ -150,7 +150,7 @@ class JobRunner:
 
     def _forward_outputs(self, jobs: list[Job], outputs: list[bytes]) -> None:
         for job, output in zip(jobs, outputs, strict=True):
-            if job.cache is not None:  # It may have ended while a thread computed the batch.
+            if job.is_running:  # It may have ended while a thread computed the batch.
                 self._forward_output(job, output)
         for job in jobs:
             job.destination.flush()

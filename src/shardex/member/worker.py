@@ -79,7 +79,7 @@ class Worker:
 
     def count_unreleased_jobs(self) -> UnreleasedJobs:
         jobs = [job for job in self._runner.jobs.values() if not job.gateway.is_closed]
-        running_count = sum(job.cache is not None for job in jobs)
+        running_count = sum(job.is_running for job in jobs)
         return UnreleasedJobs(running_count, len(jobs) - running_count)
 
     async def drain(self, job_timeout_s: float) -> None:

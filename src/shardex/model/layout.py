@@ -4,7 +4,8 @@ import itertools
 import math
 
 from shardex.errors import InvalidInputError
-from shardex.manifest.schema import Architecture
+from shardex.manifest.schema import Architecture, BlockEntry
+from shardex.model.job import VALUE_SIZE_BYTES
 
 EMBEDDING_NAME = "model.embed_tokens.weight"
 OUTPUT_HEAD_NAME = "lm_head.weight"
@@ -23,6 +24,12 @@ def get_tensor_shapes(architecture: Architecture, layers: range) -> Shapes:
         shapes["model.norm.weight"] = (architecture.hidden_size,)
         shapes[EMBEDDING_NAME if architecture.has_tied_embeddings else OUTPUT_HEAD_NAME] = embedding_shape
     return shapes
+
+
+def compute_loaded_size_bytes(architecture: Architecture, block: BlockEntry) -> int:
+    """Return the memory that a block's weights take in float32."""
+    shapes = get_tensor_shapes(architecture, range(block.start_layer, block.stop_layer))
+    return VALUE_SIZE_BYTES * sum(map(math.prod, shapes.values()))
 
 
 def _get_layer_shapes(architecture: Architecture) -> Shapes:

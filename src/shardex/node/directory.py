@@ -45,6 +45,17 @@ class NodeDirectory:
         self.started_path = path / "node.started"  # Created, for a launcher, once the node has its first lease.
         self.lock_path = path / "node.lock"  # Holds the process ID of the running node.
 
+    @property
+    def credential_paths(self) -> list[Path]:
+        """The files with which a node proves or renews its identity."""
+        return [
+            self.identity_path,
+            self.invitation_path,
+            self.certificate_path,
+            self.authority_path,
+            self.authority_key_path,
+        ]
+
     def create(self) -> None:
         self.path.mkdir(mode=0o700, parents=True, exist_ok=True)
 

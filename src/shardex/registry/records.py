@@ -32,6 +32,11 @@ class MemberRecord(Struct, frozen=True, gc=False):
     is_online: bool = True  # Connected to a coordinator; lags by several seconds.
 
     @property
+    def is_admitted(self) -> bool:
+        """Whether the member may run its chain block."""
+        return self.block in self.admitted_blocks
+
+    @property
     def assigned_blocks(self) -> tuple[BlockId, ...]:
         return (self.block, *self.screen_blocks) if self.block else self.screen_blocks
 

@@ -75,6 +75,9 @@ class Registry:
         """Return the registered services of `role`, running or not, in order of node ID."""
         return [service for _, service in sorted(self.services.rows.items()) if service.role == role]
 
+    def list_cells(self) -> list[int]:
+        return sorted({gateway.cell for gateway in self.list_services(Role.GATEWAY)})
+
     def get_manifest(self, manifest_id: str) -> VerifiedManifest | None:
         """Return a published manifest, revoked or not."""
         if manifest_id not in self._verified_manifests and (signed := self.manifests.rows.get(manifest_id)):

@@ -9,8 +9,7 @@ from typing import NamedTuple
 from shardex.clock import get_monotonic_s
 from shardex.manifest.schema import VerifiedManifest
 from shardex.model.block import Block
-from shardex.model.job import VALUE_SIZE_BYTES
-from shardex.model.layout import get_tensor_shapes
+from shardex.model.layout import compute_loaded_size_bytes
 from shardex.node.loading import load_block
 from shardex.node.runtime import Node
 
@@ -43,7 +42,11 @@ class BlockPool:
         """Wait for memory, and provide the block even if it is not in this replica's share. It has one holder."""
         key = (manifest.manifest_id, block_index)
         is_loaded = key in self._idle_entries
-        size_bytes = self._idle_entries[key].size_bytes if is_loaded else _compute_size_bytes(manifest, block_index)
+        size_bytes = (
+            self._idle_entries[key].size_bytes
+            if is_loaded
+            else compute_loaded_size_bytes(manifest.content.architecture, manifest.content.blocks[block_index])
+        )
         await self._wait_for_memory(size_bytes)
         self._node.trust.require(manifest)
         self._held_sizes_bytes[key] = size_bytes
@@ -72,9 +75,3 @@ class BlockPool:
         while self._idle_entries and sum(entry.size_bytes for entry in self._idle_entries.values()) > available_bytes:
             del self._idle_entries[next(iter(self._idle_entries))]
         return await load_block(self._node, manifest, block_index)
-
-
-def _compute_size_bytes(manifest: VerifiedManifest, block_index: int) -> int:
-    entry = manifest.content.blocks[block_index]
-    shapes = get_tensor_shapes(manifest.content.architecture, range(entry.start_layer, entry.stop_layer))
-    return VALUE_SIZE_BYTES * sum(map(math.prod, shapes.values()))

@@ -6,7 +6,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from shardex.manifest.schema import VerifiedManifest
-from shardex.model.job import VALUE_SIZE_BYTES
+from shardex.model.layout import compute_loaded_size_bytes
 from shardex.node.config import WEIGHT_SHARE_OF_MEMORY
 from shardex.registry.records import BlockId, MemberRecord
 
@@ -36,12 +36,10 @@ class ModelLoad(NamedTuple):
 
 def estimate_block_costs(manifest: VerifiedManifest) -> tuple[BlockCost, ...]:
     architecture = manifest.content.architecture
-    embedding_parameter_count = architecture.hidden_size * architecture.vocabulary_size
     costs = []
     for block in manifest.content.blocks:
         parameter_count = architecture.layer_parameter_count * (block.stop_layer - block.start_layer)
-        embedding_count = (block.start_layer == 0) + (block.stop_layer == architecture.layer_count)
-        weight_bytes = VALUE_SIZE_BYTES * (parameter_count + embedding_count * embedding_parameter_count)
+        weight_bytes = compute_loaded_size_bytes(architecture, block)
         disk_bytes = sum(shard.size_bytes for shard in block.file.shards)
         costs.append(
             BlockCost(round(weight_bytes / WEIGHT_SHARE_OF_MEMORY), disk_bytes, parameter_count + _TOKEN_OVERHEAD)
@@ -59,7 +57,7 @@ class Member:
 
     @property
     def is_serving(self) -> bool:
-        return self.record.is_online and self.record.block in self.record.admitted_blocks
+        return self.record.is_online and self.record.is_admitted
 
     @property
     def core_count(self) -> int:

@@ -76,7 +76,7 @@ class Planner:
             member.set_blocks(member.record.cell, block := None)
         if is_convicted or self._presence.is_lost(member.member_id, now_s):
             return False
-        if block is None or block in member.record.admitted_blocks:
+        if block is None or member.record.is_admitted:
             return True
         size_bytes = state.block_costs[block.manifest_id][block.block_index].disk_bytes
         return not self._presence.is_stalled(member.member_id, size_bytes, now_s)

@@ -125,7 +125,7 @@ class PlacementService:
             registry.convictions.rows,
             self._block_costs,
             demand,
-            sorted({gateway.cell for gateway in registry.list_services(Role.GATEWAY)}),
+            registry.list_cells(),
             derive_rates(registry.get_settings().replica_budget).uses_screens,
         )
 

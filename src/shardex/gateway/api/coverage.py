@@ -32,7 +32,7 @@ class Coverage:
         self._cells_by_block = defaultdict(Counter)
         for member_id, member in self._registry.members.rows.items():
             is_serving = member.is_online and member_id not in self._registry.convictions.rows
-            if is_serving and member.block and member.cell is not None and member.block in member.admitted_blocks:
+            if is_serving and member.block and member.cell is not None and member.is_admitted:
                 self._cells_by_block[member.block][member.cell] += 1
 
     def _mark_stale(self, *_: object) -> None:

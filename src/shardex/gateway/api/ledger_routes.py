@@ -167,4 +167,4 @@ def _get_member_state(member: MemberRecord, view: MemberView, is_convicted: bool
         return "offline"
     if view.is_supervised:
         return "supervised"
-    return "active" if member.block in member.admitted_blocks else "joining"
+    return "active" if member.is_admitted else "joining"
