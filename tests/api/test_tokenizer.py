@@ -46,6 +46,19 @@ def test_text_ends_before_first_stop_string(tokenizer, text, stop):
     assert detokenizer.is_stopped == (stop in text)
 
 
+@settings(derandomize=True, deadline=None, max_examples=300)
+@given(prompt=st.text("a é鑫🙂", max_size=4), output=st.text("a é鑫🙂", max_size=4))
+def test_byte_fallback_output_continues_its_prompt(prompt, output):
+    vocabulary = {f"<0x{byte:02X}>": byte for byte in range(128, 256)} | {"a": ord("a"), "▁": ord(" ")}
+    sentencepiece = Tokenizer(models.BPE(vocabulary, [], byte_fallback=True))
+    steps = [decoders.Replace("▁", " "), decoders.ByteFallback(), decoders.Fuse(), decoders.Strip(" ", 1)]
+    sentencepiece.decoder = decoders.Sequence(steps)
+    tokenizer = ModelTokenizer({"tokenizer.json": sentencepiece.to_str().encode()})
+    prompt_ids, output_ids = list(prompt.encode()), list(output.encode())
+    text = detokenize(Detokenizer(tokenizer, context_token_ids=prompt_ids), output_ids)
+    assert tokenizer.decode_tokens(prompt_ids) + text == tokenizer.decode_tokens(prompt_ids + output_ids)
+
+
 def test_completion_keeps_leading_space_that_reply_drops():
     metaspace = Tokenizer(models.WordLevel({"▁one": 0, "▁two": 1, "<s>": 2}, "<s>"))
     metaspace.pre_tokenizer, metaspace.decoder = pre_tokenizers.Metaspace(), decoders.Metaspace()

@@ -124,7 +124,11 @@ class Detokenizer:
         self._stop_strings = stop_strings
         self._pending_token_ids: list[int] = []
         self._withheld_text = ""
-        self._set_context(list(context_token_ids[-_CONTEXT_TOKEN_COUNT:]))
+        # Byte fallback replaces a whole run of byte tokens if it starts inside a character.
+        for token_count in range(_CONTEXT_TOKEN_COUNT, 0, -1):
+            self._set_context(list(context_token_ids[-token_count:]))
+            if self._context_token_ids or not context_token_ids:
+                break
 
     def add_token(self, token_id: int) -> str:
         """Return the text that `token_id` releases. Sets `is_stopped` when a stop string is complete."""
@@ -132,7 +136,7 @@ class Detokenizer:
         text = self._decode_pending()
         if text.endswith(_REPLACEMENT_CHARACTER) and len(self._pending_token_ids) < _MAX_PENDING_TOKEN_COUNT:
             return ""
-        if text:
+        if text or not self._context_length:  # A first token that is only a space decodes to no text.
             self._set_context(self._pending_token_ids)
         self._pending_token_ids = []
         return self._filter_stop_strings(text) if self._stop_strings else text
