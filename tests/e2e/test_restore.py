@@ -6,6 +6,8 @@ import pytest
 
 from shardex.cluster.api_client import ApiClient, ApiError
 from shardex.cluster.local import LocalClusterOptions, start_local_cluster
+from shardex.cluster.operator import Operator
+from shardex.store.backup import RESTORE_MARKER_KEY
 from shardex.trust.identity import Role
 from shardex.trust.revocation import Revocation, RevocationKind
 from tests.support import run_shardex, wait_until
@@ -46,3 +48,14 @@ async def test_restore_keeps_credit_and_undoes_no_revocation_or_conviction(tmp_p
                 jobs = (await client.get_json(f"/v1/requests/{completion['id']}"))["jobs"]
                 assert jobs == [job | {"state": "pending"} for job in completion["shardex"]["jobs"]]
             assert (await client.get_json("/v1/ledger"))["is_conserved"]
+
+
+async def test_services_and_commands_refuse_an_interrupted_restore(tmp_path):
+    operator_directory, replica_directory = tmp_path / "operator", tmp_path / "replica"
+    cluster = ("--cluster", operator_directory / "cluster.json")
+    run_shardex("init", "--data-dir", operator_directory, "--coordinator", "127.0.0.1:8401")
+    run_shardex("provision", "replica", *cluster, "--address", "127.0.0.1:8402", "--output-dir", replica_directory)
+    async with Operator(operator_directory).open_registry() as registry:
+        await registry.store.transact({}, {RESTORE_MARKER_KEY: b"digest"})
+    assert "interrupted restore" in run_shardex("revoke", "--member", "0" * 64, "--force", *cluster, expected_status=1)
+    assert "interrupted restore" in run_shardex("replica", "--data-dir", replica_directory, expected_status=1)

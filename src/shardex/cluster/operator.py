@@ -14,6 +14,7 @@ from shardex.node.directory import NodeDirectory, load_key, save_key
 from shardex.node.store_access import open_node_store
 from shardex.registry.access import create_invitation_secrets
 from shardex.registry.registry import Registry
+from shardex.store.backup import require_complete_restore
 from shardex.store.credentials import CREDENTIALS_FILE_NAME
 from shardex.trust.certificates import Authority
 from shardex.trust.identity import SERVICE_ROLES, Role
@@ -53,6 +54,7 @@ class Operator:
         """Connect to the store. The mirrors are loaded once, and not refreshed."""
         store = open_node_store(self.config, self.path)
         try:
+            await require_complete_restore(store)
             registry = Registry(store)
             await registry.refresh()
             yield registry

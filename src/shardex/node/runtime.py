@@ -25,7 +25,7 @@ from shardex.tasks import retry_until_available, run_periodically, run_together,
 from shardex.transport.connection import Connection
 from shardex.transport.endpoint import Credentials, Endpoint
 from shardex.transport.messages import NodeAddress, Request, ResponseT
-from shardex.trust.identity import SERVICE_ROLES, Identity, Role
+from shardex.trust.identity import ORIGIN_ROLES, SERVICE_ROLES, Identity, Role
 from shardex.trust.state import TrustState
 
 if TYPE_CHECKING:
@@ -58,7 +58,7 @@ class Node:
         self.trust.add_listener(self._disconnect_revoked_services)
         self.cache = ShardCache(directory.path, config.max_disk_bytes)
         limits = TransferLimits(config.max_upload_bytes_per_s, config.max_download_bytes_per_s)
-        is_origin = config.role in (Role.REPLICA, Role.PUBLISHER)
+        is_origin = config.role in ORIGIN_ROLES
         self.swarm = Swarm(self.node_id, self.endpoint, self.trust, self.cache, limits, is_origin)
         seeds = [parse_address(coordinator) for coordinator in config.coordinators]
         self.link = CoordinatorLink(self.endpoint, self.trust, directory, seeds, self.node_id)
@@ -141,11 +141,13 @@ class Node:
     async def _open_registry(self, resources: contextlib.AsyncExitStack) -> None:
         from shardex.node.store_access import open_node_store  # Members never load a store client.
         from shardex.registry.registry import Registry
+        from shardex.store.backup import require_complete_restore
 
         if self.config.outbound_only:
             raise InvalidInputError(f"role={self.config.role} cannot be outbound_only")
         self.store = open_node_store(self.config, self.data_directory)
         resources.push_async_callback(self.store.close)
+        await retry_until_available(lambda: require_complete_restore(self.store))
         self.registry = Registry(self.store)
         await retry_until_available(self.registry.refresh)
         self._start_task(self.registry.run())

@@ -28,8 +28,7 @@ async def create_backup(store: Store, path: Path, get_values: Callable[[Snapshot
     A restore renumbers the revisions, so `get_values` must move any that have a meaning into the values.
     """
     snapshot = await store.read(Selector("", is_prefix=True))
-    if RESTORE_MARKER_KEY in snapshot.entries:
-        raise InvalidInputError("the store holds an interrupted restore; run the restore again")
+    _refuse_interrupted_restore(snapshot)
     values = get_values(snapshot)
     body = msgspec.msgpack.encode(values)
     write_atomically(path, MAGIC + blake3(body).digest() + body)
@@ -48,6 +47,16 @@ async def restore_backup(store: Store, path: Path) -> BackupSummary:
         await store.transact({}, batch)
     await store.transact({}, {}, [RESTORE_MARKER_KEY])
     return BackupSummary(len(values), path.stat().st_size)
+
+
+async def require_complete_restore(store: Store) -> None:
+    """Raise InvalidInputError if `store` holds only part of a backup, whose restore would overwrite newer values."""
+    _refuse_interrupted_restore(await store.read(Selector(RESTORE_MARKER_KEY)))
+
+
+def _refuse_interrupted_restore(snapshot: Snapshot) -> None:
+    if RESTORE_MARKER_KEY in snapshot.entries:
+        raise InvalidInputError("the store holds an interrupted restore; run the restore again")
 
 
 def _read_backup(path: Path) -> tuple[bytes, dict[str, bytes]]:

@@ -26,7 +26,7 @@ from shardex.transport.addresses import restrict_address
 from shardex.transport.connection import Connection
 from shardex.transport.endpoint import Endpoint
 from shardex.transport.messages import NodeAddress
-from shardex.trust.identity import ENROLLED_ROLES, Role
+from shardex.trust.identity import ENROLLED_ROLES, ORIGIN_ROLES, Role
 from shardex.trust.state import TrustState
 
 logger = logging.getLogger(__name__)
@@ -41,7 +41,6 @@ AUDIT_TIMEOUT_S = 120.0
 AUDIT_ATTEMPT_COUNT = 4
 AUDIT_RETRY_DELAY_S = 5.0
 _SAMPLE_COUNT = 32
-_ORIGIN_ROLES = (Role.REPLICA, Role.PUBLISHER)
 
 
 @dataclasses.dataclass(eq=False, slots=True)
@@ -85,7 +84,7 @@ class _FileHolders:
         self.origin_limiter = RateLimiter(ORIGIN_REFERRALS_PER_S, burst_duration_s=2)
 
     def get_list(self, connection: Connection) -> _HolderList:
-        return self.origins if connection.peer_role in _ORIGIN_ROLES else self.members
+        return self.origins if connection.peer_role in ORIGIN_ROLES else self.members
 
 
 class Tracker:

@@ -27,7 +27,7 @@ from shardex.transport.messages import (
     get_response_decoder,
 )
 from shardex.transport.tls import TlsStream
-from shardex.trust.identity import Role
+from shardex.trust.identity import SERVICE_ROLES, Role
 
 logger = logging.getLogger(__name__)
 
@@ -36,7 +36,6 @@ MAX_ANONYMOUS_FRAME_SIZE_BYTES = 64 << 10
 MAX_TRUSTED_FRAME_SIZE_BYTES = 2 << 30
 MAX_UNSENT_SIZE_BYTES = 256 << 20
 MAX_CONCURRENT_CALL_COUNT = 1024
-_TRUSTED_ROLES = (Role.GATEWAY, Role.COORDINATOR, Role.REPLICA)
 _HEADER_SIZE_BYTES = 4
 # Messages share a frame only up to this size, so that sharing never pushes a frame over a limit.
 _MAX_SHARED_FRAME_SIZE_BYTES = 1 << 20
@@ -150,7 +149,7 @@ class Connection(TlsStream):
         self._write(frame)
 
     def _handle_open(self) -> None:
-        if self.peer_role in _TRUSTED_ROLES:
+        if self.peer_role in SERVICE_ROLES:
             self._max_frame_size_bytes = MAX_TRUSTED_FRAME_SIZE_BYTES
             self._allowance = None
         elif self.peer_role != Role.ANONYMOUS:

@@ -26,6 +26,7 @@ class Role(enum.StrEnum):
     ANONYMOUS = "anonymous"  # A peer without a certificate; it can only enrol.
 
 
+ORIGIN_ROLES = (Role.REPLICA, Role.PUBLISHER)  # The swarm's first sources of a shard.
 SERVICE_ROLES = (Role.GATEWAY, Role.COORDINATOR, Role.REPLICA)  # Trusted, with access to the store.
 ENROLLED_ROLES = tuple(role for role in Role if role != Role.ANONYMOUS)
 
