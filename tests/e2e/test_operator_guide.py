@@ -10,6 +10,8 @@ import subprocess
 import time
 import urllib.request
 
+import pytest
+
 from shardex.cli import roles
 from shardex.cluster.processes import PortAllocator
 from shardex.model.standin import write_standin
@@ -127,13 +129,17 @@ def test_cooperative_is_built_by_commands_alone(tmp_path):
         poll_until(lambda: read_display() == "" and volunteer_process.poll() == 0)
 
 
-def test_provisioning_a_gateway_again_replaces_its_api_url(tmp_path):
+@pytest.mark.parametrize(
+    ("moved_names", "expected_urls"), [("a", ["http://b.invalid", "https://a.invalid"]), ("ab", ["https://a.invalid"])]
+)
+def test_provisioning_a_gateway_again_replaces_its_api_url(tmp_path, moved_names, expected_urls):
     run_shardex("init", "--data-dir", tmp_path / "operator", "--coordinator", "127.0.0.1:8401")
     cluster_path = tmp_path / "operator" / "cluster.json"
-    for name, api_url in [("a", "http://a.invalid"), ("b", "http://b.invalid"), ("a", "https://a.invalid")]:
+    moves = [(name, "https://a.invalid") for name in moved_names]
+    for name, api_url in [("a", "http://a.invalid"), ("b", "http://b.invalid"), *moves]:
         options = ("--address", "127.0.0.1:8402", "--set", f"api_url={api_url}", "--output-dir", tmp_path / name)
         run_shardex("provision", "gateway", "--cluster", cluster_path, *options)
-    assert json.loads(cluster_path.read_text())["api_urls"] == ["http://b.invalid", "https://a.invalid"]
+    assert json.loads(cluster_path.read_text())["api_urls"] == expected_urls
 
 
 def test_grant_without_an_admin_key_names_the_missing_field(tmp_path):

@@ -81,11 +81,11 @@ def provision_service(
     was_provisioned = (output_directory / CONFIG_FILE_NAME).exists()
     previous_api_url = create_config(read_config_file(output_directory)).get_api_url() if was_provisioned else None
     node_id, config = Operator.from_cluster_file(cluster_path).provision_node(output_directory, Role(role), settings)
-    description = read_cluster_file(cluster_path)
-    if role == ServiceRole.GATEWAY and config.get_api_url() not in description.api_urls:
+    if role == ServiceRole.GATEWAY:
+        description, api_url = read_cluster_file(cluster_path), config.get_api_url()
         # Commands would otherwise send their key to the previous URL first, possibly without TLS.
-        other_urls = [url for url in description.api_urls if url != previous_api_url]
-        description.api_urls = [*other_urls, config.get_api_url()]
+        kept_urls = [url for url in description.api_urls if url == api_url or url != previous_api_url]
+        description.api_urls = list(dict.fromkeys([*kept_urls, api_url]))
         write_cluster_file(locate_cluster_file(cluster_path), description)
     print(f"Provisioned {role} {node_id}")
     print(f"Copy {output_directory} to {host} and run: shardex {role} --data-dir DIR")
