@@ -10,7 +10,7 @@ from shardex.errors import OverloadedError, ProtocolError, UnavailableError, Ver
 from shardex.manifest.merkle import hash_leaf
 from shardex.swarm import peers, tracker
 from shardex.swarm.buffers import BufferPool
-from shardex.swarm.connector import Connector
+from shardex.swarm.connector import TICKET_VALIDITY_S, Connector
 from shardex.swarm.messages import (
     MAX_WINDOW_COUNT,
     AnnounceFile,
@@ -252,6 +252,15 @@ async def test_peer_without_a_certificate_gets_no_ticket(network, sample):
     with contextlib.closing(endpoint), pytest.raises(UnavailableError):
         await Connector("0" * 64, endpoint, BufferPool(), lambda *_: None).dial(source.address)
     assert not source.swarm.exchange.peers.links
+
+
+async def test_expired_ticket_is_renewed_before_a_dial(network, sample, monkeypatch):
+    source, (_, connector) = await network.add_source(sample), create_connector(network)
+    for now_s in (0, TICKET_VALIDITY_S + 1):
+        monkeypatch.setattr("shardex.swarm.connector.get_monotonic_s", lambda now_s=now_s: now_s)
+        stream = await connector.dial(source.address)
+        assert not stream.is_closed
+        stream.close("test")
 
 
 @pytest.mark.parametrize("forgery", ["key", "expiry", "holder"])

@@ -10,6 +10,7 @@ import functools
 import os
 import weakref
 from collections.abc import Callable
+from typing import NamedTuple
 
 from blake3 import blake3
 
@@ -38,6 +39,11 @@ MAX_HANDSHAKE_COUNT = 256
 MAX_CACHED_TICKET_COUNT = 64
 
 
+class _CachedTicket(NamedTuple):
+    ticket: LinkTicket
+    usable_until_s: float  # On this node's clock; the ticket's own expiry is on its issuer's.
+
+
 def _derive_keys(ticket_key: bytes, dialler_nonce: bytes, listener_nonce: bytes) -> tuple[bytes, bytes]:
     """Return the dialler's and the listener's sending keys."""
     keys = blake3(dialler_nonce + listener_nonce, key=ticket_key).digest(64)
@@ -57,7 +63,7 @@ class Connector:
         self._secret = os.urandom(32)
         self._server: asyncio.Server | None = None
         self._handshake_timers: dict[FrameStream, asyncio.TimerHandle] = {}
-        self._tickets: dict[str, LinkTicket] = {}
+        self._tickets: dict[str, _CachedTicket] = {}
         # Concurrent dials to one peer share a TLS handshake.
         self._ticket_locks: weakref.WeakValueDictionary[NodeAddress, asyncio.Lock] = weakref.WeakValueDictionary()
 
@@ -97,7 +103,8 @@ class Connector:
 
     async def _get_ticket(self, address: NodeAddress) -> LinkTicket:
         async with self._ticket_locks.setdefault(address, asyncio.Lock()):
-            if address.node_id not in self._tickets:
+            cached, now_s = self._tickets.get(address.node_id), get_monotonic_s()
+            if cached is None or now_s >= cached.usable_until_s:
                 connection = await self._endpoint.connect(address.host, address.port, node_id=address.node_id)
                 try:
                     ticket = await connection.call(GetLinkTicket(), HANDSHAKE_TIMEOUT_S)
@@ -105,8 +112,9 @@ class Connector:
                     connection.close()
                 if len(self._tickets) >= MAX_CACHED_TICKET_COUNT:
                     self.discard_ticket(next(iter(self._tickets)))
-                self._tickets[address.node_id] = ticket
-            return self._tickets[address.node_id]
+                cached = _CachedTicket(ticket, now_s + TICKET_VALIDITY_S - 2 * HANDSHAKE_TIMEOUT_S)
+                self._tickets[address.node_id] = cached
+            return cached.ticket
 
     async def _open_stream(self, stream: FrameStream, address: NodeAddress, ticket: LinkTicket) -> None:
         nonce = os.urandom(NONCE_SIZE_BYTES)
