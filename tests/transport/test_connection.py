@@ -216,3 +216,19 @@ async def test_pool_redials_a_lost_connection(server, client):
     assert list(pool.connections.values()) == [second]
     pool.close()
     await second.wait_closed()
+
+
+async def test_pool_keeps_a_peer_that_another_address_reaches(server, client):
+    opened = asyncio.Queue()
+    pool = ConnectionPool(client, Role.MEMBER, opened.put_nowait)
+    seed_address = NodeAddress("", "127.0.0.1", server.port)
+    pool.set_addresses([seed_address])
+    first = await opened.get()
+    pool.set_addresses([seed_address, NodeAddress(first.peer_id, "127.0.0.1", server.port)])
+    second = await opened.get()
+    pool.set_addresses([seed_address])
+    await second.wait_closed()
+    assert pool.connections == {first.peer_id: first}
+    pool.close()
+    await first.wait_closed()
+    assert not pool.connections

@@ -23,6 +23,7 @@ class ConnectionPool:
 
     def __init__(self, endpoint: Endpoint, role: Role, on_connect: Callable[[Connection], None] | None = None) -> None:
         self.connections: dict[str, Connection] = {}  # The open ones, by node ID.
+        self._held_connections: list[Connection] = []  # Several addresses may reach one peer.
         self._endpoint = endpoint
         self._role = role
         self._on_connect = on_connect
@@ -58,12 +59,14 @@ class ConnectionPool:
             delay_s = min(2 * delay_s, MAX_REDIAL_DELAY_S)
 
     async def _hold_connection(self, connection: Connection) -> None:
+        self._held_connections.append(connection)
         self.connections[connection.peer_id] = connection
         try:
             if self._on_connect:
                 self._on_connect(connection)
             await connection.wait_closed()
         finally:
-            if self.connections.get(connection.peer_id) is connection:
-                del self.connections[connection.peer_id]
+            self._held_connections.remove(connection)
+            del self.connections[connection.peer_id]
+            self.connections.update((held.peer_id, held) for held in self._held_connections)
             connection.close()
