@@ -19,7 +19,6 @@ from pathlib import Path
 from typing import Annotated
 
 import aiohttp
-import msgspec
 import typer
 
 from shardex.accounting.layout import UNVERIFIABLE_PREFIX
@@ -76,7 +75,7 @@ async def look_up_request(client: ApiClient, request_id: str) -> history.Request
     for _ in range(MAX_LOOKUP_ATTEMPT_COUNT):
         try:
             body = await client.get_json(f"/v1/requests/{request_id}")
-            return history.RequestLookup(request_id, msgspec.convert(body["jobs"], list[JobView]), body["tainted"])
+            return history.RequestLookup.from_response(body)
         except (ShardexError, aiohttp.ClientError) as error:
             message = str(error)
             if isinstance(error, ApiError) and error.status == 404:
@@ -178,6 +177,7 @@ def record_final_state(
             if request.jobs is None
             or random.random() < sample_fraction
             or any(job.member_id in refunded_ids for job in request.jobs)
+            or not all(job.credit for job in request.jobs)  # It may have a fee.
         ]
         random.shuffle(request_ids)  # Consecutive requests are in one segment, and so on one host.
         print(f"Looking up {len(request_ids)} of {len(requests)} requests", flush=True)

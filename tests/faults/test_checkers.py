@@ -130,3 +130,10 @@ def test_schedule_depends_only_on_its_seed_and_covers_every_fault():
     first, repeated, other = (create_schedule(seed, len(pairs), list(FaultKind), NODE_ROLES) for seed in (1, 1, 2))
     assert first == repeated != other
     assert {(fault.kind, fault.role) for fault in first} == pairs
+
+
+def test_stall_that_starts_with_the_fault_is_measured(correct_events):
+    stalled = [replace(correct_events[f"request {index}"], sent_at_s=9.5 + index, ended_at_s=12.5) for index in (0, 1)]
+    changed_events = correct_events | {f"request {request.request_id}": request for request in stalled}
+    [cost] = create_report(History(list(changed_events.values()))).fault_costs.values()
+    assert cost.longest_stall_s == 12.5 - BIT_ROT.started_at_s

@@ -8,6 +8,7 @@ import time
 from collections.abc import Sequence
 from concurrent.futures import ProcessPoolExecutor
 from multiprocessing.synchronize import Barrier
+from threading import BrokenBarrierError
 from typing import NamedTuple
 
 import psutil
@@ -45,9 +46,15 @@ def run_load(
         for future in futures:
             future.add_done_callback(lambda done: barrier.abort() if done.exception() else None)
         cpu_before_s = _read_cpu_times(nodes)
-        barrier.wait(START_TIMEOUT_S)
-        started_at_s = time.time()
-        barrier.wait()
+        try:
+            barrier.wait(START_TIMEOUT_S)
+            started_at_s = time.time()
+            barrier.wait()
+        except BrokenBarrierError:
+            for future in futures:
+                if future.done() and not isinstance(future.exception(), BrokenBarrierError):
+                    future.result()  # Raises the error that broke the barrier.
+            raise
         cpu_after_s = _read_cpu_times(nodes)
         outputs = [future.result() for future in futures]
     measured_nodes = [node for node in nodes if node.pid in cpu_before_s and node.pid in cpu_after_s]

@@ -5,7 +5,7 @@ import contextlib
 import enum
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
-from typing import Literal, TypeVar
+from typing import Any, Literal, Self, TypeVar
 
 import msgspec
 from msgspec import Struct
@@ -154,6 +154,11 @@ class RequestLookup(Event):
     is_tainted: bool = False
     error: str = ""
     fee: int = 0
+
+    @classmethod
+    def from_response(cls, body: dict[str, Any]) -> Self:
+        """`body` is that of GET /v1/requests/{id}."""
+        return cls(body["id"], msgspec.convert(body["jobs"], list[JobView]), body["tainted"], fee=body["fee"])
 
 
 EventT = TypeVar("EventT", bound=Event)

@@ -15,7 +15,6 @@ import msgspec
 from shardex.cluster.api_client import ApiClient, ApiError
 from shardex.cluster.description import ClusterDescription
 from shardex.errors import NotFoundError, ShardexError, UnavailableError
-from shardex.ledger.views import JobView
 from shardex.testing.faults import history
 from shardex.testing.faults.history import Model, RecordEvent, Request
 from shardex.testing.workloads import Arrival, create_request_body, generate_arrivals
@@ -112,9 +111,7 @@ class Recorder:
             request_id = self._request_ids.pop()
             try:
                 body = await self._query(f"/v1/requests/{request_id}", deadline_s=retry_deadline_s)
-                lookup = history.RequestLookup(
-                    request_id, msgspec.convert(body["jobs"], list[JobView]), body["tainted"], fee=body["fee"]
-                )
+                lookup = history.RequestLookup.from_response(body)
             except ShardexError as error:
                 lookup = history.RequestLookup(request_id, None, error=str(error))
             self._record_event(lookup)

@@ -1,7 +1,6 @@
 """Summarizes a history: the checkers' results, and what each kind of fault cost the clients."""
 
 import collections
-import itertools
 
 from msgspec import Struct
 
@@ -65,9 +64,11 @@ def _add_fault_cost(cost: FaultCost, fault: Fault, requests: list[Request]) -> N
     cost.failed_elsewhere_count += sum(not fault.api_url or request.api_url != fault.api_url for request in failed)
     completed = sorted((each for each in affected if each.jobs is not None), key=lambda each: each.ended_at_s)
     cost.slowest_request_s = max([cost.slowest_request_s, *(each.ended_at_s - each.sent_at_s for each in completed)])
-    for previous, request in itertools.pairwise(completed):
-        stall_s = min(request.ended_at_s, end_s) - max(previous.ended_at_s, request.sent_at_s)
+    previous_end_s = start_s
+    for request in completed:
+        stall_s = min(request.ended_at_s, end_s) - max(previous_end_s, request.sent_at_s)
         cost.longest_stall_s = max(cost.longest_stall_s, stall_s)
+        previous_end_s = request.ended_at_s
 
 
 def format_report(report: HistoryReport) -> str:
