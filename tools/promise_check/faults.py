@@ -17,6 +17,7 @@ import aiohttp
 
 from promise_check.client import Client, Exchange, create_body
 from promise_check.coop import Coop, Json, create_load_condition, is_running, run_shardex, send_signal, wait_until
+from promise_check.credit import check_tamperer_refund, fetch_credit, list_credit_changes
 from promise_check.history import REFUND_DELAY_S, check_convictions, check_history
 from promise_check.report import Report
 from promise_check.revocation import check_revocation
@@ -31,12 +32,6 @@ DOWN_DURATION_S = 1
 RECOVERY_DURATION_S = 2
 RECOVERY_TIMEOUT_S = 40
 CONVICTION_TIMEOUT_S = 60
-REQUESTER_ID = "requester"
-
-
-class Account(NamedTuple):
-    credit: int
-    is_convicted: bool
 
 
 class Fault(NamedTuple):
@@ -68,24 +63,20 @@ async def run_faults(report: Report, directory: Path, seed: int, replica_budget:
             client.write_history(directory / "history.jsonl")
             await check_history(report, client, behaviors, has_screens=replica_budget < 0.08)
             check_convictions(report, await client.get_members(), skipper_ids)
-            earlier_credit = await _fetch_credit(client)
+            earlier_credit = await fetch_credit(client)
             await _check_caches(report, coop, shard_digests)
             # That download may convict the tamperer for as long as it answers audits.
             [tamperer] = [node for node in coop.list_nodes("member") if node["id"] in behaviors.keys() - skipper_ids]
             await coop.kill_node(tamperer)
             await asyncio.sleep(REFUND_DELAY_S)
-            credit = await _fetch_credit(client)
-            changes = _list_credit_changes(earlier_credit, credit)
-            report.check_condition(
-                "that download changes no credit, except to refund the tamperer's",
-                not changes or _is_refund(earlier_credit, credit, tamperer["id"]),
-                changes,
-            )
+            credit = await fetch_credit(client)
+            await check_tamperer_refund(report, client, earlier_credit, credit, tamperer["id"])
         report.check_violations("SIGTERM to `up` stops every node", coop.leaked_pids)
         async with coop:
-            changes = _list_credit_changes(credit, await _fetch_credit(client))
+            changes = list_credit_changes(credit, await fetch_credit(client))
             report.check_violations("`up` resumes with the same identities and credit", changes)
             await check_revocation(report, client, generator)
+        report.check_violations("SIGTERM to a resumed `up` stops every node", coop.leaked_pids)
 
 
 async def _run_load_with_faults(
@@ -236,28 +227,3 @@ async def _check_caches(report: Report, coop: Coop, published_digests: set[str])
     await coop.restart_node(node)
     report.check_condition("P2: a restart removes a corrupt shard", await wait_until(is_cache_valid, 20))
     report.check_condition("the member loads a block again", await wait_until(has_loaded, RECOVERY_TIMEOUT_S))
-
-
-async def _fetch_credit(client: Client) -> dict[str, Account]:
-    """Return the accounts of the requester and the members, by ID."""
-    members = {
-        member_id: Account(member["pending_credit"] + member["settled_credit"], member["state"] == "convicted")
-        for member_id, member in (await client.get_members()).items()
-    }
-    return {REQUESTER_ID: Account((await client.get_json("/v1/balance"))["balance"], False), **members}
-
-
-def _list_credit_changes(
-    before: dict[str, Account], after: dict[str, Account]
-) -> list[tuple[str, Account | None, Account | None]]:
-    return [(key, before.get(key), after.get(key)) for key in before | after if before.get(key) != after.get(key)]
-
-
-def _is_refund(before: dict[str, Account], after: dict[str, Account], member_id: str) -> bool:
-    """Whether the only change is that `member_id` was convicted, and the requester gained what it lost."""
-    refunded_credit = before[member_id].credit - after[member_id].credit
-    changed_accounts = {
-        member_id: Account(after[member_id].credit, True),
-        REQUESTER_ID: Account(before[REQUESTER_ID].credit + refunded_credit, False),
-    }
-    return refunded_credit >= 0 and not before[member_id].is_convicted and after == before | changed_accounts
