@@ -5,6 +5,10 @@ import contextlib
 import pytest
 
 from shardex.cluster.local import LocalClusterOptions, start_local_cluster
+from shardex.node.directory import NodeDirectory
+from shardex.transport.tls import Credentials
+from shardex.trust.certificates import Authority
+from shardex.trust.identity import Identity
 from tests.support import run_up_command
 
 SLOW_DIRECTORY_NAMES = ("faults", "e2e", "store")
@@ -33,3 +37,17 @@ def shared_cluster(tmp_path_factory):
     """`shardex up` with two stand-ins, shared by a module's tests, which must leave it intact."""
     with run_up_command(tmp_path_factory.mktemp("co-op"), "--standin-count", "2", "--members", "10") as cluster:
         yield cluster
+
+
+@pytest.fixture
+def create_credentials(tmp_path):
+    default_authority = Authority.generate()
+
+    def create(role, authority=default_authority):
+        identity = Identity.generate()
+        directory = NodeDirectory(tmp_path / identity.node_id)
+        directory.create()
+        directory.save_certificate(identity, *authority.issue_certificate(identity.node_id, role))
+        return Credentials(default_authority.create_root_pem(), directory.certificate_path)
+
+    return create

@@ -8,16 +8,15 @@ from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
 
 from shardex.errors import NotFoundError, ProtocolError, UnauthorizedError, UnavailableError
-from shardex.node.directory import NodeDirectory
 from shardex.transport.allowance import BURST_MESSAGE_COUNT
 from shardex.transport.connection import MAX_FRAME_SIZE_BYTES
 from shardex.transport.dispatcher import Dispatcher
 from shardex.transport.endpoint import MAX_CONNECTIONS_PER_MEMBER, Endpoint
 from shardex.transport.messages import Message, NodeAddress, Request
 from shardex.transport.pool import ConnectionPool
-from shardex.transport.tls import Credentials, create_context
+from shardex.transport.tls import create_context
 from shardex.trust.certificates import Authority
-from shardex.trust.identity import Identity, Role
+from shardex.trust.identity import Role
 
 TIMEOUT_S = 60
 
@@ -42,20 +41,6 @@ async def generate_bytes(_, request):
     if request.size_bytes < 0:
         raise NotFoundError(f"size_bytes={request.size_bytes}")
     return bytes(request.size_bytes)
-
-
-@pytest.fixture
-def create_credentials(tmp_path):
-    default_authority = Authority.generate()
-
-    def create(role, authority=default_authority):
-        identity = Identity.generate()
-        directory = NodeDirectory(tmp_path / identity.node_id)
-        directory.create()
-        directory.save_certificate(identity, *authority.issue_certificate(identity.node_id, role))
-        return Credentials(default_authority.create_root_pem(), directory.certificate_path)
-
-    return create
 
 
 @pytest.fixture
@@ -232,3 +217,10 @@ async def test_pool_keeps_a_peer_that_another_address_reaches(server, client):
     pool.close()
     await first.wait_closed()
     assert not pool.connections
+
+
+async def test_wait_until_writable_times_out_if_the_peer_does_not_read(server, client):
+    connection = await client.connect("127.0.0.1", server.port)
+    connection.pause_writing()
+    with pytest.raises(UnavailableError, match="did not read"):
+        await connection.wait_until_writable(0.01)

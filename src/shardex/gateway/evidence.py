@@ -5,10 +5,10 @@ import contextlib
 
 from shardex.audit.evidence import Evidence
 from shardex.chain.checks import FetchTensors
+from shardex.chain.speeds import MIN_BYTES_PER_S
 from shardex.errors import ShardexError
 from shardex.gateway.attempt import Attempt, Model
 from shardex.gateway.directory import MemberState
-from shardex.gateway.watchdog import MIN_BYTES_PER_S
 from shardex.ledger.receipt import SignedReceipt, compute_digest
 from shardex.ledger.records import JobRecord
 from shardex.model.admissibility import is_admissible

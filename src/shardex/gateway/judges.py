@@ -7,11 +7,12 @@ import logging
 from shardex.audit.evidence import Evidence
 from shardex.audit.verdict import Verdict
 from shardex.chain.checks import JudgeJobs
+from shardex.chain.speeds import MIN_MULTIPLICATIONS_PER_S
 from shardex.errors import RevokedError, ShardexError, UnauthorizedError
 from shardex.gateway.attempt import Model
-from shardex.gateway.watchdog import MIN_MULTIPLICATIONS_PER_S
 from shardex.registry.registry import Registry
 from shardex.registry.replicas import select_replicas
+from shardex.transport.connection import LARGE_MESSAGE_SIZE_BYTES
 from shardex.transport.endpoint import Endpoint
 from shardex.transport.pool import ConnectionPool
 from shardex.trust.identity import Role
@@ -61,6 +62,8 @@ class Judges:
             if connection is None:
                 return None
             try:
+                if len(evidence.input) + len(evidence.output) > LARGE_MESSAGE_SIZE_BYTES:
+                    await connection.wait_until_writable(timeout_s)
                 (verdict,) = await connection.call(JudgeJobs([evidence]), timeout_s)
             except ShardexError as error:
                 if isinstance(error, UnauthorizedError) and evidence.signed_receipt.witness_id:

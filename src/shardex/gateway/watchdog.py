@@ -5,6 +5,7 @@ from collections.abc import Collection
 from typing import NoReturn
 
 from shardex.chain.messages import Ping, QueryProgress
+from shardex.chain.speeds import MIN_BYTES_PER_S, MIN_MULTIPLICATIONS_PER_S
 from shardex.clock import get_monotonic_s
 from shardex.errors import ShardexError, UnavailableError
 from shardex.gateway.admission import AdmissionControl
@@ -20,9 +21,6 @@ MIN_PING_TIMEOUT_S = 0.25
 DISCONNECT_AFTER_S = 30.0
 SLOW_STEP_S = 0.5  # New requests then avoid the member.
 MIN_STEP_TIMEOUT_S = 2.0  # The request then fails over.
-# The slowest member and link for which a step's timeout allows.
-MIN_MULTIPLICATIONS_PER_S = 5e8
-MIN_BYTES_PER_S = 1e6
 _PING_ALL_INTERVAL_S = 5.0
 _ROUND_TRIP_WEIGHT = 0.05
 _OUTAGE_ROUND_TRIP_S = 5.0  # Above any ping timeout. A later answer ends an outage, and does not measure latency.

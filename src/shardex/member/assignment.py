@@ -4,7 +4,6 @@ import asyncio
 import logging
 import os
 import random
-import shutil
 from typing import NoReturn
 
 from shardex.errors import ShardexError, UnavailableError
@@ -153,7 +152,7 @@ def measure_capacity(node: Node) -> Capacity:
     config = node.config
     return Capacity(
         memory_bytes=config.max_memory_bytes or os.sysconf("SC_PAGE_SIZE") * os.sysconf("SC_PHYS_PAGES") // 2,
-        disk_bytes=config.max_disk_bytes or shutil.disk_usage(node.data_directory).total // 2,
+        disk_bytes=config.measure_member_disk_bytes(node.data_directory),
         core_count=config.max_cores,
         is_outbound_only=node.address is None,
     )

@@ -7,6 +7,7 @@ from typing import NamedTuple
 from shardex.chain.checks import FetchTensors, JobTensors
 from shardex.chain.layout import BlockKey
 from shardex.chain.messages import Commitment, EndJob, FailureCause, JobFailed, QueryProgress, ReleaseJobs, Step
+from shardex.chain.speeds import MIN_MULTIPLICATIONS_PER_S
 from shardex.chain.ticket import SealedTicket, Ticket, TicketVerifier
 from shardex.clock import get_monotonic_s
 from shardex.errors import InvalidInputError, NotFoundError, OverloadedError, ShardexError, VerificationError
@@ -16,7 +17,7 @@ from shardex.member.behavior import Behavior
 from shardex.member.job import Job, LoadedBlock
 from shardex.member.links import Links
 from shardex.node.runtime import Node
-from shardex.transport.connection import Connection
+from shardex.transport.connection import LARGE_MESSAGE_SIZE_BYTES, Connection
 from shardex.trust.identity import Role
 
 logger = logging.getLogger(__name__)
@@ -73,9 +74,16 @@ class JobRunner:
                 self._fail_job(job, FailureCause.BUSY, "the member is stopping")
 
     def discard_abandoned_jobs(self) -> None:
-        deadline_s = get_monotonic_s() - JOB_RETENTION_S
-        for ticket_id in [ticket_id for ticket_id, job in self.jobs.items() if job.active_at_s < deadline_s]:
-            self._discard_job(ticket_id)
+        now_s = get_monotonic_s()
+        for ticket_id, job in list(self.jobs.items()):
+            # A job is idle for as long as the slowest block of its chain computes the prompt.
+            prefill_s = (
+                job.ticket.prompt_token_count * sum(job.loaded.layout.parameter_counts) / MIN_MULTIPLICATIONS_PER_S
+            )
+            if now_s > job.active_at_s + JOB_RETENTION_S + (0 if job.gateway.is_closed else prefill_s):
+                if job.is_running:
+                    self._fail_job(job, FailureCause.BUSY, "the job was idle for too long")
+                self._discard_job(ticket_id)
 
     def _handle_step(self, connection: Connection, step: Step) -> bool:
         """Return whether a running job expected the step."""
@@ -218,9 +226,11 @@ class JobRunner:
         job = self.jobs.get(request.ticket_id)
         return job.computed_count if job else 0
 
-    async def _report_tensors(self, _: Connection, request: FetchTensors) -> JobTensors:
+    async def _report_tensors(self, connection: Connection, request: FetchTensors) -> JobTensors:
         job = self._get_job(request.ticket_id)
         tensors = self._behavior.alter_evidence(job, job.get_tensors(request.token_count))
         if tensors is None:
             raise NotFoundError("the tensors were withheld")
+        if len(tensors.input) + len(tensors.output) > LARGE_MESSAGE_SIZE_BYTES:
+            await connection.wait_until_writable(JOB_RETENTION_S)
         return tensors

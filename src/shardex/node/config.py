@@ -4,6 +4,7 @@ import difflib
 import json
 import os
 import re
+import shutil
 import tomllib
 from collections.abc import Mapping
 from pathlib import Path
@@ -80,6 +81,10 @@ class NodeConfig(Struct, frozen=True, kw_only=True, omit_defaults=True):
             )
         if self.api_url and not _API_URL_PATTERN.fullmatch(self.api_url):
             raise InvalidInputError(f"api_url={self.api_url!r} is not a URL such as https://a.example.org")
+
+    def measure_member_disk_bytes(self, data_directory: Path) -> int:
+        """Return the quota of a member's cache, which is also what it offers to placement."""
+        return self.max_disk_bytes or shutil.disk_usage(data_directory).total // 2
 
     def get_job_memory_limit_bytes(self) -> int:
         """Jobs may use the part of `max_memory_bytes` that placement does not fill with weights."""

@@ -56,7 +56,9 @@ class Node:
         self.trust = TrustState()
         self.endpoint.on_connect(self._refuse_revoked_service)
         self.trust.add_listener(self._disconnect_revoked_services)
-        self.cache = ShardCache(directory.path, config.max_disk_bytes)
+        is_member = config.role == Role.MEMBER
+        quota_bytes = config.measure_member_disk_bytes(directory.path) if is_member else config.max_disk_bytes
+        self.cache = ShardCache(directory.path, quota_bytes)
         limits = TransferLimits(config.max_upload_bytes_per_s, config.max_download_bytes_per_s)
         is_origin = config.role in ORIGIN_ROLES
         self.swarm = Swarm(self.node_id, self.endpoint, self.trust, self.cache, limits, is_origin)

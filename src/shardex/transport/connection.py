@@ -35,6 +35,7 @@ MAX_FRAME_SIZE_BYTES = 16 << 20
 MAX_ANONYMOUS_FRAME_SIZE_BYTES = 64 << 10
 MAX_TRUSTED_FRAME_SIZE_BYTES = 2 << 30
 MAX_UNSENT_SIZE_BYTES = 256 << 20
+LARGE_MESSAGE_SIZE_BYTES = 1 << 20  # A larger one noticeably delays the messages behind it.
 MAX_CONCURRENT_CALL_COUNT = 1024
 _HEADER_SIZE_BYTES = 4
 # Messages share a frame only up to this size, so that sharing never pushes a frame over a limit.
@@ -104,10 +105,21 @@ class Connection(TlsStream):
             raise ProtocolError(f"malformed response to {name}: {error}") from None
         return response
 
-    async def drain(self) -> None:
-        """Wait until the socket accepts more data, or is closed."""
-        self.flush()
-        await self._is_writable.wait()
+    async def wait_until_writable(self, timeout_s: float) -> None:
+        """Wait until earlier messages have left the write buffer, or the connection is closed.
+
+        Call this directly before sending a large message. A burst of them would exceed MAX_UNSENT_SIZE_BYTES.
+        """
+        try:
+            async with asyncio.timeout(timeout_s):
+                self.flush()
+                while not self._is_writable.is_set():
+                    await self._is_writable.wait()
+                    self.flush()  # All waiters wake together, and an earlier one may have sent its message.
+        except TimeoutError:
+            raise UnavailableError(
+                f"{self.peer_role} {self.peer_id[:12]} did not read for timeout_s={timeout_s:g}"
+            ) from None
 
     def on_close(self, callback: Callable[["Connection"], None]) -> None:
         """Call `callback` when the connection closes; soon, if it is already closed."""

@@ -21,7 +21,6 @@ logger = logging.getLogger(__name__)
 FORWARDED_HEADER = "Shardex-Forwarded"  # A request is forwarded at most once.
 MAX_ATTEMPT_COUNT = 3
 CONNECT_TIMEOUT_S = 1.0
-READ_TIMEOUT_S = 300.0
 
 
 class Forwarder:
@@ -33,7 +32,8 @@ class Forwarder:
         self._session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(limit=0, ssl=tls_context or True),
             cookie_jar=aiohttp.DummyCookieJar(),
-            timeout=aiohttp.ClientTimeout(connect=CONNECT_TIMEOUT_S, sock_read=READ_TIMEOUT_S),
+            # A response may take any time. TargetHealth ends the requests to a lost gateway.
+            timeout=aiohttp.ClientTimeout(connect=CONNECT_TIMEOUT_S),
         )
 
     def list_target_urls(self, manifest: VerifiedManifest) -> list[str]:

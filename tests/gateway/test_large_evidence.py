@@ -1,0 +1,77 @@
+"""Evidence whose total size exceeds a connection's write buffer, or whose transfer outlasts other calls' timeouts."""
+
+import asyncio
+import contextlib
+from types import SimpleNamespace
+from unittest import mock
+
+import pytest
+from msgspec.structs import replace
+
+from shardex.audit.verdict import Verdict
+from shardex.chain.checks import FetchTensors, JobTensors, JudgeJobs
+from shardex.chain.messages import Ping
+from shardex.chain.speeds import MIN_BYTES_PER_S
+from shardex.gateway.directory import MemberState
+from shardex.gateway.judges import Judges
+from shardex.member.runner import JobRunner
+from shardex.transport.endpoint import Endpoint
+from shardex.transport.messages import NodeAddress
+from shardex.trust.identity import Role
+from tests.gateway.test_checks import create_witnessed_evidence
+
+TENSOR = bytes(2 << 20)
+BURST_COUNT = 16
+TIMEOUT_S = 60
+
+
+@pytest.fixture
+async def connect_gateway(create_credentials, monkeypatch):
+    monkeypatch.setattr("shardex.transport.connection.MAX_UNSENT_SIZE_BYTES", 4 * len(TENSOR))
+
+    async def connect(role):
+        gateway, peer = (
+            stack.enter_context(contextlib.closing(Endpoint(create_credentials(each)))) for each in (Role.GATEWAY, role)
+        )
+        return peer, await gateway.connect("127.0.0.1", await peer.listen("127.0.0.1", 0))
+
+    with contextlib.ExitStack() as stack:
+        yield connect
+
+
+async def test_burst_of_large_checks_gets_verdicts(model, connect_gateway):
+    replica, connection = await connect_gateway(Role.REPLICA)
+    verdict = Verdict(False, False, 0.0, "")
+    replica.on_request(JudgeJobs, mock.AsyncMock(return_value=[verdict]), Role.GATEWAY)
+    registry = mock.Mock(list_services=lambda _: [SimpleNamespace(address=NodeAddress("replica", "127.0.0.1", 1))])
+    with mock.patch(
+        "shardex.gateway.judges.ConnectionPool", return_value=mock.Mock(connections={"replica": connection})
+    ):
+        judges = Judges(None, registry, SimpleNamespace(is_revoked=lambda _: connection.is_closed))
+    evidence = replace(create_witnessed_evidence(model, 1.0), input=TENSOR, output=TENSOR)
+    verdicts = await asyncio.gather(*(judges.judge_job(model, evidence) for _ in range(BURST_COUNT)))
+    assert verdicts == [verdict] * BURST_COUNT
+
+
+async def test_member_answers_a_burst_of_large_fetches(connect_gateway):
+    member, connection = await connect_gateway(Role.MEMBER)
+    behavior = SimpleNamespace(alter_evidence=lambda _, tensors: tensors)
+    runner = JobRunner(SimpleNamespace(endpoint=member), behavior, {}, {}, None)
+    runner.jobs[b"ticket"] = SimpleNamespace(get_tensors=lambda _: JobTensors(TENSOR, TENSOR))
+    calls = [connection.call(FetchTensors(b"ticket", 1), TIMEOUT_S) for _ in range(BURST_COUNT)]
+    assert await asyncio.gather(*calls) == [JobTensors(TENSOR, TENSOR)] * BURST_COUNT
+
+
+async def test_timeout_excludes_the_transfer_of_evidence_requested_earlier():
+    member, is_answered = MemberState("member"), asyncio.Event()
+
+    async def return_timeout(_request, timeout_s, _size_bytes):
+        await is_answered.wait()
+        return timeout_s
+
+    member.connection = SimpleNamespace(call=return_timeout)
+    calls = asyncio.gather(member.call(FetchTensors(b"ticket", 1), 46, 45 * MIN_BYTES_PER_S), member.call(Ping(), 30))
+    await asyncio.sleep(0)
+    is_answered.set()
+    assert await calls == [46, 45 + 30]
+    assert await member.call(Ping(), 30) == 30
