@@ -2,6 +2,7 @@ import asyncio
 import contextlib
 import itertools
 import os
+from unittest import mock
 
 import pytest
 
@@ -269,7 +270,9 @@ async def test_forged_ticket_is_not_served(network, sample, forgery):
     holder = network.create_peer(Role.MEMBER) if forgery == "holder" else peer
     ticket = await (await holder.endpoint.connect(HOST, source.address.port)).call(GetLinkTicket(), 60)
     key = bytes(32) if forgery == "key" else ticket.key
-    connector._tickets[source.node_id] = LinkTicket(ticket.port, ticket.expiry_s + (forgery == "expiry"), key)
+    connector._get_ticket = mock.AsyncMock(
+        return_value=LinkTicket(ticket.port, ticket.expiry_s + (forgery == "expiry"), key)
+    )
     stream, messages = await open_link(connector, source.address, sample)
     assert stream.is_closed
     assert not messages
