@@ -58,6 +58,9 @@ async def run_attack(report: Report, directory: Path, seed: int, name: str) -> N
         report.check_violations(
             "no honest member is banned", [member_id for member_id in members if f"refusing peer_id={member_id}" in log]
         )
+        if name == "StatusFlooder":
+            is_banned = any(f"refusing peer_id={member_id}" in log for member_id in list_attacker_ids(directory))
+            report.check_condition("the flooder is banned", is_banned)
         report.check_violations("no request fails", [each.error for each in client.exchanges if each.error])
         durations_s = [each.ended_at_s - each.started_at_s for each in client.exchanges[len(client.exchanges) // 2 :]]
         slow_s = statistics.quantiles(durations_s, n=10)[-1]

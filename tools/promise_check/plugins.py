@@ -134,7 +134,7 @@ class StatusFlooder(Attacker):
         while not gateway.is_closed:
             for status in statuses:
                 gateway.send(status)
-            await gateway.drain()
+            await gateway.wait_until_writable(60)
             await asyncio.sleep(0)
 
 
