@@ -1,4 +1,4 @@
-"""Evidence whose total size exceeds a connection's write buffer, or whose transfer outlasts other calls' timeouts."""
+"""Evidence whose total size exceeds a connection's write buffer."""
 
 import asyncio
 import contextlib
@@ -10,9 +10,6 @@ from msgspec.structs import replace
 
 from shardex.audit.verdict import Verdict
 from shardex.chain.checks import FetchTensors, JobTensors, JudgeJobs
-from shardex.chain.messages import Ping
-from shardex.chain.speeds import MIN_BYTES_PER_S
-from shardex.gateway.directory import MemberState
 from shardex.gateway.judges import Judges
 from shardex.member.runner import JobRunner
 from shardex.transport.endpoint import Endpoint
@@ -60,18 +57,3 @@ async def test_member_answers_a_burst_of_large_fetches(connect_gateway):
     runner.jobs[b"ticket"] = SimpleNamespace(get_tensors=lambda _: JobTensors(TENSOR, TENSOR))
     calls = [connection.call(FetchTensors(b"ticket", 1), TIMEOUT_S) for _ in range(BURST_COUNT)]
     assert await asyncio.gather(*calls) == [JobTensors(TENSOR, TENSOR)] * BURST_COUNT
-
-
-async def test_timeout_excludes_the_transfer_of_evidence_requested_earlier():
-    member, is_answered = MemberState("member"), asyncio.Event()
-
-    async def return_timeout(_request, timeout_s, _size_bytes):
-        await is_answered.wait()
-        return timeout_s
-
-    member.connection = SimpleNamespace(call=return_timeout)
-    calls = asyncio.gather(member.call(FetchTensors(b"ticket", 1), 46, 45 * MIN_BYTES_PER_S), member.call(Ping(), 30))
-    await asyncio.sleep(0)
-    is_answered.set()
-    assert await calls == [46, 45 + 30]
-    assert await member.call(Ping(), 30) == 30

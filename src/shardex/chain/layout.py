@@ -3,6 +3,8 @@
 from shardex.manifest.schema import Manifest
 from shardex.model.job import VALUE_SIZE_BYTES, list_row_sizes_bytes
 
+MIN_MULTIPLICATIONS_PER_S = 5e8  # The slowest member for which timeouts allow.
+
 BlockKey = tuple[str, int]  # Manifest ID and block index.
 
 MAX_PREFILL_STEP_TOKEN_COUNT = 128

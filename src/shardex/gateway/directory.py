@@ -9,13 +9,12 @@ from shardex.audit.lag import LagWindow
 from shardex.audit.probation import StakeWindow
 from shardex.chain.layout import BlockKey
 from shardex.chain.messages import MemberStatus, OpenSession, RequestSession
-from shardex.chain.speeds import MIN_BYTES_PER_S
 from shardex.chain.ticket import SESSION_KEY_SIZE_BYTES
 from shardex.clock import get_monotonic_s
 from shardex.errors import ProtocolError, UnavailableError
 from shardex.registry.registry import Registry
 from shardex.transport.addresses import restrict_address
-from shardex.transport.connection import LARGE_MESSAGE_SIZE_BYTES, Connection
+from shardex.transport.connection import Connection
 from shardex.transport.endpoint import Endpoint
 from shardex.transport.messages import Message, NodeAddress, Request, ResponseT
 from shardex.trust.identity import Role
@@ -46,23 +45,15 @@ class MemberState:
         self.backoff_until_s = 0.0
         self.watch_job_count = 0  # The number of coming jobs whose edges are relayed.
         self._backoff_s = 0.0
-        self._requested_size_bytes = 0  # Of the large responses that are pending.
 
     def send(self, message: Message) -> None:
         if self.connection:
             self.connection.send(message)
 
     async def call(self, request: Request[ResponseT], timeout_s: float, max_response_size_bytes: int = 0) -> ResponseT:
-        """`timeout_s` excludes the transfer of large responses that were requested earlier, which arrive first."""
         if self.connection is None:
             raise UnavailableError(f"member_id={self.member_id} is not connected")
-        timeout_s += self._requested_size_bytes / MIN_BYTES_PER_S
-        size_bytes = max_response_size_bytes if max_response_size_bytes > LARGE_MESSAGE_SIZE_BYTES else 0
-        self._requested_size_bytes += size_bytes
-        try:
-            return await self.connection.call(request, timeout_s, max_response_size_bytes)
-        finally:
-            self._requested_size_bytes -= size_bytes
+        return await self.connection.call(request, timeout_s, max_response_size_bytes)
 
     def start_job(self) -> None:
         self.last_sequence += 1

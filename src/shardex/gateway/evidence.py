@@ -5,13 +5,13 @@ import contextlib
 
 from shardex.audit.evidence import Evidence
 from shardex.chain.checks import FetchTensors
-from shardex.chain.speeds import MIN_BYTES_PER_S
 from shardex.errors import ShardexError
 from shardex.gateway.attempt import Attempt, Model
 from shardex.gateway.directory import MemberState
 from shardex.ledger.receipt import SignedReceipt, compute_digest
 from shardex.ledger.records import JobRecord
 from shardex.model.admissibility import is_admissible
+from shardex.transport.connection import MIN_BYTES_PER_S
 
 FETCH_TIMEOUT_S = 1.0
 # The deadline is a number of rounds, not a time, so that a pause of the gateway does not use it up.

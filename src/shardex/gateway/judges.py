@@ -7,7 +7,7 @@ import logging
 from shardex.audit.evidence import Evidence
 from shardex.audit.verdict import Verdict
 from shardex.chain.checks import JudgeJobs
-from shardex.chain.speeds import MIN_MULTIPLICATIONS_PER_S
+from shardex.chain.layout import MIN_MULTIPLICATIONS_PER_S
 from shardex.errors import RevokedError, ShardexError, UnauthorizedError
 from shardex.gateway.attempt import Model
 from shardex.registry.registry import Registry

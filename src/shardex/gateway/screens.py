@@ -8,12 +8,13 @@ from shardex.audit.draw import compute_draw
 from shardex.audit.evidence import Evidence
 from shardex.audit.rates import MIN_SCREENER_COUNT
 from shardex.chain.checks import RunScreen
-from shardex.chain.speeds import MIN_BYTES_PER_S, MIN_MULTIPLICATIONS_PER_S
+from shardex.chain.layout import MIN_MULTIPLICATIONS_PER_S
 from shardex.errors import ProtocolError, ShardexError
 from shardex.gateway.attempt import Model
 from shardex.gateway.directory import Directory, MemberState
 from shardex.gateway.epochs import Epochs
 from shardex.ledger.receipt import Receipt, SignedReceipt, verify_receipt
+from shardex.transport.connection import MIN_BYTES_PER_S
 
 MIN_SCREEN_TIMEOUT_S = 1.5
 MAX_SCREENER_ATTEMPT_COUNT = 4

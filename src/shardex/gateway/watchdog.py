@@ -4,8 +4,8 @@ import asyncio
 from collections.abc import Collection
 from typing import NoReturn
 
+from shardex.chain.layout import MIN_MULTIPLICATIONS_PER_S
 from shardex.chain.messages import Ping, QueryProgress
-from shardex.chain.speeds import MIN_BYTES_PER_S, MIN_MULTIPLICATIONS_PER_S
 from shardex.clock import get_monotonic_s
 from shardex.errors import ShardexError, UnavailableError
 from shardex.gateway.admission import AdmissionControl
@@ -13,6 +13,7 @@ from shardex.gateway.attempt import Attempt
 from shardex.gateway.directory import Directory, MemberState
 from shardex.gateway.router import Router
 from shardex.tasks import start_task
+from shardex.transport.connection import MIN_BYTES_PER_S
 
 SWEEP_INTERVAL_S = 0.05
 # A route is pinged once a step has taken this long, plus 1.5 times the mean, so that pings do not add to a queue.
@@ -126,7 +127,11 @@ class Watchdog:
         """Blame the first member that does not claim to have computed the overdue step."""
         issued_count = attempt.issued_count
         request = QueryProgress(attempt.ticket.ticket_id)
-        calls = [member.call(request, _PROGRESS_TIMEOUT_S) for member in attempt.members]
+        # An upload extends a call's own timeout, and must not delay the diagnosis.
+        calls = [
+            asyncio.wait_for(member.call(request, _PROGRESS_TIMEOUT_S), _PROGRESS_TIMEOUT_S)
+            for member in attempt.members
+        ]
         counts = await asyncio.gather(*calls, return_exceptions=True)
         self._diagnosed_attempts.remove(attempt)
         attempt.is_reported_slow = True

@@ -4,7 +4,7 @@ import collections
 from typing import NamedTuple
 
 from shardex.chain.checks import JobTensors
-from shardex.chain.layout import ChainLayout
+from shardex.chain.layout import MIN_MULTIPLICATIONS_PER_S, ChainLayout
 from shardex.chain.messages import Step
 from shardex.chain.ticket import SealedTicket, Ticket
 from shardex.clock import get_monotonic_s
@@ -93,6 +93,14 @@ class Job:
         self._outputs.append(output)
         self.computed_count += token_count
         return step
+
+    def estimate_prefill_wait_s(self) -> float:
+        """Return how long the job may be idle because the slowest allowed chain still computes the prompt."""
+        ticket = self.ticket
+        has_decode_steps = ticket.max_token_count > ticket.prompt_token_count
+        if self.gateway.is_closed or (has_decode_steps and not self.is_running):
+            return 0.0
+        return ticket.prompt_token_count * sum(self.loaded.layout.parameter_counts) / MIN_MULTIPLICATIONS_PER_S
 
     def end(self) -> None:
         self.cache = None

@@ -7,7 +7,6 @@ from typing import NamedTuple
 from shardex.chain.checks import FetchTensors, JobTensors
 from shardex.chain.layout import BlockKey
 from shardex.chain.messages import Commitment, EndJob, FailureCause, JobFailed, QueryProgress, ReleaseJobs, Step
-from shardex.chain.speeds import MIN_MULTIPLICATIONS_PER_S
 from shardex.chain.ticket import SealedTicket, Ticket, TicketVerifier
 from shardex.clock import get_monotonic_s
 from shardex.errors import InvalidInputError, NotFoundError, OverloadedError, ShardexError, VerificationError
@@ -76,11 +75,7 @@ class JobRunner:
     def discard_abandoned_jobs(self) -> None:
         now_s = get_monotonic_s()
         for ticket_id, job in list(self.jobs.items()):
-            # A job is idle for as long as the slowest block of its chain computes the prompt.
-            prefill_s = (
-                job.ticket.prompt_token_count * sum(job.loaded.layout.parameter_counts) / MIN_MULTIPLICATIONS_PER_S
-            )
-            if now_s > job.active_at_s + JOB_RETENTION_S + (0 if job.gateway.is_closed else prefill_s):
+            if now_s > job.active_at_s + JOB_RETENTION_S + job.estimate_prefill_wait_s():
                 if job.is_running:
                     self._fail_job(job, FailureCause.BUSY, "the job was idle for too long")
                 self._discard_job(ticket_id)

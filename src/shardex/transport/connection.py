@@ -4,10 +4,10 @@ A frame is a 4-byte big-endian length and a MessagePack array of the messages se
 """
 
 import asyncio
+import dataclasses
 import logging
 import ssl
 from collections.abc import Callable
-from typing import NamedTuple
 
 import msgspec
 from msgspec import Raw
@@ -37,15 +37,18 @@ MAX_TRUSTED_FRAME_SIZE_BYTES = 2 << 30
 MAX_UNSENT_SIZE_BYTES = 256 << 20
 LARGE_MESSAGE_SIZE_BYTES = 1 << 20  # A larger one noticeably delays the messages behind it.
 MAX_CONCURRENT_CALL_COUNT = 1024
+MIN_BYTES_PER_S = 1e6  # The slowest link for which timeouts allow.
 _HEADER_SIZE_BYTES = 4
 # Messages share a frame only up to this size, so that sharing never pushes a frame over a limit.
 _MAX_SHARED_FRAME_SIZE_BYTES = 1 << 20
 _encoder = msgspec.msgpack.Encoder()
 
 
-class _PendingCall(NamedTuple):
+@dataclasses.dataclass(slots=True)
+class _PendingCall:
     reply: asyncio.Future[Reply | Failure | None]
     max_response_size_bytes: int
+    timer: asyncio.TimerHandle
 
 
 class Connection(TlsStream):
@@ -59,6 +62,8 @@ class Connection(TlsStream):
         self._received = bytearray()
         self._outbox: list[Message] = []
         self._pending_calls: dict[int, _PendingCall] = {}
+        self._requested_size_bytes = 0  # The sum of the pending calls' `max_response_size_bytes`.
+        self._reassembled_size_bytes = 0  # Received so far in frames of more than one TLS record.
         self._last_call_id = 0
         self._answering_count = 0
         self._close_callbacks: list[Callable[[Connection], None]] = []
@@ -80,17 +85,28 @@ class Connection(TlsStream):
             del messages[:MAX_FRAME_MESSAGE_COUNT]
 
     async def call(self, request: Request[ResponseT], timeout_s: float, max_response_size_bytes: int = 0) -> ResponseT:
-        """Return the peer's response. `max_response_size_bytes` extends the frame limit for this call."""
+        """Return the peer's response. `max_response_size_bytes` extends the frame limit for this call.
+
+        Responses that were requested earlier arrive first. Their bytes extend `timeout_s` at MIN_BYTES_PER_S as they
+        arrive, so a silent peer gets no extension.
+        """
         if self.is_closed:
             raise self.create_closed_error()
         self._last_call_id = call_id = self._last_call_id + 1
-        self._pending_calls[call_id] = pending = _PendingCall(self._loop.create_future(), max_response_size_bytes)
-        timer = self._loop.call_later(timeout_s, self._complete_call, call_id, None)
+        offset = self._reassembled_size_bytes
+        timer = self._loop.call_later(
+            timeout_s, self._expire_call, call_id, offset, offset + self._requested_size_bytes
+        )
+        self._pending_calls[call_id] = pending = _PendingCall(
+            self._loop.create_future(), max_response_size_bytes, timer
+        )
+        self._requested_size_bytes += max_response_size_bytes
         try:
             self.send(Call(call_id, Raw(_encoder.encode(request))))
             reply = await pending.reply
         finally:
-            timer.cancel()
+            pending.timer.cancel()
+            self._requested_size_bytes -= max_response_size_bytes
             del self._pending_calls[call_id]
         name = type(request).__name__
         if isinstance(reply, Failure):
@@ -174,6 +190,7 @@ class Connection(TlsStream):
             self._handle_frame(memoryview(plaintext)[_HEADER_SIZE_BYTES:])
             return
         self._received += plaintext
+        self._reassembled_size_bytes += len(plaintext)
         while len(self._received) >= _HEADER_SIZE_BYTES and not self.is_closed:
             size_bytes = int.from_bytes(self._received[:_HEADER_SIZE_BYTES])
             if size_bytes > self._max_frame_size_bytes:
@@ -207,6 +224,15 @@ class Connection(TlsStream):
             if not is_solicited and self._allowance and not self._allowance.spend(len(frame) // len(messages)):
                 self.is_flooding = True
                 raise OverloadedError(f"the peer sent more than {MESSAGES_PER_S} unsolicited messages per second")
+
+    def _expire_call(self, call_id: int, credited_offset: int, max_offset: int) -> None:
+        """End a call, or extend it for the bytes received between these values of `_reassembled_size_bytes`."""
+        offset = min(self._reassembled_size_bytes, max_offset)
+        if extension_s := (offset - credited_offset) / MIN_BYTES_PER_S:
+            timer = self._loop.call_later(extension_s, self._expire_call, call_id, offset, max_offset)
+            self._pending_calls[call_id].timer = timer
+        else:
+            self._complete_call(call_id, None)
 
     def _complete_call(self, call_id: int, reply: Reply | Failure | None) -> bool:
         """Return whether the call was waiting for its reply."""
