@@ -15,6 +15,7 @@ PREFILL_DURATION_S = 8000
         ("disconnected", -100, False),
         ("disconnected", 1, True),
         ("ended", 1, True),
+        ("just ended", 1, False),
         ("ended with its prompt", PREFILL_DURATION_S - 100, False),
         ("running", PREFILL_DURATION_S - 100, False),
         ("running", PREFILL_DURATION_S + 1, True),
@@ -30,6 +31,8 @@ async def test_idle_job_outlasts_the_slowest_prefill_of_its_chain(state, extra_i
     job.cache = object() if state in ("running", "disconnected") else None
     was_running = job.is_running
     job.active_at_s -= JOB_RETENTION_S + extra_idle_s
+    if state == "just ended":
+        job.end()
     runner.discard_abandoned_jobs()
     assert (not runner.jobs) == is_discarded
     assert gateway.send.called == (is_discarded and was_running)

@@ -25,11 +25,17 @@ TICK_S = 0.01
         pytest.param([], 1.05, 0, id="unrequested_bytes"),
     ],
 )
-def test_only_requested_bytes_that_arrive_extend_a_timeout(requested_sizes_bytes, relative_rate, expected_extension_s):
+@pytest.mark.parametrize("earlier_timeout_s", [60, 0], ids=["pending", "late"])
+def test_arriving_bytes_extend_a_timeout_up_to_the_requested_size(
+    earlier_timeout_s, requested_sizes_bytes, relative_rate, expected_extension_s
+):
     async def measure_timeout_s():
         connection = Connection(ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), mock.Mock())
         connection.send, connection._check_frame_size = mock.Mock(), mock.Mock()
-        earlier_calls = [asyncio.create_task(connection.call(Ping(), 60, size)) for size in requested_sizes_bytes]
+        earlier_calls = [
+            asyncio.create_task(connection.call(Ping(), earlier_timeout_s, size)) for size in requested_sizes_bytes
+        ]
+        await asyncio.sleep(TICK_S)
         call = asyncio.create_task(connection.call(Ping(), TIMEOUT_S))
         connection._handle_plaintext((1 << 30).to_bytes(4))
         started_at_s = asyncio.get_running_loop().time()
@@ -37,7 +43,7 @@ def test_only_requested_bytes_that_arrive_extend_a_timeout(requested_sizes_bytes
             await asyncio.sleep(TICK_S)
             connection._handle_plaintext(bytes(round(relative_rate * MIN_BYTES_PER_S * TICK_S)))
         assert isinstance(call.exception(), UnavailableError)
-        assert not any(each.done() for each in earlier_calls)
+        assert all(bool(each.done() and each.exception()) == (not earlier_timeout_s) for each in earlier_calls)
         return asyncio.get_running_loop().time() - started_at_s
 
     with asyncio.Runner(loop_factory=VirtualLoop) as runner:

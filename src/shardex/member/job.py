@@ -103,6 +103,7 @@ class Job:
         return ticket.prompt_token_count * sum(self.loaded.layout.parameter_counts) / MIN_MULTIPLICATIONS_PER_S
 
     def end(self) -> None:
+        self.active_at_s = get_monotonic_s()  # The last step may have arrived before a long prefill.
         self.cache = None
         self.pending_steps.clear()
 

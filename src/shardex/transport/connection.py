@@ -63,7 +63,8 @@ class Connection(TlsStream):
         self._outbox: list[Message] = []
         self._pending_calls: dict[int, _PendingCall] = {}
         self._requested_size_bytes = 0  # The sum of the pending calls' `max_response_size_bytes`.
-        self._reassembled_size_bytes = 0  # Received so far in frames of more than one TLS record.
+        self._received_offset = 0  # The number of bytes received.
+        self._expected_offset = 0  # Its value once all requested responses have arrived, including late ones.
         self._last_call_id = 0
         self._answering_count = 0
         self._close_callbacks: list[Callable[[Connection], None]] = []
@@ -93,10 +94,13 @@ class Connection(TlsStream):
         if self.is_closed:
             raise self.create_closed_error()
         self._last_call_id = call_id = self._last_call_id + 1
-        offset = self._reassembled_size_bytes
-        timer = self._loop.call_later(
-            timeout_s, self._expire_call, call_id, offset, offset + self._requested_size_bytes
+        offset = self._received_offset
+        # Late responses are in the peer's write buffer, whose limit bounds what ignored requests can accumulate.
+        max_offset = max(
+            offset, min(self._expected_offset, offset + self._requested_size_bytes + MAX_UNSENT_SIZE_BYTES)
         )
+        self._expected_offset = max_offset + max_response_size_bytes
+        timer = self._loop.call_later(timeout_s, self._expire_call, call_id, offset, max_offset)
         self._pending_calls[call_id] = pending = _PendingCall(
             self._loop.create_future(), max_response_size_bytes, timer
         )
@@ -186,11 +190,11 @@ class Connection(TlsStream):
         self._dispatcher.announce_connection(self)
 
     def _handle_plaintext(self, plaintext: bytes) -> None:
+        self._received_offset += len(plaintext)
         if not self._received and int.from_bytes(plaintext[:_HEADER_SIZE_BYTES]) == len(plaintext) - _HEADER_SIZE_BYTES:
             self._handle_frame(memoryview(plaintext)[_HEADER_SIZE_BYTES:])
             return
         self._received += plaintext
-        self._reassembled_size_bytes += len(plaintext)
         while len(self._received) >= _HEADER_SIZE_BYTES and not self.is_closed:
             size_bytes = int.from_bytes(self._received[:_HEADER_SIZE_BYTES])
             if size_bytes > self._max_frame_size_bytes:
@@ -226,8 +230,8 @@ class Connection(TlsStream):
                 raise OverloadedError(f"the peer sent more than {MESSAGES_PER_S} unsolicited messages per second")
 
     def _expire_call(self, call_id: int, credited_offset: int, max_offset: int) -> None:
-        """End a call, or extend it for the bytes received between these values of `_reassembled_size_bytes`."""
-        offset = min(self._reassembled_size_bytes, max_offset)
+        """End a call, or extend it for the bytes received between these values of `_received_offset`."""
+        offset = min(self._received_offset, max_offset)
         if extension_s := (offset - credited_offset) / MIN_BYTES_PER_S:
             timer = self._loop.call_later(extension_s, self._expire_call, call_id, offset, max_offset)
             self._pending_calls[call_id].timer = timer
