@@ -1,6 +1,7 @@
 import asyncio
 import contextlib
 import ssl
+from unittest import mock
 
 import msgspec
 import pytest
@@ -12,7 +13,7 @@ from shardex.transport.allowance import BURST_MESSAGE_COUNT
 from shardex.transport.connection import MAX_FRAME_SIZE_BYTES
 from shardex.transport.dispatcher import Dispatcher
 from shardex.transport.endpoint import MAX_CONNECTIONS_PER_MEMBER, Endpoint
-from shardex.transport.messages import Message, NodeAddress, Request
+from shardex.transport.messages import Message, NodeAddress, Reply, Request
 from shardex.transport.pool import ConnectionPool
 from shardex.transport.tls import create_context
 from shardex.trust.certificates import Authority
@@ -224,3 +225,14 @@ async def test_wait_until_writable_times_out_if_the_peer_does_not_read(server, c
     connection.pause_writing()
     with pytest.raises(UnavailableError, match="did not read"):
         await connection.wait_until_writable(0.01)
+
+
+async def test_late_reply_to_a_sized_call_is_not_charged_as_a_flood(server, client):
+    connection = await client.connect("127.0.0.1", server.port)
+    connection._allowance = mock.Mock()
+    with pytest.raises(UnavailableError, match="timeout_s"):
+        await connection.call(Hang(), 0, max_response_size_bytes=1)
+    frame = encode_frame(msgspec.msgpack.encode([Reply(1, msgspec.Raw(b"\xc0"))]))
+    for expected_charge_count in (0, 1):
+        connection._handle_plaintext(frame)
+        assert connection._allowance.spend.call_count == expected_charge_count

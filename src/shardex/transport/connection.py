@@ -65,6 +65,8 @@ class Connection(TlsStream):
         self._requested_size_bytes = 0  # The sum of the pending calls' `max_response_size_bytes`.
         self._received_offset = 0  # The number of bytes received.
         self._expected_offset = 0  # Its value once all requested responses have arrived, including late ones.
+        # Calls with `max_response_size_bytes` that timed out. One late reply to each is not a flood.
+        self._late_call_ids: list[int] = []
         self._last_call_id = 0
         self._answering_count = 0
         self._close_callbacks: list[Callable[[Connection], None]] = []
@@ -222,7 +224,7 @@ class Connection(TlsStream):
                 is_solicited = False
                 self._accept_call(message)
             elif type(message) is Reply or type(message) is Failure:
-                is_solicited = self._complete_call(message.call_id, message)
+                is_solicited = self._complete_call(message.call_id, message) or self._accept_late_reply(message.call_id)
             else:
                 is_solicited = self._dispatcher.dispatch_message(self, message)
             if not is_solicited and self._allowance and not self._allowance.spend(len(frame) // len(messages)):
@@ -235,8 +237,14 @@ class Connection(TlsStream):
         if extension_s := (offset - credited_offset) / MIN_BYTES_PER_S:
             timer = self._loop.call_later(extension_s, self._expire_call, call_id, offset, max_offset)
             self._pending_calls[call_id].timer = timer
-        else:
-            self._complete_call(call_id, None)
+        elif self._complete_call(call_id, None) and self._pending_calls[call_id].max_response_size_bytes:
+            self._late_call_ids.append(call_id)
+            del self._late_call_ids[:-MAX_CONCURRENT_CALL_COUNT]
+
+    def _accept_late_reply(self, call_id: int) -> bool:
+        if is_expected := call_id in self._late_call_ids:
+            self._late_call_ids.remove(call_id)
+        return is_expected
 
     def _complete_call(self, call_id: int, reply: Reply | Failure | None) -> bool:
         """Return whether the call was waiting for its reply."""
