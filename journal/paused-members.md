@@ -127,3 +127,38 @@ At fd84bcc the alternation again showed no clear gain: medians of 98.0 and 96.4%
 were with standbys, which touch memory on more members, so they may make these episodes worse. To test the cause, one co-op first ran
 `medium` twice, which leaves the guest kernel with freed pages. Its six paused phases were all 100% on time, with 1.8 to 1.9 cores in the kernel.
 `medium` itself took 111, 90 and then 66 ms per request, with 6.6, 4.1 and 1.5 cores in the kernel.
+
+## The alternation, in co-ops that have served `medium` first
+
+Three co-ops each, six paused phases per co-op. The kernel used 1.5 to 2.1 cores in all 36 phases.
+
+| Commit | Requests/s | On time, % | Late requests |
+|---|---|---|---|
+| 0b267fe | 3,402 | 100, 95.2, 94.4, 96.0, 99.6, 95.7 | 7,819 in all |
+| | 3,116 | 99.96, 99.01, 99.3, 99.7, 99.6, 97.9 | |
+| | 3,592 | 100, 99.8, 99.1, 98.8, 97.7, 92.8 | |
+| 0fcc582 | 3,613 | 100, 100, 97.5, 99.95, 99.9, 100 | 376 in all |
+| | 3,329 | 100, 100, 99.99, 100, 100, 100 | |
+| | 2,827 | 100 in all six | |
+
+So the changes do gain, and page faults had hidden it. The one miss followed the highest peak. In it a request took 7.45 ms, which
+is 27 cores, or 29 with the load generator; that co-op's peak had been measured at 6.2 ms. Light single-process work ran beside that co-op.
+The third pair compares poorly, because the host's speed gave it peaks that differ by 27%.
+
+Memory is not the only difference between the first and the last `medium` phase. The replicas took 14 to 15 ms per request, then 9 to 10,
+and at last 2.0 to 2.3, presumably because probation had ended and the cheaters were convicted.
+
+## Using less new memory
+
+I had judged earlier releases by page faults, where the net growth is what the host limits. New co-ops on 32 cores, one per cell, ran
+`short:1500:8`, then three phases at 3,200/s, of which the last two paused a tenth.
+
+| Releases; heap trimming | Anonymous memory gained, GiB | Steady phase, % on time | Paused phases | CPU ms at 1,500/s | Then `medium:600:25`, CPU ms |
+|---|---|---|---|---|---|
+| 10 s or 2 MiB; 30 s (kept) | 10; 9 | 73.6; 68.0 | 90.7, 99.99; 100, 100 | 9.3; 9.1 | 114 |
+| 2 s or 256 KiB; 30 s | 6 | 95.8 | 87.1, 99.9 | 9.7 | |
+| 1 s or 256 KiB; 30 s | 6 | 100 | 95.4, 89.0 | 9.4 | 109 |
+| 1 s or 256 KiB; 2 s | 6 | 100 | 84.7, 99.97 | 10.1 | 129 |
+
+A third less memory only moved the episode from the steady phase to the next backlog, and cost 1 to 10% more CPU below the peak.
+On `medium`, members gained 9 to 11 GiB with every setting, which is the state of about 5,000 running requests.

@@ -187,3 +187,16 @@ Two changed tests are less strict than before, each because the behavior changed
 of 50%.
 
 With the patch, at 092b9c9 and with `--seed 14`, all 379 checks passed, and all seven held for 80 faults.
+
+## A race in the comparison of credit across a restart
+
+At f3a3caa, "`up` resumes with the same identities and credit" failed once. The step before it corrupts a member's cache, and ends when
+the shard is evicted, not when it is downloaded again. With four tamperers, 2 of 16 co-ops reproduced it: the download convicted one
+46 and 295 ms after the credit was read. The tamperer is now stopped before that reading, and a new check covers its refund.
+
+My first replacement only waited, which a review found weaker: a wrong conviction during the wait became part of the baseline.
+The second forgot that the treasury pays for screens. Later, `StatusFlooder` called a method that I had removed, and six of its
+seven checks passed with no flood. It now requires the ban.
+
+`shardex faults` also understated stalls: it measured only between two completions, so it missed one that began with the fault.
+`peak_history.py` ignored fees.
