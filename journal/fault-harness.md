@@ -56,3 +56,9 @@ check, they would have been reported as a perfect result.
 
 After the archive's fix, at commit fd10083, we ran the first 132 faults of seed 3 and 70 of seed 5, with 16,167 completed
 requests. P1, P3, P4, P5, the answers and recovery held in both. P2 failed in both, on one rotted shard each.
+
+## A model with one copy
+
+At 09fec9f, with 80 faults and seed 15, `recovery` failed and the other six checks held. A model was published while one of two replicas
+was cut off, and `bit-rot` then destroyed the only copy of a block. Since cf96a1f, a publisher waits 60 s for an unreachable replica.
+The same seed then passed at 220a98a and 37ae95b.

@@ -88,3 +88,9 @@ and kept 342 to 417, 310 to 387 and 303 to 387/s on time. So the floor stays; a 
 
 A refusal passes through aiohttp's parser, router and response writer, and a socket read and write. In a gateway's profile
 under overload, no function of ours on that path has 1%. A cheaper refusal would need a second HTTP server in front of the first.
+
+## Recovery
+
+A mean over the 7 s after an overload (91.4, 99.7 and 97.6% on time at fd84bcc) could not show when recovery ended. The benchmark now reports
+the last second below 99%. In nine overloads from 8ea7f7d to 2978a4d, that was the first second or none. The 91.4% did not recur, and its cause is unknown.
+The share of the peak was 81% in the worst run, at 1eb414b.

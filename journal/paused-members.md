@@ -142,7 +142,7 @@ Three co-ops each, six paused phases per co-op. The kernel used 1.5 to 2.1 cores
 | | 2,827 | 100 in all six | |
 
 So the changes do gain, and page faults had hidden it. The one miss followed the highest peak. In it a request took 7.45 ms, which
-is 27 cores, or 29 with the load generator; that co-op's peak had been measured at 6.2 ms. Light single-process work ran beside that co-op.
+is 27 cores, or 28 with the load generator; that co-op's peak had been measured at 6.2 ms. Light single-process work ran beside that co-op.
 The third pair compares poorly, because the host's speed gave it peaks that differ by 27%.
 
 Memory is not the only difference between the first and the last `medium` phase. The replicas took 14 to 15 ms per request, then 9 to 10,
