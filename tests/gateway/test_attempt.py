@@ -12,11 +12,11 @@ from shardex.chain.messages import Commitment, FailureCause, JobFailed, Step
 from shardex.chain.ticket import Ticket, TicketVerifier
 from shardex.clock import get_monotonic_s
 from shardex.errors import NotFoundError, UnavailableError
-from shardex.gateway.attempt import Attempt
-from shardex.gateway.directory import WATCH_JOB_COUNT, MemberState
-from shardex.gateway.receipts import collect_receipts
-from shardex.gateway.review import DISPUTE_WATCH_JOB_COUNT, ReceiptReview
-from shardex.gateway.router import Route
+from shardex.gateway.auditing.review import DISPUTE_WATCH_JOB_COUNT, ReceiptReview
+from shardex.gateway.routing.directory import WATCH_JOB_COUNT, MemberState
+from shardex.gateway.routing.router import Route
+from shardex.gateway.running.attempt import Attempt
+from shardex.gateway.running.receipts import collect_receipts
 from shardex.ledger.receipt import compute_digest, sign_receipt, verify_receipt
 from shardex.ledger.records import Disposition
 from shardex.model.job import Sampling
@@ -48,7 +48,7 @@ class Chain:
     """Four members that run a prompt and sample one token. `is_relayed` is one flag, or one per inner edge."""
 
     def __init__(self, model, is_relayed, is_drawn, monkeypatch):
-        monkeypatch.setattr("shardex.gateway.review.compute_draw", lambda *_: 0.0 if is_drawn else 0.99)
+        monkeypatch.setattr("shardex.gateway.auditing.review.compute_draw", lambda *_: 0.0 if is_drawn else 0.99)
         self.members = [ScriptedMember() for _ in range(4)]
         self.witness = Identity.generate()
         relayed_edges = [True, *(is_relayed if isinstance(is_relayed, tuple) else [is_relayed] * 3), True]
@@ -267,7 +267,7 @@ async def test_unpaid_job_before_the_first_job_of_a_member_is_checked(create_cha
 @pytest.mark.parametrize(("draw", "has_extra_check"), [(0.07, False), (0.09, True)])
 async def test_only_the_draws_that_supervision_adds_are_extra_checks(create_chain, monkeypatch, draw, has_extra_check):
     chain = create_chain(is_relayed=True)
-    monkeypatch.setattr("shardex.gateway.review.compute_draw", lambda *_: draw)
+    monkeypatch.setattr("shardex.gateway.auditing.review.compute_draw", lambda *_: draw)
     await chain.review(supervised_ids={chain.members[0].member_id})
     assert [job.has_extra_check for job in chain.jobs] == [has_extra_check, False, False, False]
 

@@ -5,7 +5,7 @@ from unittest import mock
 import pytest
 
 from shardex.gateway.admission import INTERVAL_S, LONG_STREAM_TOKEN_COUNT, AdmissionControl
-from shardex.gateway.chains import MAX_BATCH_INTERVAL_S, MAX_OVERLOAD_BATCH_INTERVAL_S, Chains
+from shardex.gateway.running.chains import MAX_BATCH_INTERVAL_S, MAX_OVERLOAD_BATCH_INTERVAL_S, Chains
 
 
 @pytest.mark.parametrize(
@@ -26,7 +26,7 @@ async def test_only_short_outputs_on_a_saturated_gateway_get_the_longer_batch_in
         def __init__(self, _model, ticket, *_):
             super().__init__(ticket=ticket, ended=ended, start=mock.Mock())
 
-    monkeypatch.setattr("shardex.gateway.chains.Attempt", FakeAttempt)
+    monkeypatch.setattr("shardex.gateway.running.chains.Attempt", FakeAttempt)
     admission = AdmissionControl()
     admission.update_limit(INTERVAL_S + loop_delay_s)
     epochs = SimpleNamespace(open_ticket=mock.Mock(side_effect=[(index, None) for index in range(model_count)]))

@@ -3,7 +3,7 @@ import asyncio
 import pytest
 
 from shardex.audit.lag import LagWindow
-from shardex.gateway.check_batches import MAX_CHECK_DELAY_S, CheckBatches
+from shardex.gateway.auditing.check_batches import MAX_CHECK_DELAY_S, CheckBatches
 
 LAG_SHARE = 100
 

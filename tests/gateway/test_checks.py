@@ -12,10 +12,11 @@ from shardex.audit.evidence import Evidence
 from shardex.audit.verdict import Verdict
 from shardex.chain.checks import JobTensors
 from shardex.errors import RevokedError, UnauthorizedError, UnavailableError
-from shardex.gateway import checker, failover
-from shardex.gateway.blame import can_blame_members, can_reach_members
-from shardex.gateway.evidence import collect_evidence
-from shardex.gateway.judges import Judges
+from shardex.gateway.auditing import checker
+from shardex.gateway.auditing.blame import can_blame_members, can_reach_members
+from shardex.gateway.auditing.evidence import collect_evidence
+from shardex.gateway.auditing.judges import Judges
+from shardex.gateway.running import failover
 from shardex.ledger.receipt import Receipt, compute_digest, sign_receipt
 from shardex.ledger.records import Disposition, JobRecord, Outcome
 from shardex.manifest.limits import MAX_BLOCK_COUNT
@@ -141,7 +142,7 @@ async def test_receipt_of_a_removed_witness_is_not_retried(model):
     registry, pool = mock.Mock(), mock.Mock()
     registry.list_services.return_value = [SimpleNamespace(address=NodeAddress("replica", "127.0.0.1", 1))]
     pool.connections = {"replica": SimpleNamespace(call=mock.AsyncMock(side_effect=UnauthorizedError("removed")))}
-    with mock.patch("shardex.gateway.judges.ConnectionPool", return_value=pool):
+    with mock.patch("shardex.gateway.auditing.judges.ConnectionPool", return_value=pool):
         judges = Judges(mock.Mock(), registry, SimpleNamespace(is_revoked=lambda _: False))
     with pytest.raises(RevokedError, match="witness"):
         await asyncio.wait_for(judges.judge_job(model, create_witnessed_evidence(model, 1.0)), 30)

@@ -2,7 +2,7 @@ from unittest import mock
 
 from msgspec.structs import replace
 
-from shardex.gateway.directory import Directory
+from shardex.gateway.routing.directory import Directory
 from shardex.registry.records import BlockId, Capacity, MemberRecord
 
 

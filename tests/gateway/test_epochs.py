@@ -1,7 +1,7 @@
 from types import SimpleNamespace
 
-from shardex.gateway import epochs as epochs_module
-from shardex.gateway.epochs import EPOCH_DURATION_S, EPOCH_RETENTION_S, Epochs, list_epochs
+from shardex.gateway.auditing import epochs as epochs_module
+from shardex.gateway.auditing.epochs import EPOCH_DURATION_S, EPOCH_RETENTION_S, Epochs, list_epochs
 from shardex.registry.records import Settings
 from shardex.store.sqlite import SqliteStore
 

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from shardex.audit.verdict import Verdict
 from shardex.chain.checks import FetchTensors, JobTensors, JudgeJobs
-from shardex.gateway.judges import Judges
+from shardex.gateway.auditing.judges import Judges
 from shardex.member.runner import JobRunner
 from shardex.transport.endpoint import Endpoint
 from shardex.transport.messages import NodeAddress
@@ -42,7 +42,7 @@ async def test_burst_of_large_checks_gets_verdicts(model, connect_gateway):
     replica.on_request(JudgeJobs, mock.AsyncMock(return_value=[verdict]), Role.GATEWAY)
     registry = mock.Mock(list_services=lambda _: [SimpleNamespace(address=NodeAddress("replica", "127.0.0.1", 1))])
     with mock.patch(
-        "shardex.gateway.judges.ConnectionPool", return_value=mock.Mock(connections={"replica": connection})
+        "shardex.gateway.auditing.judges.ConnectionPool", return_value=mock.Mock(connections={"replica": connection})
     ):
         judges = Judges(None, registry, SimpleNamespace(is_revoked=lambda _: connection.is_closed))
     evidence = replace(create_witnessed_evidence(model, 1.0), input=TENSOR, output=TENSOR)

@@ -3,8 +3,8 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from shardex.gateway.pricing import FULL_VERIFICATION_PRICE_FACTOR, compute_max_credit, price_request
 from shardex.gateway.request import GenerationRequest
+from shardex.gateway.running.pricing import FULL_VERIFICATION_PRICE_FACTOR, compute_max_credit, price_request
 from shardex.model.job import Sampling
 from tests.ledger.builders import create_job
 

@@ -6,8 +6,8 @@ import pytest
 
 from shardex.chain.messages import MAX_LINK_COUNT
 from shardex.errors import OverloadedError, UnavailableError
-from shardex.gateway.directory import MemberState, get_ring_position
-from shardex.gateway.router import PACED_TURN_DURATION_S, Router
+from shardex.gateway.routing.directory import MemberState, get_ring_position
+from shardex.gateway.routing.router import PACED_TURN_DURATION_S, Router
 from shardex.transport.messages import NodeAddress
 
 BLOCK_COUNT = 4

@@ -3,8 +3,8 @@ import time
 import types
 
 from shardex.gateway.admission import AdmissionControl
-from shardex.gateway.directory import MemberState
-from shardex.gateway.watchdog import Watchdog
+from shardex.gateway.routing.directory import MemberState
+from shardex.gateway.running.watchdog import Watchdog
 from tests.accounting.simulation import VirtualLoop
 
 BLOCK_COUNT = 6

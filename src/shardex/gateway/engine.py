@@ -8,18 +8,18 @@ from shardex.accounting.writer import LedgerWriter, Reservation
 from shardex.chain.layout import ChainLayout
 from shardex.errors import ShardexError
 from shardex.gateway.admission import AdmissionControl
-from shardex.gateway.attempt import Model
-from shardex.gateway.auditor import Auditor
-from shardex.gateway.chains import Chains
-from shardex.gateway.directory import Directory
-from shardex.gateway.epochs import Epochs
-from shardex.gateway.failover import Failover, Generation
-from shardex.gateway.full_verification import require_full_verification_capacity, verify_attempts
-from shardex.gateway.judges import Judges
-from shardex.gateway.pricing import compute_max_credit, price_request
+from shardex.gateway.auditing.auditor import Auditor
+from shardex.gateway.auditing.epochs import Epochs
+from shardex.gateway.auditing.full_verification import require_full_verification_capacity, verify_attempts
+from shardex.gateway.auditing.judges import Judges
 from shardex.gateway.request import GenerationRequest
-from shardex.gateway.router import Router
-from shardex.gateway.watchdog import Watchdog
+from shardex.gateway.routing.directory import Directory
+from shardex.gateway.routing.router import Router
+from shardex.gateway.running.attempt import Model
+from shardex.gateway.running.chains import Chains
+from shardex.gateway.running.failover import Failover, Generation
+from shardex.gateway.running.pricing import compute_max_credit, price_request
+from shardex.gateway.running.watchdog import Watchdog
 from shardex.ledger.records import JobRecord, RequestRecord
 from shardex.manifest.schema import VerifiedManifest
 from shardex.node.runtime import Node

@@ -125,11 +125,11 @@ def alter_streamed_tokens():
 
 
 def shorten_dispute_watch():
-    mock.patch("shardex.gateway.review.DISPUTE_WATCH_JOB_COUNT", 50).start()
+    mock.patch("shardex.gateway.auditing.review.DISPUTE_WATCH_JOB_COUNT", 50).start()
 
 
 def disable_probation():
-    mock.patch("shardex.gateway.review.compute_probation_rate", lambda *_: 0.0).start()
+    mock.patch("shardex.gateway.auditing.review.compute_probation_rate", lambda *_: 0.0).start()
 
 
 DEFECTS_BY_ROLE = {

@@ -13,7 +13,7 @@ from shardex.gateway.api.access import read_body, require_admin
 from shardex.gateway.api.parameters import parse_body
 from shardex.gateway.api.responses import create_json_response
 from shardex.gateway.api.shared_query import SharedQuery
-from shardex.gateway.epochs import list_epochs
+from shardex.gateway.auditing.epochs import list_epochs
 from shardex.ledger.views import MemberView
 from shardex.registry.records import ApiKeyRecord, MemberRecord
 from shardex.registry.registry import Registry

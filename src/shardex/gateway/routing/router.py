@@ -17,7 +17,7 @@ from shardex.chain.layout import BlockKey, ChainLayout
 from shardex.chain.messages import MAX_LINK_COUNT, OpenLink
 from shardex.clock import compute_phase, get_monotonic_s
 from shardex.errors import OverloadedError, UnavailableError
-from shardex.gateway.directory import Directory, MemberState
+from shardex.gateway.routing.directory import Directory, MemberState
 
 TURN_DURATION_S = 2.0
 # A chain that waits for steps wakes up as often for its last few jobs as for many, so its turn far outlasts a request.

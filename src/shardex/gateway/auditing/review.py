@@ -5,7 +5,7 @@ from collections.abc import Container
 from shardex.audit.draw import compute_draw, select_check
 from shardex.audit.probation import compute_check_weight, compute_probation_rate
 from shardex.clock import get_monotonic_s
-from shardex.gateway.attempt import Attempt
+from shardex.gateway.running.attempt import Attempt
 from shardex.ledger.receipt import SignedReceipt, compute_digest, sign_receipt
 from shardex.ledger.records import Disposition, JobRecord
 from shardex.trust.identity import Identity

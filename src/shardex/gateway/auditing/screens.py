@@ -10,9 +10,9 @@ from shardex.audit.rates import MIN_SCREENER_COUNT
 from shardex.chain.checks import RunScreen
 from shardex.chain.layout import MIN_MULTIPLICATIONS_PER_S
 from shardex.errors import ProtocolError, ShardexError
-from shardex.gateway.attempt import Model
-from shardex.gateway.directory import Directory, MemberState
-from shardex.gateway.epochs import Epochs
+from shardex.gateway.auditing.epochs import Epochs
+from shardex.gateway.routing.directory import Directory, MemberState
+from shardex.gateway.running.attempt import Model
 from shardex.ledger.receipt import Receipt, SignedReceipt, verify_receipt
 from shardex.transport.connection import MIN_BYTES_PER_S
 

@@ -9,9 +9,9 @@ from shardex.chain.messages import Ping, QueryProgress
 from shardex.clock import get_monotonic_s
 from shardex.errors import ShardexError, UnavailableError
 from shardex.gateway.admission import AdmissionControl
-from shardex.gateway.attempt import Attempt
-from shardex.gateway.directory import Directory, MemberState
-from shardex.gateway.router import Router
+from shardex.gateway.routing.directory import Directory, MemberState
+from shardex.gateway.routing.router import Router
+from shardex.gateway.running.attempt import Attempt
 from shardex.tasks import start_task
 from shardex.transport.connection import MIN_BYTES_PER_S
 

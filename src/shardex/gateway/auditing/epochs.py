@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from shardex.audit.draw import SEED_SIZE_BYTES, AuditEpoch
 from shardex.audit.rates import MIN_SCREENER_COUNT, derive_rates
 from shardex.clock import get_monotonic_s
-from shardex.gateway.directory import Directory
+from shardex.gateway.routing.directory import Directory
 from shardex.registry.registry import Registry
 from shardex.store.interface import Selector, Store
 from shardex.store.table import Table

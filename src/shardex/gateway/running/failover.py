@@ -9,15 +9,15 @@ from shardex.accounting.writer import MAX_BATCH_JOB_COUNT, LedgerWriter
 from shardex.clock import get_monotonic_s
 from shardex.errors import LeaseExpiredError, RevokedError, ShardexError
 from shardex.gateway.admission import AdmissionControl
-from shardex.gateway.attempt import Attempt, Model
-from shardex.gateway.blame import can_blame_members, can_reach_members
-from shardex.gateway.chains import Chains
-from shardex.gateway.directory import Directory, MemberState
-from shardex.gateway.epochs import Epochs
-from shardex.gateway.evidence import preserve_evidence
-from shardex.gateway.receipts import collect_receipts
+from shardex.gateway.auditing.blame import can_blame_members, can_reach_members
+from shardex.gateway.auditing.epochs import Epochs
+from shardex.gateway.auditing.evidence import preserve_evidence
+from shardex.gateway.auditing.review import ReceiptReview
 from shardex.gateway.request import GenerationRequest
-from shardex.gateway.review import ReceiptReview
+from shardex.gateway.routing.directory import Directory, MemberState
+from shardex.gateway.running.attempt import Attempt, Model
+from shardex.gateway.running.chains import Chains
+from shardex.gateway.running.receipts import collect_receipts
 from shardex.ledger.batch import get_check_id
 from shardex.ledger.records import JobRecord
 from shardex.manifest.limits import MAX_BLOCK_COUNT

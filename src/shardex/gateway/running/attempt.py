@@ -12,7 +12,7 @@ from shardex.chain.messages import Commitment, FailureCause, JobFailed, Step
 from shardex.chain.ticket import Ticket, seal_ticket
 from shardex.clock import get_monotonic_s
 from shardex.errors import ProtocolError, ShardexError, UnavailableError
-from shardex.gateway.router import Route
+from shardex.gateway.routing.router import Route
 from shardex.manifest.schema import VerifiedManifest
 from shardex.model.admissibility import is_admissible
 from shardex.model.job import TOKEN_SIZE_BYTES

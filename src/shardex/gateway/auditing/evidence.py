@@ -6,8 +6,8 @@ import contextlib
 from shardex.audit.evidence import Evidence
 from shardex.chain.checks import FetchTensors
 from shardex.errors import ShardexError
-from shardex.gateway.attempt import Attempt, Model
-from shardex.gateway.directory import MemberState
+from shardex.gateway.routing.directory import MemberState
+from shardex.gateway.running.attempt import Attempt, Model
 from shardex.ledger.receipt import SignedReceipt, compute_digest
 from shardex.ledger.records import JobRecord
 from shardex.model.admissibility import is_admissible

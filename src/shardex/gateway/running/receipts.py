@@ -4,7 +4,7 @@ import asyncio
 
 from shardex.chain.messages import Commitment, EndJob
 from shardex.errors import ShardexError, UnavailableError, VerificationError
-from shardex.gateway.attempt import Attempt
+from shardex.gateway.running.attempt import Attempt
 from shardex.ledger.receipt import SignedReceipt, verify_receipt
 
 RECEIPT_TIMEOUT_S = 0.5

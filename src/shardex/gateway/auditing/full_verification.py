@@ -3,9 +3,9 @@
 import asyncio
 
 from shardex.errors import OverloadedError, ShardexError, UnavailableError, VerificationError
-from shardex.gateway.auditor import Auditor
-from shardex.gateway.failover import ClosedAttempt
+from shardex.gateway.auditing.auditor import Auditor
 from shardex.gateway.request import GenerationRequest
+from shardex.gateway.running.failover import ClosedAttempt
 from shardex.ledger.records import Outcome
 
 MAX_FULLY_VERIFIED_TOKEN_COUNT = 2048

@@ -8,12 +8,12 @@ from shardex.chain.ticket import Ticket
 from shardex.clock import get_monotonic_s
 from shardex.errors import OverloadedError, ShardexError, UnavailableError
 from shardex.gateway.admission import LONG_STREAM_TOKEN_COUNT, AdmissionControl
-from shardex.gateway.attempt import Attempt, Model
-from shardex.gateway.directory import Directory, MemberState
-from shardex.gateway.epochs import Epochs
+from shardex.gateway.auditing.epochs import Epochs
 from shardex.gateway.request import GenerationRequest
-from shardex.gateway.route_queue import RouteQueue
-from shardex.gateway.router import PACED_TURN_DURATION_S, TURN_DURATION_S, Route, Router
+from shardex.gateway.routing.directory import Directory, MemberState
+from shardex.gateway.routing.route_queue import RouteQueue
+from shardex.gateway.routing.router import PACED_TURN_DURATION_S, TURN_DURATION_S, Route, Router
+from shardex.gateway.running.attempt import Attempt, Model
 from shardex.node.runtime import Node
 from shardex.transport.connection import Connection
 from shardex.trust.identity import Role

@@ -10,13 +10,13 @@ from shardex.audit.evidence import Evidence
 from shardex.audit.score import do_outputs_agree
 from shardex.audit.verdict import Verdict
 from shardex.errors import RevokedError
-from shardex.gateway.attempt import Attempt, Model
-from shardex.gateway.blame import can_blame_members, can_reach_members
-from shardex.gateway.directory import Directory
-from shardex.gateway.epochs import Epochs
-from shardex.gateway.evidence import FETCH_ROUND_COUNT, collect_evidence
-from shardex.gateway.judges import Judges
-from shardex.gateway.screens import Screen, run_screen
+from shardex.gateway.auditing.blame import can_blame_members, can_reach_members
+from shardex.gateway.auditing.epochs import Epochs
+from shardex.gateway.auditing.evidence import FETCH_ROUND_COUNT, collect_evidence
+from shardex.gateway.auditing.judges import Judges
+from shardex.gateway.auditing.screens import Screen, run_screen
+from shardex.gateway.routing.directory import Directory
+from shardex.gateway.running.attempt import Attempt, Model
 from shardex.ledger.receipt import Receipt
 from shardex.ledger.records import TREASURY_ACCOUNT_ID, Disposition, JobRecord, Outcome, RequestRecord, Resolution
 from shardex.node.runtime import Node

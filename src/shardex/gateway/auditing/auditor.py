@@ -7,13 +7,13 @@ from collections.abc import Callable
 from shardex.accounting.writer import LedgerWriter
 from shardex.audit.probation import CERTAIN_CHECK_WEIGHT
 from shardex.errors import FencedError, RevokedError
-from shardex.gateway.attempt import Attempt, Model
-from shardex.gateway.check_batches import CheckBatches
-from shardex.gateway.checker import Check, Checker
-from shardex.gateway.directory import Directory
-from shardex.gateway.epochs import Epochs
-from shardex.gateway.judges import Judges
-from shardex.gateway.releases import Releases
+from shardex.gateway.auditing.check_batches import CheckBatches
+from shardex.gateway.auditing.checker import Check, Checker
+from shardex.gateway.auditing.epochs import Epochs
+from shardex.gateway.auditing.judges import Judges
+from shardex.gateway.auditing.releases import Releases
+from shardex.gateway.routing.directory import Directory
+from shardex.gateway.running.attempt import Attempt, Model
 from shardex.ledger.batch import CheckId, get_check_id
 from shardex.ledger.receipt import Receipt
 from shardex.ledger.records import JobRecord, Outcome

@@ -2,8 +2,8 @@
 
 from shardex.chain.messages import ReleaseJobs
 from shardex.clock import get_monotonic_s
-from shardex.gateway.attempt import Attempt
-from shardex.gateway.directory import MemberState
+from shardex.gateway.routing.directory import MemberState
+from shardex.gateway.running.attempt import Attempt
 
 MAX_RELEASE_DELAY_S = 10.0
 MAX_UNRELEASED_SIZE_BYTES = 2 << 20  # Per member.

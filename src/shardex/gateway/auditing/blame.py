@@ -6,7 +6,7 @@ from collections.abc import Collection
 
 from shardex.chain.messages import Ping
 from shardex.errors import ShardexError, UnavailableError
-from shardex.gateway.directory import Directory, MemberState
+from shardex.gateway.routing.directory import Directory, MemberState
 from shardex.manifest.schema import VerifiedManifest
 from shardex.node.runtime import Node
 from shardex.tasks import start_task

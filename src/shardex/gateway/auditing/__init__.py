@@ -1,0 +1,1 @@
+"""Drawing committed jobs, and checking them."""

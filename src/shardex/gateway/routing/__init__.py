@@ -1,0 +1,1 @@
+"""Which members serve a request, and over which edges."""

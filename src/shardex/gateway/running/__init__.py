@@ -1,0 +1,1 @@
+"""Running a request through a chain, and pricing it."""
