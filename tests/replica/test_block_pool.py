@@ -6,8 +6,9 @@ import pytest
 
 from shardex.model.packing import pack_model
 from shardex.model.standin import write_standin
+from shardex.node.config import NodeConfig
 from shardex.replica import block_pool
-from shardex.trust.identity import Identity
+from shardex.trust.identity import Identity, Role
 
 INNER_BLOCK_SIZE_BYTES = 804_000  # Rounded up.
 
@@ -33,7 +34,10 @@ async def test_concurrent_first_uses_keep_the_memory_limit(tmp_path, monkeypatch
             await asyncio.sleep(0)
 
     monkeypatch.setattr(block_pool, "load_block", load_block)
-    config, trust = SimpleNamespace(max_memory_bytes=max_memory_bytes), SimpleNamespace(require=lambda _: None)
+    config, trust = (
+        NodeConfig(role=Role.REPLICA, max_memory_bytes=max_memory_bytes),
+        SimpleNamespace(require=lambda _: None),
+    )
     pool = block_pool.BlockPool(SimpleNamespace(config=config, trust=trust))
     await asyncio.gather(*map(use_block, range(1, 7)))
     await use_block(6)

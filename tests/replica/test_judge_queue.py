@@ -39,19 +39,17 @@ class Model:
     def create_claim(self, block_index, seed, is_honest=True):
         job = create_probe_input(self.manifest.content, block_index, seed)
         (output,) = self.blocks[block_index if is_honest else 3 - block_index].replay([job])
-        return Claim(compute_claim_key(block_index, seed, is_honest), self.manifest, block_index, job, output)
+        key = compute_claim_key(block_index, seed, is_honest)
+        return Claim(key, self.manifest, block_index, job, output, self.record_batch)
+
+    def record_batch(self, block, jobs):
+        self.batches.append((block.block_index, len(jobs), threading.current_thread()))
+        return judge_queue.judge_jobs(block, jobs)
 
 
 @pytest.fixture
-def model(tmp_path, monkeypatch):
-    model, judge_jobs = Model(tmp_path), judge_queue.judge_jobs
-
-    def record_batch(block, jobs):
-        model.batches.append((block.block_index, len(jobs), threading.current_thread()))
-        return judge_jobs(block, jobs)
-
-    monkeypatch.setattr(judge_queue, "judge_jobs", record_batch)
-    return model
+def model(tmp_path):
+    return Model(tmp_path)
 
 
 @pytest.fixture
@@ -93,11 +91,10 @@ async def test_retry_after_a_timeout_does_not_repeat_the_work(model, queue):
 
 
 async def test_verdict_cache_stays_below_300_bytes_per_entry_of_its_limit(model, queue, monkeypatch):
-    monkeypatch.setattr(
-        judge_queue, "judge_jobs", lambda _, jobs: [Verdict(False, False, index / 7, "") for index in range(len(jobs))]
-    )
     monkeypatch.setattr(judge_queue, "MAX_BATCH_DELAY_S", 0)
-    claim = model.create_claim(1, 0)
+    claim = model.create_claim(1, 0)._replace(
+        compute_results=lambda _, jobs: [Verdict(False, False, index / 7, "") for index in range(len(jobs))]
+    )
     tracemalloc.start()
     try:
         for start in range(0, 3 * judge_queue.MAX_CACHED_VERDICT_COUNT, 64):

@@ -39,6 +39,23 @@ def judge_jobs(block: Block, claims: Sequence[tuple[JobInput, bytes]]) -> list[V
     ]
 
 
+def judge_tokens(block: Block, claims: Sequence[tuple[JobInput, bytes]]) -> list[Verdict]:
+    """Judge only whether the token IDs of each output, which is whole rows, follow from its states."""
+    return [_check_tokens(block, job, output) or Verdict(False, False, 0.0, "") for job, output in claims]
+
+
+def replay_job(block: Block, job: JobInput, noisy_run_index: int | None) -> bytes:
+    """Return the output of `job`, with the noise of run `noisy_run_index`, or no bytes if `job` is inadmissible."""
+    if not is_job_admissible(block.manifest, block.block_index, job):
+        return b""
+    matmul = None
+    if noisy_run_index is not None:
+        seed = blake3(job.payload).digest() + bytes([noisy_run_index])
+        matmul = NoisyMatmul(Drift(block.manifest.contract.drift_bound, seed), BIAS_SIGNS[noisy_run_index])
+    (states,) = block.compute_states([job], matmul=matmul)
+    return block.encode_output(job, states)
+
+
 def _check_form(block: Block, job: JobInput, output: bytes) -> Verdict | None:
     if not is_job_admissible(block.manifest, block.block_index, job):
         return Verdict(False, True, 0.0, "the input is inadmissible")
@@ -75,21 +92,28 @@ def _judge_adaptively(block: Block, job: JobInput, claimed: Array, inputs: Array
     (reference,) = block.compute_states(jobs, REFERENCE_DTYPE)
     scores = compute_token_scores(claimed, reference, inputs)
     tolerances = np.full(len(scores), contract.tolerance_floor)
-    is_outside = scores > tolerances
     drift = Drift(contract.drift_bound, blake3(payload).digest())
     for bias_sign in BIAS_SIGNS:
-        if not is_outside.any():
+        if not find_outliers(scores, tolerances).any():
             break  # Tolerances only grow, so further runs cannot convict.
         (noisy,) = block.compute_states(jobs, matmul=NoisyMatmul(drift, bias_sign))
         tolerances = np.maximum(tolerances, TOLERANCE_FACTOR * compute_token_scores(noisy, reference, inputs))
-        is_outside = (scores > tolerances) & ((tolerances <= MAX_TOLERANCE) | np.isinf(scores))
-    max_score = float(scores.max())
-    if is_outside.any():
-        row = int(is_outside.argmax())
+    return create_verdict(scores, tolerances, contract.tolerance_floor, first_position)
+
+
+def find_outliers(scores: Array, tolerances: Array) -> Array:
+    """Return, per token, whether its score is a mismatch."""
+    is_outlier: Array = (scores > tolerances) & ((tolerances <= MAX_TOLERANCE) | np.isinf(scores))
+    return is_outlier
+
+
+def create_verdict(scores: Array, tolerances: Array, floor: float, first_position: int) -> Verdict:
+    max_score = float(scores.max(initial=0))
+    if (is_outlier := find_outliers(scores, tolerances)).any():
+        row = int(is_outlier.argmax())
         reason = f"position {first_position + row} has score={scores[row]:.3g}, above tolerance={tolerances[row]:.3g}"
         return Verdict(True, False, max_score, reason)
-    is_unverified = (tolerances > MAX_TOLERANCE) & (scores > contract.tolerance_floor)
-    if is_unverified.any():
+    if (is_unverified := (tolerances > MAX_TOLERANCE) & (scores > floor)).any():
         row = int(is_unverified.argmax())
         reason = f"position {first_position + row} is ill-conditioned: tolerance={tolerances[row]:.3g}"
         return Verdict(False, True, max_score, reason)

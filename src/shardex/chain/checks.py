@@ -58,6 +58,24 @@ class JudgeJobs(Request[list[Verdict]]):
     evidence: list[Evidence]
 
 
+class ReplayBlock(Request[bytes]):
+    """Gateway to replica: the result of `audit.judge.replay_job`."""
+
+    manifest_id: str
+    block_index: int
+    job: JobInput
+    noisy_run_index: int | None
+
+
+class JudgeTokens(Request[Verdict]):
+    """Gateway to replica: the result of `audit.judge.judge_tokens`. A mismatch convicts nobody."""
+
+    manifest_id: str
+    block_index: int
+    job: JobInput  # Its payload is ignored.
+    output: bytes
+
+
 class RunProbe(Request[bytes]):
     """Coordinator to member: return the block's output for the probe input of `seed`."""
 

@@ -47,7 +47,7 @@ def run_node(
 ) -> None:
     """Call this before NumPy is imported."""
     # A replica runs `max_cores` threads of its own.
-    set_thread_count(config.max_cores if config.role == Role.MEMBER else 1)
+    set_thread_count(config.get_core_count() if config.role == Role.MEMBER else 1)
     if config.role == Role.MEMBER and sys.platform == "linux":
         # A member that wakes up then preempts neither the volunteer's programs nor another member's batch.
         os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))

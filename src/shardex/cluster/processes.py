@@ -120,7 +120,7 @@ class NodeGroup:
         directory = NodeDirectory(Path(node.data_dir))
         restore_identity(self.lock_path.parent, directory.path)
         # The fork server has already fixed the BLAS thread count at 1.
-        if node.role == Role.MEMBER and load_config(directory.path).max_cores == 1:
+        if node.role == Role.MEMBER and load_config(directory.path).get_core_count() == 1:
             node.pid = self._fork_member(node.command[len(_NODE_COMMAND) :])
         else:
             with directory.log_path.open("ab") as log:

@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import os
 import random
 from typing import NoReturn
 
@@ -151,8 +150,8 @@ def measure_capacity(node: Node) -> Capacity:
     """Offer the configured limits or, without them, half of the machine's memory and half of its disk."""
     config = node.config
     return Capacity(
-        memory_bytes=config.max_memory_bytes or os.sysconf("SC_PAGE_SIZE") * os.sysconf("SC_PHYS_PAGES") // 2,
+        memory_bytes=config.get_memory_limit_bytes(),
         disk_bytes=config.measure_member_disk_bytes(node.data_directory),
-        core_count=config.max_cores,
+        core_count=config.get_core_count(),
         is_outbound_only=node.address is None,
     )

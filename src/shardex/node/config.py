@@ -15,6 +15,7 @@ from msgspec import Meta, Struct
 
 from shardex.errors import InvalidInputError
 from shardex.files import write_atomically
+from shardex.node.resources import measure_core_count, measure_memory_bytes
 from shardex.transport.messages import NodeAddress
 from shardex.trust.identity import Role
 
@@ -48,7 +49,7 @@ class NodeConfig(Struct, frozen=True, kw_only=True, omit_defaults=True):
 
     max_memory_bytes: PositiveInt | None = None
     max_job_memory_bytes: PositiveInt = 2 << 30  # KV caches and evidence.
-    max_cores: Annotated[int, Meta(ge=1, le=1024)] = 1
+    max_cores: Annotated[int, Meta(ge=1, le=1024)] | None = None  # See `get_core_count`.
     max_disk_bytes: PositiveInt | None = None
     max_upload_bytes_per_s: PositiveInt | None = None
     max_download_bytes_per_s: PositiveInt | None = None
@@ -85,6 +86,14 @@ class NodeConfig(Struct, frozen=True, kw_only=True, omit_defaults=True):
     def measure_member_disk_bytes(self, data_directory: Path) -> int:
         """Return the quota of a member's cache, which is also what it offers to placement."""
         return self.max_disk_bytes or shutil.disk_usage(data_directory).total // 2
+
+    def get_memory_limit_bytes(self) -> int:
+        """By default a member, which shares a volunteer's machine, takes half of the memory, and a service 3/4."""
+        return self.max_memory_bytes or measure_memory_bytes() * (2 if self.role == Role.MEMBER else 3) // 4
+
+    def get_core_count(self) -> int:
+        """By default a member takes one core, and a service takes all."""
+        return self.max_cores or (1 if self.role == Role.MEMBER else measure_core_count())
 
     def get_job_memory_limit_bytes(self) -> int:
         """Jobs may use the part of `max_memory_bytes` that placement does not fill with weights."""

@@ -29,7 +29,7 @@ async def load_block(
     """Fetch a block and build it from verified bytes. The node serves its shards until `swarm.release`."""
     file = get_block_file(manifest, block_index)
     # A member spreads one step over its cores; a replica runs one batch per core.
-    thread_count = node.config.max_cores if node.config.role == Role.MEMBER else 1
+    thread_count = node.config.get_core_count() if node.config.role == Role.MEMBER else 1
 
     def read_block() -> Block:
         tensors = read_tensors(node.cache.read_file(manifest, file))

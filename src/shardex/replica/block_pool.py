@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import math
 from collections.abc import AsyncIterator
 from typing import NamedTuple
 
@@ -28,7 +27,7 @@ class BlockPool:
 
     def __init__(self, node: Node) -> None:
         self._node = node
-        self._max_size_bytes = node.config.max_memory_bytes or math.inf
+        self._max_size_bytes = node.config.get_memory_limit_bytes()
         self._idle_entries: dict[tuple[str, int], _Entry] = {}  # Least recently used first.
         self._held_sizes_bytes: dict[tuple[str, int], int] = {}
         self._was_released = asyncio.Event()

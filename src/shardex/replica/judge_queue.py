@@ -5,7 +5,7 @@ import collections
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractAsyncContextManager
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import msgspec
 from blake3 import blake3
@@ -44,6 +44,7 @@ class Claim(NamedTuple):
     block_index: int
     job: JobInput
     output: bytes
+    compute_results: Callable[[Block, Sequence[tuple[JobInput, bytes]]], Sequence[Any]] = judge_jobs
 
     @property
     def size_bytes(self) -> int:
@@ -74,7 +75,7 @@ class JudgeQueue:
     def queued_count(self) -> int:
         return len(self._pending)
 
-    async def judge_claims(self, claims: Sequence[Claim]) -> list[Verdict]:
+    async def judge_claims(self, claims: Sequence[Claim]) -> list[Any]:
         """Return one verdict per claim. Raise OverloadedError, having queued none of them, if they do not fit."""
         new_claims = {claim.key: claim for claim in claims if not self._get_future(claim)}
         self._check_capacity(list(new_claims.values()))
@@ -132,13 +133,15 @@ class JudgeQueue:
         del self._queues[block_key]
         self._emptied_at_s[block_key] = get_monotonic_s()
 
-    async def _judge_batch(self, batch: list[Claim]) -> list[Verdict]:
+    async def _judge_batch(self, batch: list[Claim]) -> Sequence[Any]:
         jobs = [(claim.job, claim.output) for claim in batch]
         async with self._hold_block(batch[0].manifest, batch[0].block_index) as block:
             if _count_multiplications(block, batch) <= MAX_INLINE_MULTIPLICATION_COUNT:
                 await asyncio.sleep(0)  # Other blocks and the sockets get their turn.
-                return judge_jobs(block, jobs)
-            return await asyncio.get_running_loop().run_in_executor(self._executor, judge_jobs, block, jobs)
+                return batch[0].compute_results(block, jobs)
+            return await asyncio.get_running_loop().run_in_executor(
+                self._executor, batch[0].compute_results, block, jobs
+            )
 
     def _remove_claim(self, claim: Claim) -> asyncio.Future[Verdict]:
         self.queued_size_bytes -= claim.size_bytes
@@ -146,7 +149,8 @@ class JudgeQueue:
 
     def _finish_claim(self, claim: Claim, verdict: Verdict) -> None:
         self.judged_count += 1
-        self._finished[claim.key] = verdict
+        if isinstance(verdict, Verdict):
+            self._finished[claim.key] = verdict
         self._remove_claim(claim).set_result(verdict)
         if len(self._finished) > MAX_CACHED_VERDICT_COUNT:
             self._finished.popitem(last=False)
@@ -165,6 +169,8 @@ def _take_batch(queue: collections.deque[Claim]) -> list[Claim]:
     batch = [queue.popleft()]
     size_bytes = batch[0].size_bytes
     while queue and len(batch) < MAX_BATCH_JOB_COUNT and size_bytes + queue[0].size_bytes <= MAX_BATCH_SIZE_BYTES:
+        if queue[0].compute_results != batch[0].compute_results:
+            break
         size_bytes += queue[0].size_bytes
         batch.append(queue.popleft())
     return batch

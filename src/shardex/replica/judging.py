@@ -1,13 +1,14 @@
-"""The replica's answers to JudgeJobs and JudgeProbe."""
+"""The replica's answers to the calls that judge or replay jobs."""
 
 import asyncio
 import logging
 
 from shardex.audit.evidence import Evidence, encode_evidence_file, verify_digests
+from shardex.audit.judge import BIAS_SIGNS, judge_tokens, replay_job
 from shardex.audit.probe import create_probe_input
 from shardex.audit.verdict import Verdict
-from shardex.chain.checks import JudgeJobs, JudgeProbe
-from shardex.errors import TooLargeError, UnauthorizedError
+from shardex.chain.checks import JudgeJobs, JudgeProbe, JudgeTokens, ReplayBlock
+from shardex.errors import InvalidInputError, TooLargeError, UnauthorizedError
 from shardex.ledger.receipt import compute_digest, verify_receipt
 from shardex.manifest.schema import VerifiedManifest
 from shardex.node.loading import get_block_file
@@ -54,7 +55,29 @@ class Judge:
         manifest = await self._get_manifest(request.manifest_id, request.block_index)
         job = create_probe_input(manifest.content, request.block_index, request.seed)
         key = compute_claim_key(request.manifest_id, request.block_index, request.seed, compute_digest(request.output))
-        (verdict,) = await self._queue.judge_claims([Claim(key, manifest, request.block_index, job, request.output)])
+        verdict: Verdict = (
+            await self._queue.judge_claims([Claim(key, manifest, request.block_index, job, request.output)])
+        )[0]
+        return verdict
+
+    async def answer_replay(self, connection: Connection, request: ReplayBlock) -> bytes:
+        manifest = await self._get_manifest(request.manifest_id, request.block_index)
+        job, run_index = request.job, request.noisy_run_index
+        if run_index is not None and not 0 <= run_index < len(BIAS_SIGNS):
+            raise InvalidInputError(f"noisy_run_index={run_index} is not 0 to {len(BIAS_SIGNS) - 1}")
+        key = await asyncio.to_thread(compute_claim_key, request)
+        claim = Claim(
+            key, manifest, request.block_index, job, b"", lambda block, _: [replay_job(block, job, run_index)]
+        )
+        output: bytes = (await self._queue.judge_claims([claim]))[0]
+        return output
+
+    async def answer_tokens(self, connection: Connection, request: JudgeTokens) -> Verdict:
+        manifest = await self._get_manifest(request.manifest_id, request.block_index)
+        claim = Claim(
+            compute_claim_key(request), manifest, request.block_index, request.job, request.output, judge_tokens
+        )
+        verdict: Verdict = (await self._queue.judge_claims([claim]))[0]
         return verdict
 
     async def _check_witness(self, connection: Connection, witness_id: str | None) -> None:

@@ -3,7 +3,7 @@
 import contextlib
 
 from shardex.accounting.service import serve_archive
-from shardex.chain.checks import JudgeJobs, JudgeProbe
+from shardex.chain.checks import JudgeJobs, JudgeProbe, JudgeTokens, ReplayBlock
 from shardex.node.replication import ReplicateModel
 from shardex.node.runtime import Node
 from shardex.replica.block_pool import BlockPool
@@ -21,11 +21,13 @@ async def run_replica(node: Node) -> None:
     """Serve until cancelled."""
     seeder = Seeder(node)
     blocks = BlockPool(node)
-    with contextlib.closing(JudgeQueue(blocks.hold_block, node.config.max_cores)) as queue:
+    with contextlib.closing(JudgeQueue(blocks.hold_block, node.config.get_core_count())) as queue:
         judge = Judge(node, queue)
         node.endpoint.on_request(ReplicateModel, seeder.answer_publisher, Role.PUBLISHER)
         node.endpoint.on_request(JudgeJobs, judge.answer_jobs, Role.GATEWAY)
         node.endpoint.on_request(JudgeProbe, judge.answer_probe, Role.COORDINATOR)
+        node.endpoint.on_request(ReplayBlock, judge.answer_replay, Role.GATEWAY)
+        node.endpoint.on_request(JudgeTokens, judge.answer_tokens, Role.GATEWAY)
         ChunkAuditor(node)
         serve_archive(node.endpoint, node.data_directory)
         node.metrics.add("judged_jobs_total", "Jobs and probes replayed.", lambda: queue.judged_count)

@@ -1,24 +1,38 @@
 """A gateway's client of the replicas. Overload or failure delays a verdict, and never drops it."""
 
 import asyncio
+import functools
 import itertools
 import logging
+from collections.abc import Sequence
+from typing import TypeVar
+
+import numpy as np
+from msgspec.structs import replace
 
 from shardex.audit.evidence import Evidence
+from shardex.audit.span import judge_span_states, replay_span
 from shardex.audit.verdict import Verdict
-from shardex.chain.checks import JudgeJobs
+from shardex.chain.checks import JudgeJobs, JudgeTokens, ReplayBlock
 from shardex.chain.layout import MIN_MULTIPLICATIONS_PER_S
-from shardex.errors import RevokedError, ShardexError, UnauthorizedError
+from shardex.errors import InvalidInputError, RevokedError, ShardexError, UnauthorizedError
 from shardex.gateway.running.attempt import Model
+from shardex.ledger.receipt import Receipt
+from shardex.model.arrays import TOKEN_DTYPE
+from shardex.model.job import JobInput, Sampling
+from shardex.model.job_layout import BlockLayout
 from shardex.registry.registry import Registry
 from shardex.registry.replicas import select_replicas
 from shardex.transport.connection import LARGE_MESSAGE_SIZE_BYTES
 from shardex.transport.endpoint import Endpoint
+from shardex.transport.messages import Request
 from shardex.transport.pool import ConnectionPool
 from shardex.trust.identity import Role
 from shardex.trust.state import TrustState
 
 logger = logging.getLogger(__name__)
+
+ResultT = TypeVar("ResultT")
 
 MAX_CONCURRENT_CALL_COUNT = 128
 MIN_VERDICT_TIMEOUT_S = 2.0
@@ -43,39 +57,90 @@ class Judges:
     async def judge_job(self, model: Model, evidence: Evidence) -> Verdict:
         """The only error is RevokedError, for the model or for the gateway that witnessed the receipt."""
         receipt = evidence.signed_receipt.receipt
-        multiplication_count = receipt.token_count * model.layout.parameter_counts[receipt.block_index]
+        size_bytes = len(evidence.input) + len(evidence.output)
+        request = JudgeJobs([evidence])
+        (verdict,) = await self._call_holders(model, receipt.block_index, receipt.token_count, request, size_bytes)
+        return verdict
+
+    async def judge_span(self, model: Model, receipts: Sequence[Receipt], input: bytes, output: bytes) -> Verdict:
+        """Judge consecutive blocks by their outer edges, whose digests the caller has verified. Convict nobody."""
+        block_indices = range(receipts[0].block_index, receipts[-1].block_index + 1)
+        job = JobInput(input, receipts[0].prompt_token_count, receipts[0].sampling)
+        replay = functools.partial(self._replay_block, model)
+        verdict = await judge_span_states(replay, model.manifest.content, block_indices, job, output)
+        if verdict.is_mismatch or verdict.has_unverified_token or block_indices.stop < model.layout.block_count:
+            return verdict
+        request = JudgeTokens(model.manifest.manifest_id, block_indices[-1], replace(job, payload=b""), output)
+        token_verdict = await self._call_holders(
+            model, block_indices[-1], receipts[-1].token_count, request, len(output)
+        )
+        return token_verdict if token_verdict.is_mismatch else verdict
+
+    async def replay_tokens(
+        self, model: Model, prompt_token_ids: Sequence[int], token_ids: Sequence[int], sampling: Sampling
+    ) -> list[int]:
+        """Return the replicas' own token at each index of `token_ids`, given the prompt and the earlier `token_ids`.
+
+        Raise InvalidInputError if the model's own states for these tokens are outside its numeric contract.
+        """
+        if not token_ids:
+            return []
+        payload = np.array([*prompt_token_ids, *token_ids[:-1]], TOKEN_DTYPE).tobytes()
+        job, block_indices = JobInput(payload, len(prompt_token_ids), sampling), range(model.layout.block_count)
+        _, output = await replay_span(functools.partial(self._replay_block, model), block_indices, job)
+        if not output:
+            raise InvalidInputError(f"the prompt is outside the numeric contract of {model.manifest.content.name}")
+        layout = BlockLayout(model.manifest.content, block_indices[-1])
+        replayed_token_ids: list[int] = layout.view_output_tokens(output)[:, 0].tolist()
+        return replayed_token_ids
+
+    async def _replay_block(self, model: Model, block_index: int, job: JobInput, noisy_run_index: int | None) -> bytes:
+        request = ReplayBlock(model.manifest.manifest_id, block_index, job, noisy_run_index)
+        token_count = len(job.payload) // model.layout.row_sizes_bytes[block_index]
+        return await self._call_holders(model, block_index, token_count, request, len(job.payload))
+
+    async def _call_holders(
+        self, model: Model, block_index: int, token_count: int, request: Request[ResultT], size_bytes: int
+    ) -> ResultT:
+        manifest_id = model.manifest.manifest_id
+        multiplication_count = token_count * model.layout.parameter_counts[block_index]
         timeout_s = MIN_VERDICT_TIMEOUT_S + multiplication_count / MIN_MULTIPLICATIONS_PER_S
         for round_index in itertools.count():
             if self._trust.is_revoked(model.manifest):
                 break
-            replica_ids = select_replicas(receipt.manifest_id, receipt.block_index, self._replica_ids)
+            replica_ids = select_replicas(manifest_id, block_index, self._replica_ids)
             for replica_id in sorted(replica_ids, key=self._failing_ids.__contains__):
                 scale = 2 ** min(round_index, _MAX_TIMEOUT_DOUBLING_COUNT)
-                if verdict := await self._call_replica(replica_id, evidence, scale * timeout_s):
-                    return verdict
+                if (result := await self._call_replica(replica_id, request, size_bytes, scale * timeout_s)) is not None:
+                    return result
             await asyncio.sleep(_RETRY_INTERVAL_S)
-        raise RevokedError(f"manifest_id={receipt.manifest_id} is revoked")
+        raise RevokedError(f"manifest_id={manifest_id} is revoked")
 
-    async def _call_replica(self, replica_id: str, evidence: Evidence, timeout_s: float) -> Verdict | None:
+    async def _call_replica(
+        self, replica_id: str, request: Request[ResultT], size_bytes: int, timeout_s: float
+    ) -> ResultT | None:
         async with self._call_slots:
             connection = self._pool.connections.get(replica_id)
             if connection is None:
                 return None
             try:
-                if len(evidence.input) + len(evidence.output) > LARGE_MESSAGE_SIZE_BYTES:
+                if size_bytes > LARGE_MESSAGE_SIZE_BYTES:
                     await connection.wait_until_writable(timeout_s)
-                (verdict,) = await connection.call(JudgeJobs([evidence]), timeout_s)
+                return await connection.call(request, timeout_s)
             except ShardexError as error:
-                if isinstance(error, UnauthorizedError) and evidence.signed_receipt.witness_id:
+                if isinstance(error, UnauthorizedError) and _is_witnessed(request):
                     raise RevokedError(f"the receipt's witness is no longer a gateway: {error}") from None
                 if replica_id not in self._failing_ids:
                     logger.warning("replica_id=%s gave no verdict: %s", replica_id, error)
                     self._failing_ids.add(replica_id)
                     asyncio.get_running_loop().call_later(5 * timeout_s, self._failing_ids.discard, replica_id)
                 return None
-            return verdict
 
     def _update_replicas(self) -> None:
         addresses = [service.address for service in self._registry.list_services(Role.REPLICA)]
         self._replica_ids = [address.node_id for address in addresses]
         self._pool.set_addresses(addresses)
+
+
+def _is_witnessed(request: object) -> bool:
+    return isinstance(request, JudgeJobs) and request.evidence[0].signed_receipt.witness_id is not None

@@ -1,0 +1,63 @@
+"""Checks across several blocks, whose inner edges the replicas recompute. They never convict."""
+
+import asyncio
+import math
+from collections.abc import Awaitable, Callable
+
+import numpy as np
+from msgspec.structs import replace
+
+from shardex.audit.judge import MAX_TOLERANCE, TOLERANCE_FACTOR, create_verdict, find_outliers
+from shardex.audit.score import compute_token_scores
+from shardex.audit.verdict import Verdict
+from shardex.manifest.schema import Manifest
+from shardex.model.arrays import Array
+from shardex.model.job import JobInput
+from shardex.model.job_layout import BlockLayout
+
+SPAN_FLOOR_FACTOR = 10  # Later blocks amplify the rounding of earlier ones.
+SPAN_NOISY_RUN_COUNT = 8  # Fewer than for a conviction, because a suspension is reversible.
+
+# (block_index, job, noisy_run_index) to the block's output; see `judge.replay_job`.
+ReplayFunction = Callable[[int, JobInput, int | None], Awaitable[bytes]]
+
+
+async def replay_span(
+    replay: ReplayFunction, block_indices: range, job: JobInput, noisy_run_index: int | None = None
+) -> tuple[JobInput, bytes]:
+    """Return the last block's input and output. The output is empty if any block's input is inadmissible."""
+    for block_index in block_indices[:-1]:
+        job = replace(job, payload=await replay(block_index, job, noisy_run_index))
+    return job, await replay(block_indices[-1], job, noisy_run_index)
+
+
+async def judge_span_states(
+    replay: ReplayFunction, manifest: Manifest, block_indices: range, job: JobInput, output: bytes
+) -> Verdict:
+    """Judge the states of `output`, the last block's, given `job`, the first block's input. Token IDs are ignored."""
+    layout = BlockLayout(manifest, block_indices[-1])
+    last_job, replayed = await replay_span(replay, block_indices, job)
+    if not last_job.payload or not layout.has_output_size(last_job, replayed):
+        return Verdict(False, True, 0.0, "an input in the span is inadmissible")
+    if len(output) != len(replayed):
+        return Verdict(True, False, math.inf, f"the output has {len(output)} bytes; expected {len(replayed)}")
+    reference = layout.view_output_states(replayed)
+    if not np.isfinite(reference).all():
+        return Verdict(False, True, math.inf, "the span's weights overflow float32 on this input")
+    first_position = layout.get_first_output_position(last_job)
+    inputs = np.zeros_like(reference) if layout.is_first else layout.view_input(last_job.payload)[first_position:]
+
+    async def compute_scores(content: bytes) -> Array:
+        if len(content) != len(replayed):  # Noise made an inner edge inadmissible.
+            return np.full(len(reference), np.inf)
+        return await asyncio.to_thread(compute_token_scores, layout.view_output_states(content), reference, inputs)
+
+    floor = min(SPAN_FLOOR_FACTOR * manifest.contract.tolerance_floor, MAX_TOLERANCE)
+    scores = await compute_scores(output)
+    tolerances = np.full(len(scores), floor)
+    for noisy_run_index in range(SPAN_NOISY_RUN_COUNT):
+        if not find_outliers(scores, tolerances).any():
+            break
+        _, noisy = await replay_span(replay, block_indices, job, noisy_run_index)
+        tolerances = np.maximum(tolerances, TOLERANCE_FACTOR * await compute_scores(noisy))
+    return create_verdict(scores, tolerances, floor, first_position)
