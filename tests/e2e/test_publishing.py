@@ -22,6 +22,7 @@ from shardex.node.loading import read_file
 from shardex.node.messages import ListReplicas
 from shardex.node.publishing import publish_model
 from shardex.node.replication import ReplicateModel
+from shardex.registry.replicas import list_holders
 from shardex.trust.identity import Identity, Role
 from tests.support import run_shardex, wait_until
 
@@ -163,6 +164,21 @@ async def test_name_is_not_registered_unless_a_replica_holds_the_model(start_clu
             await publish_model(node, model_directory, "model")
     await cluster.registry.refresh()
     assert not cluster.registry.models.rows
+
+
+async def test_blocks_that_do_not_fit_a_replica_go_to_the_others(start_cluster, model_directory):
+    cluster = await start_cluster(standin_count=0, member_count=0, replica_count=3)
+    small_replica, *other_replicas = cluster.list_nodes(Role.REPLICA)
+    update_config(Path(small_replica.data_dir), Role.REPLICA, {"max_disk_bytes": 300_000})
+    await cluster.restart_node(small_replica)
+    async with open_publisher_node(cluster.cluster_path) as node:
+        manifest = await publish_model(node, model_directory, "model")
+    for replica in other_replicas:
+        cached_roots = {path.name.partition(".")[0] for path in (Path(replica.data_dir) / "cache").iterdir()}
+        assert cached_roots == {shard.root for file in manifest.content.files for shard in file.shards}
+    await cluster.registry.refresh()
+    for block_index in range(len(manifest.content.blocks)):
+        assert small_replica.id not in list_holders(cluster.registry, manifest.manifest_id, block_index)
 
 
 async def test_replica_refuses_a_manifest_of_a_signer_that_is_not_enrolled(shared_cluster):

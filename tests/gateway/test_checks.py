@@ -139,7 +139,7 @@ async def test_missing_receipts_count_only_if_the_gateway_reaches_a_member(model
 
 
 async def test_receipt_of_a_removed_witness_is_not_retried(model):
-    registry, pool = mock.Mock(), mock.Mock()
+    registry, pool = mock.MagicMock(), mock.Mock()
     registry.list_services.return_value = [SimpleNamespace(address=NodeAddress("replica", "127.0.0.1", 1))]
     pool.connections = {"replica": SimpleNamespace(call=mock.AsyncMock(side_effect=UnauthorizedError("removed")))}
     with mock.patch("shardex.gateway.auditing.judges.ConnectionPool", return_value=pool):

@@ -53,7 +53,10 @@ async def chain(tmp_path):
 
     services = [ServiceRecord(Role.REPLICA, NodeAddress(name, "127.0.0.1", 1)) for name in "abcd"]
     registry = mock.Mock(list_services=lambda _: services, get_manifest=lambda _: manifest)
-    with contextlib.closing(JudgeQueue(lambda _, index, *sizes: contextlib.nullcontext(load_block(index)), 1)) as queue:
+    registry.declined_blocks.rows = {}
+    with contextlib.closing(
+        JudgeQueue(lambda _, index, *sizes: contextlib.nullcontext(load_block(index)), 1, 1 << 20)
+    ) as queue:
         judge = Judge(mock.Mock(registry=registry), queue)
         handlers = {ReplayBlock: judge.answer_replay, JudgeTokens: judge.answer_tokens}
         connection = SimpleNamespace(call=lambda request, *_, **__: handlers[type(request)](None, request))

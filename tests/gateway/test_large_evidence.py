@@ -40,7 +40,7 @@ async def test_burst_of_large_checks_gets_verdicts(model, connect_gateway):
     replica, connection = await connect_gateway(Role.REPLICA)
     verdict = Verdict(False, False, 0.0, "")
     replica.on_request(JudgeJobs, mock.AsyncMock(return_value=[verdict]), Role.GATEWAY)
-    registry = mock.Mock(list_services=lambda _: [SimpleNamespace(address=NodeAddress("replica", "127.0.0.1", 1))])
+    registry = mock.MagicMock(list_services=lambda _: [SimpleNamespace(address=NodeAddress("replica", "127.0.0.1", 1))])
     with mock.patch(
         "shardex.gateway.auditing.judges.ConnectionPool", return_value=mock.Mock(connections={"replica": connection})
     ):

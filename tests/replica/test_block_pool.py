@@ -6,39 +6,67 @@ import pytest
 
 from shardex.model.packing import pack_model
 from shardex.model.standin import write_standin
-from shardex.node.config import NodeConfig
 from shardex.replica import block_pool
-from shardex.trust.identity import Identity, Role
+from shardex.trust.identity import Identity
 
-INNER_BLOCK_SIZE_BYTES = 804_000  # Rounded up.
+GIB = 1 << 30
 
 
 class FakeBlock:
     pass
 
 
-@pytest.mark.parametrize(("max_memory_bytes", "expected_count"), [(1, 1), (2 * INNER_BLOCK_SIZE_BYTES, 2), (None, 6)])
-async def test_concurrent_first_uses_keep_the_memory_limit(tmp_path, monkeypatch, max_memory_bytes, expected_count):
+@pytest.fixture
+def manifest(tmp_path):
     write_standin(tmp_path, "tiny", 4)
-    manifest = pack_model(tmp_path, "model", Identity.generate()).manifest
-    live_blocks, live_counts = weakref.WeakSet(), []
+    return pack_model(tmp_path, "model", Identity.generate()).manifest
+
+
+@pytest.fixture
+def live_counts(monkeypatch):
+    """The number of blocks in memory at each load."""
+    live_blocks, counts = weakref.WeakSet(), []
 
     async def load_block(*_):
         live_blocks.add(block := FakeBlock())
-        live_counts.append(len(live_blocks))
+        counts.append(len(live_blocks))
         await asyncio.sleep(0)
         return block
 
-    async def use_block(block_index):
-        async with pool.hold_block(manifest, block_index):
-            await asyncio.sleep(0)
-
     monkeypatch.setattr(block_pool, "load_block", load_block)
-    config, trust = (
-        NodeConfig(role=Role.REPLICA, max_memory_bytes=max_memory_bytes),
-        SimpleNamespace(require=lambda _: None),
-    )
-    pool = block_pool.BlockPool(SimpleNamespace(config=config, trust=trust))
-    await asyncio.gather(*map(use_block, range(1, 7)))
-    await use_block(6)
+    monkeypatch.setattr(block_pool, "compute_loaded_size_bytes", lambda *_: GIB)
+    return counts
+
+
+def create_pool(size_gib):
+    return block_pool.BlockPool(SimpleNamespace(trust=SimpleNamespace(require=lambda _: None)), size_gib * GIB)
+
+
+async def use_block(pool, manifest, block_index, working_bytes=0):
+    async with pool.hold_block(manifest, block_index, working_bytes):
+        await asyncio.sleep(0)
+
+
+@pytest.mark.parametrize(("size_gib", "expected_count"), [(0, 1), (2.5, 2), (7, 6)])
+async def test_concurrent_first_uses_keep_the_memory_limit(manifest, live_counts, size_gib, expected_count):
+    pool = create_pool(size_gib)
+    await asyncio.gather(*(use_block(pool, manifest, index) for index in range(1, 7)))
+    await use_block(pool, manifest, 6)
     assert (len(live_counts), max(live_counts), len(pool)) == (6, expected_count, expected_count)
+
+
+async def test_concurrent_holders_share_one_load(manifest, live_counts):
+    pool = create_pool(8)
+    await asyncio.gather(*(use_block(pool, manifest, 1) for _ in range(4)))
+    assert live_counts == [1]
+
+
+async def test_holder_waits_for_working_memory_while_a_small_one_passes(manifest, live_counts):
+    pool = create_pool(32)
+    async with asyncio.timeout(30):
+        async with pool.hold_block(manifest, 1, 20 * GIB):
+            waiter = asyncio.create_task(use_block(pool, manifest, 1, 20 * GIB))
+            await asyncio.sleep(0)
+            await use_block(pool, manifest, 2)
+            assert not waiter.done()
+        await waiter

@@ -4,6 +4,7 @@ import gc
 import os
 import threading
 import tracemalloc
+from types import SimpleNamespace
 
 import pytest
 
@@ -31,7 +32,7 @@ class Model:
         self.batches = []  # Block index, job count and thread of each call of the judge.
 
     @contextlib.asynccontextmanager
-    async def hold_block(self, manifest, block_index):
+    async def hold_block(self, manifest, block_index, working_bytes):
         if self.load_error:
             raise self.load_error
         yield self.blocks[block_index]
@@ -54,7 +55,7 @@ def model(tmp_path):
 
 @pytest.fixture
 async def queue(model):
-    queue = JudgeQueue(model.hold_block, thread_count=1)
+    queue = JudgeQueue(model.hold_block, thread_count=1, max_size_bytes=1 << 30)
     yield queue
     queue.close()
 
@@ -107,15 +108,41 @@ async def test_verdict_cache_stays_below_300_bytes_per_entry_of_its_limit(model,
     assert size_bytes < 300 * judge_queue.MAX_CACHED_VERDICT_COUNT
 
 
-@pytest.mark.parametrize(("limit_name", "limit"), [("MAX_QUEUED_JOB_COUNT", 2), ("MAX_QUEUED_SIZE_BYTES", 40_000)])
-async def test_full_queue_refuses_a_whole_call_and_recovers(model, queue, monkeypatch, limit_name, limit):
-    monkeypatch.setattr(judge_queue, limit_name, limit)
-    claims = [model.create_claim(1, seed) for seed in range(4)]
-    calls = [queue.judge_claims(claims[:1]), queue.judge_claims(claims[1:])]
-    _, error = await asyncio.gather(*calls, return_exceptions=True)
-    assert isinstance(error, OverloadedError)
-    assert queue.judged_count == 1
-    assert len(await queue.judge_claims(claims[1:])) == 3
+@pytest.mark.parametrize(("max_job_count", "max_size_bytes"), [(4, 1 << 30), (100, 70_000)])
+@pytest.mark.parametrize("seeds", [(0, 1, 2), (0, 0, 0)])  # Retries hold memory too.
+async def test_full_queue_refuses_only_the_busy_model_and_recovers(
+    model, monkeypatch, max_job_count, max_size_bytes, seeds
+):
+    monkeypatch.setattr(judge_queue, "MAX_QUEUED_JOB_COUNT", max_job_count)
+    claims = [model.create_claim(1, seed) for seed in seeds]
+    with contextlib.closing(JudgeQueue(model.hold_block, 1, max_size_bytes)) as queue:
+        calls = [queue.judge_claims([claim]) for claim in (*claims, copy_to_other_model(claims[0]))]
+        results = await asyncio.gather(*calls, return_exceptions=True)
+        assert [type(result) for result in results] == [list, list, OverloadedError, list]
+        assert len(await queue.judge_claims(claims)) == 3
+
+
+async def test_one_block_uses_every_thread_without_blocking_another_model(model, monkeypatch):
+    monkeypatch.setattr(judge_queue, "MAX_BATCH_JOB_COUNT", 1)
+    monkeypatch.setattr(judge_queue, "MAX_INLINE_MULTIPLICATION_COUNT", 0)
+    barrier = threading.Barrier(4, timeout=30)
+
+    def block_thread(block, jobs):
+        barrier.wait()
+        barrier.wait()
+        return [b""]
+
+    claims = [model.create_claim(1, seed)._replace(compute_results=block_thread) for seed in range(3)]
+    with contextlib.closing(JudgeQueue(model.hold_block, 3, 1 << 30)) as queue:
+        long_call = asyncio.create_task(queue.judge_claims(claims))
+        await asyncio.to_thread(barrier.wait)
+        await queue.judge_claims([copy_to_other_model(model.create_claim(1, 0))])
+        await asyncio.to_thread(barrier.wait)
+        assert await long_call == [b""] * 3
+
+
+def copy_to_other_model(claim):
+    return claim._replace(key=b"other", manifest=SimpleNamespace(manifest_id="other", content=claim.manifest.content))
 
 
 async def test_failure_to_load_is_raised_and_not_cached(model, queue):
@@ -127,7 +154,7 @@ async def test_failure_to_load_is_raised_and_not_cached(model, queue):
     assert (await queue.judge_claims([claim]))[0].is_mismatch
 
 
-async def test_frequent_batches_of_a_block_wait_less(model, queue, monkeypatch):
+async def test_frequent_batches_of_a_model_wait_less(model, queue, monkeypatch):
     delays_s, sleep, now_s = [], asyncio.sleep, 100.0
     monkeypatch.setattr(judge_queue, "get_monotonic_s", lambda: now_s)
     monkeypatch.setattr(asyncio, "sleep", lambda delay_s: delays_s.append(delay_s) or sleep(0))
@@ -135,4 +162,4 @@ async def test_frequent_batches_of_a_block_wait_less(model, queue, monkeypatch):
         now_s += idle_s
         await queue.judge_claims([model.create_claim(block_index, seed)])
     longest_s, shortest_s = judge_queue.MAX_BATCH_DELAY_S, judge_queue.MIN_BATCH_DELAY_S
-    assert list(filter(None, delays_s)) == [longest_s, shortest_s, longest_s, longest_s]
+    assert list(filter(None, delays_s)) == [longest_s, shortest_s, shortest_s, longest_s]

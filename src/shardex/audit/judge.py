@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from shardex.audit.score import compute_token_scores
 from shardex.audit.verdict import Verdict
+from shardex.manifest.schema import Manifest
 from shardex.model.admissibility import is_job_admissible
 from shardex.model.arrays import REFERENCE_DTYPE, Array
 from shardex.model.block import Block
@@ -54,6 +55,18 @@ def replay_job(block: Block, job: JobInput, noisy_run_index: int | None) -> byte
         matmul = NoisyMatmul(Drift(block.manifest.contract.drift_bound, seed), BIAS_SIGNS[noisy_run_index])
     (states,) = block.compute_states([job], matmul=matmul)
     return block.encode_output(job, states)
+
+
+def estimate_working_memory_bytes(manifest: Manifest, block_index: int, position_count: int) -> int:
+    """Return the peak memory of `judge_jobs` beside the weights and the claims. The float64 run determines it."""
+    architecture, entry = manifest.architecture, manifest.blocks[block_index]
+    hidden_size, intermediate_size = architecture.hidden_size, architecture.intermediate_size
+    kv_size = 2 * (entry.stop_layer - entry.start_layer) * architecture.kv_head_count * architecture.head_size
+    # Caches and outputs are copied as they grow. Attention has up to four arrays for 64 queries.
+    position_size = 2 * (kv_size + hidden_size) + 256 * architecture.head_count
+    pass_size = min(position_count, 256) * (10 * hidden_size + 4 * intermediate_size)
+    largest_matrix_size = 2 * hidden_size * intermediate_size
+    return REFERENCE_DTYPE.itemsize * (position_count * position_size + pass_size + largest_matrix_size)
 
 
 def _check_form(block: Block, job: JobInput, output: bytes) -> Verdict | None:

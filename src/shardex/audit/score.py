@@ -11,17 +11,24 @@ from shardex.model.job_layout import BlockLayout
 # Rounding the residual stream costs this share of its magnitude, however small the block's update is.
 _ROUNDING_ALLOWANCE = 8 * FLOAT32_ROUNDOFF
 _MIN_SCALE = 1e-30
+_MAX_TILE_VALUE_COUNT = 1 << 16  # Bounds the temporary arrays.
 # Between these magnitudes, neither an error's square underflows nor a scale overflows.
 _MIN_BOUNDED_ERROR, _MAX_BOUNDED_UPDATE = 1e-18, 1e37
 
 
-@np.errstate(all="ignore")
 def compute_token_scores(claimed: Array, reference: Array, inputs: Array) -> Array:
     """Return, per row, the RMS error of `claimed` relative to the update `reference - inputs`.
 
     Each channel has its own scale, so that one massive channel cannot hide the others. A row with a
     non-finite value, or one that overflows, scores infinity.
     """
+    row_count = max(1, _MAX_TILE_VALUE_COUNT // reference.shape[1])
+    tiles = [slice(start, start + row_count) for start in range(0, max(1, len(reference)), row_count)]
+    return np.concatenate([_compute_tile_scores(claimed[tile], reference[tile], inputs[tile]) for tile in tiles])
+
+
+@np.errstate(all="ignore")
+def _compute_tile_scores(claimed: Array, reference: Array, inputs: Array) -> Array:
     channel_count = reference.shape[1]
     allowance = np.maximum(np.abs(inputs), np.abs(reference))
     allowance *= _ROUNDING_ALLOWANCE

@@ -13,11 +13,10 @@ from shardex.coordinator.member_rows import MemberRowWriter
 from shardex.errors import ShardexError, UnavailableError
 from shardex.registry.records import BlockId, MemberRecord
 from shardex.registry.registry import Registry
-from shardex.registry.replicas import select_replicas
+from shardex.registry.replicas import list_holders
 from shardex.tasks import start_task
 from shardex.transport.connection import Connection
 from shardex.transport.pool import ConnectionPool
-from shardex.trust.identity import Role
 
 logger = logging.getLogger(__name__)
 
@@ -89,9 +88,8 @@ class AdmissionService:
         return True
 
     async def _judge_probe(self, request: JudgeProbe) -> Verdict:
-        replica_ids = [service.address.node_id for service in self._registry.list_services(Role.REPLICA)]
         error = UnavailableError("no replica of the block is reachable")
-        for replica_id in select_replicas(request.manifest_id, request.block_index, replica_ids):
+        for replica_id in list_holders(self._registry, request.manifest_id, request.block_index):
             if connection := self._replicas.connections.get(replica_id):
                 try:
                     return await connection.call(request, PROBE_TIMEOUT_S)

@@ -11,7 +11,6 @@ from shardex.model.block import Block
 from shardex.model.safetensors_format import read_tensors
 from shardex.node.runtime import Node
 from shardex.swarm.progress import Progress
-from shardex.trust.identity import Role
 
 logger = logging.getLogger(__name__)
 
@@ -28,8 +27,7 @@ async def load_block(
 ) -> Block:
     """Fetch a block and build it from verified bytes. The node serves its shards until `swarm.release`."""
     file = get_block_file(manifest, block_index)
-    # A member spreads one step over its cores; a replica runs one batch per core.
-    thread_count = node.config.get_core_count() if node.config.role == Role.MEMBER else 1
+    thread_count = node.config.get_core_count()
 
     def read_block() -> Block:
         tensors = read_tensors(node.cache.read_file(manifest, file))

@@ -5,6 +5,7 @@ key give the same manifest, so a second run resumes the upload.
 """
 
 import asyncio
+import collections
 import contextlib
 import logging
 import threading
@@ -19,6 +20,7 @@ from shardex.model.packing import METADATA_FILE_NAMES, PackedModel, PackingOptio
 from shardex.node.messages import ListReplicas, PublishManifest
 from shardex.node.replication import ReplicateModel, ReplicationStatus
 from shardex.node.runtime import Node
+from shardex.registry.replicas import REPLICAS_PER_BLOCK
 from shardex.transport.connection import Connection
 from shardex.transport.messages import NodeAddress
 from shardex.trust.identity import Role
@@ -103,13 +105,15 @@ class _Upload:
             verified_bytes = sum(status.verified_bytes for status in statuses)
             total_bytes = sum(status.total_bytes for status in statuses)
             on_progress(verified_bytes, total_bytes)
-            durable_paths = {path for status in statuses for path in status.durable_paths}
-            missing_paths = [file.path for file in self._manifest.content.files if file.path not in durable_paths]
+            copy_counts = collections.Counter(path for status in statuses for path in status.durable_paths)
+            missing_paths = [file.path for file in self._manifest.content.files if file.path not in copy_counts]
             if verified_bytes > max_verified_bytes:
                 max_verified_bytes, progressed_at_s = verified_bytes, get_monotonic_s()
             stalled_s = get_monotonic_s() - progressed_at_s
             is_stored = not missing_paths and all(status.is_complete for status in statuses)
-            if is_stored and (not errors or stalled_s > UNREACHABLE_REPLICA_TIMEOUT_S):
+            # A replica may report a complete share before it learns of a block that another has declined.
+            is_replicated = min(copy_counts.values(), default=0) >= min(REPLICAS_PER_BLOCK, len(statuses))
+            if is_stored and (stalled_s > UNREACHABLE_REPLICA_TIMEOUT_S if errors else is_replicated):
                 for error in errors:
                     logger.warning("some files may have only one copy until a replica returns: %s", error)
                 return

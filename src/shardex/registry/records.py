@@ -58,6 +58,12 @@ class ServiceRecord(Struct, frozen=True):
     api_url: str = ""  # Gateways only.
 
 
+class DeclinedBlocksRecord(Struct, frozen=True):
+    """The blocks of a replica's share that do not fit its disk."""
+
+    blocks: frozenset[tuple[str, int]] = frozenset()  # Manifest ID and block index.
+
+
 class ApiKeyRecord(Struct, frozen=True):
     account_id: str
     is_admin: bool = False
@@ -83,6 +89,7 @@ class ConvictionRecord(Struct, frozen=True):
     reason: str
     convicted_at_s: float
     evidence_blob_id: str = ""  # Empty if there is no evidence; see Registry.read_evidence.
+    evidence_replica_id: str = ""  # If not empty, that replica holds the evidence instead of the store.
 
 
 class DemandRecord(Struct, frozen=True):

@@ -10,6 +10,7 @@ from shardex.manifest.signing import verify_manifest
 from shardex.registry.records import (
     ApiKeyRecord,
     ConvictionRecord,
+    DeclinedBlocksRecord,
     DemandRecord,
     InvitationRecord,
     MemberRecord,
@@ -19,7 +20,7 @@ from shardex.registry.records import (
     ServiceRecord,
     Settings,
 )
-from shardex.store.blob import MAX_BLOB_SIZE_BYTES, get_blob, put_blob
+from shardex.store.blob import get_blob, put_blob
 from shardex.store.interface import Store
 from shardex.store.table import Table, mirror_tables, refresh_tables
 from shardex.trust.identity import Role
@@ -38,6 +39,7 @@ class Registry:
         self.manifests = Table(store, "manifests", SignedManifest)  # By manifest ID; never deleted.
         self.members = Table(store, "members", MemberRecord)  # By node ID.
         self.services = Table(store, "services", ServiceRecord)  # By node ID.
+        self.declined_blocks = Table(store, "declined_blocks", DeclinedBlocksRecord)  # By replica ID.
         self.api_keys = Table(store, "api_keys", ApiKeyRecord)  # By digest; see registry.access.
         self.publishers = Table(store, "publishers", PublisherRecord)  # By signer ID.
         self.revocations = Table(store, "revocations", RevocationRecord)  # By Revocation.key; without convictions.
@@ -50,6 +52,7 @@ class Registry:
             self.manifests,
             self.members,
             self.services,
+            self.declined_blocks,
             self.api_keys,
             self.publishers,
             self.revocations,
@@ -132,13 +135,14 @@ class Registry:
         return revocation.key in self.revocations.rows
 
     async def convict(self, member_id: str, reason: str, evidence: bytes) -> None:
-        """Convict a member permanently. Return once that is durable. Only its first conviction is kept.
-
-        Evidence larger than MAX_BLOB_SIZE_BYTES is not stored.
-        """
+        """Convict a member permanently. Return once that is durable. Only its first conviction is kept."""
         if await self.convictions.get(member_id) is None:
-            blob_id = await put_blob(self.store, evidence) if 0 < len(evidence) <= MAX_BLOB_SIZE_BYTES else ""
-            await self.convictions.insert(member_id, ConvictionRecord(reason[:MAX_REASON_LENGTH], time.time(), blob_id))
+            await self.record_conviction(member_id, reason, await put_blob(self.store, evidence) if evidence else "")
+
+    async def record_conviction(self, member_id: str, reason: str, blob_id: str, replica_id: str = "") -> None:
+        """Like `convict`, for evidence that is already durable in the store or on `replica_id`."""
+        record = ConvictionRecord(reason[:MAX_REASON_LENGTH], time.time(), blob_id, replica_id)
+        await self.convictions.insert(member_id, record)
 
     async def read_evidence(self, member_id: str) -> bytes:
         conviction = await self.convictions.get(member_id)

@@ -2,9 +2,10 @@
 
 import asyncio
 import contextlib
+import dataclasses
 from collections.abc import AsyncIterator
-from typing import NamedTuple
 
+from shardex.chain.layout import BlockKey
 from shardex.clock import get_monotonic_s
 from shardex.manifest.schema import VerifiedManifest
 from shardex.model.block import Block
@@ -13,64 +14,92 @@ from shardex.node.loading import load_block
 from shardex.node.runtime import Node
 
 IDLE_TIMEOUT_S = 900.0
+_MAX_BACKFILL_SHARE = 1 / 16  # Of the pool's memory.
 
 
-class _Entry(NamedTuple):
+@dataclasses.dataclass
+class _Entry:
     manifest: VerifiedManifest
-    block: Block
     size_bytes: int
-    used_at_s: float
+    loading_bytes: int  # Needed in addition until `block` is set.
+    block: Block | None = None
+    holder_count: int = 0
+    used_at_s: float = 0.0
+    loading_lock: asyncio.Lock = dataclasses.field(default_factory=asyncio.Lock)
+
+    @property
+    def reserved_bytes(self) -> int:
+        return self.size_bytes + (0 if self.block else self.loading_bytes)
 
 
 class BlockPool:
-    """Blocks that are loading, in use or idle total at most `max_memory_bytes`. One block may exceed it alone."""
+    """Blocks and their holders' working memory total at most `max_size_bytes`. One holder may exceed it alone."""
 
-    def __init__(self, node: Node) -> None:
+    def __init__(self, node: Node, max_size_bytes: int) -> None:
         self._node = node
-        self._max_size_bytes = node.config.get_memory_limit_bytes()
-        self._idle_entries: dict[tuple[str, int], _Entry] = {}  # Least recently used first.
-        self._held_sizes_bytes: dict[tuple[str, int], int] = {}
+        self._max_size_bytes = max_size_bytes
+        self._entries: dict[BlockKey, _Entry] = {}
+        self._working_bytes = 0
+        self._large_holder_count = 0
         self._was_released = asyncio.Event()
         self._waiting_lock = asyncio.Lock()  # It is fair, so small blocks do not starve a large one.
 
     def __len__(self) -> int:
-        return len(self._idle_entries) + len(self._held_sizes_bytes)
+        return len(self._entries)
 
     @contextlib.asynccontextmanager
-    async def hold_block(self, manifest: VerifiedManifest, block_index: int) -> AsyncIterator[Block]:
-        """Wait for memory, and provide the block even if it is not in this replica's share. It has one holder."""
-        key = (manifest.manifest_id, block_index)
-        is_loaded = key in self._idle_entries
-        size_bytes = (
-            self._idle_entries[key].size_bytes
-            if is_loaded
-            else compute_loaded_size_bytes(manifest.content.architecture, manifest.content.blocks[block_index])
-        )
-        await self._wait_for_memory(size_bytes)
+    async def hold_block(
+        self, manifest: VerifiedManifest, block_index: int, working_bytes: int
+    ) -> AsyncIterator[Block]:
+        """Wait for memory, and provide the block even if it is not in this replica's share. Holders share it."""
         self._node.trust.require(manifest)
-        self._held_sizes_bytes[key] = size_bytes
+        key, block_entry = (manifest.manifest_id, block_index), manifest.content.blocks[block_index]
+        size_bytes = compute_loaded_size_bytes(manifest.content.architecture, block_entry)
+        entry = _Entry(manifest, size_bytes, block_entry.file.size_bytes)
+        is_large = size_bytes + working_bytes > _MAX_BACKFILL_SHARE * self._max_size_bytes
+        # While a large holder delays the waiters anyway, a small one that fits may pass them.
+        if is_large or not self._large_holder_count or not self._free_memory(key, entry, working_bytes):
+            async with self._waiting_lock:
+                while not self._free_memory(key, entry, working_bytes):
+                    self._was_released.clear()
+                    await self._was_released.wait()
+        entry = self._entries.setdefault(key, entry)
+        entry.holder_count += 1
+        self._working_bytes += working_bytes
+        self._large_holder_count += is_large
         try:
-            entry = self._idle_entries.pop(key, None)
-            block = entry.block if entry else await self._load_block(manifest, block_index)
-            yield block
-            self._idle_entries[key] = _Entry(manifest, block, size_bytes, get_monotonic_s())
+            async with entry.loading_lock:
+                if entry.block is None:
+                    entry.block = await load_block(self._node, manifest, block_index)
+                    self._was_released.set()
+            self._node.trust.require(manifest)
+            yield entry.block
         finally:
-            del self._held_sizes_bytes[key]
+            entry.holder_count -= 1
+            self._working_bytes -= working_bytes
+            self._large_holder_count -= is_large
+            entry.used_at_s = get_monotonic_s()
+            if entry.block is None and not entry.holder_count:
+                del self._entries[key]
             self._was_released.set()
 
     async def drop_unused_blocks(self) -> None:
-        for key, entry in list(self._idle_entries.items()):
-            if self._node.trust.is_revoked(entry.manifest) or get_monotonic_s() - entry.used_at_s > IDLE_TIMEOUT_S:
-                del self._idle_entries[key]
+        for key, entry in list(self._entries.items()):
+            is_expired = get_monotonic_s() - entry.used_at_s > IDLE_TIMEOUT_S
+            if not entry.holder_count and (is_expired or self._node.trust.is_revoked(entry.manifest)):
+                del self._entries[key]
 
-    async def _wait_for_memory(self, size_bytes: int) -> None:
-        async with self._waiting_lock:
-            while self._held_sizes_bytes and sum(self._held_sizes_bytes.values()) + size_bytes > self._max_size_bytes:
-                self._was_released.clear()
-                await self._was_released.wait()
-
-    async def _load_block(self, manifest: VerifiedManifest, block_index: int) -> Block:
-        available_bytes = self._max_size_bytes - sum(self._held_sizes_bytes.values())
-        while self._idle_entries and sum(entry.size_bytes for entry in self._idle_entries.values()) > available_bytes:
-            del self._idle_entries[next(iter(self._idle_entries))]
-        return await load_block(self._node, manifest, block_index)
+    def _free_memory(self, key: BlockKey, new_entry: _Entry, working_bytes: int) -> bool:
+        """Return whether another holder of `key` may start. If so, drop as many idle blocks as it needs."""
+        entries = {key: new_entry} | self._entries
+        used_bytes = self._working_bytes + working_bytes + sum(entry.reserved_bytes for entry in entries.values())
+        if (excess_bytes := used_bytes - self._max_size_bytes) <= 0:
+            return True
+        idle_keys = [other for other, entry in entries.items() if other != key and not entry.holder_count]
+        idle_bytes = sum(entries[other].reserved_bytes for other in idle_keys)
+        if idle_bytes < excess_bytes and any(entry.holder_count for entry in entries.values()):
+            return False
+        for idle_key in sorted(idle_keys, key=lambda other: entries[other].used_at_s):
+            if excess_bytes > 0:
+                excess_bytes -= self._entries.pop(idle_key).reserved_bytes
+        return True

@@ -2,7 +2,7 @@
 
 import asyncio
 import collections
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Coroutine, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractAsyncContextManager
 from typing import Any, NamedTuple
@@ -10,7 +10,7 @@ from typing import Any, NamedTuple
 import msgspec
 from blake3 import blake3
 
-from shardex.audit.judge import judge_jobs
+from shardex.audit.judge import estimate_working_memory_bytes, judge_jobs
 from shardex.audit.verdict import Verdict
 from shardex.chain.layout import ChainLayout
 from shardex.clock import get_monotonic_s
@@ -21,19 +21,21 @@ from shardex.model.job import JobInput
 from shardex.tasks import start_task
 
 MAX_QUEUED_JOB_COUNT = 8192
-MAX_QUEUED_SIZE_BYTES = 512 << 20  # An empty queue accepts any one call.
+# A batch that runs longer stops excluding other models from its core; the operating system then divides the time.
+TIME_SLICE_S = 0.25
+MAX_EXTRA_THREAD_COUNT = 64
 # Gateways start a model's checks at one instant, and their calls then arrive within about this time.
 MAX_BATCH_DELAY_S = 0.03
 # They start batches more often near the lag bound, where a delay holds up requests. See journal/peer-comparison.md.
 MIN_BATCH_DELAY_S = 0.003
-BATCH_DELAY_SHARE = 0.1  # Of the time for which the block's queue was empty.
+BATCH_DELAY_SHARE = 0.1  # Of the time for which the model's queue was empty.
 MAX_BATCH_JOB_COUNT = 64
 MAX_BATCH_SIZE_BYTES = 2 << 20  # A larger job is a batch by itself.
 MAX_CACHED_VERDICT_COUNT = 4096
 # A smaller batch runs on the event loop, for about 4 ms, or 35 times that to convict. See journal/audit-cost.md.
 MAX_INLINE_MULTIPLICATION_COUNT = 100_000_000
 
-HoldBlock = Callable[[VerifiedManifest, int], AbstractAsyncContextManager[Block]]
+HoldBlock = Callable[[VerifiedManifest, int, int], AbstractAsyncContextManager[Block]]
 
 
 class Claim(NamedTuple):
@@ -56,31 +58,47 @@ def compute_claim_key(*fields: object) -> bytes:
     return blake3(msgspec.msgpack.encode(fields)).digest()
 
 
-class JudgeQueue:
-    """Verdicts are cached by key, so a caller that times out and retries does not repeat the work."""
+class _ModelQueue:
+    def __init__(self, thread_count: int) -> None:
+        self.claims: dict[int, collections.deque[Claim]] = {}  # By block index, in round-robin order.
+        self.batch_slots = asyncio.Semaphore(thread_count)
+        self.emptied_at_s = 0.0
+        # Of unanswered calls. A retry counts again, because it holds its own copy of the tensors.
+        self.job_count = 0
+        self.size_bytes = 0
 
-    def __init__(self, hold_block: HoldBlock, thread_count: int) -> None:
+
+class JudgeQueue:
+    """Models take turns on the cores. Verdicts are cached by key, so a retry does not repeat the work."""
+
+    def __init__(self, hold_block: HoldBlock, thread_count: int, max_size_bytes: int) -> None:
+        self.queued_count = 0
         self.queued_size_bytes = 0
         self.judged_count = 0
         self._hold_block = hold_block
-        # Each block submits one batch at a time, so the executor's FIFO order is round robin over the blocks.
-        self._executor = ThreadPoolExecutor(thread_count, "judge")
-        self._queues: dict[tuple[str, int], collections.deque[Claim]] = {}
-        self._emptied_at_s: dict[tuple[str, int], float] = {}
+        self._max_size_bytes = max_size_bytes
+        # Each model waits for one slot at a time, so the semaphore's FIFO order is round robin over the models.
+        self._core_slots = asyncio.Semaphore(thread_count)
+        self._executor = ThreadPoolExecutor(thread_count + MAX_EXTRA_THREAD_COUNT, "judge")
+        self._queues: dict[str, _ModelQueue] = collections.defaultdict(lambda: _ModelQueue(thread_count))
         self._tasks: set[asyncio.Task[None]] = set()
-        self._pending: dict[bytes, asyncio.Future[Verdict]] = {}
+        self._pending: dict[bytes, asyncio.Future[Any]] = {}
         self._finished: collections.OrderedDict[bytes, Verdict] = collections.OrderedDict()
 
-    @property
-    def queued_count(self) -> int:
-        return len(self._pending)
-
     async def judge_claims(self, claims: Sequence[Claim]) -> list[Any]:
-        """Return one verdict per claim. Raise OverloadedError, having queued none of them, if they do not fit."""
-        new_claims = {claim.key: claim for claim in claims if not self._get_future(claim)}
-        self._check_capacity(list(new_claims.values()))
+        """Return one result per claim. Raise OverloadedError, having queued none of them, if they do not fit."""
+        if not claims:
+            return []
+        queue, job_count = self._queues[claims[0].manifest.manifest_id], len(claims)
+        # A call of any size must be able to fit, and must leave capacity for other models.
+        size_bytes = min(sum(claim.size_bytes for claim in claims), self._max_size_bytes // 2)
+        self._check_capacity(queue, job_count, size_bytes)
+        self._add_usage(queue, job_count, size_bytes)
         futures = [self._get_future(claim) or self._add_claim(claim) for claim in claims]
-        return await asyncio.gather(*map(asyncio.shield, futures))
+        completion = asyncio.gather(*futures, return_exceptions=True)
+        completion.add_done_callback(lambda _: self._add_usage(queue, -job_count, -size_bytes))
+        await asyncio.shield(completion)
+        return [future.result() for future in futures]
 
     def close(self) -> None:
         for task in self._tasks:
@@ -89,80 +107,93 @@ class JudgeQueue:
             future.cancel()
         self._executor.shutdown(wait=False, cancel_futures=True)
 
-    def _get_future(self, claim: Claim) -> asyncio.Future[Verdict] | None:
+    def _get_future(self, claim: Claim) -> asyncio.Future[Any] | None:
         if claim.key not in self._finished:
             return self._pending.get(claim.key)
         future: asyncio.Future[Verdict] = asyncio.get_running_loop().create_future()
         future.set_result(self._finished[claim.key])
         return future
 
-    def _check_capacity(self, claims: Sequence[Claim]) -> None:
-        job_count = self.queued_count + len(claims)
-        size_bytes = self.queued_size_bytes + sum(claim.size_bytes for claim in claims)
-        if claims and self._pending and (job_count > MAX_QUEUED_JOB_COUNT or size_bytes > MAX_QUEUED_SIZE_BYTES):
+    def _check_capacity(self, queue: _ModelQueue, job_count: int, size_bytes: int) -> None:
+        """A model's own usage counts twice, so it stops at about half of the capacity that the others leave."""
+        job_count += self.queued_count + queue.job_count
+        size_bytes += self.queued_size_bytes + queue.size_bytes
+        if job_count > MAX_QUEUED_JOB_COUNT or size_bytes > self._max_size_bytes:
             raise OverloadedError(
-                f"the judge queue is full: job_count={job_count} (limit {MAX_QUEUED_JOB_COUNT}), "
-                f"size_bytes={size_bytes} (limit {MAX_QUEUED_SIZE_BYTES})"
+                f"the model's judge queue is full: job_count={queue.job_count}, size_bytes={queue.size_bytes}"
             )
 
-    def _add_claim(self, claim: Claim) -> asyncio.Future[Verdict]:
-        block_key = (claim.manifest.manifest_id, claim.block_index)
-        if block_key not in self._queues:
-            self._queues[block_key] = collections.deque()
-            task = start_task(self._drain_queue(block_key))
-            self._tasks.add(task)
-            task.add_done_callback(self._tasks.discard)
-        self._queues[block_key].append(claim)
-        self.queued_size_bytes += claim.size_bytes
+    def _add_usage(self, queue: _ModelQueue, job_count: int, size_bytes: int) -> None:
+        queue.job_count += job_count
+        queue.size_bytes += size_bytes
+        self.queued_count += job_count
+        self.queued_size_bytes += size_bytes
+
+    def _add_claim(self, claim: Claim) -> asyncio.Future[Any]:
+        queue = self._queues[claim.manifest.manifest_id]
+        if not queue.claims:
+            self._start_task(self._drain_queue(queue))
+        queue.claims.setdefault(claim.block_index, collections.deque()).append(claim)
         self._pending[claim.key] = future = asyncio.get_running_loop().create_future()
         return future
 
-    async def _drain_queue(self, block_key: tuple[str, int]) -> None:
-        queue = self._queues[block_key]
-        await asyncio.sleep(compute_batch_delay_s(get_monotonic_s() - self._emptied_at_s.get(block_key, 0.0)))
-        while queue:
-            batch = _take_batch(queue)
-            try:
-                verdicts = await self._judge_batch(batch)
-            except Exception as error:  # The callers receive it; it is not cached.
-                for claim in batch:
-                    self._remove_claim(claim).set_exception(error)
-            else:
-                for claim, verdict in zip(batch, verdicts, strict=True):
-                    self._finish_claim(claim, verdict)
-        del self._queues[block_key]
-        self._emptied_at_s[block_key] = get_monotonic_s()
+    def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
+        self._tasks.add(task := start_task(coroutine))
+        task.add_done_callback(self._tasks.discard)
+        return task
 
-    async def _judge_batch(self, batch: list[Claim]) -> Sequence[Any]:
+    async def _drain_queue(self, queue: _ModelQueue) -> None:
+        await asyncio.sleep(compute_batch_delay_s(get_monotonic_s() - queue.emptied_at_s))
+        while queue.claims:
+            await queue.batch_slots.acquire()
+            await self._core_slots.acquire()
+            block_index = next(iter(queue.claims))
+            claims = queue.claims.pop(block_index)
+            task = self._start_task(self._run_batch(_take_batch(claims)))
+            task.add_done_callback(lambda _: queue.batch_slots.release())
+            self._start_task(self._release_core_slot(task))
+            if claims:
+                queue.claims[block_index] = claims
+        queue.emptied_at_s = get_monotonic_s()
+
+    async def _release_core_slot(self, task: asyncio.Task[None]) -> None:
+        await asyncio.wait([task], timeout=TIME_SLICE_S)
+        self._core_slots.release()
+
+    async def _run_batch(self, batch: list[Claim]) -> None:
+        try:
+            results = await self._compute_results(batch)
+        except Exception as error:  # The callers receive it; it is not cached.
+            for claim in batch:
+                self._pending.pop(claim.key).set_exception(error)
+        else:
+            for claim, result in zip(batch, results, strict=True):
+                self._finish_claim(claim, result)
+
+    async def _compute_results(self, batch: list[Claim]) -> Sequence[Any]:
+        manifest, block_index, compute_results = batch[0].manifest, batch[0].block_index, batch[0].compute_results
         jobs = [(claim.job, claim.output) for claim in batch]
-        async with self._hold_block(batch[0].manifest, batch[0].block_index) as block:
-            if _count_multiplications(block, batch) <= MAX_INLINE_MULTIPLICATION_COUNT:
-                await asyncio.sleep(0)  # Other blocks and the sockets get their turn.
-                return batch[0].compute_results(block, jobs)
-            return await asyncio.get_running_loop().run_in_executor(
-                self._executor, batch[0].compute_results, block, jobs
-            )
+        layout = ChainLayout(manifest.content)
+        position_count = sum(len(claim.job.payload) for claim in batch) // layout.row_sizes_bytes[block_index]
+        output_row_count = sum(len(claim.output) for claim in batch) // layout.row_sizes_bytes[block_index + 1]
+        multiplication_count = max(position_count, output_row_count) * layout.parameter_counts[block_index]
+        working_bytes = estimate_working_memory_bytes(manifest.content, block_index, position_count)
+        async with self._hold_block(manifest, block_index, working_bytes) as block:
+            if multiplication_count <= MAX_INLINE_MULTIPLICATION_COUNT:
+                return compute_results(block, jobs)
+            return await asyncio.get_running_loop().run_in_executor(self._executor, compute_results, block, jobs)
 
-    def _remove_claim(self, claim: Claim) -> asyncio.Future[Verdict]:
-        self.queued_size_bytes -= claim.size_bytes
-        return self._pending.pop(claim.key)
-
-    def _finish_claim(self, claim: Claim, verdict: Verdict) -> None:
+    def _finish_claim(self, claim: Claim, result: object) -> None:
         self.judged_count += 1
-        if isinstance(verdict, Verdict):
-            self._finished[claim.key] = verdict
-        self._remove_claim(claim).set_result(verdict)
+        self._pending.pop(claim.key).set_result(result)
+        if isinstance(result, Verdict):
+            self._finished[claim.key] = result
         if len(self._finished) > MAX_CACHED_VERDICT_COUNT:
             self._finished.popitem(last=False)
 
 
 def compute_batch_delay_s(idle_s: float) -> float:
     return min(MAX_BATCH_DELAY_S, max(MIN_BATCH_DELAY_S, BATCH_DELAY_SHARE * idle_s))
-
-
-def _count_multiplications(block: Block, batch: list[Claim]) -> int:
-    position_count = sum(block.layout.count_positions(claim.job.payload) for claim in batch)
-    return position_count * ChainLayout(block.manifest).parameter_counts[block.block_index]
 
 
 def _take_batch(queue: collections.deque[Claim]) -> list[Claim]:

@@ -11,6 +11,7 @@ from shardex.chain.checks import JudgeJobs, JudgeProbe, JudgeTokens, ReplayBlock
 from shardex.errors import InvalidInputError, TooLargeError, UnauthorizedError
 from shardex.ledger.receipt import compute_digest, verify_receipt
 from shardex.manifest.schema import VerifiedManifest
+from shardex.node.evidence import convict_with_evidence
 from shardex.node.loading import get_block_file
 from shardex.node.runtime import Node
 from shardex.replica.judge_queue import Claim, JudgeQueue, compute_claim_key
@@ -107,7 +108,7 @@ class Judge:
         if receipt.member_id not in self._node.registry.convictions.rows:
             reason = f"block {receipt.block_index} of {manifest.content.name}: {verdict.reason}"
             content = encode_evidence_file(manifest.signed, evidence)
-            await self._node.registry.convict(receipt.member_id, reason, content)
+            await convict_with_evidence(self._node, receipt.member_id, reason, content)
             logger.warning("convicted member_id=%s: %s", receipt.member_id, reason)
 
 

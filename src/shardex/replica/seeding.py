@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import shutil
 from typing import NoReturn
 
 from shardex.clock import get_monotonic_s
@@ -11,17 +12,18 @@ from shardex.manifest.schema import FileEntry, VerifiedManifest
 from shardex.manifest.signing import verify_manifest
 from shardex.node.replication import ReplicateModel, ReplicationStatus
 from shardex.node.runtime import Node
-from shardex.registry.replicas import select_replicas
+from shardex.registry.records import DeclinedBlocksRecord
+from shardex.registry.replicas import REPLICAS_PER_BLOCK, list_candidates, select_replicas
 from shardex.swarm.progress import Progress
 from shardex.tasks import run_periodically, start_task
 from shardex.transport.connection import Connection
-from shardex.trust.identity import Role
 
 logger = logging.getLogger(__name__)
 
 MAX_UPLOAD_COUNT = 256  # Models that are being uploaded and are not yet registered.
 UPLOAD_EXPIRY_S = 600.0
 RECONCILE_INTERVAL_S = 0.5
+MIN_FREE_DISK_BYTES = 1 << 30  # For the ledger archive and for evidence.
 _RETRY_DELAY_S = 1.0
 _REPLY_DELAY_S = 1.0
 
@@ -59,6 +61,7 @@ class _SeededModel:
     def __init__(self, manifest: VerifiedManifest) -> None:
         self.manifest = manifest
         self.files: dict[str, _SeededFile] = {}
+        self.declined_indices: list[int] = []
         self.polled_at_s = get_monotonic_s()
 
 
@@ -118,28 +121,45 @@ class Seeder:
             is_expired = get_monotonic_s() - model.polled_at_s > UPLOAD_EXPIRY_S
             if trust.is_revoked(model.manifest) or (is_expired and manifest_id not in registry.manifests.rows):
                 self._remove_model(model)
+        blocks = frozenset((key, index) for key, model in self._models.items() for index in model.declined_indices)
+        if blocks != registry.declined_blocks.rows.get(self._node.node_id, DeclinedBlocksRecord()).blocks:
+            await registry.declined_blocks.put(self._node.node_id, DeclinedBlocksRecord(blocks))
 
     def _seed_model(self, manifest: VerifiedManifest) -> _SeededModel:
+        """Seed this replica's share. Decline a block that does not fit, unless no other replica could take it."""
+        node = self._node
         model = self._models.setdefault(manifest.manifest_id, _SeededModel(manifest))
-        for file in self._select_share(manifest):
+        for file in manifest.content.metadata_files:
             if file.path not in model.files:
-                model.files[file.path] = _SeededFile(self._node, manifest, file)
+                model.files[file.path] = _SeededFile(node, manifest, file)
+        model.declined_indices = []
+        for block_index, block in enumerate(manifest.content.blocks):
+            if block.file.path in model.files:
+                continue
+            replica_ids = {node.node_id, *list_candidates(node.registry, manifest.manifest_id, block_index)}
+            if node.node_id not in select_replicas(manifest.manifest_id, block_index, replica_ids):
+                continue
+            if len(replica_ids) <= REPLICAS_PER_BLOCK or self._has_disk_space(block.file):
+                model.files[block.file.path] = _SeededFile(node, manifest, block.file)
+            else:
+                model.declined_indices.append(block_index)
         return model
 
-    def _select_share(self, manifest: VerifiedManifest) -> list[FileEntry]:
+    def _has_disk_space(self, file: FileEntry) -> bool:
         node = self._node
-        replica_ids = {
-            node.node_id,
-            *(service.address.node_id for service in node.registry.list_services(Role.REPLICA)),
-        }
-        return [
-            *manifest.content.metadata_files,
-            *(
-                block.file
-                for block_index, block in enumerate(manifest.content.blocks)
-                if node.node_id in select_replicas(manifest.manifest_id, block_index, replica_ids)
-            ),
-        ]
+        cached_roots = {key.root for key in node.cache.list_keys()}
+
+        def count_uncached_bytes(entry: FileEntry) -> int:
+            return sum(shard.size_bytes for shard in entry.shards if shard.root not in cached_roots)
+
+        if not (size_bytes := count_uncached_bytes(file)):
+            return True
+        seeded_files = [seeded for model in self._models.values() for seeded in model.files.values()]
+        cache_bytes = node.cache.used_bytes + sum(count_uncached_bytes(seeded.file) for seeded in seeded_files)
+        if node.config.max_disk_bytes and cache_bytes + size_bytes > node.config.max_disk_bytes:
+            return False
+        unwritten_bytes = sum(seeded.file.size_bytes - seeded.verified_bytes for seeded in seeded_files)
+        return unwritten_bytes + size_bytes + MIN_FREE_DISK_BYTES <= shutil.disk_usage(node.data_directory).free
 
     def _remove_model(self, model: _SeededModel) -> None:
         del self._models[model.manifest.manifest_id]

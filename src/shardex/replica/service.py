@@ -1,9 +1,11 @@
 """The replica process: it seeds shards, judges jobs and probes, and checks tamper reports."""
 
 import contextlib
+import functools
 
 from shardex.accounting.service import serve_archive
 from shardex.chain.checks import JudgeJobs, JudgeProbe, JudgeTokens, ReplayBlock
+from shardex.node.evidence import ReadEvidence, answer_read
 from shardex.node.replication import ReplicateModel
 from shardex.node.runtime import Node
 from shardex.replica.block_pool import BlockPool
@@ -15,24 +17,30 @@ from shardex.tasks import run_periodically, run_together
 from shardex.trust.identity import Role
 
 _BLOCK_SWEEP_INTERVAL_S = 5.0
+# The remainder is for the interpreter and for messages that are being received.
+_BLOCK_SHARE_OF_MEMORY, _QUEUE_SHARE_OF_MEMORY = 3 / 4, 1 / 8
 
 
 async def run_replica(node: Node) -> None:
     """Serve until cancelled."""
     seeder = Seeder(node)
-    blocks = BlockPool(node)
-    with contextlib.closing(JudgeQueue(blocks.hold_block, node.config.get_core_count())) as queue:
+    memory_bytes = node.config.get_memory_limit_bytes()
+    blocks = BlockPool(node, int(_BLOCK_SHARE_OF_MEMORY * memory_bytes))
+    max_queued_bytes = int(_QUEUE_SHARE_OF_MEMORY * memory_bytes)
+    with contextlib.closing(JudgeQueue(blocks.hold_block, node.config.get_core_count(), max_queued_bytes)) as queue:
         judge = Judge(node, queue)
         node.endpoint.on_request(ReplicateModel, seeder.answer_publisher, Role.PUBLISHER)
         node.endpoint.on_request(JudgeJobs, judge.answer_jobs, Role.GATEWAY)
         node.endpoint.on_request(JudgeProbe, judge.answer_probe, Role.COORDINATOR)
         node.endpoint.on_request(ReplayBlock, judge.answer_replay, Role.GATEWAY)
         node.endpoint.on_request(JudgeTokens, judge.answer_tokens, Role.GATEWAY)
+        node.endpoint.on_request(ReadEvidence, functools.partial(answer_read, node), Role.GATEWAY)
         ChunkAuditor(node)
         serve_archive(node.endpoint, node.data_directory)
         node.metrics.add("judged_jobs_total", "Jobs and probes replayed.", lambda: queue.judged_count)
         node.metrics.add("mismatches_total", "Jobs judged wrong.", lambda: judge.mismatch_count)
         node.metrics.add("judge_queue_jobs", "Jobs that await a verdict.", lambda: queue.queued_count)
+        node.metrics.add("judge_queue_bytes", "Tensors that await a verdict.", lambda: queue.queued_size_bytes)
         node.metrics.add("loaded_blocks", "Blocks in memory.", lambda: len(blocks))
         await run_together(
             seeder.run(),

@@ -1,5 +1,6 @@
 """The routes that report on requests, members, audits and credit, and those that administer the ledger."""
 
+import contextlib
 from typing import Annotated, Any
 
 from aiohttp import web
@@ -8,15 +9,16 @@ from msgspec import Meta, Struct
 from shardex.accounting.operations import grant_credit, lift_supervision
 from shardex.accounting.reader import LedgerReader
 from shardex.audit.draw import AuditEpoch
-from shardex.errors import NotFoundError
+from shardex.errors import NotFoundError, ShardexError
 from shardex.gateway.api.access import read_body, require_admin
 from shardex.gateway.api.parameters import parse_body
 from shardex.gateway.api.responses import create_json_response
 from shardex.gateway.api.shared_query import SharedQuery
 from shardex.gateway.auditing.epochs import list_epochs
 from shardex.ledger.views import MemberView
+from shardex.node.evidence import stream_evidence
+from shardex.node.runtime import Node
 from shardex.registry.records import ApiKeyRecord, MemberRecord
-from shardex.registry.registry import Registry
 from shardex.trust.identity import Role
 
 MAX_TAINTED_REQUEST_COUNT = 100_000
@@ -31,9 +33,10 @@ class _Grant(Struct, forbid_unknown_fields=True):
 
 
 class LedgerRoutes:
-    def __init__(self, registry: Registry, reader: LedgerReader, gateway_id: str) -> None:
-        self._gateway_id = gateway_id
-        self._registry = registry
+    def __init__(self, node: Node, reader: LedgerReader) -> None:
+        self._node = node
+        self._gateway_id = node.node_id
+        self._registry = node.registry
         self._reader = reader
         self.members_query = SharedQuery(self._describe_members)
         self.audits_query = SharedQuery(reader.get_audit_totals)
@@ -81,16 +84,24 @@ class LedgerRoutes:
         has_more = len(requests) > MAX_TAINTED_REQUEST_COUNT
         return create_json_response({"data": requests[:MAX_TAINTED_REQUEST_COUNT], "has_more": has_more})
 
-    async def get_evidence(self, request: web.Request, caller: ApiKeyRecord) -> web.Response:
+    async def get_evidence(self, request: web.Request, caller: ApiKeyRecord) -> web.StreamResponse:
         """Evidence holds a requester's tokens or activations, so only admins and the convicted member get it."""
         if request.match_info["id"] != caller.account_id:
             require_admin(caller)
         member_id = self._get_member_id(request)
-        return web.Response(
-            body=await self._registry.read_evidence(member_id),
-            content_type="application/octet-stream",
-            headers={"Content-Disposition": f'attachment; filename="{member_id}.evidence"'},
-        )
+        response = web.StreamResponse(headers={"Content-Disposition": f'attachment; filename="{member_id}.evidence"'})
+        response.content_type = "application/octet-stream"
+        async with contextlib.aclosing(stream_evidence(self._node, member_id)) as chunks:
+            first_chunk = await anext(chunks)
+            await response.prepare(request)
+            await response.write(first_chunk)
+            try:
+                async for chunk in chunks:
+                    await response.write(chunk)
+            except ShardexError:
+                if request.transport:  # The status is sent, so only an incomplete body can report the error.
+                    request.transport.abort()
+        return response
 
     async def check_ledger(self, request: web.Request, caller: ApiKeyRecord) -> web.Response:
         require_admin(caller)

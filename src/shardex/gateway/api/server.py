@@ -69,7 +69,7 @@ class Api:
         self._forwarder = forwarder = Forwarder(node, self._coverage, self.certificate.client_context)
         self._completions = CompletionRoutes(node, engine, tokenizers, forwarder, metrics)
         self._models = ModelRoutes(node, engine, tokenizers, self._coverage, forwarder)
-        self._ledger = LedgerRoutes(node.registry, ledger_reader, node.node_id)
+        self._ledger = LedgerRoutes(node, ledger_reader)
         self._status = StatusRoute(node, self._models, self._ledger, metrics)
         self._refresh_count = 0
         node.metrics.add("api_open_requests", "Open authenticated requests.", lambda: self._limiter.open_count)

@@ -1,6 +1,7 @@
 """A gateway's client of the replicas. Overload or failure delays a verdict, and never drops it."""
 
 import asyncio
+import collections
 import functools
 import itertools
 import logging
@@ -15,15 +16,15 @@ from shardex.audit.span import judge_span_states, replay_span
 from shardex.audit.verdict import Verdict
 from shardex.chain.checks import JudgeJobs, JudgeTokens, ReplayBlock
 from shardex.chain.layout import MIN_MULTIPLICATIONS_PER_S
-from shardex.errors import InvalidInputError, RevokedError, ShardexError, UnauthorizedError
+from shardex.errors import InvalidInputError, RevokedError, ShardexError, UnauthorizedError, UnavailableError
 from shardex.gateway.running.attempt import Model
 from shardex.ledger.receipt import Receipt
 from shardex.model.arrays import TOKEN_DTYPE
 from shardex.model.job import JobInput, Sampling
 from shardex.model.job_layout import BlockLayout
 from shardex.registry.registry import Registry
-from shardex.registry.replicas import select_replicas
-from shardex.transport.connection import LARGE_MESSAGE_SIZE_BYTES
+from shardex.registry.replicas import list_holders
+from shardex.transport.connection import LARGE_MESSAGE_SIZE_BYTES, Connection
 from shardex.transport.endpoint import Endpoint
 from shardex.transport.messages import Request
 from shardex.transport.pool import ConnectionPool
@@ -34,9 +35,10 @@ logger = logging.getLogger(__name__)
 
 ResultT = TypeVar("ResultT")
 
-MAX_CONCURRENT_CALL_COUNT = 128
+MAX_CONCURRENT_CALL_COUNT = 64  # Per model.
 MIN_VERDICT_TIMEOUT_S = 2.0
 _MAX_TIMEOUT_DOUBLING_COUNT = 6
+_MAX_TIMEOUT_EXTENSION_FACTOR = 8
 _RETRY_INTERVAL_S = 0.5
 
 
@@ -45,9 +47,11 @@ class Judges:
         self._registry = registry
         self._trust = trust
         self._pool = ConnectionPool(endpoint, Role.REPLICA)
-        self._replica_ids: list[str] = []
         self._failing_ids: set[str] = set()
-        self._call_slots = asyncio.Semaphore(MAX_CONCURRENT_CALL_COUNT)
+        self._call_slots: dict[str, asyncio.Semaphore] = collections.defaultdict(
+            lambda: asyncio.Semaphore(MAX_CONCURRENT_CALL_COUNT)
+        )
+        self._reply_counts: collections.Counter[tuple[str, str]] = collections.Counter()  # By replica and manifest.
         registry.services.add_listener(lambda *_: self._update_replicas())
         self._update_replicas()
 
@@ -108,25 +112,25 @@ class Judges:
         for round_index in itertools.count():
             if self._trust.is_revoked(model.manifest):
                 break
-            replica_ids = select_replicas(manifest_id, block_index, self._replica_ids)
+            replica_ids = list_holders(self._registry, manifest_id, block_index)
             for replica_id in sorted(replica_ids, key=self._failing_ids.__contains__):
                 scale = 2 ** min(round_index, _MAX_TIMEOUT_DOUBLING_COUNT)
-                if (result := await self._call_replica(replica_id, request, size_bytes, scale * timeout_s)) is not None:
+                result = await self._call_replica(replica_id, manifest_id, request, size_bytes, scale * timeout_s)
+                if result is not None:
                     return result
             await asyncio.sleep(_RETRY_INTERVAL_S)
         raise RevokedError(f"manifest_id={manifest_id} is revoked")
 
     async def _call_replica(
-        self, replica_id: str, request: Request[ResultT], size_bytes: int, timeout_s: float
+        self, replica_id: str, manifest_id: str, request: Request[ResultT], size_bytes: int, timeout_s: float
     ) -> ResultT | None:
-        async with self._call_slots:
+        async with self._call_slots[manifest_id]:
             connection = self._pool.connections.get(replica_id)
             if connection is None:
                 return None
             try:
-                if size_bytes > LARGE_MESSAGE_SIZE_BYTES:
-                    await connection.wait_until_writable(timeout_s)
-                return await connection.call(request, timeout_s)
+                call = asyncio.create_task(_send_call(connection, request, size_bytes, timeout_s))
+                return await self._wait_for_reply(call, (replica_id, manifest_id), timeout_s)
             except ShardexError as error:
                 if isinstance(error, UnauthorizedError) and _is_witnessed(request):
                     raise RevokedError(f"the receipt's witness is no longer a gateway: {error}") from None
@@ -136,10 +140,30 @@ class Judges:
                     asyncio.get_running_loop().call_later(5 * timeout_s, self._failing_ids.discard, replica_id)
                 return None
 
+    async def _wait_for_reply(self, call: asyncio.Future[ResultT], key: tuple[str, str], timeout_s: float) -> ResultT:
+        """Wait while the replica answers the model's other calls: a failover would double the work of a backlog."""
+        try:
+            while not call.done():
+                reply_count = self._reply_counts[key]
+                await asyncio.wait([call], timeout=timeout_s)
+                if not call.done() and self._reply_counts[key] == reply_count:
+                    raise UnavailableError(f"no reply within timeout_s={timeout_s:.3g}")
+            result = call.result()
+        finally:
+            call.cancel()
+        self._reply_counts[key] += 1
+        return result
+
     def _update_replicas(self) -> None:
         addresses = [service.address for service in self._registry.list_services(Role.REPLICA)]
-        self._replica_ids = [address.node_id for address in addresses]
         self._pool.set_addresses(addresses)
+
+
+async def _send_call(connection: Connection, request: Request[ResultT], size_bytes: int, timeout_s: float) -> ResultT:
+    timeout_s *= _MAX_TIMEOUT_EXTENSION_FACTOR
+    if size_bytes > LARGE_MESSAGE_SIZE_BYTES:
+        await connection.wait_until_writable(timeout_s)
+    return await connection.call(request, timeout_s)
 
 
 def _is_witnessed(request: object) -> bool:

@@ -1,0 +1,38 @@
+# A replica's memory, cores and disk
+
+## Problem
+
+A 30 GiB model got its replicas killed for lack of memory, and its publication failed on one full disk while the others had
+41 GiB free. One 8,000-token check delayed another model for 59 s. Evidence above 256 MiB was dropped.
+
+## Decisions
+
+| Cause | Change | Rejected |
+|---|---|---|
+| No default memory limit; the limit counted only loaded weights. | The default comes from the cgroup. A check reserves the file being loaded and its float64 working memory. A retry counts in the queue, because it holds a second copy of the tensors. | |
+| One thread by default, one batch per block, and no preemption. | Holders share a block. Models take turns, and a batch stops holding its core's slot after 0.25 s. | A thread per model: short batches would contend for the GIL. |
+| One model could fill the queue, and all of a gateway's calls. | Limits per model. | |
+| A gateway treated a backlog as a failure, and sent the same job to the second replica. | It waits while the replica answers the model's other calls. | |
+| Rendezvous hashing ignores disk space. | A replica records the blocks that it declines, and hashing skips it for those. | Weighted or bounded-load hashing: an upgrade could move both copies of a block at once, and a restarted replica no longer seeds its former share. |
+| A blob is at most 256 MiB. | Larger evidence stays on the replica's disk. | Larger blobs: 26 convictions of 8,000 tokens at hidden size 5,120 would fill the store's 8 GiB. |
+
+The rejected options were reasoned about, not built.
+
+A span is replayed by the gateway, one block per call, because no replica holds all blocks. That sends each inner edge over
+the network twice, but needs no calls between replicas, and reuses the retries of single checks.
+
+## The cost of a check
+
+`OPENBLAS_NUM_THREADS=1 python -m benchmarks.tolerance.cost KIND TOKEN_COUNT...`, on one core of a busy machine:
+
+| Block | Tokens | CPU ms to pass, 3 runs | Peak MB to convict at the last position | Reserved MB |
+|---|---|---|---|---|
+| `tiny` | 28 | 0.5 to 0.6 | 1.3 | 1.7 |
+| `tiny` | 1,366 | 28 to 30 | 13 | 26 |
+| `tiny` | 4,000 | 117 to 140 | 34 | 64 |
+| `small` | 1,366 | 92 to 94 | 29 | 53 |
+
+Replicas had spent 270 to 420 ms per `full` request after `short` traffic, against 30 ms at the draw rate of 8%. Checking every
+job would cost 30 / 0.08 = 375 ms. The likely cause is probation, not the judge: it draws at `1.5 * tokens / (tokens + stake)`,
+which is 1 for a job of 1,366 tokens until the member has a stake of 683 at that gateway, or 24 `short` jobs. This is
+arithmetic; the draws of that run were not counted. The 30 GiB model was not run again.

@@ -1,0 +1,52 @@
+import contextlib
+import functools
+import random
+from types import SimpleNamespace
+
+import aiohttp
+import pytest
+from aiohttp import test_utils, web
+
+from shardex.gateway.api.ledger_routes import LedgerRoutes
+from shardex.node import evidence
+from shardex.registry.records import ApiKeyRecord, ServiceRecord
+from shardex.registry.registry import Registry
+from shardex.store.connect import open_store
+from shardex.transport.endpoint import Endpoint
+from shardex.transport.messages import NodeAddress
+from shardex.trust.identity import Role
+
+
+async def test_evidence_above_the_blob_limit_is_served_from_the_replica(create_credentials, tmp_path, monkeypatch):
+    monkeypatch.setattr(evidence, "MAX_BLOB_SIZE_BYTES", 100)
+    monkeypatch.setattr(LedgerRoutes, "_get_member_id", lambda *_: "member")
+    store = open_store(f"sqlite:///{tmp_path}/store.sqlite")
+    content, registry = random.Random(0).randbytes(2 * evidence.CHUNK_SIZE_BYTES + 1), Registry(store)
+    async with contextlib.AsyncExitStack() as stack:
+        stack.push_async_callback(store.close)
+        gateway, replica = (
+            SimpleNamespace(
+                registry=registry,
+                data_directory=tmp_path,
+                node_id="",
+                endpoint=stack.enter_context(contextlib.closing(Endpoint(create_credentials(role)))),
+            )
+            for role in (Role.GATEWAY, Role.REPLICA)
+        )
+        replica.endpoint.on_request(
+            evidence.ReadEvidence, functools.partial(evidence.answer_read, replica), Role.GATEWAY
+        )
+        port = await replica.endpoint.listen("127.0.0.1", 0)
+        replica.node_id = (await gateway.endpoint.connect("127.0.0.1", port)).peer_id
+        address = NodeAddress(replica.node_id, "127.0.0.1", port)
+        await registry.services.put(replica.node_id, ServiceRecord(Role.REPLICA, address))
+        await evidence.convict_with_evidence(replica, "member", "reason", content)
+
+        app, routes = web.Application(), LedgerRoutes(gateway, SimpleNamespace(get_audit_totals=None))
+        app.router.add_get("/{id}", functools.partial(routes.get_evidence, caller=ApiKeyRecord("member")))
+        client = await stack.enter_async_context(test_utils.TestClient(test_utils.TestServer(app)))
+        assert await (await client.get("/member")).read() == content
+        (path,) = (tmp_path / "evidence").iterdir()
+        path.write_bytes(content[:-1])
+        with pytest.raises(aiohttp.ClientPayloadError):
+            await (await client.get("/member")).read()
