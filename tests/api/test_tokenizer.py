@@ -7,8 +7,9 @@ from tokenizers import Tokenizer, decoders, models, pre_tokenizers
 
 from shardex.errors import InvalidInputError
 from shardex.model import chat_template
-from shardex.model.chat_template import ChatTemplate
-from shardex.model.tokenizer import TOKENIZER_FILE_PATHS, Detokenizer, ModelTokenizer
+from shardex.model.chat_template import render_template
+from shardex.model.detokenizer import Detokenizer
+from shardex.model.tokenizer import TOKENIZER_FILE_PATHS, ModelTokenizer
 
 MESSAGES = [{"role": "system", "content": "Be brief."}, {"role": "user", "content": "Grüße, 世界 🙂"}]
 
@@ -85,7 +86,7 @@ def test_template_is_found_in_each_layout(files, template_files):
         for path, value in template_files.items()
     }
     tokenizer = ModelTokenizer({"tokenizer.json": files["tokenizer.json"], **encoded})
-    assert tokenizer.decode_tokens(tokenizer.encode_chat(MESSAGES)) == "xhi"
+    assert tokenizer.render_chat(MESSAGES) == "xhi"
 
 
 def test_model_without_tokenizer_takes_only_token_ids():
@@ -109,9 +110,10 @@ def test_malformed_file_is_refused(files, path):
         pytest.param("{{ messages.__class__.__mro__ }}", "unsafe", id="attribute_escape"),
         pytest.param("{{ messages.clear() }}", "unsafe", id="mutation"),
         pytest.param("{% include 'other' %}", "no loader", id="include"),
-        pytest.param("{{ 'x' * 10000000 }}", "may exceed", id="huge_product"),
-        pytest.param("{{ 9 ** 9 }}", "may exceed", id="power"),
-        pytest.param("{% for i in range(999) %}{{ 'x' * 99999 }}{% endfor %}", "output exceeds", id="huge_output"),
+        pytest.param("{{ 'x' * 10000000000 }}", "memory", id="huge_product"),
+        pytest.param("{{ 9 ** (9 ** 9) }}", "CPU time", id="power"),
+        pytest.param("{{ 'x'.ljust(2000000000) | length }}", "memory", id="huge_intermediate_value"),
+        pytest.param("{% for i in range(99) %}{{ 'x' * 99999 }}{% endfor %}", "output exceeds", id="huge_output"),
         pytest.param(
             "{% set r = range(99999) %}{% for i in r %}{% for j in r %}{% endfor %}{% endfor %}",
             "CPU time",
@@ -127,7 +129,8 @@ def test_malformed_file_is_refused(files, path):
 def test_hostile_template_is_refused(monkeypatch, source, expected_message):
     monkeypatch.setattr(chat_template, "MAX_RENDER_CPU_TIME_S", 0.3)
     with pytest.raises(InvalidInputError, match=expected_message):
-        ChatTemplate(source, {}).render_prompt(MESSAGES)
+        render_template(source, {"messages": MESSAGES})
+    assert render_template("{{ 2 ** 3 }}", {}) == "8"
 
 
 def test_template_syntax_in_message_is_not_evaluated(tokenizer):

@@ -11,7 +11,7 @@ from shardex.model.sampling import is_valid_sampling
 
 
 def is_admissible(manifest: Manifest, block_index: int, payload: bytes, range_factor: float = 1.0) -> bool:
-    """Return whether `payload` is 1 to `context_length` whole rows, each a valid token ID or a state in range."""
+    """Return whether `payload` is 1 to `context_length` whole rows, each a valid token ID, in range or zero."""
     architecture, contract = manifest.architecture, manifest.contract
     hidden_size = architecture.hidden_size
     row_count, remainder = divmod(len(payload), hidden_size * VALUE_SIZE_BYTES if block_index else TOKEN_SIZE_BYTES)
@@ -27,6 +27,11 @@ def is_admissible(manifest: Manifest, block_index: int, payload: bytes, range_fa
         rows = values.reshape(row_count, hidden_size)
         sums = run_unchecked(np.vecdot, rows, rows)
         min_sum, max_sum = sums.item(sums.argmin()), sums.item(sums.argmax())
+    if min_sum == 0:  # A first token with an all-zero embedding has an all-zero state in every layer.
+        rows = values.reshape(row_count, hidden_size)
+        nonzero_rows = rows[rows.any(axis=1)]
+        if len(nonzero_rows) < row_count:
+            return not len(nonzero_rows) or is_admissible(manifest, block_index, nonzero_rows.tobytes(), range_factor)
     # A non-finite value makes `max_sum` infinite or NaN, which fails the comparison.
     min_rms, max_rms = math.sqrt(min_sum / hidden_size), math.sqrt(max_sum / hidden_size)
     return contract.min_input_rms <= min_rms * range_factor and max_rms <= contract.max_input_rms * range_factor

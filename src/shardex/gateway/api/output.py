@@ -4,7 +4,8 @@ from shardex.gateway.api.parameters import ChatParameters, Parameters
 from shardex.gateway.api.responses import ResponseEncoder
 from shardex.gateway.request import GenerationRequest
 from shardex.ledger.records import RequestRecord
-from shardex.model.tokenizer import Detokenizer, ModelTokenizer
+from shardex.model.detokenizer import Detokenizer
+from shardex.model.tokenizer import ModelTokenizer
 
 
 class OutputBuffer:

@@ -1,0 +1,136 @@
+"""Prompt IDs, output text and stopping, compared with transformers on the same files.
+
+The oracle is PreTrainedTokenizerFast, which follows tokenizer.json. The model-specific classes of transformers 5.27
+rebuild the pre-tokenizer instead, which is a mistake: GPT2Tokenizer drops SmolLM2's digit splitting.
+"""
+
+import json
+import random
+
+import pytest
+from tokenizers import Tokenizer, decoders, models, pre_tokenizers, processors
+from transformers import PreTrainedTokenizerFast
+
+from shardex.model.detokenizer import Detokenizer
+from shardex.model.tokenizer import ModelTokenizer
+from tests.api.test_tokenizer import detokenize
+
+TEXT = "a b <|turn|> 123<|end|>\nGrüße <b>& 世界🙂</s> a"
+MESSAGES = [{"role": "user", "content": TEXT}, {"role": "assistant", "content": " b "}, {"role": "user", "content": ""}]
+TOOLS = [{"type": "function", "function": {"name": "größe", "parameters": {"type": "object"}}}]
+TURNS = "{% for m in messages %}<|turn|>{{ m.role }}\n{{ m.content }}<|end|>{% endfor %}{{ sep_token }}{{ turn_token }}"
+OPTIONS = {"lstrip": False, "rstrip": False, "normalized": False, "single_word": False, "special": True}
+
+
+def declare_tokens(*texts, **options):
+    tokens = {str(999 + index): {"content": text, **OPTIONS, **options} for index, text in enumerate(texts)}
+    return {"added_tokens_decoder": tokens}
+
+
+@pytest.fixture(params=["byte_level", "byte_fallback"])
+def load_tokenizers(request, tmp_path):
+    if request.param == "byte_level":
+        texts = [*sorted(pre_tokenizers.ByteLevel.alphabet()), "Ġa", "12"]
+        base = Tokenizer(models.BPE({text: index for index, text in enumerate(texts)}, [("Ġ", "a"), ("1", "2")]))
+        base.pre_tokenizer = pre_tokenizers.Sequence([pre_tokenizers.Digits(True), pre_tokenizers.ByteLevel(False)])
+        base.decoder = decoders.ByteLevel()
+    else:
+        texts = [*(f"<0x{byte:02X}>" for byte in range(256)), "▁", "a", "▁a"]
+        vocabulary = {text: index for index, text in enumerate(texts)}
+        base = Tokenizer(models.BPE(vocabulary, [("▁", "a")], byte_fallback=True))
+        base.pre_tokenizer = pre_tokenizers.Metaspace(prepend_scheme="first")
+        steps = [decoders.Replace("▁", " "), decoders.ByteFallback(), decoders.Fuse(), decoders.Strip(" ", 1)]
+        base.decoder = decoders.Sequence(steps)
+    base.add_special_tokens(["<s>", "</s>"])
+    base.post_processor = processors.TemplateProcessing("<s> $A", special_tokens=[("<s>", len(texts))])
+    base.enable_truncation(5)
+    base.save(str(tmp_path / "tokenizer.json"))
+
+    def load_files(config, **other_files):
+        for name, content in {"tokenizer_config": {"chat_template": TURNS, **config}, **other_files}.items():
+            (tmp_path / f"{name}.json").write_text(json.dumps(content))
+        files = {path.name: path.read_bytes() for path in tmp_path.iterdir()}
+        return ModelTokenizer(files), PreTrainedTokenizerFast.from_pretrained(tmp_path)
+
+    return load_files
+
+
+@pytest.mark.parametrize(
+    ("config", "other_files"),
+    [
+        ({}, {}),
+        *((declare_tokens("<|turn|>", "<|end|>", "</s>", **{name: not OPTIONS[name]}), {}) for name in OPTIONS),
+        (declare_tokens("<|turn|>", "<|end|>"), {}),
+        ({**declare_tokens("<|end|>", special=False), "eos_token": "<|end|>"}, {}),
+        ({**declare_tokens("<|end|>"), "split_special_tokens": True}, {}),
+        ({"sep_token": "<|turn|>", "eos_token": "<|end|>", "pad_token": None}, {}),
+        ({"sep_token": {"__type": "AddedToken", "content": "<|turn|>", **OPTIONS, "lstrip": True}}, {}),
+        ({"turn_token": "<|turn|>", "additional_special_tokens": ["<|end|>"]}, {}),
+        ({"extra_special_tokens": {"turn_token": "<|turn|>"}, "additional_special_tokens": ["<|end|>"]}, {}),
+        ({"extra_special_tokens": ["<|end|>", "<|turn|>"]}, {}),
+        ({"bos_token": "<s>", "eos_token": "</s>", "add_bos_token": False, "add_eos_token": True}, {}),
+        ({"add_prefix_space": True, "clean_up_tokenization_spaces": True}, {}),
+        ({"sep_token": "<|end|>"}, {"special_tokens_map": {"sep_token": "<|turn|>"}}),
+        (declare_tokens("<|end|>"), {"special_tokens_map": {"sep_token": "<|turn|>"}}),
+        ({}, {"special_tokens_map": {"additional_special_tokens": ["<|turn|>"]}}),
+        ({"eos_token": "<|end|>"}, {"added_tokens": {"<|end|>": 1000, "<|turn|>": 999}}),
+    ],
+)
+def test_tokenizer_setting_matches(load_tokenizers, config, other_files):
+    tokenizer, oracle = load_tokenizers(config, **other_files)
+    token_ids = oracle.encode(TEXT)
+    assert tokenizer.encode_text(TEXT) == token_ids
+    assert tokenizer.encode_chat(MESSAGES) == oracle.apply_chat_template(MESSAGES)["input_ids"]
+    assert detokenize(Detokenizer(tokenizer), token_ids) == oracle.decode(token_ids, skip_special_tokens=True)
+    assert tokenizer.eos_token_id == oracle.eos_token_id
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        "{% if tools is not none %}preamble{% endif %}{{ documents is none }}{{ add_generation_prompt }}",
+        "{{ messages | tojson }}{{ messages | tojson(ensure_ascii=False) }}{{ messages | tojson(true) }}",
+        "{{ tools | tojson(indent=2, sort_keys=true) }}{{ messages | tojson(separators=(',', ':')) }}",
+        "{% for m in messages %}\n  {% generation %}\n{{ m.content }}{{ loop.index }}{% endgeneration %}\n{% endfor %}",
+        "{% set x = 1 %}{% generation %}{% set x = 2 %}{% endgeneration %}{{ x }}\n",
+        "{% for m in messages %}{% if loop.first %}{% continue %}{% endif %}{{ m }}{% break %}{% endfor %}",
+        "{% set state = namespace(count=2 ** 3) %}{{ '-' * state.count }}{{ strftime_now('%Y') }}",
+        "{{ sep_token }}{{ cls_token }}{{ mask_token }}{{ bos_token is defined }}{{ enable_thinking }}",
+    ],
+)
+def test_template_feature_matches(load_tokenizers, source):
+    templates = [{"name": "default", "template": source}, {"name": "tool_use", "template": "{{ tools }}" + source}]
+    tokens = {"sep_token": "<sep>", "cls_token": "<cls>", "mask_token": "<mask>"}
+    tokenizer, oracle = load_tokenizers({"chat_template": templates, **tokens})
+    for variables in ({}, {"tools": TOOLS, "enable_thinking": False}):
+        expected = oracle.apply_chat_template(MESSAGES, add_generation_prompt=True, **variables)["input_ids"]
+        assert tokenizer.encode_chat(MESSAGES, **variables) == expected
+
+
+def test_truncated_character_is_one_replacement_character(load_tokenizers):
+    tokenizer, _ = load_tokenizers({})
+    assert detokenize(Detokenizer(tokenizer), tokenizer.encode_text("🙂🙂")[:-3]) == "🙂\ufffd"
+
+
+@pytest.mark.parametrize("prompt", ["a", "世\ufffd", "a" + "</s>" * 5])
+def test_output_continues_its_prompt(load_tokenizers, prompt):
+    tokenizer, oracle = load_tokenizers({})
+    prompt_ids, token_ids = oracle.encode(prompt), oracle.encode(prompt + " a🙂")
+    assert detokenize(Detokenizer(tokenizer, (), prompt_ids), token_ids[len(prompt_ids) :]) == " a🙂"
+
+
+def test_stop_string_matches_with_and_without_special_tokens(load_tokenizers):
+    """vLLM searches the text without special tokens, and transformers the text with them."""
+    tokenizer, oracle = load_tokenizers({})
+    generator, pieces = random.Random(0), ["a", "b", " a", "🙂", "</s>"]
+    for _ in range(400):
+        text, stop = ("".join(generator.choices(pieces, k=count)) for count in (12, generator.randint(1, 3)))
+        token_ids = oracle.encode("b" + text, add_special_tokens=False)
+        detokenizer, output = Detokenizer(tokenizer, [stop]), ""
+        for count, token_id in enumerate(token_ids, 1):
+            output += detokenizer.add_token(token_id)
+            texts = [oracle.decode(token_ids[:count], skip_special_tokens=is_skipped) for is_skipped in (False, True)]
+            assert detokenizer.is_stopped == any(stop in text for text in texts)
+            if detokenizer.is_stopped:
+                break
+        assert output + detokenizer.flush_text() == min(text.split(stop)[0].replace("</s>", "") for text in texts)
