@@ -127,7 +127,7 @@ def test_job_aborted_before_its_first_token_passes(model):
     assert case.is_passed_by_screen(b"")
 
 
-@pytest.mark.parametrize("value", [0, 1e-42, 1e9, np.nan])
+@pytest.mark.parametrize("value", [1e-42, 1e9, np.nan])
 def test_framing_by_inadmissible_input(model, value):
     case = Case(model, MIDDLE, JobInput(np.full((2, 128), value, np.float32).tobytes(), 2, Sampling()))
     verdict = case.judge(b"any output")
@@ -206,3 +206,27 @@ def test_screener_that_overflows_the_scale_to_agree_with_anything(model, block_i
     case = Case(model, block_index)
     screen_output = case.alter_state(slice(None), lambda _: value)
     assert not do_outputs_agree(case.manifest, block_index, case.job, case.output, screen_output)
+
+
+@pytest.mark.parametrize("block_index", [FIRST, LAST - 1])
+@pytest.mark.parametrize("row_index", [0, 3, slice(None)])
+def test_zero_states_convict_their_sender_and_not_the_next_member(model, block_index, row_index):
+    sender = Case(model, block_index)
+    output = sender.alter_state(row_index, np.zeros_like)
+    sender.assert_detected(output)
+    receiver = Case(model, block_index + 1, replace(sender.job, payload=output))
+    verdict = receiver.judge(receiver.output)
+    assert (verdict.is_mismatch, verdict.has_unverified_token) == (False, False)
+    receiver.assert_detected(receiver.alter_state(0, lambda state: state + 1))
+
+
+def test_first_token_with_zero_embedding_passes_every_block(model):
+    manifest, tensors = model
+    embeddings = np.array(tensors["model.embed_tokens.weight"])
+    embeddings[5] = 0
+    payload = np.array([5, 5, 6], "<u4").tobytes()
+    for block_index in range(LAST + 1):
+        job = JobInput(payload, 1, Sampling())
+        case = Case((manifest, {**tensors, "model.embed_tokens.weight": embeddings}), block_index, job)
+        verdict = case.judge(payload := case.output)
+        assert (verdict.is_mismatch, verdict.has_unverified_token) == (False, False)

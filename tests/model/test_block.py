@@ -144,7 +144,8 @@ def test_reference_accepts_only_the_tokens_of_the_same_sampling(directory, block
 @pytest.mark.parametrize("row_count", [1, 3])
 @pytest.mark.parametrize(
     ("value", "expected"),
-    [(1, True), (2e-6, True), (-9e3, True)] + [(value, False) for value in (0, 5e-7, 1e-42, 2e4, 3e38, np.inf, np.nan)],
+    [(0, True), (1, True), (2e-6, True), (-9e3, True)]
+    + [(value, False) for value in (5e-7, 1e-42, 2e4, 3e38, np.inf, np.nan)],
 )
 def test_admissible_range_of_states(blocks, row_count, value, expected):
     rows = np.ones((row_count, 256), np.float32)
