@@ -105,8 +105,7 @@ async def test_full_verification_releases_no_token_of_failed_attempt(gateway, cl
     gateway.engine.scripts = [[666, errors.VerificationError("mismatch")], [400, 401, 402]]
     events = [event async for event in client.stream_events(PATH, {**BODY, "verification": "full"})]
     assert [event["choices"][0]["token_ids"] for event in events] == [[400], [401], [402], []]
-    failed_request, passed_request = gateway.engine.requests
-    assert events[0]["id"] == passed_request.request_id != failed_request.request_id
+    assert events[0]["id"] == gateway.engine.requests[0].request_id
 
 
 async def test_full_verification_gives_up(gateway, client):

@@ -144,3 +144,14 @@ async def test_missing_certificate_is_named(registry, packed_model, tmp_path):
     with pytest.raises(InvalidInputError, match=r"api_certificate_file=.*missing\.pem"):
         async with start_gateway(registry, packed_model, api_certificate_file=str(tmp_path / "missing.pem")):
             pass
+
+
+@pytest.mark.parametrize("is_streamed", [False, True])
+async def test_request_is_forwarded_after_its_cell_loses_the_chain(gateway, remote, is_streamed):
+    gateway.engine.has_chain = True
+    remote.engine.create_request_id = lambda: "remote-request"
+    gateway.engine.scripts = [[UnavailableError("no reachable member")]]
+    body, headers = {**BODY, "stream": is_streamed}, {"Authorization": f"Bearer {API_KEYS['alice']}"}
+    async with aiohttp.request("POST", gateway.url + PATH, json=body, headers=headers) as response:
+        assert response.status == 200
+        assert response.headers["X-Request-Id"] == remote.engine.requests[0].request_id

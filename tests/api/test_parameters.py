@@ -16,7 +16,7 @@ def parse_completion(**fields):
 @pytest.mark.parametrize(
     ("name", "value"),
     [
-        ("n", 2),
+        ("n", 129),
         ("best_of", 3),
         ("echo", True),
         ("suffix", "end"),
@@ -30,14 +30,14 @@ def parse_completion(**fields):
         ("temprature", 0),
         ("temperature", -0.1),
         ("temperature", "1"),
-        ("top_p", 0),
+        ("top_p", -1),
         ("max_tokens", 0),
         ("max_tokens", 1.5),
         ("seed", 1 << 64),
-        ("stop", ""),
+        ("tool_choice", "required"),
         ("stop", list("abcde")),
         ("verification", "none"),
-        ("stream_options", {"include_usage": True}),
+        ("stream_options", {"unknown": True}),
     ],
 )
 def test_refusal_names_parameter(name, value):
@@ -53,13 +53,13 @@ def test_neutral_values_and_nulls_select_defaults():
 
 @pytest.mark.parametrize(("prompt", "expected"), [("a", "a"), (["a"], "a"), ([1], [1]), ([[1, 2]], [1, 2])])
 def test_single_prompt_forms(prompt, expected):
-    assert parse_completion(prompt=prompt).get_prompt() == expected
+    assert parse_completion(prompt=prompt).get_prompts() == [expected]
 
 
-@pytest.mark.parametrize("prompt", [["a", "b"], [[1], [2]], [1, "a"]])
-def test_prompt_batch_is_refused(prompt):
-    with pytest.raises(InvalidInputError, match="several prompts"):
-        parse_completion(prompt=prompt).get_prompt()
+@pytest.mark.parametrize("prompt", [["a"] * 129, [[1], 2], [1, "a"]])
+def test_invalid_prompt_batch_is_refused(prompt):
+    with pytest.raises(InvalidInputError, match="prompts"):
+        parse_completion(prompt=prompt).get_prompts()
 
 
 def test_conflicting_token_limits_are_refused():

@@ -7,21 +7,29 @@ from collections.abc import Callable
 from aiohttp import web
 
 from shardex.clock import get_monotonic_s
-from shardex.errors import OverloadedError, VerificationError
+from shardex.errors import InvalidInputError, OverloadedError, UnavailableError, VerificationError
 from shardex.gateway.api.access import FairShare, read_body
+from shardex.gateway.api.batch import Batch
+from shardex.gateway.api.errors import ChatContextLengthError
 from shardex.gateway.api.forwarding import Forwarder
 from shardex.gateway.api.metrics import ApiMetrics
 from shardex.gateway.api.model_routes import resolve_model
 from shardex.gateway.api.output import OutputBuffer
-from shardex.gateway.api.parameters import ChatParameters, CompletionParameters, Parameters, parse_body
+from shardex.gateway.api.parameters import (
+    MAX_BATCH_OUTPUT_TOKEN_COUNT,
+    ChatParameters,
+    CompletionParameters,
+    Parameters,
+    parse_body,
+)
 from shardex.gateway.api.prompts import PromptEncoder, check_token_ids, resolve_max_tokens
-from shardex.gateway.api.responses import STREAM_HEADERS
+from shardex.gateway.api.responses import REQUEST_ID_KEY, ResponseEncoder
 from shardex.gateway.api.streaming import stream_tokens
 from shardex.gateway.api.tokenizer_cache import TokenizerCache
 from shardex.gateway.engine import Engine
 from shardex.gateway.request import GenerationRequest
 from shardex.manifest.schema import VerifiedManifest
-from shardex.model.tokenizer import ModelTokenizer
+from shardex.model.tokenizer import ContextLengthError, ModelTokenizer
 from shardex.node.runtime import Node
 from shardex.registry.records import ApiKeyRecord
 
@@ -36,9 +44,11 @@ class _Completion:
     request: GenerationRequest
     tokenizer: ModelTokenizer
     received_at_s: float
+    encoder: ResponseEncoder
+    choice_index: int
 
     def create_output(self) -> OutputBuffer:
-        return OutputBuffer(self.parameters, self.request, self.tokenizer)
+        return OutputBuffer(self.parameters, self.request, self.tokenizer, self.encoder, self.choice_index)
 
 
 class CompletionRoutes:
@@ -69,21 +79,77 @@ class CompletionRoutes:
         body = await read_body(request)
         parameters = parse_body(body, parameters_type)
         manifest = resolve_model(self._node, parameters.model)
-        if not self._engine.is_servable(manifest.manifest_id):
-            forwarded = await self._forwarder.forward_request(request, body, manifest)
-            if forwarded is not None:
-                return forwarded
+        manifest_id = manifest.manifest_id
+        was_servable = self._engine.is_servable(manifest_id)
+        if (
+            not was_servable
+            and (forwarded := await self._forwarder.forward_request(request, body, manifest)) is not None
+        ):
+            return forwarded
+        try:
+            return await self._serve_locally(request, caller, parameters, manifest, received_at_s)
+        except ContextLengthError as error:
+            if isinstance(parameters, ChatParameters):
+                raise ChatContextLengthError(str(error)) from None
+            raise
+        except UnavailableError as error:
+            if not was_servable or (isinstance(error, OverloadedError) and self._engine.is_servable(manifest_id)):
+                raise
+            # The cell lost its chain during the request, and no output was sent.
+            if (forwarded := await self._forwarder.forward_request(request, body, manifest)) is None:
+                raise
+            return forwarded
+
+    async def _serve_locally(
+        self,
+        request: web.Request,
+        caller: ApiKeyRecord,
+        parameters: ChatParameters | CompletionParameters,
+        manifest: VerifiedManifest,
+        received_at_s: float,
+    ) -> web.StreamResponse:
         self._require_capacity(manifest.manifest_id, caller.account_id)
         tokenizer = await self._tokenizers.get_tokenizer(manifest)
-        generation_request = await self._create_generation_request(parameters, caller, manifest, tokenizer)
-        completion = _Completion(parameters, generation_request, tokenizer, received_at_s)
-        if parameters.stream and not generation_request.is_fully_verified:
+        prompts = await self._encode_prompts(parameters, caller, manifest, tokenizer)
+        request_id, sample_count = request[REQUEST_ID_KEY], parameters.n or 1
+        prompt_token_count = sum(len(token_ids) for token_ids, _ in prompts)
+        encoder = ResponseEncoder(parameters, request_id, prompt_token_count, len(prompts) * sample_count)
+        is_fully_verified = parameters.verification == "full"
+        is_buffered = is_fully_verified or not parameters.stream
+
+        def create_completion(index: int) -> _Completion:
+            prompt_index, sample_index = divmod(index, sample_count)
+            generation_request = GenerationRequest(
+                self._engine.create_request_id() if index else request_id,
+                caller.account_id,
+                manifest,
+                *prompts[prompt_index],
+                parameters.create_sampling(sample_index),
+                is_fully_verified,
+            )
+            return _Completion(parameters, generation_request, tokenizer, received_at_s, encoder, index)
+
+        async def generate_choice(index: int, on_output: Callable[[OutputBuffer], None]) -> bytes:
+            completion = create_completion(index)
+            if is_buffered:
+                return await self._generate_buffered(completion)
             output = completion.create_output()
-            return await stream_tokens(request, output, functools.partial(self._generate_output, completion, output))
-        body = await self._generate_buffered(completion)
-        if parameters.stream:
-            return web.Response(body=body, headers=STREAM_HEADERS)
-        return web.Response(body=body, content_type="application/json")
+            return await self._generate_output(completion, output, functools.partial(on_output, output))
+
+        if encoder.choice_count > 1:
+            batch = Batch(encoder, generate_choice)
+            if parameters.stream:
+                return await stream_tokens(request, batch.take_events, batch.generate_choices)
+            return web.Response(body=await batch.generate_choices(), content_type="application/json")
+        completion = create_completion(0)
+        if not parameters.stream:
+            return web.Response(body=await self._generate_buffered(completion), content_type="application/json")
+        if is_buffered:
+            return await stream_tokens(request, bytes, lambda _: self._generate_buffered(completion))
+        output = completion.create_output()
+        return await stream_tokens(
+            request, output.take_events, functools.partial(self._generate_output, completion, output)
+        )
 
     def _require_capacity(self, manifest_id: str, account_id: str) -> None:
         """Refuse before the prompt is encoded, so that an overload costs the admitted requests little."""
@@ -94,27 +160,27 @@ class CompletionRoutes:
             self._fair_share.release(manifest_id, account_id, is_refused=True)
             raise
 
-    async def _create_generation_request(
+    async def _encode_prompts(
         self,
         parameters: ChatParameters | CompletionParameters,
         caller: ApiKeyRecord,
         manifest: VerifiedManifest,
         tokenizer: ModelTokenizer,
-    ) -> GenerationRequest:
+    ) -> list[tuple[list[int], int]]:
+        """Return the token IDs and `max_tokens` of each prompt."""
         if parameters.stop:
             tokenizer.require_vocabulary()
-        token_ids = await self._prompt_encoder.encode_prompt(parameters, tokenizer, caller.account_id)
-        max_tokens = resolve_max_tokens(parameters, len(token_ids), manifest.content.architecture)
-        check_token_ids(token_ids, manifest.content.architecture)
-        return GenerationRequest(
-            self._engine.create_request_id(),
-            caller.account_id,
-            manifest,
-            token_ids,
-            max_tokens,
-            parameters.create_sampling(),
-            parameters.verification == "full",
-        )
+        architecture = manifest.content.architecture
+        prompts = []
+        for token_ids in await self._prompt_encoder.encode_prompts(
+            parameters, tokenizer, caller.account_id, architecture.context_length
+        ):
+            prompts.append((token_ids, resolve_max_tokens(parameters, len(token_ids), architecture)))
+            check_token_ids(token_ids, architecture)
+        output_counts = [max_tokens for _, max_tokens in prompts] * (parameters.n or 1)
+        if len(output_counts) > 1 and sum(output_counts) > MAX_BATCH_OUTPUT_TOKEN_COUNT:
+            raise InvalidInputError(f"`max_tokens` of all choices together exceeds {MAX_BATCH_OUTPUT_TOKEN_COUNT}")
+        return prompts
 
     async def _generate_buffered(self, completion: _Completion) -> bytes:
         """Return the whole output. An attempt that fails full verification is discarded and run again."""

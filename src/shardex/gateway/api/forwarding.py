@@ -10,7 +10,13 @@ from aiohttp import web
 from shardex.errors import UnavailableError
 from shardex.gateway.api.coverage import Coverage
 from shardex.gateway.api.errors import encode_error
-from shardex.gateway.api.responses import STREAM_HEADERS, EventStreamResponse, frame_event
+from shardex.gateway.api.responses import (
+    REQUEST_ID_HEADER,
+    REQUEST_ID_KEY,
+    STREAM_HEADERS,
+    EventStreamResponse,
+    frame_event,
+)
 from shardex.gateway.api.target_health import TargetHealth
 from shardex.manifest.schema import VerifiedManifest
 from shardex.node.runtime import Node
@@ -46,6 +52,8 @@ class Forwarder:
         """Return the other gateway's response, or None if none could be reached."""
         if FORWARDED_HEADER in request.headers:
             return None
+        if not self.list_target_urls(manifest):
+            self._coverage.refresh()
         urls = [url for url in self.list_target_urls(manifest) if self._get_health(url).check_health()]
         headers = {"Authorization": request.headers["Authorization"], FORWARDED_HEADER: self._node.node_id}
         for url in random.sample(urls, min(len(urls), MAX_ATTEMPT_COUNT)):
@@ -63,7 +71,7 @@ class Forwarder:
                 failure = UnavailableError(f"lost the gateway that serves the model: {type(cause).__name__}")
                 if not stream.prepared:
                     raise failure from None
-                await stream.write(frame_event(encode_error(failure)))
+                await stream.write(frame_event(encode_error(failure, request[REQUEST_ID_KEY])))
                 return stream
         return None
 
@@ -81,6 +89,7 @@ class Forwarder:
 async def _relay_response(
     request: web.Request, upstream: aiohttp.ClientResponse, stream: web.StreamResponse
 ) -> web.StreamResponse:
+    request[REQUEST_ID_KEY] = upstream.headers.get(REQUEST_ID_HEADER, request[REQUEST_ID_KEY])
     if upstream.content_type != STREAM_HEADERS["Content-Type"]:
         headers = {name: upstream.headers[name] for name in ("Content-Type", "Retry-After") if name in upstream.headers}
         return web.Response(status=upstream.status, body=await upstream.read(), headers=headers)

@@ -1,7 +1,10 @@
 """Turns the tokens of one generation into response bytes, and decides when it stops."""
 
+import itertools
+
 from shardex.gateway.api.parameters import ChatParameters, Parameters
 from shardex.gateway.api.responses import ResponseEncoder
+from shardex.gateway.api.tool_calls import ToolCallParser
 from shardex.gateway.request import GenerationRequest
 from shardex.ledger.records import RequestRecord
 from shardex.model.detokenizer import Detokenizer
@@ -11,42 +14,65 @@ from shardex.model.tokenizer import ModelTokenizer
 class OutputBuffer:
     """Holds what has not been sent, so its size is bounded by `max_tokens` however slowly the client reads."""
 
-    def __init__(self, parameters: Parameters, request: GenerationRequest, tokenizer: ModelTokenizer) -> None:
+    def __init__(
+        self,
+        parameters: Parameters,
+        request: GenerationRequest,
+        tokenizer: ModelTokenizer,
+        encoder: ResponseEncoder,
+        choice_index: int,
+    ) -> None:
         self.token_ids: list[int] = []
         self.error: Exception | None = None  # Of the tokenizer; `finish_output` raises it.
-        self._is_streamed = bool(parameters.stream)
-        self._eos_token_ids = () if parameters.ignore_eos else request.manifest.content.eos_token_ids
-        self._encoder = ResponseEncoder(parameters, request)
+        self._parameters = parameters
+        self._request = request
+        self._encoder = encoder
+        self._choice_index = choice_index
+        eos_token_ids = (*request.manifest.content.eos_token_ids, tokenizer.eos_token_id)
+        self._stop_token_ids = {*(() if parameters.ignore_eos else eos_token_ids), *(parameters.stop_token_ids or ())}
         context_token_ids = () if isinstance(parameters, ChatParameters) else request.prompt_token_ids
         self._detokenizer = Detokenizer(tokenizer, parameters.get_stop_strings(), context_token_ids)
+        tool_names = parameters.get_callable_tool_names()
+        self._tool_call_parser = ToolCallParser(tool_names) if tool_names else None
         self._texts: list[str] = []  # One per token.
         self._sent_count = 0
-        self._is_eos_reached = False
+        self._has_stop_token = False
 
     def add_token(self, token_id: int) -> bool:
         """Return whether generation continues. It never raises: the caller is handling a member's message."""
-        self._is_eos_reached = token_id in self._eos_token_ids
+        self._has_stop_token = token_id in self._stop_token_ids
         try:
-            self._texts.append("" if self._is_eos_reached else self._detokenizer.add_token(token_id))
+            text = "" if self._has_stop_token else self._detokenizer.add_token(token_id)
         except Exception as error:
             self.error = error
             return False
+        self._texts.append(self._tool_call_parser.filter_text(text) if self._tool_call_parser else text)
         self.token_ids.append(token_id)
-        return not (self._is_eos_reached or self._detokenizer.is_stopped)
+        return not (self._has_stop_token or self._detokenizer.is_stopped)
 
     def take_events(self) -> bytes:
         """Return the events of the tokens added since the last call."""
         start, self._sent_count = self._sent_count, len(self.token_ids)
+        encode_event, index = self._encoder.encode_token_event, self._choice_index
         if start == self._sent_count - 1:
-            return self._encoder.encode_token_event(self._texts[start], self.token_ids[start])
-        return b"".join(map(self._encoder.encode_token_event, self._texts[start:], self.token_ids[start:]))
+            return encode_event(index, self._texts[start], self.token_ids[start])
+        return b"".join(map(encode_event, itertools.repeat(index), self._texts[start:], self.token_ids[start:]))
 
     def finish_output(self, record: RequestRecord) -> bytes:
-        """Return the rest of the stream, or the whole body."""
+        """Return what is left to send."""
         if self.error:
             raise self.error
         text = self._detokenizer.flush_text()
-        reason = "stop" if self._is_eos_reached or self._detokenizer.is_stopped else "length"
-        if self._is_streamed:
-            return self.take_events() + self._encoder.encode_last_events(text, len(self.token_ids), reason, record)
-        return self._encoder.encode_body("".join(self._texts) + text, self.token_ids, reason, record)
+        reason = "stop" if self._has_stop_token or self._detokenizer.is_stopped else "length"
+        text, calls = self._tool_call_parser.finish_reply(text) if self._tool_call_parser else (text, [])
+        if calls and reason == "stop":
+            reason = "tool_calls"
+        if self._parameters.parallel_tool_calls is False:
+            calls = calls[:1]
+        events, token_ids = b"", self.token_ids
+        if self._parameters.stream:
+            events, token_ids = self.take_events(), []
+        else:
+            text = "".join(self._texts) + text
+        choice = self._encoder.create_choice(self._choice_index, text, token_ids, reason, calls)
+        return events + self._encoder.finish_choice(choice, len(self.token_ids), self._request, record)

@@ -14,7 +14,7 @@ from shardex.gateway.api.parameters import (
 )
 from shardex.gateway.auditing.full_verification import MAX_FULLY_VERIFIED_TOKEN_COUNT
 from shardex.manifest.schema import Architecture
-from shardex.model.tokenizer import ModelTokenizer
+from shardex.model.tokenizer import ContextLengthError, ModelTokenizer
 
 MAX_INLINE_TEXT_LENGTH = 512  # Tokenizing this much costs about as much as handing it to a thread.
 THREAD_COUNT = 2
@@ -27,23 +27,36 @@ class PromptEncoder:
         self._executor = ThreadPoolExecutor(THREAD_COUNT, "tokenizer")
         self._locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
 
-    async def encode_prompt(
-        self, parameters: ChatParameters | CompletionParameters, tokenizer: ModelTokenizer, account_id: str
-    ) -> list[int]:
+    async def encode_prompts(
+        self,
+        parameters: ChatParameters | CompletionParameters,
+        tokenizer: ModelTokenizer,
+        account_id: str,
+        context_length: int,
+    ) -> list[list[int]]:
+        def encode_text(text: str) -> list[int]:
+            tokenizer.check_length(text, context_length)
+            return tokenizer.encode_text(text, add_special_tokens=isinstance(parameters, CompletionParameters))
+
         if isinstance(parameters, ChatParameters):
             messages = [message.convert_for_template() for message in parameters.messages]
-            return await self._run_in_thread(account_id, lambda: tokenizer.encode_chat(messages))
-        prompt = parameters.get_prompt()
-        if isinstance(prompt, list):
-            return prompt
-        if len(prompt) <= MAX_INLINE_TEXT_LENGTH:
-            return tokenizer.encode_text(prompt)
-        return await self._run_in_thread(account_id, lambda: tokenizer.encode_text(prompt))
+            variables = {**(parameters.chat_template_kwargs or {}), "tools": parameters.tools or None}
+            return await self._run_in_thread(
+                account_id, lambda: [encode_text(tokenizer.render_chat(messages, **variables))]
+            )
+        prompts = parameters.get_prompts()
+
+        def encode_all() -> list[list[int]]:
+            return [encode_text(prompt) if isinstance(prompt, str) else prompt for prompt in prompts]
+
+        if sum(len(prompt) for prompt in prompts if isinstance(prompt, str)) <= MAX_INLINE_TEXT_LENGTH:
+            return encode_all()
+        return await self._run_in_thread(account_id, encode_all)
 
     def close(self) -> None:
         self._executor.shutdown(wait=False, cancel_futures=True)
 
-    async def _run_in_thread(self, account_id: str, encode: Callable[[], list[int]]) -> list[int]:
+    async def _run_in_thread(self, account_id: str, encode: Callable[[], list[list[int]]]) -> list[list[int]]:
         async with self._locks[account_id]:
             return await asyncio.get_running_loop().run_in_executor(self._executor, encode)
 
@@ -66,7 +79,7 @@ def resolve_max_tokens(
     default = DEFAULT_CHAT_MAX_TOKENS if isinstance(parameters, ChatParameters) else DEFAULT_COMPLETION_MAX_TOKENS
     max_tokens = parameters.max_tokens or max(1, min(default, limit - prompt_token_count))
     if prompt_token_count + max_tokens > limit:
-        raise InvalidInputError(
+        raise ContextLengthError(
             f"{prompt_token_count} prompt tokens and max_tokens={max_tokens} exceed {limit_name}, {limit} tokens"
         )
     return max_tokens

@@ -1,16 +1,20 @@
 """The JSON bodies and server-sent events of completions."""
 
 import time
+from collections.abc import Sequence
 from typing import Any
 
 import msgspec
 from aiohttp import web
 
+from shardex.gateway.api.errors import describe_error
 from shardex.gateway.api.parameters import ChatParameters, Parameters
 from shardex.gateway.request import GenerationRequest
 from shardex.ledger.records import RequestRecord
 
 STREAM_HEADERS = {"Content-Type": "text/event-stream", "Cache-Control": "no-cache", "X-Accel-Buffering": "no"}
+REQUEST_ID_HEADER = "X-Request-Id"
+REQUEST_ID_KEY = web.RequestKey("request_id", str)
 END_EVENT = b"data: [DONE]\n\n"
 _encode_json = msgspec.json.Encoder().encode
 
@@ -32,62 +36,93 @@ def frame_event(payload: bytes) -> bytes:
 
 
 class ResponseEncoder:
-    """Encodes one response in the format of its route."""
+    """Encodes one response in the format of its route. The choice that ends last also ends the response."""
 
-    def __init__(self, parameters: Parameters, request: GenerationRequest) -> None:
+    def __init__(self, parameters: Parameters, request_id: str, prompt_token_count: int, choice_count: int) -> None:
+        self.choice_count = choice_count
         self._parameters = parameters
-        self._request = request
+        self._prompt_token_count = prompt_token_count
+        self._output_token_count = 0
         self._is_chat = isinstance(parameters, ChatParameters)
-        self._is_role_sent = False
+        self._started_indexes: set[int] = set()
+        self._ended_choices: dict[int, dict[str, Any]] = {}
+        self._provenances: dict[int, dict[str, Any]] = {}  # Of the choices that succeeded.
         chat_object = "chat.completion.chunk" if parameters.stream else "chat.completion"
-        self._header = {
-            "id": request.request_id,
+        self._header: dict[str, Any] = {
+            "id": request_id,
             "object": chat_object if self._is_chat else "text_completion",
             "created": int(time.time()),
             "model": parameters.model,
         }
+        if parameters.stream and parameters.stream_options and parameters.stream_options.include_usage:
+            self._header["usage"] = None
 
-    def encode_token_event(self, text: str, token_id: int) -> bytes:
-        return frame_event(_encode_json({**self._header, "choices": [self._create_choice(text, [token_id], None)]}))
+    def encode_token_event(self, index: int, text: str, token_id: int) -> bytes:
+        return frame_event(_encode_json({**self._header, "choices": [self.create_choice(index, text, [token_id])]}))
 
-    def encode_last_events(self, text: str, token_count: int, finish_reason: str, record: RequestRecord) -> bytes:
-        events: list[dict[str, Any]] = [{**self._header, "choices": [self._create_choice(text, [], finish_reason)]}]
-        if self._parameters.stream_options and self._parameters.stream_options.include_usage:
-            events.append({**self._header, "choices": [], "usage": self._create_usage(token_count)})
-        events[-1]["shardex"] = self._create_provenance(record)
-        return b"".join(frame_event(_encode_json(event)) for event in events) + END_EVENT
-
-    def encode_body(self, text: str, token_ids: list[int], finish_reason: str, record: RequestRecord) -> bytes:
-        return _encode_json(
-            {
-                **self._header,
-                "choices": [self._create_choice(text, token_ids, finish_reason)],
-                "usage": self._create_usage(len(token_ids)),
-                "shardex": self._create_provenance(record),
-            }
-        )
-
-    def _create_choice(self, text: str, token_ids: list[int], finish_reason: str | None) -> dict[str, Any]:
-        choice: dict[str, Any] = {"index": 0, "finish_reason": finish_reason, "logprobs": None}
+    def create_choice(
+        self,
+        index: int,
+        text: str,
+        token_ids: list[int],
+        finish_reason: str | None = None,
+        tool_calls: Sequence[dict[str, Any]] = (),
+    ) -> dict[str, Any]:
+        choice: dict[str, Any] = {"index": index, "finish_reason": finish_reason, "logprobs": None}
         if self._is_chat:
-            message = {"content": text} if self._is_role_sent else {"role": "assistant", "content": text}
+            message: dict[str, Any] = {"content": text}
+            if index not in self._started_indexes:
+                self._started_indexes.add(index)
+                message["role"] = "assistant"
+            if tool_calls:
+                if self._parameters.stream:
+                    tool_calls = [{"index": call_index, **call} for call_index, call in enumerate(tool_calls)]
+                message.update(content=text or None, tool_calls=tool_calls)
             choice["delta" if self._parameters.stream else "message"] = message
-            self._is_role_sent = True
         else:
             choice["text"] = text
         if self._parameters.return_token_ids:
             choice["token_ids"] = token_ids
         return choice
 
-    def _create_usage(self, token_count: int) -> dict[str, int]:
-        prompt_token_count = len(self._request.prompt_token_ids)
-        return {
-            "prompt_tokens": prompt_token_count,
-            "completion_tokens": token_count,
-            "total_tokens": prompt_token_count + token_count,
-        }
+    def finish_choice(
+        self, choice: dict[str, Any], token_count: int, request: GenerationRequest, record: RequestRecord
+    ) -> bytes:
+        """Return the choice's last events. Without streaming, return the body after the last choice."""
+        self._output_token_count += token_count
+        provenance = self._provenances[choice["index"]] = self._create_provenance(request, record)
+        if self.choice_count > 1:
+            provenance["request_id"] = request.request_id
+        return self._end_choice(choice)
 
-    def _create_provenance(self, record: RequestRecord) -> dict[str, Any]:
+    def fail_choice(self, index: int, error: Exception) -> bytes:
+        """Like `finish_choice`, but raise `error` if every choice has failed."""
+        if not self._provenances and len(self._ended_choices) + 1 == self.choice_count:
+            raise error
+        return self._end_choice({**self.create_choice(index, "", [], "error"), "error": describe_error(error)})
+
+    def _end_choice(self, choice: dict[str, Any]) -> bytes:
+        self._ended_choices[choice["index"]] = choice
+        events: list[dict[str, Any]] = [{**self._header, "choices": [choice]}]
+        if len(self._ended_choices) < self.choice_count:
+            return frame_event(_encode_json(events[0])) if self._parameters.stream else b""
+        usage = {
+            "prompt_tokens": self._prompt_token_count,
+            "completion_tokens": self._output_token_count,
+            "total_tokens": self._prompt_token_count + self._output_token_count,
+        }
+        indexes = range(self.choice_count)
+        provenances = list(map(self._provenances.get, indexes))
+        provenance = provenances[0] if self.choice_count == 1 else {"choices": provenances}
+        if not self._parameters.stream:
+            choices = [self._ended_choices[index] for index in indexes]
+            return _encode_json({**self._header, "choices": choices, "usage": usage, "shardex": provenance})
+        if "usage" in self._header:
+            events.append({**self._header, "choices": [], "usage": usage})
+        events[-1]["shardex"] = provenance
+        return b"".join(frame_event(_encode_json(event)) for event in events) + END_EVENT
+
+    def _create_provenance(self, request: GenerationRequest, record: RequestRecord) -> dict[str, Any]:
         jobs = [
             {
                 "member_id": job.signed_receipt.receipt.member_id,
@@ -96,7 +131,7 @@ class ResponseEncoder:
             }
             for job in record.jobs
         ]
-        provenance: dict[str, Any] = {"manifest_id": self._request.manifest.manifest_id, "jobs": jobs}
-        if self._request.is_fully_verified:
-            provenance.update(fee=record.fee, discarded_request_ids=self._request.discarded_request_ids)
+        provenance: dict[str, Any] = {"manifest_id": request.manifest.manifest_id, "jobs": jobs}
+        if request.is_fully_verified:
+            provenance.update(fee=record.fee, discarded_request_ids=request.discarded_request_ids)
         return provenance

@@ -24,7 +24,7 @@ from shardex.gateway.api.forwarding import Forwarder
 from shardex.gateway.api.ledger_routes import LedgerRoutes
 from shardex.gateway.api.metrics import ApiMetrics
 from shardex.gateway.api.model_routes import ModelRoutes
-from shardex.gateway.api.responses import create_json_response
+from shardex.gateway.api.responses import REQUEST_ID_HEADER, REQUEST_ID_KEY, create_json_response
 from shardex.gateway.api.status_route import StatusRoute
 from shardex.gateway.api.tokenizer_cache import TokenizerCache
 from shardex.gateway.engine import Engine
@@ -53,6 +53,13 @@ _STATIC_HEADERS = {
     "X-Content-Type-Options": "nosniff",
     "Cache-Control": "no-cache",
 }
+# Any origin may call the API: a key is never sent implicitly, as a cookie is.
+_CORS_HEADERS = {"Access-Control-Allow-Origin": "*", "Access-Control-Expose-Headers": "*"}
+_PREFLIGHT_HEADERS = {
+    "Access-Control-Allow-Methods": "GET, POST",
+    "Access-Control-Allow-Headers": "Authorization, *",
+    "Access-Control-Max-Age": "7200",
+}
 
 _KeyedHandler = Callable[[web.Request, ApiKeyRecord], Awaitable[web.StreamResponse]]
 
@@ -62,6 +69,7 @@ class Api:
         self.certificate = ApiCertificate(node.config.api_certificate_file)
         self.connections = connections = ConnectionLimiter(node.config)
         self._node = node
+        self._engine = engine
         self._metrics = metrics = ApiMetrics()
         self._limiter = AccountLimiter(node.config.api_max_open_requests_per_account)
         self._tokenizers = tokenizers = TokenizerCache(node)
@@ -83,7 +91,7 @@ class Api:
             ("POST", "/v1/completions", self._completions.create_completion),
             ("POST", "/v1/chat/completions", self._completions.create_chat_completion),
             ("GET", "/v1/models", self._models.list_models),
-            ("GET", "/v1/models/{name:.+}", self._models.get_model),
+            ("GET", "/v1/models/{name:.*[^/]}", self._models.get_model),
             ("GET", "/v1/requests/{id}", ledger.get_request),
             ("GET", "/v1/members", ledger.list_members),
             ("GET", "/v1/members/{id}/evidence", ledger.get_evidence),
@@ -100,15 +108,21 @@ class Api:
             ("GET", "/v1/status", self._status.get_status),
             ("GET", "/metrics", self._get_metrics),
             *(("GET", path, _create_static_handler(*file)) for path, file in _STATIC_FILES.items()),
+            ("OPTIONS", "/{path:.*}", _answer_preflight),
             ("*", "/{path:.*}", _refuse_unknown_route),
         ]
         application = web.Application()
         routes = [
             # Never delayed: a late answer would take the gateway out of service.
             ("GET", "/healthz", self._get_health),
+            ("GET", "/health", self._get_health),
             *((method, path, self._require_key(handler)) for method, path, handler in keyed_routes),
             *((method, path, self._pace_requests(handler)) for method, path, handler in public_routes),
         ]
+        routes += [
+            (method, path + "/", handler) for method, path, handler in routes if path.startswith(("/v1", "/health"))
+        ]
+        application.on_response_prepare.append(_add_headers)
         application.add_routes(
             web.route(method, path, self._report_errors(handler)) for method, path, handler in routes
         )
@@ -165,10 +179,11 @@ class Api:
 
     def _report_errors(self, handler: Handler) -> Handler:
         async def handle_request(request: web.Request) -> web.StreamResponse:
+            request[REQUEST_ID_KEY] = self._engine.create_request_id()
             try:
                 return await handler(request)
             except Exception as error:
-                response = create_error_response(error)
+                response = create_error_response(error, request[REQUEST_ID_KEY])
                 self._metrics.record_error(response.status)
                 return response
 
@@ -179,6 +194,18 @@ class Api:
 
     async def _get_health(self, request: web.Request) -> web.Response:
         return create_json_response({"status": "ok", "has_lease": self._node.trust.has_lease})
+
+
+async def _add_headers(request: web.Request, response: web.StreamResponse) -> None:
+    if request_id := request.get(REQUEST_ID_KEY):  # aiohttp refuses an unknown `Expect` header before any handler.
+        response.headers[REQUEST_ID_HEADER] = request_id
+    # A page of another origin may not read the keyless reports of a gateway on a private network.
+    if "Origin" in request.headers and not request.path.startswith(("/v1/status", "/metrics")):
+        response.headers.update(_CORS_HEADERS)
+
+
+async def _answer_preflight(request: web.Request) -> web.Response:
+    return web.Response(status=204, headers=_PREFLIGHT_HEADERS)
 
 
 async def _refuse_unknown_route(request: web.Request) -> NoReturn:

@@ -7,49 +7,76 @@ from typing import Any
 from aiohttp import HttpVersion11, web
 
 from shardex.gateway.api.errors import encode_error
-from shardex.gateway.api.output import OutputBuffer
-from shardex.gateway.api.responses import EventStreamResponse, frame_event
+from shardex.gateway.api.responses import REQUEST_ID_KEY, EventStreamResponse, frame_event
 
 MAX_WRITE_BUFFER_SIZE_BYTES = 1 << 16  # Beyond it, a slow client's tokens stay in the OutputBuffer.
+KEEPALIVE_INTERVAL_S = 10.0
+_KEEPALIVE_COMMENT = b": keep-alive\n\n"
+
+
+class _KeepaliveTimer:
+    def __init__(self, callback: Callable[[], None]) -> None:
+        self._callback = callback
+        self._schedule_callback()
+
+    def cancel(self) -> None:
+        self._handle.cancel()
+
+    def _schedule_callback(self) -> None:
+        self._handle: asyncio.TimerHandle = asyncio.get_running_loop().call_later(
+            KEEPALIVE_INTERVAL_S, self._run_callback
+        )
+
+    def _run_callback(self) -> None:
+        self._schedule_callback()
+        self._callback()
 
 
 async def stream_tokens(
-    request: web.Request, output: OutputBuffer, generate: Callable[[Callable[[], None]], Coroutine[Any, Any, bytes]]
+    request: web.Request,
+    take_events: Callable[[], bytes],
+    generate: Callable[[Callable[[], None]], Coroutine[Any, Any, bytes]],
 ) -> web.StreamResponse:
-    """Run `generate`, which calls its argument after adding a token to `output`, and returns the last events.
+    """Run `generate`, which calls its argument whenever `take_events` has a new event, and returns the last events.
 
-    The status line is sent only with the first token, so that an earlier failure is an HTTP error.
+    The status line is sent only with the first token or keep-alive, so that an earlier failure is an HTTP error.
     """
     has_started = asyncio.Event()
+    has_events = False
     response = EventStreamResponse()
     transport: asyncio.Transport | None = None  # Set once the headers are sent.
     is_chunked = request.version >= HttpVersion11
 
     # Writing to the transport saves waking this task for every token; see journal/http-layer.md.
     def send_events() -> None:
+        nonlocal has_events
         if transport is None:
+            has_events = True
             has_started.set()
         elif not transport.is_closing() and transport.get_write_buffer_size() < MAX_WRITE_BUFFER_SIZE_BYTES:
-            events = output.take_events()
+            events = take_events() or _KEEPALIVE_COMMENT
             transport.write(b"%x\r\n%b\r\n" % (len(events), events) if is_chunked else events)
 
+    timer = _KeepaliveTimer(send_events)
     task = asyncio.create_task(generate(send_events))
     task.add_done_callback(lambda _: has_started.set())
     try:
         await has_started.wait()
-        if not output.token_ids:
+        if not has_events:
             task.result()
         await response.prepare(request)
         if not task.done():
-            await response.write(output.take_events())
+            await response.write(take_events() or _KEEPALIVE_COMMENT)
             transport = request.transport
         try:
             last_events = await task
         except Exception as error:
-            last_events = output.take_events() + frame_event(encode_error(error))
+            last_events = take_events() + frame_event(encode_error(error, request[REQUEST_ID_KEY]))
+        transport = None
         await response.write_eof(last_events)
     except ConnectionError:
         pass  # The client has disconnected.
     finally:
+        timer.cancel()
         task.cancel()
     return response
