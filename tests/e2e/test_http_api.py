@@ -35,7 +35,7 @@ BAD_BODIES = {
     "not_an_object": (b"[]", 400, "Expected `object`"),
     "not_utf8": (b'{"model": "\xff"}', 400, "UTF-8"),
     "lone_surrogate": (encode_body(prompt="\ud800 "), 400, "surrogate"),
-    "deep_nesting": (b'{"tools": ' + b"[" * 100_000, 400, "recursion"),
+    "deep_nesting": (b'{"tools": [{"a": ' + b"[" * 100_000, 400, "recursion"),
     "not_a_number": (encode_body(temperature=float("nan")), 400, "malformed"),
     "oversized": (encode_body(prompt="a" * (1 << 20)), 413, "1048576 bytes"),
     "empty_prompt": (encode_body(prompt=""), 400, "`prompt` is empty"),

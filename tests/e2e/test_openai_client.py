@@ -102,7 +102,7 @@ def test_models_and_errors_have_the_types_of_the_client(client):
     assert [model.id for model in client.models.list()] == [client.models.retrieve(MODEL_NAME).id] == [MODEL_NAME]
     with pytest.raises(openai.NotFoundError):
         client.completions.create(model="unknown", prompt="a")
-    with pytest.raises(openai.BadRequestError, match="`n` is not supported"):
-        client.completions.create(model=MODEL_NAME, prompt="a", n=2)
+    with pytest.raises(openai.BadRequestError, match="`best_of` is not supported"):
+        client.completions.create(model=MODEL_NAME, prompt="a", best_of=2)
     with pytest.raises(openai.AuthenticationError):
         client.with_options(api_key="unknown").models.list()
