@@ -83,6 +83,10 @@ def _print_report(report: LoadReport) -> None:
         "Per token, ms": _format_values(report.token_interval_ms),
         "Send delay, ms": _format_values(report.send_delay_ms),
         "CPU ms/request": f"{_format_values(report.cpu_ms_per_request)}; client {report.client_cpu_ms_per_request:.2f}",
+        "Oldest check": "not measured" if report.oldest_check_s is None else f"{report.oldest_check_s:.1f} s",
+        "Peak MiB/node": _format_values({role: memory.peak_node_mib for role, memory in report.memory.items()}),
+        "Peak MiB/role": _format_values({role: memory.peak_total_mib for role, memory in report.memory.items()}),
+        "Sustained": f"no: {'; '.join(report.unsustained_reasons)}" if report.unsustained_reasons else "yes",
         "Errors": ", ".join(f"{count:,} x {error}" for error, count in report.error_counts.items()) or "none",
     }
     for label, text in lines.items():

@@ -12,6 +12,7 @@ from shardex.cluster.description import ClusterDescription
 from shardex.errors import InvalidInputError, NotFoundError
 from shardex.testing.answers import find_wrong_answers
 from shardex.testing.load_client import LoadTarget, TargetModel
+from shardex.testing.load_monitor import collect_samples
 from shardex.testing.load_processes import run_load
 from shardex.testing.load_report import LoadReport, summarize_run
 from shardex.testing.workloads import Arrival
@@ -45,12 +46,13 @@ def run_benchmark(
     directories = _find_model_directories(description, target) if check_fraction else []
     core_count = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
     client_count = client_count or min(core_count, _compute_client_count(arrivals))
-    run = run_load(target, arrivals, client_count, description.nodes)
+    with collect_samples(description) as samples:
+        run = run_load(target, arrivals, client_count, description.nodes)
     completed = [result for result in run.results if result.outcome == "completed"]
     checked = random.sample(completed, math.ceil(check_fraction * len(completed)))
     checker_count = min(core_count, 1 + len(checked) // ANSWERS_PER_CHECKER)
     wrong_results = find_wrong_answers(target, directories, checked, checker_count)
-    return summarize_run(run, duration_s, len(checked), wrong_results, description.nodes)
+    return summarize_run(run, duration_s, len(checked), wrong_results, description.nodes, samples)
 
 
 def _compute_client_count(arrivals: Sequence[Arrival]) -> int:

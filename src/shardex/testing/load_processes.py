@@ -71,14 +71,18 @@ def run_load(
     )
 
 
+def list_node_processes(node: NodeDescription) -> list[psutil.Process]:
+    process = psutil.Process(node.pid)
+    children = process.children() if node.role in ("store", "coordinator") else []  # etcd; the settler.
+    return [process, *children]
+
+
 def _read_cpu_times(nodes: Sequence[NodeDescription]) -> dict[int, float]:
     """Return the CPU seconds of each node that is running, by process ID."""
     cpu_times_s = {}
     for node in nodes:
         with contextlib.suppress(psutil.NoSuchProcess):
-            process = psutil.Process(node.pid)
-            children = process.children() if node.role in ("store", "coordinator") else []  # etcd; the settler.
-            cpu_times_s[node.pid] = sum(sum(each.cpu_times()[:2]) for each in (process, *children))
+            cpu_times_s[node.pid] = sum(sum(each.cpu_times()[:2]) for each in list_node_processes(node))
     return cpu_times_s
 
 

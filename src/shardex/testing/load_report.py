@@ -10,6 +10,13 @@ from msgspec import Struct
 from shardex.cluster.description import NodeDescription
 from shardex.testing.answers import can_alter_answers
 from shardex.testing.load_client import RequestResult
+from shardex.testing.load_monitor import (
+    MemoryReport,
+    Sample,
+    find_oldest_check_s,
+    list_unsustained_reasons,
+    summarize_memory,
+)
 from shardex.testing.load_processes import LoadRun
 
 _PERCENTILES = {"p50": 50, "p90": 90, "p99": 99, "max": 100}
@@ -54,6 +61,9 @@ class LoadReport(Struct, kw_only=True):
     cpu_ms_per_request: dict[str, float]
     client_cpu_ms_per_request: float
     unmeasured_node_count: int
+    oldest_check_s: float | None
+    memory: dict[str, MemoryReport]
+    unsustained_reasons: list[str]
     error_counts: dict[str, int]
     series: list[SecondReport]
 
@@ -64,6 +74,7 @@ def summarize_run(
     checked_count: int,
     wrong_results: Sequence[RequestResult],
     nodes: Sequence[NodeDescription],
+    samples: Sequence[Sample] = (),
 ) -> LoadReport:
     results = run.results
     completed = [result for result in results if result.outcome == "completed"]
@@ -73,6 +84,7 @@ def summarize_run(
     series = _summarize_seconds(results, duration_s, wrong_request_ids)
     on_time = [result for result in completed if _is_on_time(result, wrong_request_ids)]
     cpu_s_by_role = {**run.cpu_s_by_role, "total": sum(run.cpu_s_by_role.values())}
+    memory = summarize_memory(samples, run.started_at_s, duration_s)
     return LoadReport(
         started_at_s=run.started_at_s,
         duration_s=duration_s,
@@ -103,6 +115,9 @@ def summarize_run(
         },
         client_cpu_ms_per_request=1000 * run.client_cpu_s / len(results),
         unmeasured_node_count=run.unmeasured_node_count,
+        oldest_check_s=find_oldest_check_s(samples),
+        memory=memory,
+        unsustained_reasons=list_unsustained_reasons(duration_s, len(on_time) / len(results), samples, memory),
         error_counts=dict(Counter(result.error for result in results if result.error).most_common()),
         series=series,
     )
