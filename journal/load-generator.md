@@ -31,3 +31,18 @@ they differed by under 0.4 points; in overload the strict share was up to a quar
 - **Traces.** Of 22 rewritten forms of a sample trace, none was misread. Whole numbers written as `3.0` or `"3"` were
   refused at first and are now accepted; the other 9 refusals name the line and the cause. A revoked model used to be
   skipped, which silently shifted every later `model_index`; with a trace, that is now an error.
+
+## Sustained rates
+
+Phases of 12 to 25 s hid a growing backlog of checks, so the report now has the oldest check and memory by role.
+"Levelled off" compares the means of the last two quarters, because peaks follow single long prompts. The 5% limit is a
+judgement: a slower leak passes, and needs `benchmarks/memory_soak.py`.
+
+The first run was `full:7:600` at 561b706 on 10 cores (docs/performance.md). The first token took 71 ms at p50 and 668 at
+p99. Both cheaters were convicted, and no honest member. 23,844 jobs had 1,972 random checks and 3,652 escalations.
+
+| | Member | Gateway | Replica | Store | Coordinator |
+|---|---|---|---|---|---|
+| CPU ms per request | 772 | 69 | 71 | 24 | 13 |
+| Peak PSS of one node, MiB | 200 | 151 | 294 | 140 | 69 |
+| Peak PSS of all nodes, MiB | 8,723 | 496 | 532 | 405 | 136 |
