@@ -55,5 +55,5 @@ async def test_member_answers_a_burst_of_large_fetches(connect_gateway):
     behavior = SimpleNamespace(alter_evidence=lambda _, tensors: tensors)
     runner = JobRunner(SimpleNamespace(endpoint=member), behavior, {}, {}, None)
     runner.jobs[b"ticket"] = SimpleNamespace(get_tensors=lambda _: JobTensors(TENSOR, TENSOR))
-    calls = [connection.call(FetchTensors(b"ticket", 1), TIMEOUT_S) for _ in range(BURST_COUNT)]
+    calls = [connection.call(FetchTensors(b"ticket", 1), TIMEOUT_S, 2 * len(TENSOR)) for _ in range(BURST_COUNT)]
     assert await asyncio.gather(*calls) == [JobTensors(TENSOR, TENSOR)] * BURST_COUNT

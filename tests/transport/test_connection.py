@@ -1,7 +1,6 @@
 import asyncio
 import contextlib
 import ssl
-from unittest import mock
 
 import msgspec
 import pytest
@@ -10,10 +9,10 @@ from hypothesis import strategies as st
 
 from shardex.errors import NotFoundError, ProtocolError, UnauthorizedError, UnavailableError
 from shardex.transport.allowance import BURST_MESSAGE_COUNT
-from shardex.transport.connection import MAX_FRAME_SIZE_BYTES
+from shardex.transport.connection import MAX_MESSAGE_SIZE_BYTES
 from shardex.transport.dispatcher import Dispatcher
 from shardex.transport.endpoint import MAX_CONNECTIONS_PER_MEMBER, Endpoint
-from shardex.transport.messages import Message, NodeAddress, Reply, Request
+from shardex.transport.messages import Acknowledgement, Message, MessageChunk, NodeAddress, Priority, Request
 from shardex.transport.pool import ConnectionPool
 from shardex.transport.tls import create_context
 from shardex.trust.certificates import Authority
@@ -112,10 +111,11 @@ async def test_call_fails_on_timeout_and_on_close(server, client):
 
 async def test_oversized_response_needs_an_allowance(server, client):
     connection = await client.connect("127.0.0.1", server.port)
-    size_bytes = MAX_FRAME_SIZE_BYTES + 1
+    size_bytes = MAX_MESSAGE_SIZE_BYTES + 1
     assert len(await connection.call(Generate(size_bytes), TIMEOUT_S, size_bytes)) == size_bytes
     with pytest.raises(UnavailableError, match="exceeds"):
         await connection.call(Generate(size_bytes), TIMEOUT_S)
+    assert await connection.call(Generate(1), TIMEOUT_S) == b"\0"
 
 
 @pytest.mark.parametrize(
@@ -129,8 +129,25 @@ async def test_oversized_response_needs_an_allowance(server, client):
         encode_frame(msgspec.msgpack.encode([Note(b"truncated")])[:-1]),
         encode_frame(b"\x91\x93\xa4Call\x01" + b"\x91" * 500_000),
         encode_frame(msgspec.msgpack.encode([Order()])),
+        encode_frame(msgspec.msgpack.encode([Acknowledgement(1, 0.0)])),
+        encode_frame(msgspec.msgpack.encode([MessageChunk(Priority.BULK, 0, 1 << 30, 0, bytes(1 << 14))])),
+        encode_frame(msgspec.msgpack.encode([MessageChunk(Priority.BULK, 0, 1 << 20, 1, bytes(1 << 14))])),
+        encode_frame(msgspec.msgpack.encode([MessageChunk(Priority.BULK, 0, 1 << 20, 0, b"")])),
     ],
-    ids=["oversized", "empty", "invalid", "unknown", "wrong_type", "truncated", "nested", "wrong_role"],
+    ids=[
+        "oversized",
+        "empty",
+        "invalid",
+        "unknown",
+        "wrong_type",
+        "truncated",
+        "nested",
+        "wrong_role",
+        "excess_acknowledgement",
+        "oversized_message",
+        "chunk_offset",
+        "short_chunk",
+    ],
 )
 async def test_bad_frame_closes_only_its_connection(server, client, create_credentials, frame):
     other = await client.connect("127.0.0.1", server.port)
@@ -182,15 +199,31 @@ async def test_connection_flood_from_one_member_is_refused(server, client):
         await (await client.connect("127.0.0.1", server.port)).call(Generate(0), TIMEOUT_S)
 
 
-async def test_message_flood_closes_the_connection_and_bans_the_peer(server, client):
-    connection = await client.connect("127.0.0.1", server.port)
-    while not connection.is_closed:
-        for _ in range(BURST_MESSAGE_COUNT):
+async def test_message_flood_is_throttled_across_connections_and_loses_nothing(server, client, monkeypatch):
+    monkeypatch.setattr("shardex.transport.allowance.MESSAGES_PER_S", 20_000)
+    monkeypatch.setattr("shardex.transport.allowance.get_monotonic_s", lambda: 0.0)
+    reading_states = asyncio.Queue()
+    server.on_message(Note, lambda peer, _: reading_states.put_nowait(peer._transport.is_reading()), Role.MEMBER)
+    for message_count, expected_count in [(BURST_MESSAGE_COUNT + 2000, BURST_MESSAGE_COUNT + 1), (10, 1)]:
+        connection = await client.connect("127.0.0.1", server.port)
+        for _ in range(message_count):
             connection.send(Note(b""))
-        await asyncio.sleep(0.01)
-    assert server.notes.qsize() >= BURST_MESSAGE_COUNT
-    with pytest.raises(UnavailableError):
-        await (await client.connect("127.0.0.1", server.port)).call(Generate(0), TIMEOUT_S)
+        assert await connection.call(Generate(1), TIMEOUT_S) == b"\0"
+        assert sum(reading_states.get_nowait() for _ in range(message_count)) == expected_count
+        connection.close()
+
+
+async def test_node_of_the_previous_protocol_is_told_to_upgrade(server, create_credentials):
+    context = create_context(create_credentials(Role.MEMBER), is_server=False)
+    context.set_alpn_protocols(["shardex/1"])
+    reader, writer = await asyncio.open_connection("127.0.0.1", server.port, ssl=context, server_hostname="")
+    writer.write(encode_frame(msgspec.msgpack.encode([Note(b""), ["Call", 7, ["RenewLease", b""]]])))
+    ((name, call_id, _, text),) = msgspec.msgpack.decode(
+        await reader.readexactly(int.from_bytes(await reader.readexactly(4)))
+    )
+    assert (name, call_id) == ("Failure", 7) and "upgrade shardex" in text
+    assert not server.connections and server.notes.empty()
+    writer.close()
 
 
 async def test_pool_redials_a_lost_connection(server, client):
@@ -218,21 +251,3 @@ async def test_pool_keeps_a_peer_that_another_address_reaches(server, client):
     pool.close()
     await first.wait_closed()
     assert not pool.connections
-
-
-async def test_wait_until_writable_times_out_if_the_peer_does_not_read(server, client):
-    connection = await client.connect("127.0.0.1", server.port)
-    connection.pause_writing()
-    with pytest.raises(UnavailableError, match="did not read"):
-        await connection.wait_until_writable(0.01)
-
-
-async def test_late_reply_to_a_sized_call_is_not_charged_as_a_flood(server, client):
-    connection = await client.connect("127.0.0.1", server.port)
-    connection._allowance = mock.Mock()
-    with pytest.raises(UnavailableError, match="timeout_s"):
-        await connection.call(Hang(), 0, max_response_size_bytes=1)
-    frame = encode_frame(msgspec.msgpack.encode([Reply(1, msgspec.Raw(b"\xc0"))]))
-    for expected_charge_count in (0, 1):
-        connection._handle_plaintext(frame)
-        assert connection._allowance.spend.call_count == expected_charge_count

@@ -56,11 +56,12 @@ async def run_attack(report: Report, directory: Path, seed: int, name: str) -> N
         )
         log = Path(coop.list_nodes("gateway")[0]["data_dir"], "node.log").read_text()
         report.check_violations(
-            "no honest member is banned", [member_id for member_id in members if f"refusing peer_id={member_id}" in log]
+            "no honest member is throttled",
+            [member_id for member_id in members if f"throttling peer_id={member_id}" in log],
         )
         if name == "StatusFlooder":
-            is_banned = any(f"refusing peer_id={member_id}" in log for member_id in list_attacker_ids(directory))
-            report.check_condition("the flooder is banned", is_banned)
+            is_throttled = any(f"throttling peer_id={member_id}" in log for member_id in list_attacker_ids(directory))
+            report.check_condition("the flooder is throttled", is_throttled)
         report.check_violations("no request fails", [each.error for each in client.exchanges if each.error])
         durations_s = [each.ended_at_s - each.started_at_s for each in client.exchanges[len(client.exchanges) // 2 :]]
         slow_s = statistics.quantiles(durations_s, n=10)[-1]

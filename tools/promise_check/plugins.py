@@ -134,8 +134,7 @@ class StatusFlooder(Attacker):
         while not gateway.is_closed:
             for status in statuses:
                 gateway.send(status)
-            await gateway.wait_until_writable(60)
-            await asyncio.sleep(0)
+            await asyncio.sleep(0.05)
 
 
 class SlowResponder(Attacker):

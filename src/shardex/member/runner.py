@@ -16,7 +16,7 @@ from shardex.member.behavior import Behavior
 from shardex.member.job import Job, LoadedBlock
 from shardex.member.links import Links
 from shardex.node.runtime import Node
-from shardex.transport.connection import LARGE_MESSAGE_SIZE_BYTES, Connection
+from shardex.transport.connection import Connection
 from shardex.trust.identity import Role
 
 logger = logging.getLogger(__name__)
@@ -226,6 +226,4 @@ class JobRunner:
         tensors = self._behavior.alter_evidence(job, job.get_tensors(request.token_count))
         if tensors is None:
             raise NotFoundError("the tensors were withheld")
-        if len(tensors.input) + len(tensors.output) > LARGE_MESSAGE_SIZE_BYTES:
-            await connection.wait_until_writable(JOB_RETENTION_S)
         return tensors

@@ -8,7 +8,7 @@ BYTES_PER_MESSAGE = 16384  # A larger message counts as several.
 
 
 class MessageAllowance:
-    """A token bucket that reads the clock only when it is empty."""
+    """A token bucket, shared by the connections of one peer."""
 
     __slots__ = ("_balance", "_refilled_at_s")
 
@@ -16,11 +16,14 @@ class MessageAllowance:
         self._balance: float = BURST_MESSAGE_COUNT
         self._refilled_at_s = get_monotonic_s()
 
-    def spend(self, size_bytes: int) -> bool:
-        """Count one message, and return whether it is within the limit."""
-        self._balance -= 1 + min(size_bytes // BYTES_PER_MESSAGE, BURST_MESSAGE_COUNT // 2)
-        if self._balance < 0:
-            now_s = get_monotonic_s()
-            self._balance += min(BURST_MESSAGE_COUNT, (now_s - self._refilled_at_s) * MESSAGES_PER_S)
-            self._refilled_at_s = now_s
-        return self._balance >= 0
+    def spend(self, size_bytes: int) -> float:
+        """Count one message. Return the seconds for which to stop reading; 0 within the limit."""
+        now_s = get_monotonic_s()
+        self._balance = min(BURST_MESSAGE_COUNT, self._balance + (now_s - self._refilled_at_s) * MESSAGES_PER_S)
+        self._balance -= 1 + size_bytes // BYTES_PER_MESSAGE
+        self._refilled_at_s = now_s
+        return max(0.0, -self._balance / MESSAGES_PER_S)
+
+    def get_refill_delay_s(self) -> float:
+        """Return the seconds until the bucket is full; not positive if it is."""
+        return self._refilled_at_s + (BURST_MESSAGE_COUNT - self._balance) / MESSAGES_PER_S - get_monotonic_s()

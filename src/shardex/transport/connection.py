@@ -1,147 +1,116 @@
 """Messages and remote calls on one connection.
 
-A frame is a 4-byte big-endian length and a MessagePack array of the messages sent in one event loop iteration.
+A frame is a 4-byte big-endian length and a MessagePack array of messages.
 """
 
 import asyncio
-import dataclasses
 import logging
 import ssl
 from collections.abc import Callable
 
 import msgspec
-from msgspec import Raw
 
-from shardex.errors import OverloadedError, ProtocolError, ShardexError, TooLargeError, UnavailableError
-from shardex.tasks import start_task
-from shardex.transport.allowance import MESSAGES_PER_S, MessageAllowance
-from shardex.transport.dispatcher import MAX_FRAME_MESSAGE_COUNT, Dispatcher
+from shardex.errors import ProtocolError, ShardexError, TooLargeError
+from shardex.transport.allowance import MessageAllowance
+from shardex.transport.calls import Caller, Responder
+from shardex.transport.dispatcher import Dispatcher
+from shardex.transport.flow_control import CHECKPOINT_INTERVAL_BYTES, MAX_CHUNK_SIZE_BYTES, ProgressClock
 from shardex.transport.messages import (
+    TRANSPORT_MESSAGE_TYPES,
+    Acknowledgement,
     Call,
+    CancelCall,
     Failure,
     Message,
+    MessageChunk,
+    Priority,
     Reply,
     Request,
     ResponseT,
-    create_failure,
-    get_response_decoder,
 )
+from shardex.transport.reassembly import Reassembly
+from shardex.transport.sender import HEADER_SIZE_BYTES, Sender
 from shardex.transport.tls import TlsStream
+from shardex.transport.upgrade_notice import create_upgrade_notices
 from shardex.trust.identity import SERVICE_ROLES, Role
 
 logger = logging.getLogger(__name__)
 
-MAX_FRAME_SIZE_BYTES = 16 << 20
-MAX_ANONYMOUS_FRAME_SIZE_BYTES = 64 << 10
-MAX_TRUSTED_FRAME_SIZE_BYTES = 2 << 30
+MAX_FRAME_SIZE_BYTES = 2 * MAX_CHUNK_SIZE_BYTES
+MAX_MESSAGE_SIZE_BYTES = 16 << 20
+MAX_ANONYMOUS_MESSAGE_SIZE_BYTES = 64 << 10
+MAX_TRUSTED_MESSAGE_SIZE_BYTES = 4 << 30
 MAX_UNSENT_SIZE_BYTES = 256 << 20
-LARGE_MESSAGE_SIZE_BYTES = 1 << 20  # A larger one noticeably delays the messages behind it.
-MAX_CONCURRENT_CALL_COUNT = 1024
-MIN_BYTES_PER_S = 1e6  # The slowest link for which timeouts allow.
-_HEADER_SIZE_BYTES = 4
-# Messages share a frame only up to this size, so that sharing never pushes a frame over a limit.
-_MAX_SHARED_FRAME_SIZE_BYTES = 1 << 20
-_encoder = msgspec.msgpack.Encoder()
-
-
-@dataclasses.dataclass(slots=True)
-class _PendingCall:
-    reply: asyncio.Future[Reply | Failure | None]
-    max_response_size_bytes: int
-    timer: asyncio.TimerHandle
+MIN_BYTES_PER_S = 1e6  # The slowest link for which deadlines allow.
+_MIN_PAUSE_S = 0.02
 
 
 class Connection(TlsStream):
     def __init__(self, context: ssl.SSLContext, dispatcher: Dispatcher) -> None:
         super().__init__(context)
-        self.frame_count = 0  # Sent and received.
-        self.is_flooding = False
-        self._allowance: MessageAllowance | None = MessageAllowance()
+        self.frame_count = 0  # Frames received, and writes.
+        self.allowance: MessageAllowance | None = MessageAllowance()  # None for a trusted peer.
+        self.max_message_size_bytes = MAX_ANONYMOUS_MESSAGE_SIZE_BYTES
         self._dispatcher = dispatcher
-        self._max_frame_size_bytes = MAX_ANONYMOUS_FRAME_SIZE_BYTES
+        progress = ProgressClock(self._loop.time)
+        self._sender = Sender(self._loop.time, progress)
+        self._caller = Caller(self, self._sender, progress)
+        self._responder = Responder(self, self._sender, dispatcher)
+        self._outbox: dict[Priority, list[Message]] = {}
         self._received = bytearray()
-        self._outbox: list[Message] = []
-        self._pending_calls: dict[int, _PendingCall] = {}
-        self._requested_size_bytes = 0  # The sum of the pending calls' `max_response_size_bytes`.
-        self._received_offset = 0  # The number of bytes received.
-        self._expected_offset = 0  # Its value once all requested responses have arrived, including late ones.
-        # Calls with `max_response_size_bytes` that timed out. One late reply to each is not a flood.
-        self._late_call_ids: list[int] = []
-        self._last_call_id = 0
-        self._answering_count = 0
+        self._reassemblies: dict[Priority, Reassembly] = {}
+        self._bytes_since_checkpoint = 0
+        # Since the last flush: checkpoints that this node has received, and that the peer has acknowledged.
+        self._received_checkpoint_count = 0
+        self._acknowledged_checkpoint_count = 0
+        self._peer_time_s = 0.0  # Of the newest acknowledgement.
+        self._resume_timer: asyncio.TimerHandle | None = None  # Set while reading is paused.
+        self._was_throttled = False
         self._close_callbacks: list[Callable[[Connection], None]] = []
         self._is_handshake_done = asyncio.Event()  # Also set if it failed.
-        self._is_writable = asyncio.Event()
-        self._is_writable.set()
+        self._is_writable = True
 
-    def send(self, message: Message) -> None:
-        """Queue `message`. It is dropped if the connection is closed."""
+    def send(self, message: Message, priority: Priority = Priority.CONTROL) -> None:
+        """Queue `message` behind those of the same priority. It is dropped if the connection is closed."""
+        if priority in self._outbox:
+            self._outbox[priority].append(message)
+            return
         if not self._outbox:
             self._loop.call_soon(self.flush)
-        self._outbox.append(message)
+        self._outbox[priority] = [message]
 
     def flush(self) -> None:
-        """Write the queued messages now instead of in the next event loop iteration."""
-        messages, self._outbox = self._outbox, []
-        while messages:
-            self._write_frames(messages[:MAX_FRAME_MESSAGE_COUNT])
-            del messages[:MAX_FRAME_MESSAGE_COUNT]
+        """Write what the send window allows now, instead of in the next event loop iteration."""
+        sender, outbox = self._sender, self._outbox
+        if self.is_closed:
+            outbox.clear()
+            return
+        if outbox:
+            self._outbox = {}
+            for priority in sorted(outbox) if len(outbox) > 1 else outbox:
+                sender.add_messages(outbox[priority], priority)
+        if self._received_checkpoint_count:
+            sender.add_frame(
+                msgspec.msgpack.encode([Acknowledgement(self._received_checkpoint_count, self._loop.time())])
+            )
+            self._received_checkpoint_count = 0
+        if sender.queues or not self._is_writable:
+            sender.fill_window()
+            if sender.backlog_bytes + self._transport.get_write_buffer_size() > MAX_UNSENT_SIZE_BYTES:
+                self.close(f"the peer has not read {MAX_UNSENT_SIZE_BYTES} bytes")
+                return
+        if output := sender.output:
+            sender.output = bytearray()
+            self.frame_count += 1
+            self._write(output)
 
     async def call(self, request: Request[ResponseT], timeout_s: float, max_response_size_bytes: int = 0) -> ResponseT:
-        """Return the peer's response. `max_response_size_bytes` extends the frame limit for this call.
+        """Return the peer's response. `max_response_size_bytes` extends the message size limit for this call.
 
-        Responses that were requested earlier arrive first. Their bytes extend `timeout_s` at MIN_BYTES_PER_S as they
-        arrive, so a silent peer gets no extension.
+        A large request or response is BULK, and a small one CONTROL. `timeout_s` excludes the time in which bulk
+        transfers progress, except in a small call to an untrusted peer without `max_response_size_bytes`.
         """
-        if self.is_closed:
-            raise self.create_closed_error()
-        self._last_call_id = call_id = self._last_call_id + 1
-        offset = self._received_offset
-        # Late responses are in the peer's write buffer, whose limit bounds what ignored requests can accumulate.
-        max_offset = max(
-            offset, min(self._expected_offset, offset + self._requested_size_bytes + MAX_UNSENT_SIZE_BYTES)
-        )
-        self._expected_offset = max_offset + max_response_size_bytes
-        timer = self._loop.call_later(timeout_s, self._expire_call, call_id, offset, max_offset)
-        self._pending_calls[call_id] = pending = _PendingCall(
-            self._loop.create_future(), max_response_size_bytes, timer
-        )
-        self._requested_size_bytes += max_response_size_bytes
-        try:
-            self.send(Call(call_id, Raw(_encoder.encode(request))))
-            reply = await pending.reply
-        finally:
-            pending.timer.cancel()
-            self._requested_size_bytes -= max_response_size_bytes
-            del self._pending_calls[call_id]
-        name = type(request).__name__
-        if isinstance(reply, Failure):
-            raise reply.create_error()
-        if reply is None:
-            if self.is_closed:
-                raise self.create_closed_error()
-            raise UnavailableError(f"{name} to {self.peer_role} {self.peer_id[:12]} exceeded timeout_s={timeout_s:g}")
-        try:
-            response: ResponseT = get_response_decoder(type(request)).decode(reply.body)
-        except (msgspec.DecodeError, RecursionError, UnicodeDecodeError) as error:
-            raise ProtocolError(f"malformed response to {name}: {error}") from None
-        return response
-
-    async def wait_until_writable(self, timeout_s: float) -> None:
-        """Wait until earlier messages have left the write buffer, or the connection is closed.
-
-        Call this directly before sending a large message. A burst of them would exceed MAX_UNSENT_SIZE_BYTES.
-        """
-        try:
-            async with asyncio.timeout(timeout_s):
-                self.flush()
-                while not self._is_writable.is_set():
-                    await self._is_writable.wait()
-                    self.flush()  # All waiters wake together, and an earlier one may have sent its message.
-        except TimeoutError:
-            raise UnavailableError(
-                f"{self.peer_role} {self.peer_id[:12]} did not read for timeout_s={timeout_s:g}"
-            ) from None
+        return await self._caller.call(request, timeout_s, max_response_size_bytes)
 
     def on_close(self, callback: Callable[["Connection"], None]) -> None:
         """Call `callback` when the connection closes; soon, if it is already closed."""
@@ -161,125 +130,135 @@ class Connection(TlsStream):
         await is_closed.wait()
 
     def pause_writing(self) -> None:
-        self._is_writable.clear()
+        self._is_writable = False
 
     def resume_writing(self) -> None:
-        self._is_writable.set()
-
-    def _write_frames(self, messages: list[Message]) -> None:
-        if self.is_closed or self._transport.is_closing():
-            return
-        if not self._is_writable.is_set() and self._transport.get_write_buffer_size() > MAX_UNSENT_SIZE_BYTES:
-            self.close(f"the peer has not read {MAX_UNSENT_SIZE_BYTES} bytes")
-            return
-        self.frame_count += 1
-        frame = bytearray()
-        _encoder.encode_into(messages, frame, _HEADER_SIZE_BYTES)
-        if len(frame) > _MAX_SHARED_FRAME_SIZE_BYTES and len(messages) > 1:
-            for message in messages:
-                self._write_frames([message])
-            return
-        frame[:_HEADER_SIZE_BYTES] = (len(frame) - _HEADER_SIZE_BYTES).to_bytes(_HEADER_SIZE_BYTES)
-        self._write(frame)
+        self._is_writable = True
 
     def _handle_open(self) -> None:
         if self.peer_role in SERVICE_ROLES:
-            self._max_frame_size_bytes = MAX_TRUSTED_FRAME_SIZE_BYTES
-            self._allowance = None
+            self.max_message_size_bytes = MAX_TRUSTED_MESSAGE_SIZE_BYTES
+            self.allowance = None
         elif self.peer_role != Role.ANONYMOUS:
-            self._max_frame_size_bytes = MAX_FRAME_SIZE_BYTES
+            self.max_message_size_bytes = MAX_MESSAGE_SIZE_BYTES
         self._is_handshake_done.set()
         self._dispatcher.announce_connection(self)
 
     def _handle_plaintext(self, plaintext: bytes) -> None:
-        self._received_offset += len(plaintext)
-        if not self._received and int.from_bytes(plaintext[:_HEADER_SIZE_BYTES]) == len(plaintext) - _HEADER_SIZE_BYTES:
-            self._handle_frame(memoryview(plaintext)[_HEADER_SIZE_BYTES:])
+        is_one_frame = int.from_bytes(plaintext[:HEADER_SIZE_BYTES]) == len(plaintext) - HEADER_SIZE_BYTES
+        if is_one_frame and not self._received and not self._resume_timer:
+            self._handle_frame(memoryview(plaintext)[HEADER_SIZE_BYTES:])
             return
         self._received += plaintext
-        while len(self._received) >= _HEADER_SIZE_BYTES and not self.is_closed:
-            size_bytes = int.from_bytes(self._received[:_HEADER_SIZE_BYTES])
-            if size_bytes > self._max_frame_size_bytes:
-                self._check_frame_size(size_bytes)
-            stop = _HEADER_SIZE_BYTES + size_bytes
+        limit_bytes = min(MAX_FRAME_SIZE_BYTES, self.max_message_size_bytes)
+        while len(self._received) >= HEADER_SIZE_BYTES and not self.is_closed and not self._resume_timer:
+            size_bytes = int.from_bytes(self._received[:HEADER_SIZE_BYTES])
+            if size_bytes > limit_bytes:
+                raise TooLargeError(f"frame size_bytes={size_bytes} exceeds {limit_bytes}")
+            stop = HEADER_SIZE_BYTES + size_bytes
             if len(self._received) < stop:
                 return
-            # Decoded messages may refer to the frame's buffer, so the remainder moves to a new one.
-            frame, self._received = memoryview(self._received)[_HEADER_SIZE_BYTES:stop], self._received[stop:]
-            self._handle_frame(frame)
-
-    def _check_frame_size(self, size_bytes: int) -> None:
-        extra_size_bytes = max((call.max_response_size_bytes for call in self._pending_calls.values()), default=0)
-        limit_bytes = self._max_frame_size_bytes + extra_size_bytes
-        if size_bytes > limit_bytes:
-            raise TooLargeError(f"frame size_bytes={size_bytes} exceeds {limit_bytes}")
+            frame = self._received[HEADER_SIZE_BYTES:stop]  # A copy, because decoded messages may refer to it.
+            del self._received[:stop]
+            self._handle_frame(memoryview(frame))
 
     def _handle_frame(self, frame: memoryview) -> None:
+        if self._is_peer_outdated:
+            self._charge_allowance(len(frame))
+            for notice in create_upgrade_notices(frame):
+                self._charge_allowance(0)
+                self.send(notice)
+            return
         self.frame_count += 1
-        messages = self._dispatcher.decode_frame(frame)
+        self._handle_messages(frame)
+        self._bytes_since_checkpoint += len(frame)
+        if self._bytes_since_checkpoint >= CHECKPOINT_INTERVAL_BYTES:
+            if not self._received_checkpoint_count:
+                self._loop.call_soon(self.flush)
+            self._received_checkpoint_count += 1
+            self._bytes_since_checkpoint = 0
+
+    def _handle_messages(self, content: memoryview, is_reassembled: bool = False) -> None:
+        messages = self._dispatcher.decode_frame(content)
         for message in messages:
             if self.is_closed:
                 return
-            if type(message) is Call:
-                is_solicited = False
-                self._accept_call(message)
-            elif type(message) is Reply or type(message) is Failure:
-                is_solicited = self._complete_call(message.call_id, message) or self._accept_late_reply(message.call_id)
-            else:
+            if type(message) not in TRANSPORT_MESSAGE_TYPES:
                 is_solicited = self._dispatcher.dispatch_message(self, message)
-            if not is_solicited and self._allowance and not self._allowance.spend(len(frame) // len(messages)):
-                self.is_flooding = True
-                raise OverloadedError(f"the peer sent more than {MESSAGES_PER_S} unsolicited messages per second")
+            elif is_reassembled and type(message) is MessageChunk:
+                raise ProtocolError("a chunked message contains a MessageChunk")
+            else:
+                is_solicited = self._handle_transport_message(message)
+            if not is_solicited and self.allowance:
+                self._charge_allowance(len(content) // len(messages))
 
-    def _expire_call(self, call_id: int, credited_offset: int, max_offset: int) -> None:
-        """End a call, or extend it for the bytes received between these values of `_received_offset`."""
-        offset = min(self._received_offset, max_offset)
-        if extension_s := (offset - credited_offset) / MIN_BYTES_PER_S:
-            timer = self._loop.call_later(extension_s, self._expire_call, call_id, offset, max_offset)
-            self._pending_calls[call_id].timer = timer
-        elif self._complete_call(call_id, None) and self._pending_calls[call_id].max_response_size_bytes:
-            self._late_call_ids.append(call_id)
-            del self._late_call_ids[:-MAX_CONCURRENT_CALL_COUNT]
+    def _handle_transport_message(self, message: Message) -> bool:
+        """Return whether `message` is exempt from the allowance."""
+        if type(message) is Call:
+            self._responder.accept_call(message)
+        elif type(message) is Reply or type(message) is Failure:
+            return self._caller.complete_call(message.call_id, message)
+        elif type(message) is Acknowledgement:
+            if not self._acknowledged_checkpoint_count:
+                self._loop.call_soon(self._advance_window)
+            self._acknowledged_checkpoint_count += message.checkpoint_count
+            self._peer_time_s = message.time_s
+            return True
+        elif type(message) is MessageChunk:
+            return self._caller.accept_chunk(message) if message.reply_call_id else self._accept_chunk(message)
+        elif type(message) is CancelCall:
+            self._responder.cancel_call(message.call_id)
+        return False
 
-    def _accept_late_reply(self, call_id: int) -> bool:
-        if is_expected := call_id in self._late_call_ids:
-            self._late_call_ids.remove(call_id)
-        return is_expected
-
-    def _complete_call(self, call_id: int, reply: Reply | Failure | None) -> bool:
-        """Return whether the call was waiting for its reply."""
-        pending = self._pending_calls.get(call_id)
-        if pending is None or pending.reply.done():
+    def _accept_chunk(self, chunk: MessageChunk) -> bool:
+        """Return whether the chunk's charge is deferred until its message is complete or aborted."""
+        if chunk.total_size_bytes > self.max_message_size_bytes:
+            raise TooLargeError(f"message size_bytes={chunk.total_size_bytes} exceeds {self.max_message_size_bytes}")
+        reassembly = self._reassemblies.pop(chunk.priority, None) or Reassembly(chunk)
+        if not chunk.total_size_bytes:
+            self._charge_allowance(len(reassembly.content))
             return False
-        pending.reply.set_result(reply)
+        if reassembly.add_chunk(chunk):
+            self._handle_messages(memoryview(reassembly.content), is_reassembled=True)
+        else:
+            self._reassemblies[chunk.priority] = reassembly
         return True
 
-    def _accept_call(self, call: Call) -> None:
-        if self._answering_count >= MAX_CONCURRENT_CALL_COUNT:
-            error = OverloadedError(f"more than {MAX_CONCURRENT_CALL_COUNT} concurrent calls")
-            self.send(create_failure(call.call_id, error))
-        else:
-            self._answering_count += 1
-            start_task(self._answer_call(call))
-
-    async def _answer_call(self, call: Call) -> None:
+    def _advance_window(self) -> None:
+        checkpoint_count, self._acknowledged_checkpoint_count = self._acknowledged_checkpoint_count, 0
         try:
-            response = await self._dispatcher.dispatch_request(self, call.body)
-            self.send(Reply(call.call_id, Raw(_encoder.encode(response))))
+            self._sender.window.acknowledge_checkpoints(checkpoint_count, self._peer_time_s)
+        except ProtocolError as error:
+            self.close(str(error))
+        self.flush()
+
+    def _charge_allowance(self, size_bytes: int) -> None:
+        if self.allowance and (delay_s := self.allowance.spend(size_bytes)) and not self._transport.is_closing():
+            if self._resume_timer:
+                self._resume_timer.cancel()
+            if not self._was_throttled and self.peer_id:
+                self._was_throttled = True
+                logger.warning("throttling peer_id=%s: too many unsolicited messages", self.peer_id)
+            self._transport.pause_reading()
+            self._resume_timer = self._loop.call_later(max(delay_s, _MIN_PAUSE_S), self._resume_reading)
+
+    def _resume_reading(self) -> None:
+        self._resume_timer = None
+        try:
+            self._handle_plaintext(b"")
         except ShardexError as error:
-            self.send(create_failure(call.call_id, error))
-        except Exception:
-            self.send(create_failure(call.call_id, UnavailableError("internal error; see the peer's log")))
-            raise
+            self.close(str(error))
         finally:
-            self._answering_count -= 1
+            if not self._resume_timer and not self._transport.is_closing():
+                self._transport.resume_reading()
 
     def _handle_close(self) -> None:
         logger.debug("%s", self.create_closed_error())
         self._is_handshake_done.set()
-        self._is_writable.set()
-        for call_id in self._pending_calls:
-            self._complete_call(call_id, None)
+        self._caller.fail_calls()
+        self._responder.cancel_calls()
+        self._sender.discard_transfers()
+        self._reassemblies.clear()
         callbacks, self._close_callbacks = self._close_callbacks, []
         for callback in callbacks:
             self._loop.call_soon(callback, self)

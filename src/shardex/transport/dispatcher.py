@@ -8,7 +8,7 @@ from typing import TYPE_CHECKING, Annotated, Any, NamedTuple, TypeVar
 import msgspec
 
 from shardex.errors import ProtocolError, UnauthorizedError, UnavailableError
-from shardex.transport.messages import Call, Failure, Message, Reply, Request
+from shardex.transport.messages import TRANSPORT_MESSAGE_TYPES, Message, Request
 from shardex.trust.identity import Role
 
 if TYPE_CHECKING:
@@ -91,6 +91,6 @@ class Dispatcher:
         return await handler(connection, request)
 
     def _build_frame_decoder(self) -> None:
-        union = _create_union([Call, Reply, Failure, *self._message_routes])
+        union = _create_union([*TRANSPORT_MESSAGE_TYPES, *self._message_routes])
         frame_type: Any = Annotated[list[union], _FRAME_LIMITS]  # type: ignore[valid-type]
         self._frame_decoder: msgspec.msgpack.Decoder[list[Message]] = msgspec.msgpack.Decoder(frame_type)

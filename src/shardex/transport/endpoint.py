@@ -3,10 +3,10 @@
 import asyncio
 import collections
 import functools
-import logging
 import ssl
 
 from shardex.errors import OverloadedError, UnavailableError
+from shardex.transport.allowance import MessageAllowance
 from shardex.transport.connection import Connection
 from shardex.transport.dispatcher import Dispatcher
 from shardex.transport.paced_listener import PacedListener
@@ -15,10 +15,7 @@ from shardex.trust.identity import Role
 
 __all__ = ["Credentials", "Endpoint"]
 
-logger = logging.getLogger(__name__)
-
 CONNECT_TIMEOUT_S = 5.0
-FLOOD_BAN_S = 60.0
 MAX_CONNECTIONS_PER_MEMBER = 16
 
 
@@ -30,7 +27,8 @@ class Endpoint(Dispatcher):
         self._contexts: dict[tuple[bool, bool], ssl.SSLContext] = {}
         self._servers: list[PacedListener] = []
         self._connection_counts: collections.Counter[str] = collections.Counter()
-        self._flooder_ids: set[str] = set()
+        self._allowances: dict[str, MessageAllowance] = {}
+        self._expiry_timers: dict[str, asyncio.TimerHandle] = {}
         self.on_connect(self._add_connection)
 
     def set_credentials(self, credentials: Credentials) -> None:
@@ -84,18 +82,25 @@ class Endpoint(Dispatcher):
         self.connections.add(connection)
         self._connection_counts[connection.peer_id] += 1
         connection.on_close(self._remove_connection)
-        if connection.peer_id in self._flooder_ids:
-            raise OverloadedError(f"peer_id={connection.peer_id} flooded this node in the last {FLOOD_BAN_S:g} s")
+        if connection.allowance and connection.peer_id:
+            connection.allowance = self._allowances.setdefault(connection.peer_id, connection.allowance)
+            if timer := self._expiry_timers.pop(connection.peer_id, None):
+                timer.cancel()
         is_member = connection.peer_role == Role.MEMBER
         if is_member and self._connection_counts[connection.peer_id] > MAX_CONNECTIONS_PER_MEMBER:
             raise OverloadedError(f"member has more than {MAX_CONNECTIONS_PER_MEMBER} connections")
 
     def _remove_connection(self, connection: Connection) -> None:
         self.connections.discard(connection)
-        if connection.is_flooding and connection.peer_id:
-            logger.warning("refusing peer_id=%s for %g s: %s", connection.peer_id, FLOOD_BAN_S, connection.close_reason)
-            self._flooder_ids.add(connection.peer_id)
-            asyncio.get_running_loop().call_later(FLOOD_BAN_S, self._flooder_ids.discard, connection.peer_id)
-        self._connection_counts[connection.peer_id] -= 1
-        if not self._connection_counts[connection.peer_id]:
-            del self._connection_counts[connection.peer_id]
+        peer_id = connection.peer_id
+        self._connection_counts[peer_id] -= 1
+        if not self._connection_counts[peer_id]:
+            del self._connection_counts[peer_id]
+            if allowance := self._allowances.get(peer_id):  # Reconnecting must not refill it.
+                delay_s = max(0.0, allowance.get_refill_delay_s())
+                self._expiry_timers[peer_id] = asyncio.get_running_loop().call_later(
+                    delay_s, self._remove_allowance, peer_id
+                )
+
+    def _remove_allowance(self, peer_id: str) -> None:
+        del self._allowances[peer_id], self._expiry_timers[peer_id]

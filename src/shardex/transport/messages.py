@@ -1,5 +1,6 @@
-"""Base classes of wire messages, and the envelope of a remote call."""
+"""Base classes of wire messages, and the messages of the transport itself."""
 
+import enum
 import functools
 import types
 import typing
@@ -16,6 +17,15 @@ MAX_ERROR_LENGTH = 1000
 _ERROR_TYPES = {name: value for name, value in vars(errors).items() if isinstance(value, type)}
 
 
+class Priority(enum.IntEnum):
+    """Messages of one priority arrive in order. On a saturated link, each gets four times the share of the next."""
+
+    CONTROL = 0
+    DECODE = 1
+    PREFILL = 2
+    BULK = 3
+
+
 class NodeAddress(Struct, frozen=True, array_like=True):
     node_id: Annotated[str, Meta(max_length=64)]
     host: Annotated[str, Meta(max_length=253)]
@@ -30,9 +40,32 @@ class Request(Struct, Generic[ResponseT], array_like=True, tag=True):
     """The body of a remote call that returns a `ResponseT`. The class name is its tag on the wire."""
 
 
+class MessageChunk(Message):
+    """Part of an array of messages, or of the response to `reply_call_id` if that is not 0.
+
+    A `total_size_bytes` of 0 aborts the incomplete array of this priority.
+    """
+
+    priority: Priority
+    reply_call_id: int
+    total_size_bytes: Annotated[int, Meta(ge=0)]
+    offset: int
+    content: memoryview
+
+
+class Acknowledgement(Message):
+    checkpoint_count: Annotated[int, Meta(ge=1)]  # Received since the previous acknowledgement.
+    time_s: float  # On the receiver's monotonic clock.
+
+
 class Call(Message):
-    call_id: int
+    call_id: Annotated[int, Meta(ge=1)]
     body: Raw
+    max_response_size_bytes: int = 0
+
+
+class CancelCall(Message):
+    call_id: int
 
 
 class Reply(Message):
@@ -50,6 +83,9 @@ class Failure(Message):
             self.text[:MAX_ERROR_LENGTH]
         )
         return error
+
+
+TRANSPORT_MESSAGE_TYPES = frozenset({MessageChunk, Acknowledgement, Call, CancelCall, Reply, Failure})
 
 
 def create_failure(call_id: int, error: errors.ShardexError) -> Failure:

@@ -14,7 +14,8 @@ from shardex.trust.identity import Role
 
 HANDSHAKE_TIMEOUT_S = 20.0
 DEAD_PEER_TIMEOUT_S = 20
-APPLICATION_PROTOCOL = "shardex/1"
+APPLICATION_PROTOCOL = "shardex/2"
+PREVIOUS_PROTOCOL = "shardex/1"  # Accepted only to tell the peer to upgrade.
 _RECORD_SIZE_BYTES = 16384
 # A memory BIO never shrinks, so large writes and reads pass through it in slices.
 _SLICE_SIZE_BYTES = 4 * _RECORD_SIZE_BYTES
@@ -31,7 +32,7 @@ def create_context(credentials: Credentials, is_server: bool, allow_anonymous: b
     context.check_hostname = False  # A peer is identified by its node ID and role, not by its address.
     context.verify_mode = ssl.CERT_OPTIONAL if allow_anonymous else ssl.CERT_REQUIRED
     context.load_verify_locations(cadata=credentials.authority_pem)
-    context.set_alpn_protocols([APPLICATION_PROTOCOL])
+    context.set_alpn_protocols([APPLICATION_PROTOCOL, PREVIOUS_PROTOCOL] if is_server else [APPLICATION_PROTOCOL])
     if is_server:
         context.num_tickets = 0
     if credentials.certificate_path:
@@ -59,6 +60,7 @@ class TlsStream(asyncio.Protocol):
         self.peer_role = Role.ANONYMOUS
         self.peer_host = ""
         self.is_closed = False
+        self._is_peer_outdated = False
         self.close_reason = "closed by the peer"
         self._loop = asyncio.get_running_loop()
         self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
@@ -120,8 +122,11 @@ class TlsStream(asyncio.Protocol):
             self._tls.do_handshake()
         finally:
             self._send_ciphertext()
+        if self._tls.selected_alpn_protocol() == PREVIOUS_PROTOCOL:
+            self._is_peer_outdated = True  # The stream never opens, and `timer` closes it.
+            return
         if self._tls.selected_alpn_protocol() != APPLICATION_PROTOCOL:
-            raise UnavailableError(f"the peer does not support protocol {APPLICATION_PROTOCOL}")
+            raise UnavailableError(f"the peer does not support protocol {APPLICATION_PROTOCOL}; upgrade the older node")
         if certificate := self._tls.getpeercert():
             subject = dict(cast(tuple[str, str], names[0]) for names in certificate["subject"])
             self.peer_id, self.peer_role = subject["commonName"], Role(subject["organizationalUnitName"])
@@ -130,6 +135,10 @@ class TlsStream(asyncio.Protocol):
         self._handle_open()
 
     def _write(self, plaintext: bytearray) -> None:
+        if len(plaintext) <= _SLICE_SIZE_BYTES:
+            self._tls.write(plaintext)
+            self._send_ciphertext()
+            return
         view = memoryview(plaintext)
         for offset in range(0, len(view), _SLICE_SIZE_BYTES):
             self._tls.write(view[offset : offset + _SLICE_SIZE_BYTES])

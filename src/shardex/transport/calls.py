@@ -1,0 +1,212 @@
+"""The calling and the answering side of one connection's remote calls."""
+
+import asyncio
+import dataclasses
+from typing import TYPE_CHECKING
+
+import msgspec
+from msgspec import Raw
+
+from shardex.errors import OverloadedError, ProtocolError, ShardexError, UnavailableError
+from shardex.tasks import start_task, wait_for_event
+from shardex.transport.dispatcher import Dispatcher
+from shardex.transport.flow_control import ProgressClock
+from shardex.transport.messages import (
+    Call,
+    CancelCall,
+    Failure,
+    MessageChunk,
+    Priority,
+    Reply,
+    Request,
+    ResponseT,
+    create_failure,
+    get_response_decoder,
+)
+from shardex.transport.reassembly import Reassembly
+from shardex.transport.sender import MAX_SMALL_SIZE_BYTES, Sender, Transfer
+from shardex.trust.identity import SERVICE_ROLES
+
+if TYPE_CHECKING:
+    from shardex.transport.connection import Connection
+
+MAX_CONCURRENT_CALL_COUNT = 1024
+RESPONSE_BUDGET_BYTES = 32 << 20
+_IDLE_ADMISSION_INTERVAL_S = 0.5
+_encoder = msgspec.msgpack.Encoder()
+
+
+@dataclasses.dataclass(slots=True)
+class _OutgoingCall:
+    reply: asyncio.Future[Reply | Failure | None]
+    max_response_size_bytes: int
+    timer: asyncio.TimerHandle
+    reassembly: Reassembly | None = None
+
+
+class Caller:
+    def __init__(self, connection: "Connection", sender: Sender, progress: ProgressClock) -> None:
+        self._connection = connection
+        self._sender = sender
+        self._progress = progress
+        self._loop = asyncio.get_running_loop()
+        self._calls: dict[int, _OutgoingCall] = {}
+        self._last_call_id = 0
+
+    async def call(self, request: Request[ResponseT], timeout_s: float, max_response_size_bytes: int) -> ResponseT:
+        connection, name = self._connection, type(request).__name__
+        if connection.is_closed:
+            raise connection.create_closed_error()
+        self._last_call_id = call_id = self._last_call_id + 1
+        transfer = self._send_call(Call(call_id, Raw(_encoder.encode(request)), max_response_size_bytes))
+        if transfer or max_response_size_bytes or connection.peer_role in SERVICE_ROLES:
+            timer = self._loop.call_later(timeout_s, self._expire_call, call_id, self._progress.elapsed_s)
+        else:  # An untrusted peer cannot prolong a small call with a large, slow reply.
+            timer = self._loop.call_later(timeout_s, self.complete_call, call_id, None)
+        self._calls[call_id] = call = _OutgoingCall(self._loop.create_future(), max_response_size_bytes, timer)
+        reply = None
+        try:
+            reply = await call.reply
+        finally:
+            call.timer.cancel()
+            del self._calls[call_id]
+            if transfer:
+                self._sender.cancel_transfer(transfer)
+            if type(reply) is not Reply and (transfer or max_response_size_bytes or call.reassembly):
+                connection.send(CancelCall(call_id))
+        if isinstance(reply, Failure):
+            raise reply.create_error()
+        if reply is None:
+            if connection.is_closed:
+                raise connection.create_closed_error()
+            peer = f"{connection.peer_role} {connection.peer_id[:12]}"
+            raise UnavailableError(f"{name} to {peer} exceeded timeout_s={timeout_s:g}")
+        try:
+            response: ResponseT = get_response_decoder(type(request)).decode(reply.body)
+        except (msgspec.DecodeError, RecursionError, UnicodeDecodeError) as error:
+            raise ProtocolError(f"malformed response to {name}: {error}") from None
+        return response
+
+    def complete_call(self, call_id: int, reply: Reply | Failure | None) -> bool:
+        """Return whether the call was waiting for its reply."""
+        call = self._calls.get(call_id)
+        if call is None or call.reply.done():
+            return False
+        call.reply.set_result(reply)
+        return True
+
+    def accept_chunk(self, chunk: MessageChunk) -> bool:
+        """Return whether a call was waiting for this chunk of a response. If not, it is discarded."""
+        call_id = chunk.reply_call_id
+        call = self._calls.get(call_id)
+        if call is None or call.reply.done():
+            return False
+        call.reassembly = call.reassembly or Reassembly(chunk)
+        limit_bytes = self._connection.max_message_size_bytes + call.max_response_size_bytes
+        if chunk.total_size_bytes > limit_bytes:
+            error = UnavailableError(f"response size_bytes={chunk.total_size_bytes} exceeds {limit_bytes}")
+            return self.complete_call(call_id, create_failure(call_id, error))
+        if call.reassembly.add_chunk(chunk):
+            self.complete_call(call_id, Reply(call_id, Raw(call.reassembly.content)))
+        self._progress.record_chunk(chunk.offset, len(chunk.content))
+        return True
+
+    def fail_calls(self) -> None:
+        for call_id in self._calls:
+            self.complete_call(call_id, None)
+
+    def _send_call(self, call: Call) -> Transfer | None:
+        if len(call.body) <= MAX_SMALL_SIZE_BYTES:
+            self._connection.send(call)
+            return None
+        content = _encoder.encode([call])
+        transfer = Transfer(content, reserved_bytes=len(content))
+        self._sender.add_transfer(transfer, Priority.BULK)
+        self._loop.call_soon(self._connection.flush)
+        return transfer
+
+    def _expire_call(self, call_id: int, credited_s: float) -> None:
+        """End a call, or extend it by the progress clock's advance since it read `credited_s`."""
+        elapsed_s = self._progress.elapsed_s
+        if elapsed_s > credited_s:
+            self._calls[call_id].timer = self._loop.call_later(
+                elapsed_s - credited_s, self._expire_call, call_id, elapsed_s
+            )
+        else:
+            self.complete_call(call_id, None)
+
+
+@dataclasses.dataclass(slots=True)
+class _IncomingCall:
+    is_cancelled: bool = False
+    reserved_bytes: int = 0
+    transfer: Transfer | None = None
+
+
+class Responder:
+    def __init__(self, connection: "Connection", sender: Sender, dispatcher: Dispatcher) -> None:
+        self._connection = connection
+        self._sender = sender
+        self._dispatcher = dispatcher
+        self._calls: dict[int, _IncomingCall] = {}
+        self._reserved_bytes = 0
+        self._admission_lock = asyncio.Lock()
+        self._is_released = asyncio.Event()
+
+    def accept_call(self, call: Call) -> None:
+        if call.call_id in self._calls:
+            raise ProtocolError(f"call_id={call.call_id} is already in use")
+        if len(self._calls) >= MAX_CONCURRENT_CALL_COUNT:
+            error = OverloadedError(f"more than {MAX_CONCURRENT_CALL_COUNT} concurrent calls")
+            self._connection.send(create_failure(call.call_id, error))
+        else:
+            self._calls[call.call_id] = state = _IncomingCall()
+            start_task(self._answer_call(call, state))
+
+    def cancel_call(self, call_id: int) -> None:
+        """Drop the reply. A handler that has started runs to completion."""
+        if state := self._calls.get(call_id):
+            state.is_cancelled = True
+            if state.transfer:
+                self._sender.cancel_transfer(state.transfer)
+
+    def cancel_calls(self) -> None:
+        for call_id in self._calls:
+            self.cancel_call(call_id)
+
+    async def _answer_call(self, call: Call, state: _IncomingCall) -> None:
+        try:
+            if call.max_response_size_bytes > MAX_SMALL_SIZE_BYTES:
+                await self._reserve_bytes(call.max_response_size_bytes)
+                state.reserved_bytes = call.max_response_size_bytes
+                if state.is_cancelled:
+                    return
+            body = _encoder.encode(await self._dispatcher.dispatch_request(self._connection, call.body))
+            if len(body) <= MAX_SMALL_SIZE_BYTES:
+                self._connection.send(Reply(call.call_id, Raw(body)))
+            elif not state.is_cancelled:
+                is_sent = asyncio.Event()
+                state.transfer = Transfer(body, call.call_id, state.reserved_bytes, is_sent.set)
+                self._sender.add_transfer(state.transfer, Priority.BULK)
+                self._connection.flush()
+                await is_sent.wait()
+        except ShardexError as error:
+            self._connection.send(create_failure(call.call_id, error))
+        except Exception:
+            self._connection.send(create_failure(call.call_id, UnavailableError("internal error; see the peer's log")))
+            raise
+        finally:
+            del self._calls[call.call_id]
+            if state.reserved_bytes:
+                self._reserved_bytes -= state.reserved_bytes
+                self._is_released.set()
+
+    async def _reserve_bytes(self, size_bytes: int) -> None:
+        """Wait until a response fits in RESPONSE_BUDGET_BYTES, or is the only one."""
+        async with self._admission_lock:
+            while self._reserved_bytes and self._reserved_bytes + size_bytes > RESPONSE_BUDGET_BYTES:
+                self._is_released.clear()
+                await wait_for_event(self._is_released, _IDLE_ADMISSION_INTERVAL_S)
+                if not self._is_released.is_set() and Priority.BULK not in self._sender.queues:
+                    break  # Slow handlers hold the budget. Without a transfer, the caller's timeout is running.
+            self._reserved_bytes += size_bytes

@@ -1,0 +1,155 @@
+"""Priorities, flow control and call timeouts on simulated home links."""
+
+import asyncio
+import random
+
+import pytest
+
+from shardex.errors import UnavailableError
+from shardex.transport.dispatcher import Dispatcher
+from shardex.transport.flow_control import MIN_PROGRESS_BYTES_PER_S
+from shardex.transport.messages import Message, Priority, Request
+from shardex.trust.identity import Role
+from tests.transport.simulated_link import connect_over_link, use_virtual_clock
+
+MIB = 1 << 20
+
+
+class Sample(Message):
+    priority: Priority
+    payload: bytes
+
+
+class Exchange(Request[bytes]):
+    response_size_bytes: int = 0
+    payload: bytes = b""
+    delay_s: float = 0
+
+
+class Peer(Dispatcher):
+    def __init__(self, credentials):
+        super().__init__()
+        self.credentials, self.samples, self.request_count = credentials, asyncio.Queue(), 0
+        self.on_message(Sample, lambda _, sample: self.samples.put_nowait(sample) or True, Role.MEMBER)
+        self.on_request(Exchange, self.answer_exchange, Role.MEMBER)
+
+    async def answer_exchange(self, _, request):
+        self.request_count += 1
+        await asyncio.sleep(request.delay_s)
+        return bytes(request.response_size_bytes)
+
+    async def connect(self, bytes_per_s=625_000, round_trip_s=0.04):
+        client, self.server = await connect_over_link(self, self.credentials, bytes_per_s, round_trip_s)
+        return client
+
+
+@pytest.fixture
+def peer(create_credentials):
+    return Peer(create_credentials(Role.MEMBER))
+
+
+def get_time_s():
+    return asyncio.get_running_loop().time()
+
+
+@pytest.mark.parametrize(("mbit_per_s", "round_trip_s"), [(5, 0.04), (20, 0.04), (20, 0.15)])
+@use_virtual_clock
+async def test_ping_overtakes_transfers_that_fill_the_link(peer, mbit_per_s, round_trip_s):
+    bytes_per_s, transfer_s = mbit_per_s * 125_000, 6
+    size_bytes = bytes_per_s * transfer_s
+    connection = await peer.connect(bytes_per_s, round_trip_s)
+    started_at_s = get_time_s()
+    connection.send(Sample(Priority.PREFILL, bytes(size_bytes)), Priority.PREFILL)
+    transfers = asyncio.gather(connection.call(Exchange(size_bytes), 1, size_bytes), peer.samples.get())
+    while not transfers.done():
+        await connection.call(Exchange(), round_trip_s + 0.25)
+    assert len(transfers.result()[0]) == size_bytes
+    assert get_time_s() - started_at_s < 1.25 * transfer_s
+
+
+@pytest.mark.parametrize("seed", range(4))
+@use_virtual_clock
+async def test_order_is_kept_within_each_priority(peer, seed):
+    generator, connection, samples = random.Random(seed), await peer.connect(), []
+    for _ in range(100):
+        size_bytes = int(2 ** generator.uniform(2, 19))
+        samples.append(Sample(generator.choice(list(Priority)), generator.randbytes(size_bytes)))
+        connection.send(samples[-1], samples[-1].priority)
+        if generator.random() < 0.3:
+            cancelled_call = asyncio.create_task(connection.call(Exchange(MIB, bytes(size_bytes)), 60, MIB))
+            await asyncio.sleep(generator.uniform(0, 0.5))
+            cancelled_call.cancel()
+    received = [await peer.samples.get() for _ in samples]
+    assert sorted(received, key=lambda each: each.priority) == sorted(samples, key=lambda each: each.priority)
+
+
+@use_virtual_clock
+async def test_saturated_link_is_shared_by_weight(peer):
+    connection = await peer.connect()
+    priorities = [Priority.BULK, Priority.PREFILL, Priority.DECODE]
+    for priority in priorities * 300:
+        connection.send(Sample(priority, bytes(15_000)), priority)
+    received = [(await peer.samples.get()).priority for _ in range(210)]
+    assert [received.count(priority) for priority in priorities] == pytest.approx([10, 40, 160], abs=4)
+
+
+@use_virtual_clock
+async def test_timeout_excludes_transfer_time(peer):
+    connection = await peer.connect()
+    calls = [connection.call(Exchange(MIB, bytes(MIB)), 0.5, MIB) for _ in range(4)]
+    assert await asyncio.gather(*calls) == [bytes(MIB)] * 4
+    started_at_s = get_time_s()
+    with pytest.raises(UnavailableError, match="timeout_s"):
+        await connection.call(Exchange(0, bytes(2_500_000), delay_s=100), 1)
+    assert get_time_s() - started_at_s == pytest.approx(4 + 1, abs=0.6)
+
+
+@pytest.mark.parametrize(
+    ("bytes_per_s", "max_response_size_bytes"), [(MIN_PROGRESS_BYTES_PER_S / 2, 8 * MIB), (625_000, 0)]
+)
+@use_virtual_clock
+async def test_slow_or_unrequested_transfer_times_out(peer, bytes_per_s, max_response_size_bytes):
+    connection = await peer.connect(bytes_per_s)
+    started_at_s = get_time_s()
+    with pytest.raises(UnavailableError, match="timeout_s"):
+        await connection.call(Exchange(8 * MIB), 5, max_response_size_bytes)
+    assert get_time_s() - started_at_s <= 10
+
+
+@pytest.mark.parametrize("exchange", [Exchange(40 * MIB), Exchange(0, bytes(8 * MIB))], ids=["reply", "request"])
+@use_virtual_clock
+async def test_cancelled_call_stops_its_transfer(peer, exchange):
+    connection = await peer.connect()
+    with pytest.raises(TimeoutError):
+        await asyncio.wait_for(connection.call(exchange, 60, exchange.response_size_bytes), 0.5)
+    assert await connection.call(Exchange(100_000, bytes(100_000)), 1, 100_000) == bytes(100_000)
+    assert connection._transport.sent_bytes + peer.server._transport.sent_bytes < MIB
+
+
+@use_virtual_clock
+async def test_handlers_wait_for_the_response_budget(peer, monkeypatch):
+    monkeypatch.setattr("shardex.transport.calls.RESPONSE_BUDGET_BYTES", 2 * MIB)
+    monkeypatch.setattr("shardex.transport.connection.MAX_UNSENT_SIZE_BYTES", MIB // 2)
+    connection = await peer.connect()
+    calls = asyncio.gather(*(connection.call(Exchange(MIB), 1, MIB) for _ in range(6)))
+    await asyncio.sleep(1.2)
+    assert peer.request_count == 2
+    assert await calls == [bytes(MIB)] * 6
+
+
+@use_virtual_clock
+async def test_slow_handler_does_not_hold_the_response_budget(peer):
+    connection = await peer.connect()
+    slow_call = asyncio.create_task(connection.call(Exchange(delay_s=30), 60, 100 * MIB))
+    await asyncio.sleep(1)
+    assert await connection.call(Exchange(MIB), 1, MIB) == bytes(MIB)
+    await slow_call
+
+
+@use_virtual_clock
+async def test_backlog_of_one_way_messages_is_limited(peer, monkeypatch):
+    monkeypatch.setattr("shardex.transport.connection.MAX_UNSENT_SIZE_BYTES", MIB)
+    connection = await peer.connect()
+    connection.send(Sample(Priority.BULK, bytes(2 * MIB)), Priority.BULK)
+    await connection.wait_closed()
+    assert "has not read" in connection.close_reason
