@@ -48,11 +48,15 @@ class SendWindow:
         delay_s = peer_time_s - checkpoints[-1][1] * (1 + _MAX_CLOCK_DRIFT)
         self._min_delay_s = min(self._min_delay_s, delay_s)
         size_bytes = self.size_bytes
-        if delay_s > self._min_delay_s + TARGET_QUEUE_DELAY_S:
+        queue_delay_s = delay_s - self._min_delay_s
+        round_trip_s = max(self._get_time_s() - checkpoints[-1][1], TARGET_QUEUE_DELAY_S)
+        gain = (TARGET_QUEUE_DELAY_S - queue_delay_s) / round_trip_s
+        if gain < 0:
             # A busy event loop delays acknowledgements too, but then each covers much of the window.
-            size_bytes = max(size_bytes - acknowledged_bytes // 2, 2 * acknowledged_bytes)
-        elif 2 * self.in_flight_bytes >= size_bytes:
-            size_bytes += acknowledged_bytes
+            size_bytes = max(size_bytes + int(acknowledged_bytes * max(gain, -0.5)), 2 * acknowledged_bytes)
+        elif gain > 0 and 2 * self.in_flight_bytes >= size_bytes:
+            is_queue_empty = queue_delay_s < TARGET_QUEUE_DELAY_S / 2
+            size_bytes += acknowledged_bytes if is_queue_empty else int(acknowledged_bytes * gain)
         self.size_bytes = min(max(size_bytes, MIN_WINDOW_SIZE_BYTES), MAX_WINDOW_SIZE_BYTES)
         self.in_flight_bytes -= acknowledged_bytes
 

@@ -24,7 +24,7 @@ from shardex.model.job import JobInput, Sampling
 from shardex.model.job_layout import BlockLayout
 from shardex.registry.registry import Registry
 from shardex.registry.replicas import list_holders
-from shardex.transport.connection import LARGE_MESSAGE_SIZE_BYTES, Connection
+from shardex.transport.connection import Connection
 from shardex.transport.endpoint import Endpoint
 from shardex.transport.messages import Request
 from shardex.transport.pool import ConnectionPool
@@ -161,8 +161,6 @@ class Judges:
 
 async def _send_call(connection: Connection, request: Request[ResultT], size_bytes: int, timeout_s: float) -> ResultT:
     timeout_s *= _MAX_TIMEOUT_EXTENSION_FACTOR
-    if size_bytes > LARGE_MESSAGE_SIZE_BYTES:
-        await connection.wait_until_writable(timeout_s)
     return await connection.call(request, timeout_s)
 
 
