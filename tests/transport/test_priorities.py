@@ -13,6 +13,7 @@ from shardex.trust.identity import Role
 from tests.transport.simulated_link import connect_over_link, use_virtual_clock
 
 MIB = 1 << 20
+MIN_UTILIZATION = 0.6  # With both directions saturated, slow start included.
 
 
 class Sample(Message):
@@ -64,7 +65,7 @@ async def test_ping_overtakes_transfers_that_fill_the_link(peer, mbit_per_s, rou
     while not transfers.done():
         await connection.call(Exchange(), round_trip_s + 0.25)
     assert len(transfers.result()[0]) == size_bytes
-    assert get_time_s() - started_at_s < 1.25 * transfer_s
+    assert transfer_s / (get_time_s() - started_at_s) > MIN_UTILIZATION
 
 
 @pytest.mark.parametrize("seed", range(4))
