@@ -10,18 +10,18 @@ from shardex.model.job import JobInput
 from shardex.transport.messages import Request
 
 
-class JobTensors(Struct, array_like=True, gc=False):
-    """The concatenated inputs and outputs of a job, as a member reports them; not yet verified."""
-
-    input: bytes
-    output: bytes
-
-
-class FetchTensors(Request[JobTensors]):
-    """Gateway to member: the first `token_count` positions of a job. NotFoundError if it is not held."""
+class FetchEdge(Request[bytes]):
+    """Gateway to the member at either end of an edge: its first `size_bytes`. NotFoundError if they are not held."""
 
     ticket_id: bytes
-    token_count: int
+    edge_index: int
+    size_bytes: int
+
+
+class SignReceipt(Request[bytes]):
+    """Gateway to member: its signature of `receipt`. NotFoundError unless it holds tensors with those digests."""
+
+    receipt: Receipt
 
 
 class ScreenResult(Struct, array_like=True, gc=False):

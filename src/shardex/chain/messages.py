@@ -5,43 +5,45 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
+from shardex.chain.commitments import DIGEST_SIZE_BYTES
 from shardex.chain.ticket import SealedTicket, TicketId
 from shardex.manifest.limits import MAX_BLOCK_COUNT
 from shardex.transport.messages import Message, NodeAddress, Request
 
 MAX_LINK_COUNT = 24
+MAX_MESSAGE_STEP_COUNT = 256
 MAX_LOADED_BLOCK_COUNT = 256
 
 Count = Annotated[int, Meta(ge=0, le=1 << 31)]
 HexId = Annotated[str, Meta(max_length=64)]
-Digest = Annotated[bytes, Meta(min_length=32, max_length=32)]
+
+_Digests = Annotated[bytes, Meta(max_length=MAX_BLOCK_COUNT * DIGEST_SIZE_BYTES)]
 
 
-class Commitment(Struct, frozen=True, array_like=True, gc=False):
-    """The part of a signed receipt that the gateway cannot derive from the ticket; not yet verified."""
-
-    input_digest: Digest
-    output_digest: Digest
-    signature: Annotated[bytes, Meta(max_length=64)]
-
-
-class Step(Message, gc=False):
+class Step(Struct, array_like=True, gc=False):
     """Consecutive positions of one request on one edge. The step on the last edge holds one sampled row."""
 
     ticket_id: TicketId
-    edge_index: Count
     position: Count
     payload: bytes
-    custody_mark: Annotated[int, Meta(ge=0)] = 0  # The XOR of the earlier blocks' marks; see chain.ticket.
+    # The output digest and the tag of each earlier block, if the step leads to a token; see chain.commitments.
+    digests: _Digests = b""
+    tags: _Digests = b""
     ticket: SealedTicket | None = None  # With position 0.
-    # With the ticket's last position: those of the earlier blocks, which saves a round trip to each member.
-    commitments: Annotated[tuple[Commitment | None, ...], Meta(max_length=MAX_BLOCK_COUNT)] = ()
+
+
+class Steps(Message, gc=False):
+    """A batch on one edge. Order is kept within a priority, so the steps of a prompt are all sent as PREFILL."""
+
+    edge_index: Count
+    steps: Annotated[list[Step], Meta(min_length=1, max_length=MAX_MESSAGE_STEP_COUNT)]
 
 
 class FailureCause(enum.IntEnum):
-    BUSY = 0  # The member lacks the memory, the block or a trust lease.
+    BUSY = 0  # The member lacks the block or a trust lease, or is stopping.
     LINK = 1  # A direct edge of the job broke.
     INPUT = 2  # The member refused its input.
+    FULL = 3  # The member cannot reserve the memory or the spool space for a new job.
 
 
 class JobFailed(Message):
@@ -52,11 +54,10 @@ class JobFailed(Message):
     reason: Annotated[str, Meta(max_length=1000)]
 
 
-class EndJob(Request[Commitment]):
-    """Gateway to member: stop the job, and sign for its first `token_count` positions."""
+class EndJob(Message):
+    """Gateway to member: stop a job before its ticket's last position. Its tensors remain evidence."""
 
     ticket_id: bytes
-    token_count: int
 
 
 class ReleaseJobs(Message):
@@ -65,8 +66,16 @@ class ReleaseJobs(Message):
     ticket_ids: list[bytes]
 
 
-class QueryProgress(Request[Count]):
-    """Gateway to member: the number of positions of the job that it has computed."""
+class JobProgress(Struct, frozen=True, array_like=True, gc=False):
+    """Position counts, as a member reports them."""
+
+    received_count: Count = 0
+    computed_count: Count = 0
+    member_computed_count: Annotated[int, Meta(ge=0)] = 0  # Of all its jobs, so it grows while this one is queued.
+
+
+class QueryProgress(Request[JobProgress]):
+    """Gateway to member."""
 
     ticket_id: bytes
 

@@ -3,8 +3,7 @@
 A ticket travels with the first step, so starting a job costs no message of its own. Each member authenticates
 it with the key that the gateway sent over their connection, which costs 1 µs where a signature costs 50.
 
-The same keyed hash gives each member one secret **custody mark** per sampled position, which it XORs into the step
-once it has computed that position. A token with the right XOR has therefore passed through every member.
+The same keyed hash yields the **job key**, with which the member authenticates its commitments.
 """
 
 import hmac
@@ -23,7 +22,7 @@ SESSION_KEY_SIZE_BYTES = 32
 REPLAY_WINDOW_SIZE = 4096
 _WINDOW_MASK = (1 << REPLAY_WINDOW_SIZE) - 1
 _TAG_SIZE_BYTES = 16
-_MARK_SIZE_BYTES = 8
+_JOB_KEY_SIZE_BYTES = 32
 _MAX_TICKET_SIZE_BYTES = 32768
 
 TicketId = Annotated[bytes, Meta(max_length=16)]
@@ -40,15 +39,6 @@ class Ticket(Struct, frozen=True, array_like=True):
     relayed_edges: list[bool]  # By edge index. The first and last edges end at the gateway, so they are True.
     batch_interval_s: float = 0.0  # How long the first member may wait between batches, to make them larger.
 
-    @property
-    def marks_size_bytes(self) -> int:
-        return _MARK_SIZE_BYTES * (self.max_token_count - self.prompt_token_count + 1)
-
-    def get_mark(self, marks: bytes, token_count: int) -> int:
-        """Return the mark of the step that completes `token_count` positions; 0 if it ends inside the prompt."""
-        offset = _MARK_SIZE_BYTES * (token_count - self.prompt_token_count)
-        return int.from_bytes(marks[offset : offset + _MARK_SIZE_BYTES]) if offset >= 0 else 0
-
     def create_receipt(self, block_index: int, token_count: int, input_digest: bytes, output_digest: bytes) -> Receipt:
         return Receipt(
             self.ticket_id,
@@ -60,6 +50,7 @@ class Ticket(Struct, frozen=True, array_like=True):
             self.sampling,
             input_digest,
             output_digest,
+            self.ticket_id,
         )
 
 
@@ -76,15 +67,11 @@ _decoder = msgspec.msgpack.Decoder(Ticket)
 
 
 def seal_ticket(ticket: Ticket, gateway_id: str, session_keys: Iterable[bytes]) -> tuple[SealedTicket, list[bytes]]:
-    """Return the sealed ticket and, for each block, the XOR of the custody marks up to and including it."""
-    payload, size_bytes = _encoder.encode(ticket), ticket.marks_size_bytes
-    tags, cumulative_marks, marks = b"", [], 0
-    for key in session_keys:
-        digest = blake3(payload, key=key).digest(_TAG_SIZE_BYTES + size_bytes)
-        tags += digest[:_TAG_SIZE_BYTES]
-        marks ^= int.from_bytes(digest[_TAG_SIZE_BYTES:])
-        cumulative_marks.append(marks.to_bytes(size_bytes))
-    return SealedTicket(gateway_id, payload, tags), cumulative_marks
+    """Return the sealed ticket and each block's job key."""
+    payload = _encoder.encode(ticket)
+    digests = [blake3(payload, key=key).digest(_TAG_SIZE_BYTES + _JOB_KEY_SIZE_BYTES) for key in session_keys]
+    tags = b"".join([digest[:_TAG_SIZE_BYTES] for digest in digests])
+    return SealedTicket(gateway_id, payload, tags), [digest[_TAG_SIZE_BYTES:] for digest in digests]
 
 
 class TicketVerifier:
@@ -96,13 +83,12 @@ class TicketVerifier:
         self._seen_mask = 0  # Bit `i` is set if sequence `highest - i` was accepted.
 
     def verify_ticket(self, sealed: SealedTicket, block_index: int) -> tuple[Ticket, bytes]:
-        """Return the ticket and this member's custody marks."""
-        hasher = blake3(sealed.payload, key=self._session_key)
+        """Return the ticket and this member's job key."""
+        digest = blake3(sealed.payload, key=self._session_key).digest(_TAG_SIZE_BYTES + _JOB_KEY_SIZE_BYTES)
         tag = sealed.tags[block_index * _TAG_SIZE_BYTES : (block_index + 1) * _TAG_SIZE_BYTES]
-        if not hmac.compare_digest(tag, hasher.digest(_TAG_SIZE_BYTES)):
+        if not hmac.compare_digest(tag, digest[:_TAG_SIZE_BYTES]):
             raise VerificationError(f"invalid ticket tag for block_index={block_index}")
-        ticket = _decoder.decode(sealed.payload)
-        return ticket, hasher.digest(ticket.marks_size_bytes, seek=_TAG_SIZE_BYTES)
+        return _decoder.decode(sealed.payload), digest[_TAG_SIZE_BYTES:]
 
     def consume_sequence(self, sequence: int) -> None:
         """Raise VerificationError if `sequence` was consumed before, or is too old to tell."""

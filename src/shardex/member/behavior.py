@@ -1,9 +1,11 @@
 """The points at which a test can make a member misbehave."""
 
+from collections.abc import Iterable
 from pathlib import Path
 
-from shardex.chain.checks import JobTensors, RunScreen
-from shardex.chain.messages import Commitment
+from shardex.chain.checks import FetchEdge, RunScreen
+from shardex.chain.messages import Step
+from shardex.ledger.receipt import Receipt
 from shardex.member.job import Job, LoadedBlock
 from shardex.model.block import Block
 from shardex.node.runtime import Node
@@ -31,17 +33,21 @@ class Behavior:
         """Return the output of the step at position `job.computed_count`, to record and to send."""
         return step_output
 
-    def alter_signed_tensors(self, job: Job, tensors: JobTensors) -> JobTensors | None:
-        """Return the tensors whose digests the receipt holds."""
-        return tensors
+    def alter_committed_tensors(self, job: Job, step_input: bytes, step_output: bytes) -> tuple[bytes, bytes]:
+        """Return the bytes that the step adds to the digests of the input edge and the output edge."""
+        return step_input, step_output
 
-    def alter_commitment(self, job: Job, commitment: Commitment) -> Commitment:
-        """Return the digests and signature that the gateway receives."""
-        return commitment
+    def alter_steps(self, job: Job, step: Step) -> Iterable[Step]:
+        """Return the steps to send in place of `step`, which has the output and the commitments."""
+        return (step,)
 
-    def alter_evidence(self, job: Job, tensors: JobTensors) -> JobTensors | None:
-        """Return the tensors that a check receives."""
-        return tensors
+    def alter_evidence(self, request: FetchEdge, tensor: bytes) -> bytes | None:
+        """Return the bytes of an edge that a check receives."""
+        return tensor
+
+    def alter_signature(self, receipt: Receipt, signature: bytes) -> bytes | None:
+        """Return the signature that a check receives."""
+        return signature
 
     def alter_refusal(self, job: Job, reason: str | None) -> str | None:
         """Return the reason to refuse the latest step, or None to accept it."""
