@@ -8,7 +8,7 @@ MIN_MULTIPLICATIONS_PER_S = 5e8  # The slowest member for which timeouts allow.
 BlockKey = tuple[str, int]  # Manifest ID and block index.
 
 MAX_PREFILL_STEP_TOKEN_COUNT = 128
-_MAX_STEP_SIZE_BYTES = 4 << 20
+_MAX_STEP_SIZE_BYTES = 1 << 20
 
 
 class ChainLayout:
@@ -22,11 +22,16 @@ class ChainLayout:
         )
         layer_counts = [block.stop_layer - block.start_layer for block in manifest.blocks]
         kv_size_bytes = 2 * architecture.kv_head_count * architecture.head_size * VALUE_SIZE_BYTES
+        self._kv_sizes_bytes = [count * kv_size_bytes for count in layer_counts]
         # The memory that one position takes in each block's KV cache and as evidence.
         self.position_sizes_bytes = [count * kv_size_bytes + 2 * hidden_size_bytes for count in layer_counts]
         # The weights that each block multiplies for one position.
         self.parameter_counts = [layer_count * architecture.layer_parameter_count for layer_count in layer_counts]
         self.parameter_counts[-1] += architecture.hidden_size * architecture.vocabulary_size
+
+    def compute_job_memory_bytes(self, block_index: int, token_count: int, prompt_token_count: int) -> int:
+        """Return the size of a job's full KV cache, and of its prompt, which may arrive before any of it has run."""
+        return token_count * self._kv_sizes_bytes[block_index] + prompt_token_count * self.row_sizes_bytes[block_index]
 
     def get_edge_size_bytes(self, edge_index: int, token_count: int, prompt_token_count: int) -> int:
         """Return the size of the first `token_count` positions on an edge. The last edge has sampled rows only."""

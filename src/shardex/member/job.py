@@ -1,14 +1,17 @@
-"""A member's state for one job."""
+"""A member's state for one running job."""
 
 import collections
+from collections.abc import Callable
 from typing import NamedTuple
 
-from shardex.chain.checks import JobTensors
-from shardex.chain.layout import MIN_MULTIPLICATIONS_PER_S, ChainLayout
-from shardex.chain.messages import Step
-from shardex.chain.ticket import SealedTicket, Ticket
+from blake3 import blake3
+
+from shardex.chain.commitments import compute_tag
+from shardex.chain.layout import ChainLayout
+from shardex.chain.messages import FailureCause, JobFailed, Step
+from shardex.chain.ticket import Ticket
 from shardex.clock import get_monotonic_s
-from shardex.errors import InvalidInputError, NotFoundError
+from shardex.errors import InvalidInputError
 from shardex.manifest.schema import VerifiedManifest
 from shardex.model.admissibility import is_admissible
 from shardex.model.block import Block, BlockStep, KvCache
@@ -32,53 +35,54 @@ class PendingStep(NamedTuple):
 
 
 class Job:
-    """A job runs until `end`, and holds its tensors as evidence until the gateway releases it."""
+    """A job runs from when it has a cache until `end`, which calls `handle_end` once. Its tensors are in the spool."""
 
     def __init__(
         self,
-        sealed_ticket: SealedTicket,
         ticket: Ticket,
-        custody_marks: bytes,
+        job_key: bytes,
         loaded: LoadedBlock,
         gateway: Connection,
+        handle_end: Callable[["Job"], None],
     ) -> None:
-        self.sealed_ticket = sealed_ticket
         self.ticket = ticket
-        self.custody_marks = custody_marks
+        self.job_key = job_key
         self.loaded = loaded
         self.block = loaded.block
         self.gateway = gateway
         self.source = self.destination = gateway  # The connections of the input and output edges.
         self.cache: KvCache | None = None  # None once the job has ended.
         self.pending_steps: collections.deque[PendingStep] = collections.deque()
+        self.received_count = 0
         self.computed_count = 0
-        self.charged_bytes = 0
         self.active_at_s = get_monotonic_s()
-        self._received_count = 0
-        self._inputs: list[bytes] = []
-        self._outputs: list[bytes] = []
+        self._input_hasher = blake3(ticket.ticket_id)
+        self._output_hasher = blake3(ticket.ticket_id)
+        self._handle_end = handle_end
 
     @property
     def is_running(self) -> bool:
         return self.cache is not None
 
-    def accept_step(self, step: Step) -> int:
-        """Queue `step` and return its token count. Raise InvalidInputError if it is not a valid continuation."""
+    def accept_step(self, step: Step) -> None:
+        """Queue `step`. Raise InvalidInputError if it is not a valid continuation."""
         manifest, block_index, _, layout = self.loaded
         token_count = len(step.payload) // layout.row_sizes_bytes[block_index]
-        remaining_prompt_count = self.ticket.prompt_token_count - self._received_count
-        limit = min(max(1, remaining_prompt_count), self.ticket.max_token_count - self._received_count)
-        if step.position != self._received_count or not 0 < token_count <= limit:
+        remaining_prompt_count = self.ticket.prompt_token_count - self.received_count
+        if remaining_prompt_count > 0:
+            limit = min(remaining_prompt_count, layout.prefill_step_token_count)
+        else:
+            limit = min(1, self.ticket.max_token_count - self.received_count)
+        if step.position != self.received_count or not 0 < token_count <= limit:
             raise InvalidInputError(
                 f"step has position={step.position} and token_count={token_count}; "
-                f"expected position={self._received_count} and 1 to {limit} tokens"
+                f"expected position={self.received_count} and 1 to {limit} tokens"
             )
         if not is_admissible(manifest.content, block_index, step.payload):
             raise InvalidInputError(f"the input at position={step.position} is outside the manifest's range")
-        self._received_count += token_count
+        self.received_count += token_count
         self.pending_steps.append(PendingStep(step, token_count))
         self.active_at_s = get_monotonic_s()
-        return token_count
 
     def create_block_step(self, cache: KvCache) -> BlockStep:
         """Describe the oldest pending step to the block."""
@@ -86,36 +90,31 @@ class Job:
         is_sampled = step.position + token_count >= self.ticket.prompt_token_count
         return BlockStep(cache, step.payload, self.ticket.sampling if is_sampled else None)
 
-    def complete_step(self, output: bytes) -> Step:
-        """Record the output of the oldest pending step, and return that step."""
+    def complete_step(self, output: bytes, committed_input: bytes, committed_output: bytes) -> Step:
+        """Add the oldest pending step to the digests, and return the step for the next edge."""
         step, token_count = self.pending_steps.popleft()
-        self._inputs.append(step.payload)
-        self._outputs.append(output)
         self.computed_count += token_count
-        return step
+        self._input_hasher.update(committed_input)
+        self._output_hasher.update(committed_output)
+        result = Step(step.ticket_id, step.position, output)
+        if self.computed_count >= self.ticket.prompt_token_count:
+            # The sizes are fixed here, so that an upstream member cannot make this member's message malformed.
+            block_index, output_digest = self.loaded.block_index, self._output_hasher.digest()
+            tag = compute_tag(self.job_key, self.computed_count, self._input_hasher.digest() + output_digest)
+            result.digests = step.digests[: block_index * len(output_digest)] + output_digest
+            result.tags = step.tags[: block_index * len(tag)] + tag
+        if self.destination is not self.gateway:
+            result.ticket = None if step.position else step.ticket
+        elif self.loaded.is_last:
+            result.position = self.computed_count - 1
+        return result
 
-    def estimate_prefill_wait_s(self) -> float:
-        """Return how long the job may be idle because the slowest allowed chain still computes the prompt."""
-        ticket = self.ticket
-        has_decode_steps = ticket.max_token_count > ticket.prompt_token_count
-        if self.gateway.is_closed or (has_decode_steps and not self.is_running):
-            return 0.0
-        return ticket.prompt_token_count * sum(self.loaded.layout.parameter_counts) / MIN_MULTIPLICATIONS_PER_S
+    def fail(self, cause: FailureCause, reason: str) -> None:
+        self.end()
+        self.gateway.send(JobFailed(self.ticket.ticket_id, cause, reason))
 
     def end(self) -> None:
-        self.active_at_s = get_monotonic_s()  # The last step may have arrived before a long prefill.
-        self.cache = None
-        self.pending_steps.clear()
-
-    def get_tensors(self, token_count: int) -> JobTensors:
-        """Return the inputs and outputs of the first `token_count` positions."""
-        if token_count > self.computed_count:
-            raise NotFoundError(f"token_count={token_count} exceeds the {self.computed_count} positions computed")
-        _, block_index, _, layout = self.loaded
-        prompt_token_count = self.ticket.prompt_token_count
-        # Keeping the joined tensors frees the steps' buffers while they are in the cache, and saves a check the join.
-        self._inputs, self._outputs = [b"".join(self._inputs)], [b"".join(self._outputs)]
-        return JobTensors(
-            self._inputs[0][: layout.get_edge_size_bytes(block_index, token_count, prompt_token_count)],
-            self._outputs[0][: layout.get_edge_size_bytes(block_index + 1, token_count, prompt_token_count)],
-        )
+        if self.cache is not None:
+            self.cache = None
+            self.pending_steps.clear()
+            self._handle_end(self)

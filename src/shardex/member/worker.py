@@ -7,10 +7,12 @@ from typing import NamedTuple, NoReturn
 
 from shardex.chain.layout import BlockKey, ChainLayout
 from shardex.chain.messages import MemberStatus, OpenSession, Ping, RequestSession
+from shardex.chain.spool import Spool
 from shardex.chain.ticket import TicketVerifier
 from shardex.clock import get_monotonic_s
 from shardex.manifest.schema import VerifiedManifest
 from shardex.member.behavior import Behavior
+from shardex.member.evidence import EvidenceServer
 from shardex.member.job import LoadedBlock
 from shardex.member.links import Links
 from shardex.member.recomputation import Recomputer
@@ -32,7 +34,7 @@ class UnreleasedJobs(NamedTuple):
     """The jobs that a drain waits for."""
 
     running_count: int
-    ended_count: int  # Their gateways may still ask for receipts, or for tensors to check.
+    ended_count: int  # Their gateways may still ask for tensors to check.
 
     def __str__(self) -> str:
         return f"{self.running_count} running, {self.ended_count} awaiting checks"
@@ -47,7 +49,9 @@ class Worker:
         self._is_draining = False
         self._gateways = ConnectionPool(node.endpoint, Role.GATEWAY, lambda gateway: gateway.send(RequestSession()))
         self._links = Links(node.endpoint, node.identity.node_id, self._handle_connection_change)
-        self._runner = JobRunner(node, behavior, self._blocks, self._sessions, self._links)
+        self._spool = Spool(node.data_directory / "spool", node.config.max_spool_bytes)
+        self._runner = JobRunner(node, behavior, self._blocks, self._sessions, self._links, self._spool)
+        EvidenceServer(node, behavior, self._spool)
         Recomputer(node, behavior, self._blocks)
         node.endpoint.on_message(OpenSession, self._open_session, Role.GATEWAY)
         node.endpoint.on_request(Ping, self._answer_ping, Role.GATEWAY)
@@ -74,19 +78,19 @@ class Worker:
     async def wait_for_release(self, gateway_ids: Container[str]) -> None:
         """Wait until these gateways have released every job, or disconnected."""
         jobs = self._runner.jobs.values()
-        while any(job.gateway.peer_id in gateway_ids and not job.gateway.is_closed for job in jobs):
+        while any(job.gateway.peer_id in gateway_ids for job in jobs) or any(
+            session.unreleased_ids for gateway_id, session in self._sessions.items() if gateway_id in gateway_ids
+        ):
             await asyncio.sleep(_DRAIN_POLL_INTERVAL_S)
 
     def count_unreleased_jobs(self) -> UnreleasedJobs:
-        jobs = [job for job in self._runner.jobs.values() if not job.gateway.is_closed]
-        running_count = sum(job.is_running for job in jobs)
-        return UnreleasedJobs(running_count, len(jobs) - running_count)
+        ended_count = sum(len(session.unreleased_ids) for session in self._sessions.values())
+        return UnreleasedJobs(len(self._runner.jobs), ended_count)
 
     async def drain(self, job_timeout_s: float) -> None:
         """Ask for no more jobs, and wait until the connected gateways have released every job.
 
-        Jobs that still run after `job_timeout_s` fail over. If the member exited instead, they would have no
-        receipts: it and the later members of their chains would be unpaid, and it could be supervised.
+        Jobs that still run after `job_timeout_s` fail over.
         """
         self._is_draining = True
         self._send_status()
@@ -108,14 +112,15 @@ class Worker:
         try:
             while True:
                 await asyncio.sleep(_CLEANUP_INTERVAL_S)
-                self._runner.discard_abandoned_jobs()
+                self._spool.discard_expired()
                 jobs = self._runner.jobs.values()
                 self._links.close_unused({edge for job in jobs for edge in (job.source, job.destination)})
         finally:
             self._gateways.close()
+            self._spool.close_segment()
 
     def _open_session(self, connection: Connection, message: OpenSession) -> None:
-        self._sessions[connection.peer_id] = GatewaySession(connection, TicketVerifier(message.session_key))
+        self._sessions[connection.peer_id] = GatewaySession(connection, TicketVerifier(message.session_key), set())
         connection.on_close(self._close_session)
         connection.send(self._create_status())
 

@@ -47,7 +47,8 @@ class NodeConfig(Struct, frozen=True, kw_only=True, omit_defaults=True):
     metrics_port: Port | None = None
 
     max_memory_bytes: PositiveInt | None = None
-    max_job_memory_bytes: PositiveInt = 2 << 30  # KV caches and evidence.
+    max_job_memory_bytes: PositiveInt = 2 << 30  # KV caches and queued steps.
+    max_spool_bytes: PositiveInt = 8 << 30  # Evidence on disk, at members and gateways.
     max_cores: Annotated[int, Meta(ge=1, le=1024)] = 1
     max_disk_bytes: PositiveInt | None = None
     max_upload_bytes_per_s: PositiveInt | None = None

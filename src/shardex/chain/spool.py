@@ -1,0 +1,197 @@
+"""The bytes of chain edges, kept on disk as evidence until their tickets are released.
+
+A segment file is FORMAT_HEADER, then one record per batch: a 4-byte size, the MessagePack list of its extents, and
+their bytes. Nothing is synced, so most segments are deleted before they reach the disk. A killed process loses
+nothing. A power cut may lose or corrupt the tail, which the reader's digest check reveals.
+"""
+
+import asyncio
+import collections
+import contextlib
+import dataclasses
+import itertools
+import operator
+import os
+import time
+from collections.abc import Sequence
+from pathlib import Path
+
+import msgspec
+
+from shardex.errors import NotFoundError, OverloadedError, UnavailableError
+
+FORMAT_HEADER = b"shardex spool 1\n"
+SEGMENT_SIZE_BYTES = 8 << 20
+RETENTION_S = 30 * 86400.0  # Nobody releases the tickets of a gateway that crashed.
+MIN_RETENTION_S = 600.0  # When the quota is full. Time asleep does not count.
+_SIZE_FIELD_BYTES = 4
+_MAX_INLINE_READ_SIZE_BYTES = 4 << 20
+
+EdgePart = tuple[bytes, int, bytes]  # Ticket ID, edge index, and the edge's next bytes.
+_encoder = msgspec.msgpack.Encoder()
+_decoder = msgspec.msgpack.Decoder(list[tuple[bytes, int, int]])  # Ticket ID, edge index, size.
+
+
+@dataclasses.dataclass(slots=True, eq=False)
+class _Segment:
+    path: Path
+    size_bytes: int
+    ticket_count: int = 0
+
+
+class _Entry:
+    __slots__ = ("created_at_s", "ended_at_s", "extents", "reserved_bytes", "segments")
+
+    def __init__(self, created_at_s: float, reserved_bytes: int, ended_at_s: float | None = None) -> None:
+        self.created_at_s = created_at_s  # Unix time.
+        self.ended_at_s = ended_at_s
+        self.reserved_bytes = reserved_bytes  # Not yet written.
+        self.extents: list[tuple[int, _Segment, int, int]] = []  # Edge index, segment, offset, size.
+        self.segments: list[_Segment] = []
+
+
+class Spool:
+    def __init__(self, directory: Path, quota_bytes: int) -> None:
+        self.used_bytes = 0  # In segments, or reserved.
+        self._directory = directory
+        self._quota_bytes = quota_bytes
+        self._entries = collections.OrderedDict[bytes, _Entry]()  # By ticket ID, oldest first.
+        self._segment: _Segment | None = None  # The one that `_descriptor` appends to.
+        self._descriptor = -1
+        self._segment_number = 0
+        directory.mkdir(mode=0o700, exist_ok=True)
+        for path in sorted(directory.glob("[0-9]" * 16)):
+            self._segment_number = int(path.name)
+            self._load_segment(path)
+
+    def reserve(self, ticket_id: bytes, size_bytes: int) -> None:
+        """Set space aside for a ticket's edges. Raise OverloadedError if the quota does not allow it."""
+        if self.used_bytes + size_bytes > self._quota_bytes:
+            self._evict_entries(self._quota_bytes - size_bytes)
+        if self.used_bytes + size_bytes > self._quota_bytes:
+            raise OverloadedError(
+                f"the job needs {size_bytes} bytes, and {self.used_bytes} of max_spool_bytes={self._quota_bytes} "
+                "are in use"
+            )
+        self._entries[ticket_id] = _Entry(time.time(), size_bytes)
+        self.used_bytes += size_bytes
+
+    def append_parts(self, parts: Sequence[EdgePart]) -> None:
+        """Write parts of reserved tickets. Raise UnavailableError, and record none, if the disk fails."""
+        header = _encoder.encode([(ticket_id, edge_index, len(payload)) for ticket_id, edge_index, payload in parts])
+        record = b"".join([len(header).to_bytes(_SIZE_FIELD_BYTES), header, *[part[2] for part in parts]])
+        try:
+            segment = self._segment or self._open_segment()
+            offset = segment.size_bytes + _SIZE_FIELD_BYTES + len(header)
+            self._write_bytes(segment, record)
+        except OSError as error:
+            self.close_segment()
+            raise UnavailableError(f"cannot write to the spool: {error.strerror}") from None
+        for ticket_id, edge_index, payload in parts:
+            entry, size_bytes = self._entries[ticket_id], len(payload)
+            entry.extents.append((edge_index, segment, offset, size_bytes))
+            entry.reserved_bytes -= size_bytes
+            self.used_bytes -= size_bytes
+            offset += size_bytes
+            if not entry.segments or entry.segments[-1] is not segment:
+                entry.segments.append(segment)
+                segment.ticket_count += 1
+        if segment.size_bytes >= min(SEGMENT_SIZE_BYTES, self._quota_bytes // 16):
+            self.close_segment()
+
+    def end_ticket(self, ticket_id: bytes) -> None:
+        """Return the unused part of a ticket's reservation."""
+        if entry := self._entries.get(ticket_id):
+            self.used_bytes -= entry.reserved_bytes
+            entry.reserved_bytes, entry.ended_at_s = 0, time.monotonic()
+
+    def release_ticket(self, ticket_id: bytes) -> None:
+        if entry := self._entries.pop(ticket_id, None):
+            self.used_bytes -= entry.reserved_bytes
+            for segment in entry.segments:
+                segment.ticket_count -= 1
+                self._delete_if_unused(segment)
+
+    def discard_expired(self) -> None:
+        """Release the tickets that are older than RETENTION_S, and delete released bytes from an idle spool."""
+        expired_at_s = time.time() - RETENTION_S
+        for ticket_id in [key for key, entry in self._entries.items() if entry.created_at_s < expired_at_s]:
+            if self._entries[ticket_id].ended_at_s is not None:
+                self.release_ticket(ticket_id)
+        self.close_segment()
+
+    async def read_edge(self, ticket_id: bytes, edge_index: int, size_bytes: int) -> bytes:
+        """Return the first `size_bytes` of an edge, not yet verified. Raise NotFoundError if they are not held."""
+        entry = self._entries.get(ticket_id)
+        extents = [extent[1:] for extent in entry.extents if extent[0] == edge_index] if entry else []
+        with contextlib.suppress(OSError):  # The ticket may be released during the read.
+            if size_bytes <= _MAX_INLINE_READ_SIZE_BYTES:
+                tensor = _read_extents(extents, size_bytes)
+            else:
+                tensor = await asyncio.to_thread(_read_extents, extents, size_bytes)
+            if len(tensor) == size_bytes:
+                return tensor
+        raise NotFoundError(f"the spool lacks {size_bytes} bytes of edge_index={edge_index} of {ticket_id.hex()}")
+
+    def close_segment(self) -> None:
+        """Close the open file. The next write starts a new segment."""
+        if segment := self._segment:
+            self._segment = None
+            os.close(self._descriptor)
+            self._delete_if_unused(segment)
+
+    def _open_segment(self) -> _Segment:
+        self._segment_number += 1
+        path = self._directory / f"{self._segment_number:016d}"
+        self._descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600)
+        self._segment = _Segment(path, 0)
+        self._write_bytes(self._segment, FORMAT_HEADER)
+        return self._segment
+
+    def _write_bytes(self, segment: _Segment, content: bytes) -> None:
+        while content:
+            size_bytes = os.write(self._descriptor, content)
+            segment.size_bytes += size_bytes
+            self.used_bytes += size_bytes
+            content = content[size_bytes:]
+
+    def _delete_if_unused(self, segment: _Segment) -> None:
+        if not segment.ticket_count and segment is not self._segment:
+            self.used_bytes -= segment.size_bytes
+            segment.path.unlink(missing_ok=True)
+
+    def _evict_entries(self, max_used_bytes: int) -> None:
+        ended_before_s = time.monotonic() - MIN_RETENTION_S
+        for ticket_id, entry in list(self._entries.items()):
+            if not 0 <= max_used_bytes < self.used_bytes:
+                return
+            if entry.ended_at_s is not None and entry.ended_at_s < ended_before_s:
+                self.release_ticket(ticket_id)
+
+    def _load_segment(self, path: Path) -> None:
+        """Index the records of a segment, up to the first that is malformed."""
+        status = path.stat()
+        segment = _Segment(path, status.st_size)
+        self.used_bytes += segment.size_bytes
+        with path.open("rb") as file, contextlib.suppress(msgspec.DecodeError):
+            is_supported = file.read(len(FORMAT_HEADER)) == FORMAT_HEADER
+            while is_supported:
+                header = file.read(min(int.from_bytes(file.read(_SIZE_FIELD_BYTES)), segment.size_bytes))
+                for ticket_id, edge_index, size_bytes in _decoder.decode(header):
+                    entry = self._entries.setdefault(ticket_id, _Entry(status.st_mtime, 0, time.monotonic()))
+                    entry.extents.append((edge_index, segment, file.tell(), size_bytes))
+                    file.seek(min(max(size_bytes, 0), segment.size_bytes), os.SEEK_CUR)
+                    if segment not in entry.segments:
+                        entry.segments.append(segment)
+                        segment.ticket_count += 1
+        self._delete_if_unused(segment)
+
+
+def _read_extents(extents: list[tuple[_Segment, int, int]], size_bytes: int) -> bytes:
+    parts = []
+    for segment, group in itertools.groupby(extents, operator.itemgetter(0)):
+        with segment.path.open("rb", buffering=0) as file:
+            for _, offset, extent_size_bytes in group:
+                parts.append(os.pread(file.fileno(), min(extent_size_bytes, size_bytes), offset))
+                size_bytes -= len(parts[-1])
+    return b"".join(parts)
