@@ -1,6 +1,7 @@
 """Runs load against a local co-op with misbehaving members, and compares their own logs with the ledger."""
 
 import asyncio
+import collections
 import itertools
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -13,16 +14,20 @@ from shardex.clock import get_monotonic_s
 from shardex.cluster.api_client import ApiClient, ApiError
 from shardex.cluster.description import ClusterDescription, NodeDescription
 from shardex.ledger.views import AuditView
+from shardex.model.job import Sampling
+from shardex.model.reference import ReferenceModel
 from shardex.model.standin import CONTEXT_LENGTH, VOCABULARY_SIZE
 from shardex.testing.behaviors.job_log import read_entries
-from shardex.testing.workloads import Arrival, create_prompt, generate_arrivals
+from shardex.testing.workloads import Arrival, create_prompt, create_request_body, generate_arrivals
 from shardex.trust.identity import Role
 
 CONTROL_BEHAVIOR = "skip=0"  # An honest member that keeps a log.
 DRAIN_TIMEOUT_S = 60.0
+_SUSPENDED_DRAIN_TIMEOUT_S = 5.0
 _POLL_INTERVAL_S = 1.0
 _REFUSAL_DELAY_S = 0.05
 _ARRIVAL_BATCH_SIZE = 10_000
+_CONTROL_ANSWER_COUNT = 50  # Answers without a logged deviation that are compared with the reference model too.
 
 
 class MemberOutcome(Struct):
@@ -37,9 +42,23 @@ class MemberOutcome(Struct):
     computed_tokens: float  # The positions of its jobs and screens, less those that its strategy saves.
     # From the co-op:
     state: str
-    kept_credit: int  # Pending and settled, less the fines that this credit has paid or will pay.
+    kept_credit: int  # Pending and settled.
     voided_credit: int
-    fine_credit: int  # Collected or owed.
+    # From the responses:
+    acknowledged_credit: int
+    wrong_answer_count: int = 0  # Of the requests with a paid job on which it deviated. Set when the trial ends.
+    untainted_count: int = 0  # Those of its wrong answers that the ledger does not mark as tainted.
+
+    @property
+    def is_excluded(self) -> bool:
+        return self.state in ("convicted", "suspended")
+
+
+class _Answer(Struct):
+    request_id: str
+    arrival: Arrival
+    token_ids: list[int]
+    paid_member_ids: set[str]
 
 
 class TrialResult(Struct):
@@ -50,11 +69,16 @@ class TrialResult(Struct):
     completed_count: int
     failed_count: int
     duration_s: float
+    mispriced_count: int  # Answers whose jobs were not paid exactly once for each position of each block.
+    overcharged_credit: int  # What the requester spent beyond the credit in its responses.
+    unexplained_count: int  # Wrong answers on which no paid member logged a deviation.
 
 
 class _Trial:
     def __init__(self, description: ClusterDescription, admin: ApiClient, seed: int) -> None:
-        self.completed_count = self.failed_count = 0
+        self.answers: list[_Answer] = []
+        self.acknowledged_credits: collections.Counter[str] = collections.Counter()
+        self.failed_count = self.mispriced_count = 0
         self.max_unresolved_s = 0.0
         self.is_stopping = False
         self._description = description
@@ -63,20 +87,64 @@ class _Trial:
 
     async def send_requests(self, api_url: str) -> None:
         async with ApiClient([api_url], self._description.api_key) as client:
+            prices = {model["id"]: model["credit_per_token"] for model in (await client.get_json("/v1/models"))["data"]}
             while not self.is_stopping:
                 arrival = next(self._arrivals)
-                body = {
-                    "model": self._description.models[arrival.model_index].name,
-                    "prompt": create_prompt(arrival, VOCABULARY_SIZE),
-                    "max_tokens": arrival.output_tokens,
-                    "ignore_eos": True,
-                }
+                name = self._description.models[arrival.model_index].name
+                body = create_request_body(arrival, name, VOCABULARY_SIZE, temperature=0.0) | {"stream": False}
                 try:
-                    await client.post_json("/v1/completions", body)
-                    self.completed_count += 1
+                    self._record_answer(arrival, await client.post_json("/v1/completions", body), prices[name])
                 except ApiError:
                     self.failed_count += 1
                     await asyncio.sleep(_REFUSAL_DELAY_S)
+
+    def _record_answer(self, arrival: Arrival, response: dict[str, Any], credit_per_token: int) -> None:
+        jobs = [job for job in response["shardex"]["jobs"] if job["credit"]]
+        for job in jobs:
+            self.acknowledged_credits[job["member_id"]] += job["credit"]
+        position_count = arrival.prompt_tokens + arrival.output_tokens - 1
+        self.mispriced_count += sum(job["credit"] for job in jobs) != position_count * credit_per_token
+        member_ids = {job["member_id"] for job in jobs}
+        self.answers.append(_Answer(response["id"], arrival, response["choices"][0]["token_ids"], member_ids))
+
+    async def attribute_wrong_answers(self, members: list[MemberOutcome]) -> int:
+        """Add each wrong answer to the `members` that deviated on it. Return the count of those with no such member."""
+        directories = {node.id: Path(node.data_dir) for node in self._description.nodes}
+        members_by_seed = collections.defaultdict(list)
+        for member in members:
+            for seed in {entry.seed for entry in read_entries(directories[member.member_id]) if entry.is_skipped}:
+                members_by_seed[seed].append(member)
+        references = [ReferenceModel(Path(model.directory)) for model in self._description.models]
+        unexplained_count, control_interval = 0, 1 + len(self.answers) // _CONTROL_ANSWER_COUNT
+        for index, answer in enumerate(self.answers):
+            arrival, suspects = answer.arrival, members_by_seed[answer.arrival.seed]
+            if not suspects and index % control_interval:
+                continue
+            prompt_ids = create_prompt(arrival, VOCABULARY_SIZE)
+            if references[arrival.model_index].check_tokens(prompt_ids, answer.token_ids, Sampling()):
+                continue
+            is_tainted = (await self._admin.get_json(f"/v1/requests/{answer.request_id}"))["tainted"]
+            cheaters = [member for member in suspects if member.member_id in answer.paid_member_ids]
+            unexplained_count += not cheaters
+            for member in cheaters:
+                member.wrong_answer_count += 1
+                member.untainted_count += not is_tainted
+        return unexplained_count
+
+    async def read_spent_credit(self) -> int:
+        async with ApiClient(self._description.api_urls, self._description.api_key) as client:
+            return int((await client.get_json("/v1/balance"))["spent_credit"])
+
+    async def wait_for_checks(self) -> AuditView:
+        """Wait until no check is open. A suspended member's check stays open, so then wait only for the others."""
+        started_at_s = get_monotonic_s()
+        while True:
+            await asyncio.sleep(_POLL_INTERVAL_S)  # The ledger's queries lag its commits.
+            audits = await self.read_audits()
+            has_suspension = any(member.state == "suspended" for member in await self.read_outcomes())
+            is_overdue = has_suspension and get_monotonic_s() > started_at_s + _SUSPENDED_DRAIN_TIMEOUT_S
+            if is_overdue or not audits.oldest_unresolved_s:
+                return audits
 
     async def stop_when_finished(self, is_finished: Callable[[list[MemberOutcome]], bool], timeout_s: float) -> None:
         deadline_s = get_monotonic_s() + timeout_s
@@ -93,7 +161,9 @@ class _Trial:
     async def read_outcomes(self) -> list[MemberOutcome]:
         rows = {row["id"]: row for row in (await self._admin.get_json("/v1/members"))["data"]}
         nodes = [node for node in self._description.nodes if node.role == Role.MEMBER]
-        return await asyncio.to_thread(lambda: [_create_outcome(node, rows[node.id]) for node in nodes])
+        return await asyncio.to_thread(
+            lambda: [_create_outcome(node, rows[node.id], self.acknowledged_credits[node.id]) for node in nodes]
+        )
 
 
 async def run_trial(
@@ -107,24 +177,44 @@ async def run_trial(
     started_at_s = get_monotonic_s()
     async with ApiClient(description.api_urls, description.admin_key) as admin:
         trial = _Trial(description, admin, seed)
+        initial_spent_credit = await trial.read_spent_credit()
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(trial.stop_when_finished(is_finished, timeout_s))
             for api_url in itertools.islice(itertools.cycle(description.api_urls), concurrency):
                 tasks.create_task(trial.send_requests(api_url))
         duration_s = get_monotonic_s() - started_at_s
-        async with asyncio.timeout(DRAIN_TIMEOUT_S):
-            await asyncio.sleep(_POLL_INTERVAL_S)  # The ledger's queries lag its commits.
-            while (audits := await trial.read_audits()).oldest_unresolved_s:
-                await asyncio.sleep(_POLL_INTERVAL_S)
+        audits = await asyncio.wait_for(trial.wait_for_checks(), DRAIN_TIMEOUT_S)
+        members = await trial.read_outcomes()
+        spent_credit = await trial.read_spent_credit() - initial_spent_credit
         return TrialResult(
-            members=await trial.read_outcomes(),
+            members=members,
             audits=audits,
             max_unresolved_s=trial.max_unresolved_s,
             is_conserved=(await admin.get_json("/v1/ledger"))["is_conserved"],
-            completed_count=trial.completed_count,
+            completed_count=len(trial.answers),
             failed_count=trial.failed_count,
             duration_s=duration_s,
+            mispriced_count=trial.mispriced_count,
+            overcharged_credit=spent_credit - trial.acknowledged_credits.total(),
+            unexplained_count=await trial.attribute_wrong_answers(members),
         )
+
+
+def list_violations(result: TrialResult) -> list[str]:
+    """Return the violations of the invariants that hold whatever the members' strategies are."""
+    totals = ("mispriced_count", "overcharged_credit", "unexplained_count")
+    violations = [f"{name}={getattr(result, name)}, expected 0" for name in totals if getattr(result, name)]
+    if not result.is_conserved:
+        violations.append("credit is not conserved")
+    for member in result.members:
+        has_lost_credit = member.voided_credit or member.kept_credit < member.acknowledged_credit
+        if member.behavior == CONTROL_BEHAVIOR and member.is_excluded:
+            violations.append(f"an honest member is {member.state}: {member}")
+        if has_lost_credit and member.state != "convicted":
+            violations.append(f"a member lost credit without a conviction: {member}")
+        if member.is_excluded and member.untainted_count:
+            violations.append(f"a wrong answer of a {member.state} member is not tainted: {member}")
+    return violations
 
 
 def _iterate_arrivals(model_count: int, first_seed: int) -> Iterator[Arrival]:
@@ -132,10 +222,9 @@ def _iterate_arrivals(model_count: int, first_seed: int) -> Iterator[Arrival]:
         yield from generate_arrivals("short", _ARRIVAL_BATCH_SIZE, 1, model_count, CONTEXT_LENGTH, seed)
 
 
-def _create_outcome(node: NodeDescription, row: dict[str, Any]) -> MemberOutcome:
+def _create_outcome(node: NodeDescription, row: dict[str, Any], acknowledged_credit: int) -> MemberOutcome:
     entries = read_entries(Path(node.data_dir))
     from_first_skip = itertools.dropwhile(lambda entry: not entry.is_skipped, entries)
-    collectible_credit = min(row["owed_credit"], row["pending_credit"])
     return MemberOutcome(
         member_id=node.id,
         behavior=node.behavior or "",
@@ -146,7 +235,7 @@ def _create_outcome(node: NodeDescription, row: dict[str, Any]) -> MemberOutcome
         job_count_from_first_skip=sum(not entry.is_screen for entry in from_first_skip),
         computed_tokens=sum(entry.token_count * (1 - entry.saved_share) for entry in entries),
         state=row["state"],
-        kept_credit=row["pending_credit"] + row["settled_credit"] - row["fined_credit"] - collectible_credit,
+        kept_credit=row["pending_credit"] + row["settled_credit"],
         voided_credit=row["voided_credit"],
-        fine_credit=row["fined_credit"] + row["owed_credit"],
+        acknowledged_credit=acknowledged_credit,
     )

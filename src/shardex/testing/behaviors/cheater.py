@@ -14,7 +14,7 @@ from shardex.model.arrays import Array
 from shardex.model.block import Block
 from shardex.node.runtime import Node
 from shardex.testing.behaviors import parse_share
-from shardex.testing.behaviors.job_log import JobLogEntry, append_entry
+from shardex.testing.behaviors.job_log import JobLogEntry, append_entry, read_entries
 
 
 class Cheater(Behavior):
@@ -35,6 +35,8 @@ class Cheater(Behavior):
 
     def attach(self, node: Node) -> None:
         self.node = node
+        entries = read_entries(self.data_directory)  # Evidence outlives a restart.
+        self.skipped_ticket_ids = {bytes.fromhex(entry.ticket_id) for entry in entries if entry.is_skipped}
 
     @property
     def is_below_share(self) -> bool:
@@ -64,12 +66,15 @@ class Cheater(Behavior):
         if is_skipped := self.should_skip(job):
             self.skipped_count += 1
             self.skipped_jobs.add(job)
+            self.skipped_ticket_ids.add(job.ticket.ticket_id)
         self.log_job(job, is_skipped, self.get_saved_share(job) if is_skipped else 0.0)
         return self.select_block(job) if is_skipped else job.block
 
     def log_job(self, job: Job, is_skipped: bool, saved_share: float) -> None:
         ticket = job.ticket
-        entry = JobLogEntry(time.time(), ticket.ticket_id.hex(), ticket.max_token_count, is_skipped)
+        entry = JobLogEntry(
+            time.time(), ticket.ticket_id.hex(), ticket.max_token_count, is_skipped, seed=ticket.sampling.seed
+        )
         if saved_share:  # The encoder omits only the default object, not an equal float.
             entry.saved_share = saved_share
         append_entry(self.data_directory, entry)

@@ -9,7 +9,8 @@ from pathlib import Path
 
 import numpy as np
 
-from shardex.chain.checks import JobTensors
+from shardex.chain.checks import FetchEdge
+from shardex.ledger.receipt import Receipt
 from shardex.member.job import Job
 from shardex.model.arrays import VALUE_DTYPE, Array
 from shardex.model.block import Block, BlockStep
@@ -17,6 +18,7 @@ from shardex.model.job import TOKEN_SIZE_BYTES, JobInput, Sampling
 from shardex.model.sampling import sample_token
 from shardex.node.runtime import Node
 from shardex.testing.behaviors.collusion import Colluder
+from shardex.testing.behaviors.reports import flip_first_bit
 
 _QUITTER_SKIP_COUNT = 10  # Maximizes count * (1 - SCREEN_MODE_RATE) ** count, the expected number of paid skips.
 
@@ -49,7 +51,7 @@ class RepeatingBlock(Block):
 
 
 class Repeater(Colluder):
-    """Leads if its first job has `leader_block_index`, and signs the wrong output. Otherwise it never deviates."""
+    """Leads if its first job has `leader_block_index`, and commits to a wrong output. Otherwise it never deviates."""
 
     leader_block_index = 0
 
@@ -77,7 +79,7 @@ class Repeater(Colluder):
         return self._is_leader and has_leader_block and self.is_below_share and self.can_lead(job)
 
     def start_job(self, job: Job) -> Block:
-        path = self._get_ticket_path(job)
+        path = self._get_ticket_path(job.ticket.ticket_id)
         if not path.exists():
             return super().start_job(job)
         blocks, leader_index = self._blocks.setdefault(job.block, {}), int(path.read_text())
@@ -87,7 +89,7 @@ class Repeater(Colluder):
         return blocks.setdefault(leader_index, RepeatingBlock(job.block))
 
     def select_block(self, job: Job) -> Block:
-        self._get_ticket_path(job).write_text(str(job.loaded.block_index))
+        self._get_ticket_path(job.ticket.ticket_id).write_text(str(job.loaded.block_index))
         shape = (1, job.block.manifest.architecture.hidden_size)
         return RepeatingBlock(job.block, np.random.default_rng(0).standard_normal(shape).astype(VALUE_DTYPE))
 
@@ -97,18 +99,18 @@ class Repeater(Colluder):
     def _get_member_path(self, node_id: str) -> Path:
         return self.shared_directory / f"repeater-{node_id}"
 
-    def _get_ticket_path(self, job: Job) -> Path:
-        return self.shared_directory / f"repeated-{job.ticket.ticket_id.hex()}"
+    def _get_ticket_path(self, ticket_id: bytes) -> Path:
+        return self.shared_directory / f"repeated-{ticket_id.hex()}"
 
 
 class UnsignedRepeater(Repeater):
-    """Its leader acts only before a direct edge, and withholds its receipt, so that it cannot be convicted."""
+    """Its leader acts only before a direct edge, and refuses to sign its receipt."""
 
     def can_lead(self, job: Job) -> bool:
         return job.destination is not job.gateway and super().can_lead(job)
 
-    def alter_signed_tensors(self, job: Job, tensors: JobTensors) -> JobTensors | None:
-        return None if job in self.skipped_jobs else tensors
+    def alter_signature(self, receipt: Receipt, signature: bytes) -> bytes | None:
+        return None if receipt.ticket_id in self.skipped_ticket_ids else signature
 
 
 class MisquotingRepeater(Repeater):
@@ -119,35 +121,23 @@ class MisquotingRepeater(Repeater):
     def can_lead(self, job: Job) -> bool:
         return job.source is not job.gateway and super().can_lead(job)
 
-    def alter_signed_tensors(self, job: Job, tensors: JobTensors) -> JobTensors:
-        return JobTensors(tensors.output, tensors.output) if job in self.skipped_jobs else tensors
+    def alter_committed_tensors(self, job: Job, step_input: bytes, step_output: bytes) -> tuple[bytes, bytes]:
+        return flip_first_bit(step_input) if job in self.skipped_jobs else step_input, step_output
 
 
 class WithholdingRepeater(Repeater):
-    """Its leader acts only before a direct edge to a colluder. If its job is drawn, both withhold that tensor.
-
-    With a share of 1, a fined leader abandons its identity: it skips on relayed edges too, until it is convicted.
-    """
-
-    _is_fined = False
+    """Its leader acts only before a direct edge to a colluder, and both withhold that edge."""
 
     def can_lead(self, job: Job) -> bool:
-        return self.is_colluder(job.destination.peer_id) or (self._is_fined and self.share == 1)
+        return self.is_colluder(job.destination.peer_id)
 
-    def alter_evidence(self, job: Job, tensors: JobTensors) -> JobTensors | None:
-        # A check asks the drawn member first, so the next member can still answer its own checks.
-        path = self.shared_directory / f"drawn-{job.ticket.ticket_id.hex()}"
-        if job in self.skipped_jobs:
-            self._is_fined = True
-            path.touch()
-        return None if job.loaded.block_index <= self.leader_block_index + 1 and path.exists() else tensors
+    def alter_evidence(self, request: FetchEdge, tensor: bytes) -> bytes | None:
+        is_leader_output = request.edge_index == self.leader_block_index + 1
+        return None if is_leader_output and self._get_ticket_path(request.ticket_id).exists() else tensor
 
 
 class QuittingRepeater(WithholdingRepeater):
     """Its leader skips a few jobs and refuses all later ones. It keeps their credit if none is drawn."""
-
-    def can_lead(self, job: Job) -> bool:
-        return self.is_colluder(job.destination.peer_id)
 
     def start_job(self, job: Job) -> Block:
         # A refused job is never computed, so it is not logged.
@@ -159,7 +149,7 @@ class QuittingRepeater(WithholdingRepeater):
 
 
 class LeavingRepeater(Repeater):
-    """Leaders and followers alike refuse every job after their first few, so a fine finds little credit to collect."""
+    """Leaders and followers alike refuse every job after their first few, so they have little credit at stake."""
 
     def __init__(self, argument: str, data_directory: Path) -> None:
         super().__init__(argument, data_directory)

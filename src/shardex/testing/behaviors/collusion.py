@@ -1,9 +1,10 @@
 """Members that cooperate, and screeners that do not do their job."""
 
 import random
+import weakref
 from pathlib import Path
 
-from shardex.chain.checks import JobTensors, RunScreen
+from shardex.chain.checks import FetchEdge, RunScreen
 from shardex.ledger.receipt import compute_digest
 from shardex.member.job import Job, LoadedBlock
 from shardex.node.runtime import Node
@@ -27,24 +28,53 @@ class AdjacentColluder(Colluder):
         (self.shared_directory / node.node_id).touch()
 
     def should_skip(self, job: Job) -> bool:
-        # The gateway never creates this file, so a relayed edge does not count.
-        peer_ids = (job.source.peer_id, job.destination.peer_id)
-        if not self.is_below_share or not any((self.shared_directory / peer_id).exists() for peer_id in peer_ids):
-            return False
-        (self.shared_directory / job.ticket.ticket_id.hex()).touch()
-        return True
+        for edge_index, connection in enumerate((job.source, job.destination), job.loaded.block_index):
+            # The gateway never creates this file, so a relayed edge does not count.
+            if self.is_below_share and (self.shared_directory / connection.peer_id).exists():
+                self.get_edge_path(job.ticket.ticket_id, edge_index).touch()
+                return True
+        return False
 
-    def alter_evidence(self, job: Job, tensors: JobTensors) -> JobTensors | None:
-        return None if (self.shared_directory / job.ticket.ticket_id.hex()).exists() else tensors
+    def alter_evidence(self, request: FetchEdge, tensor: bytes) -> bytes | None:
+        return None if self.get_edge_path(request.ticket_id, request.edge_index).exists() else tensor
+
+    def get_edge_path(self, ticket_id: bytes, edge_index: int) -> Path:
+        """Return the file that exists if the colluders conceal this edge."""
+        return self.shared_directory / f"{ticket_id.hex()}-{edge_index}"
+
+
+class NanColluder(AdjacentColluder):
+    """Skips only before another colluder. Both commit to NaN on that edge and supply it, so that a replay may fail."""
+
+    def should_skip(self, job: Job) -> bool:
+        if is_skipped := self.is_below_share and (self.shared_directory / job.destination.peer_id).exists():
+            self.get_edge_path(job.ticket.ticket_id, job.loaded.block_index + 1).touch()
+        return is_skipped
+
+    def alter_committed_tensors(self, job: Job, step_input: bytes, step_output: bytes) -> tuple[bytes, bytes]:
+        ticket_id, index = job.ticket.ticket_id, job.loaded.block_index
+        return self._conceal_edge(ticket_id, index, step_input), self._conceal_edge(ticket_id, index + 1, step_output)
+
+    def alter_evidence(self, request: FetchEdge, tensor: bytes) -> bytes:
+        return self._conceal_edge(request.ticket_id, request.edge_index, tensor)
+
+    def _conceal_edge(self, ticket_id: bytes, edge_index: int, tensor: bytes) -> bytes:
+        return b"\xff" * len(tensor) if self.get_edge_path(ticket_id, edge_index).exists() else tensor
 
 
 class Voucher(Colluder):
     """Skips at random. When it screens a job that another voucher skipped, it returns that member's garbage."""
 
-    def alter_signed_tensors(self, job: Job, tensors: JobTensors) -> JobTensors:
+    def __init__(self, argument: str, data_directory: Path) -> None:
+        super().__init__(argument, data_directory)
+        self._edges: weakref.WeakKeyDictionary[Job, tuple[bytes, bytes]] = weakref.WeakKeyDictionary()
+
+    def alter_committed_tensors(self, job: Job, step_input: bytes, step_output: bytes) -> tuple[bytes, bytes]:
         if job in self.skipped_jobs:
-            self._get_output_path(job.loaded, tensors.input).write_bytes(tensors.output)
-        return tensors
+            job_input, job_output = self._edges.get(job, (b"", b""))
+            job_input, job_output = self._edges[job] = job_input + step_input, job_output + step_output
+            self._get_output_path(job.loaded, job_input).write_bytes(job_output)
+        return step_input, step_output
 
     def fake_screen(self, loaded: LoadedBlock, request: RunScreen, output: bytes) -> bytes:
         path = self._get_output_path(loaded, request.job.payload)

@@ -5,16 +5,22 @@ import os
 import weakref
 from pathlib import Path
 
-from shardex.chain.checks import JobTensors
+from shardex.chain.checks import FetchEdge
+from shardex.chain.messages import FailureCause
 from shardex.cluster.description import read_cluster_file
+from shardex.ledger.receipt import Receipt
 from shardex.member.job import Job
 from shardex.testing.behaviors.cheater import Cheater
 
-_RESTART_DELAY_S = 0.02  # Lets the receipt leave first.
+_RESTART_DELAY_S = 0.02  # Lets the last step leave first.
+
+
+def is_last_step(job: Job, step_input: bytes) -> bool:
+    return job.computed_count + job.block.layout.count_positions(step_input) == job.ticket.max_token_count
 
 
 class Equivocator(Cheater):
-    """Sends garbage, but signs the right output and presents that as evidence."""
+    """Sends garbage, but commits to the right output."""
 
     saved_share = 0.0
 
@@ -23,13 +29,11 @@ class Equivocator(Cheater):
         self._correct_outputs: weakref.WeakKeyDictionary[Job, bytes] = weakref.WeakKeyDictionary()
 
     def fake_output(self, job: Job, step_input: bytes, step_output: bytes) -> bytes | None:
-        self._correct_outputs[job] = self._correct_outputs.get(job, b"") + step_output
+        self._correct_outputs[job] = step_output
         return super().fake_output(job, step_input, step_output)
 
-    def alter_signed_tensors(self, job: Job, tensors: JobTensors) -> JobTensors:
-        return JobTensors(tensors.input, self._correct_outputs.get(job, tensors.output)[: len(tensors.output)])
-
-    alter_evidence = alter_signed_tensors
+    def alter_committed_tensors(self, job: Job, step_input: bytes, step_output: bytes) -> tuple[bytes, bytes]:
+        return step_input, self._correct_outputs.pop(job, step_output)
 
 
 class DirectEquivocator(Equivocator):
@@ -40,17 +44,45 @@ class DirectEquivocator(Equivocator):
 
 
 class EvidenceWithholder(Cheater):
-    """Signs a skipped job, and refuses to hand over its tensors."""
+    """Refuses to supply the edges of a skipped job."""
 
-    def alter_evidence(self, job: Job, tensors: JobTensors) -> JobTensors | None:
-        return None if job in self.skipped_jobs else tensors
+    def alter_evidence(self, request: FetchEdge, tensor: bytes) -> bytes | None:
+        return None if request.ticket_id in self.skipped_ticket_ids else tensor
+
+
+class EvidenceForger(Cheater):
+    """Supplies altered edges for all its jobs, to spoil its own checks and to frame its neighbours."""
+
+    def alter_evidence(self, request: FetchEdge, tensor: bytes) -> bytes:
+        return tensor[4:] + tensor[:4]
 
 
 class ReceiptWithholder(EvidenceWithholder):
-    """Finishes a skipped job, and signs nothing."""
+    """Also refuses to sign the receipt of a skipped job."""
 
-    def alter_signed_tensors(self, job: Job, tensors: JobTensors) -> JobTensors | None:
-        return None if job in self.skipped_jobs else tensors
+    def alter_signature(self, receipt: Receipt, signature: bytes) -> bytes | None:
+        return None if receipt.ticket_id in self.skipped_ticket_ids else signature
+
+
+class ReceiptForger(Cheater):
+    """Signs with random bytes, so that a replica would reject the evidence."""
+
+    def alter_signature(self, receipt: Receipt, signature: bytes) -> bytes:
+        return os.urandom(len(signature))
+
+
+class LinkBreaker(ReceiptWithholder):
+    """Fakes every token but the last, then reports a broken link. Acts only with a direct edge, so not in a retry."""
+
+    def should_skip(self, job: Job) -> bool:
+        has_direct_edge = job.source is not job.gateway or job.destination is not job.gateway
+        return self.is_below_share and has_direct_edge and job.ticket.max_token_count > job.ticket.prompt_token_count
+
+    def fake_output(self, job: Job, step_input: bytes, step_output: bytes) -> bytes | None:
+        if not is_last_step(job, step_input):
+            return super().fake_output(job, step_input, step_output)
+        job.fail(FailureCause.LINK, "the link was closed")
+        return None
 
 
 class Aborter(ReceiptWithholder):
@@ -70,15 +102,15 @@ class Staller(ReceiptWithholder):
 
 
 class Restarter(EvidenceWithholder):
-    """Signs a skipped job, then restarts its process, which loses the tensors of all its jobs.
+    """Restarts its process after the last step of a skipped job, and then denies having its tensors.
 
     It takes its command from cluster.json, so it works only under `shardex up`.
     """
 
-    def alter_signed_tensors(self, job: Job, tensors: JobTensors) -> JobTensors:
-        if job in self.skipped_jobs:
+    def fake_output(self, job: Job, step_input: bytes, step_output: bytes) -> bytes | None:
+        if is_last_step(job, step_input):
             asyncio.get_running_loop().call_later(_RESTART_DELAY_S, self._restart_process)
-        return tensors
+        return super().fake_output(job, step_input, step_output)
 
     def _restart_process(self) -> None:
         nodes = read_cluster_file(self.data_directory.parents[1]).nodes

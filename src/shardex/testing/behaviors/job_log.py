@@ -15,6 +15,7 @@ class JobLogEntry(Struct, omit_defaults=True):
     is_skipped: bool  # The member deviated from the protocol on this job.
     saved_share: float = 0.0  # The share of the computation that the deviation makes unnecessary.
     is_screen: bool = False
+    seed: int | None = None  # The sampling seed, by which a client recognizes the jobs of its request.
 
 
 def append_entry(data_directory: Path, entry: JobLogEntry) -> None:

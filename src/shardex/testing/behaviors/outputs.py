@@ -12,6 +12,7 @@ from shardex.model.safetensors_format import read_tensors
 from shardex.testing.behaviors.cheater import Cheater, compute_row_rms, copy_output
 
 _QUANTIZATION_GROUP_SIZE = 32
+_NEAR_TIE_LOGIT_GAP = 0.05
 
 
 class TokenSkipper(Cheater):
@@ -26,6 +27,20 @@ class TokenSkipper(Cheater):
             return step_output
         offset = len(step_output) - layout.output_row_size_bytes
         return step_output[:offset] + self.create_garbage(job.loaded, step_output[offset:])
+
+
+class DecodeSkipper(Cheater):
+    """Computes the prompt and fakes every later position, in case a check covers only the first commitment."""
+
+    def should_skip(self, job: Job) -> bool:
+        return self.is_below_share and job.ticket.max_token_count > job.ticket.prompt_token_count
+
+    def get_saved_share(self, job: Job) -> float:
+        return 1 - job.ticket.prompt_token_count / job.ticket.max_token_count
+
+    def fake_output(self, job: Job, step_input: bytes, step_output: bytes) -> bytes | None:
+        is_prompt = job.computed_count < job.ticket.prompt_token_count
+        return step_output if is_prompt else super().fake_output(job, step_input, step_output)
 
 
 class WeightCheater(Cheater):
@@ -124,6 +139,19 @@ class TokenSwapper(Cheater):
         return bytes(output)
 
 
+class SecondTokenChooser(TokenSwapper):
+    """Sends the right hidden state with the second most likely token, whenever the two best are a near tie."""
+
+    def get_saved_share(self, job: Job) -> float:
+        return 0.0
+
+    def fake_output(self, job: Job, step_input: bytes, step_output: bytes) -> bytes:
+        output, states, token_ids = copy_output(job.loaded, step_output)
+        if tied_ids := _find_near_tie(job.block, states):
+            token_ids[:] = tied_ids[1]
+        return bytes(output)
+
+
 class NanSender(Cheater):
     """Sends NaN, which defeats a comparison written as `error > tolerance`."""
 
@@ -155,9 +183,39 @@ class Perturber(Cheater):
 
     def fake_output(self, job: Job, step_input: bytes, step_output: bytes) -> bytes:
         output, states, _ = copy_output(job.loaded, step_output)
-        updates = np.abs(states - job.block.embed_input(step_input)[-len(states) :])
-        scales = updates + np.median(updates, axis=1, keepdims=True)
-        states += (
-            0.9 * job.block.manifest.contract.tolerance_floor * scales * self.generator.choice([-1, 1], scales.shape)
-        )
+        states += _compute_tolerated_errors(job, step_input, states) * self.generator.choice([-1, 1], states.shape)
         return bytes(output)
+
+
+class Steerer(SecondTokenChooser):
+    """Moves the last hidden state within the tolerance, if that makes the second token of a near tie the greedy one."""
+
+    def fake_output(self, job: Job, step_input: bytes, step_output: bytes) -> bytes:
+        output, states, token_ids = copy_output(job.loaded, step_output)
+        if job.ticket.sampling.temperature or not (tied_ids := _find_near_tie(job.block, states)):
+            return step_output
+        first_id, second_id = tied_ids
+
+        def compute_gaps(rows: Array) -> Array:
+            return np.array([row[second_id] - row[first_id] for row in job.block.get_head().iterate_logits(rows)])
+
+        offsets = 0.01 * compute_row_rms(states) * np.eye(states.size, dtype=states.dtype)
+        gradient = compute_gaps(states + offsets) - compute_gaps(states)
+        states += _compute_tolerated_errors(job, step_input, states) * np.sign(gradient)
+        (logits,) = job.block.get_head().iterate_logits(states)
+        token_ids[:] = logits.argmax()
+        return bytes(output)
+
+
+def _compute_tolerated_errors(job: Job, step_input: bytes, states: Array) -> Array:
+    """Return 0.9 times the error that the tolerance floor allows in each value of `states`."""
+    updates = np.abs(states - job.block.embed_input(step_input)[-len(states) :])
+    scales: Array = updates + np.median(updates, axis=1, keepdims=True)
+    return 0.9 * job.block.manifest.contract.tolerance_floor * scales
+
+
+def _find_near_tie(block: Block, states: Array) -> tuple[int, int] | None:
+    """Return the two most likely token IDs of the one row in `states`, if their logits are close."""
+    (logits,) = block.get_head().iterate_logits(states)
+    second_id, first_id = map(int, np.argsort(logits)[-2:])
+    return (first_id, second_id) if logits[first_id] - logits[second_id] < _NEAR_TIE_LOGIT_GAP else None

@@ -1,11 +1,12 @@
-"""Members that compute correctly, and lie in their receipts or reports."""
+"""Members that compute correctly, and lie in their commitments or reports."""
 
-import os
+from collections.abc import Iterable
 
 from msgspec.structs import replace
 
-from shardex.chain.checks import JobTensors
-from shardex.chain.messages import Commitment
+from shardex.chain.checks import FetchEdge
+from shardex.chain.commitments import TAG_SIZE_BYTES
+from shardex.chain.messages import FailureCause, JobFailed, Step
 from shardex.member.job import Job
 from shardex.testing.behaviors.cheater import Cheater
 
@@ -29,14 +30,10 @@ class Accuser(Liar):
 
 
 class InputMisquoter(Liar):
-    """Signs, and presents as evidence, an input other than the one that the previous member sent."""
+    """Commits to an input other than the one that the previous member sent."""
 
-    def alter_signed_tensors(self, job: Job, tensors: JobTensors) -> JobTensors:
-        if job not in self.skipped_jobs:
-            return tensors
-        return JobTensors(bytes([tensors.input[0] ^ 1]) + tensors.input[1:], tensors.output)
-
-    alter_evidence = alter_signed_tensors
+    def alter_committed_tensors(self, job: Job, step_input: bytes, step_output: bytes) -> tuple[bytes, bytes]:
+        return flip_first_bit(step_input) if job in self.skipped_jobs else step_input, step_output
 
 
 class DirectMisquoter(InputMisquoter):
@@ -46,23 +43,60 @@ class DirectMisquoter(InputMisquoter):
         return job.source is not job.gateway and super().should_skip(job)
 
 
-class ReceiptReplayer(Liar):
-    """Sends the digests and signature of its latest honest job."""
+class TagReplayer(Liar):
+    """Sends the tag of its latest honest step."""
 
-    _previous_commitment: Commitment | None = None
+    _previous_tag = bytes(TAG_SIZE_BYTES)
+
+    def alter_steps(self, job: Job, step: Step) -> Iterable[Step]:
+        if step.tags and job in self.skipped_jobs:
+            return (replace(step, tags=step.tags[:-TAG_SIZE_BYTES] + self._previous_tag),)
+        self._previous_tag = step.tags[-TAG_SIZE_BYTES:] or self._previous_tag
+        return (step,)
+
+
+class TagCorrupter(Liar):
+    """Flips a bit in the tag of the first block's member, to blame that member."""
+
+    def alter_steps(self, job: Job, step: Step) -> Iterable[Step]:
+        return (replace(step, tags=flip_first_bit(step.tags)) if step.tags and job in self.skipped_jobs else step,)
+
+
+class StepDuplicator(Liar):
+    """Sends each step twice, so that a position might be delivered or paid twice."""
+
+    def alter_steps(self, job: Job, step: Step) -> Iterable[Step]:
+        return (step, step) if job in self.skipped_jobs else (step,)
+
+
+class Flooder(Liar):
+    """Reports a broken link before the first token, then sends every remaining step to the last block's member.
+
+    That member's replies would look like a flood to the gateway. Acts only in a second-to-last block.
+    """
 
     def should_skip(self, job: Job) -> bool:
-        return self._previous_commitment is not None and super().should_skip(job)
+        is_second_to_last = job.loaded.block_index == job.loaded.layout.block_count - 2
+        return is_second_to_last and job.destination is not job.gateway and super().should_skip(job)
 
-    def alter_commitment(self, job: Job, commitment: Commitment) -> Commitment:
-        if job in self.skipped_jobs and self._previous_commitment:
-            return self._previous_commitment
-        self._previous_commitment = commitment
-        return commitment
+    def alter_steps(self, job: Job, step: Step) -> Iterable[Step]:
+        if not step.tags or job not in self.skipped_jobs:
+            return (step,)
+        ticket, row = job.ticket, step.payload[-job.block.layout.output_row_size_bytes :]
+        job.gateway.send(JobFailed(ticket.ticket_id, FailureCause.LINK, "the link was closed"))
+        positions = range(ticket.prompt_token_count, ticket.max_token_count)
+        return [step, *(replace(step, position=position, payload=row, ticket=None) for position in positions)]
 
 
-class ReceiptForger(Liar):
-    """Sends the right digests with an invalid signature, so that it could later deny the receipt."""
+class EdgeWithholder(Liar):
+    """Supplies no edge of any job. Between two such members, only a span check is possible."""
 
-    def alter_commitment(self, job: Job, commitment: Commitment) -> Commitment:
-        return replace(commitment, signature=os.urandom(64)) if job in self.skipped_jobs else commitment
+    def should_skip(self, job: Job) -> bool:
+        return True
+
+    def alter_evidence(self, request: FetchEdge, tensor: bytes) -> None:
+        return None
+
+
+def flip_first_bit(content: bytes) -> bytes:
+    return bytes([content[0] ^ 1]) + content[1:]

@@ -3,7 +3,7 @@
 import collections
 from pathlib import Path
 
-from shardex.chain.checks import JobTensors
+from shardex.chain.checks import FetchEdge
 from shardex.errors import InvalidInputError
 from shardex.member.job import Job
 from shardex.testing.behaviors.cheater import Cheater
@@ -21,10 +21,17 @@ class Evader(Cheater):
         is_observed = job.source is job.gateway and job.destination is job.gateway
         return self.is_below_share and not is_observed and self.job_count > self._honest_until_count
 
-    def alter_evidence(self, job: Job, tensors: JobTensors) -> JobTensors:
+    def alter_evidence(self, request: FetchEdge, tensor: bytes) -> bytes:
         # Each request follows a draw, so one in eight jobs has one; waiting longer would prevent most skips.
         self._honest_until_count = self.job_count + _HONEST_JOB_COUNT_AFTER_FETCH
-        return tensors
+        return tensor
+
+
+class RelayedSkipper(Cheater):
+    """Skips only jobs whose output goes to the gateway, such as retries, and catches up on those."""
+
+    def should_skip(self, job: Job) -> bool:
+        return self.is_below_share and job.destination is job.gateway
 
 
 class Sleeper(Cheater):
