@@ -78,6 +78,8 @@ def test_correct_history_passes_after_a_round_trip(correct_events, tmp_path):
         ("P3", "request 0", {"last_token_at_s": 131.0}),
         ("P4", "last", {"members": [HONEST, CHEATER, replace(CHEATER, id="another honest member")]}),
         ("P4", "last", {"members": [HONEST, replace(CHEATER, job_count=2001)]}),
+        ("P4", "last", {"members": [replace(HONEST, state="suspended")]}),
+        ("P5", "lookup 0", {"fee": 1}),
         ("P5", "lookup 0", {"jobs": None}),
         ("P5", "lookup 0", {"jobs": [JOB, JOB]}),
         ("P5", "lookup 0", {"jobs": [replace(JOB, state=JobState.VOIDED)]}),
@@ -99,16 +101,15 @@ def test_one_wrong_event_fails_its_check(correct_events, check_name, event_name,
 
 
 @pytest.mark.parametrize(
-    ("unpaid_indices", "fee", "expected"),
-    [((1, 2), 4, []), ((1,), 4, ["P5"]), ((1, 2), 5, ["P5"]), ((1, 0), 1, ["P5"]), ((1, 2), -1, ["P5"])],
-    ids=["forfeited", "no later job", "above the forfeited credit", "in separate attempts", "negative"],
+    ("token_count", "credit", "expected"), [(0, 0, []), (1, 3, []), (0, 3, ["P5"]), (1, 0, ["P5"])]
 )
-def test_fee_is_accepted_only_in_place_of_a_forfeited_job(correct_events, unpaid_indices, fee, expected):
-    unpaid_jobs = [JobView("other", index, 0, JobState.UNVERIFIABLE) for index in unpaid_indices]
+def test_failed_request_pays_for_its_delivered_positions(correct_events, token_count, credit, expected):
+    request = replace(correct_events["request 0"], request_id="failed", jobs=None, has_error_response=True)
+    member = replace(HONEST, pending_credit=TOTAL_CREDIT + credit)
     changed_events = correct_events | {
-        "model": replace(correct_events["model"], credit_per_token=3),
-        "lookup 0": events.RequestLookup("0", [JOB, *unpaid_jobs], fee=fee),
-        "last": replace(correct_events["last"], net_spent_credit=TOTAL_CREDIT + fee),
+        "failed request": replace(request, token_ids=request.token_ids[:token_count]),
+        "failed lookup": events.RequestLookup("failed", [replace(JOB, credit=credit)]),
+        "last": replace(correct_events["last"], members=[member], net_spent_credit=member.pending_credit),
     }
     assert list_failed_checks(changed_events.values()) == expected
 

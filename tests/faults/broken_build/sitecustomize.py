@@ -124,14 +124,6 @@ def alter_streamed_tokens():
     mock.patch.object(Engine, "generate", generate_altered).start()
 
 
-def shorten_dispute_watch():
-    mock.patch("shardex.gateway.auditing.review.DISPUTE_WATCH_JOB_COUNT", 50).start()
-
-
-def disable_probation():
-    mock.patch("shardex.gateway.auditing.review.compute_probation_rate", lambda *_: 0.0).start()
-
-
 DEFECTS_BY_ROLE = {
     "member": [
         skip_verification_on_read,
@@ -144,8 +136,6 @@ DEFECTS_BY_ROLE = {
         acknowledge_before_commit,
         commit_twice,
         alter_streamed_tokens,
-        shorten_dispute_watch,
-        disable_probation,
     ],
 }
 

@@ -3,15 +3,11 @@
 import collections
 from collections.abc import Iterator
 
-from shardex.ledger.views import JobState, JobView
+from shardex.ledger.views import JobState
 from shardex.testing.faults import history as events
 from shardex.testing.faults.history import History, LedgerSnapshot, MemberAccount, PaidJob, Request, RequestLookup
 
 MAX_UNRESOLVED_S = 30.0
-# A member that fails this soon after a job may lose its evidence, which is its own fault.
-EVIDENCE_WINDOW_S = 120.0
-# Bounds the cost of a request whose client saw no ID, as a multiple of its cost without rerouting.
-MAX_ATTEMPT_COUNT = 4
 
 
 def check_credit(history: History) -> Iterator[str | None]:
@@ -29,15 +25,13 @@ def check_credit(history: History) -> Iterator[str | None]:
     for request in history.list_events(Request):
         if request.jobs is not None:
             lookup = lookups.get(request.request_id) or RequestLookup(request.request_id, None, error="not looked up")
-            violation = _find_request_violation(history, request, lookup, convicted_ids)
+            violation = _find_request_violation(request, lookup, convicted_ids)
             yield violation and f"acknowledged {request.request_id} {violation}"
-    yield from _check_fees(history, lookups)
+    yield from _check_prices(history, lookups)
     yield from _check_totals(history, first, last, lookups)
 
 
-def _find_request_violation(
-    history: History, request: Request, lookup: RequestLookup, convicted_ids: set[str]
-) -> str | None:
+def _find_request_violation(request: Request, lookup: RequestLookup, convicted_ids: set[str]) -> str | None:
     if lookup.jobs is None:
         return f"is not in the ledger: {lookup.error}"
     acknowledged_jobs = collections.Counter(job for job in request.jobs or [] if job.credit)
@@ -51,49 +45,24 @@ def _find_request_violation(
         is_convicted = job.member_id in convicted_ids
         if job.state == (JobState.PENDING if is_convicted else JobState.VOIDED):
             return f"has a {job.state} job of member {job.member_id[:12]}, with is_convicted={is_convicted}"
-        if job.state == JobState.UNVERIFIABLE and not _may_be_at_fault(history, job.member_id, request):
-            return f"lost the credit of member {job.member_id[:12]}, which is honest and had no fault"
+        if job.state == JobState.UNVERIFIABLE:
+            return f"lost the credit of member {job.member_id[:12]}"
         if is_convicted and not lookup.is_tainted:
             return f"used convicted member {job.member_id[:12]}, but is not marked as tainted"
     return None
 
 
-def _may_be_at_fault(history: History, member_id: str, request: Request) -> bool:
-    """Any member may be, if the faults were injected by another tool and so are not in the history."""
-    faults = history.list_events(events.Fault)
-    return (
-        not faults
-        or member_id in history.list_member_ids(bool)
-        or any(
-            fault.started_at_s - EVIDENCE_WINDOW_S < request.ended_at_s and request.sent_at_s < fault.ended_at_s + 5
-            for fault in faults
-            if fault.node_id == member_id
-        )
-    )
-
-
-def _check_fees(history: History, lookups: dict[str, RequestLookup]) -> Iterator[str]:
-    """A fee is at most the unearned credit of the blocks that have a forfeited job."""
+def _check_prices(history: History, lookups: dict[str, RequestLookup]) -> Iterator[str]:
+    """Each delivered position is paid once. Only a broken connection leaves the delivered count unknown."""
     prices = {model.name: model.credit_per_token for model in history.list_events(events.Model)}
     for request in history.list_events(Request):
-        lookup = lookups.get(request.request_id)
-        if lookup and lookup.fee:
-            jobs = lookup.jobs or []
-            price = prices[request.model_name] * (request.arrival.prompt_tokens + request.arrival.output_tokens - 1)
-            if not 0 < lookup.fee <= _compute_max_fee(jobs, price):
-                yield f"{request.request_id} has fee={lookup.fee} with price={price} and jobs {jobs}"
-
-
-def _compute_max_fee(jobs: list[JobView], price: int) -> int:
-    """An unpaid job can be forfeited only if an earlier job of its own attempt is unpaid too."""
-    is_unpaid = [job.state == JobState.UNVERIFIABLE and not job.credit for job in jobs]
-    block_indices = {
-        job.block_index
-        for index, job in enumerate(jobs)
-        if is_unpaid[index] and any(is_unpaid[index - job.block_index : index])
-    }
-    block_price = price // (1 + max((job.block_index for job in jobs), default=0))
-    return len(block_indices) * block_price - sum(job.credit for job in jobs if job.block_index in block_indices)
+        if lookup := lookups.get(request.request_id):
+            is_exact = request.jobs is not None or request.has_error_response
+            output_count = len(request.token_ids) if is_exact else request.arrival.output_tokens
+            price = output_count and prices[request.model_name] * (request.arrival.prompt_tokens + output_count - 1)
+            credit = sum(job.credit for job in lookup.jobs or [])
+            if lookup.fee or credit > price or (is_exact and credit < price):
+                yield f"{request.request_id} has credit={credit} and fee={lookup.fee}, expected {price} and 0"
 
 
 def _check_totals(
@@ -132,7 +101,7 @@ def _get_credit(member: MemberAccount) -> int:
 def _bound_unknown_credit(history: History) -> int:
     """Bound the cost of the requests that a gateway received and then answered with neither an ID nor a refusal."""
     prices = {model.name: model.credit_per_token for model in history.list_events(events.Model)}
-    return MAX_ATTEMPT_COUNT * sum(
+    return sum(
         prices[request.model_name] * (request.arrival.prompt_tokens + request.arrival.output_tokens)
         for request in history.list_events(Request)
         if request.api_url and not request.request_id and request.status in (0, 200)

@@ -73,6 +73,7 @@ class Request(Event):
     ended_at_s: float = 0.0
     jobs: list[PaidJob] | None = None  # From the final event, which acknowledges the request.
     error: str = ""
+    has_error_response: bool = False  # The gateway reported `error`, so every token that it sent has arrived.
 
 
 class Fault(Event):

@@ -169,7 +169,9 @@ def _generate_round(generator: random.Random, rate_per_s: float) -> list[Arrival
 
 
 async def _read_response(request: Request, response: aiohttp.ClientResponse) -> None:
+    request.request_id = response.headers.get("X-Request-Id", "")
     if response.status != 200:
+        request.has_error_response = True
         request.error = (await response.json())["error"]["message"]
         return
     async for line in response.content:
@@ -183,4 +185,5 @@ async def _read_response(request: Request, response: aiohttp.ClientResponse) -> 
             if "shardex" in event:
                 request.jobs = msgspec.convert(event["shardex"]["jobs"], list[history.PaidJob])
             if "error" in event:
+                request.has_error_response = True
                 request.error = event["error"]["message"]
