@@ -71,7 +71,6 @@ class JobProgress(Struct, frozen=True, array_like=True, gc=False):
 
     received_count: Count = 0
     computed_count: Count = 0
-    member_computed_count: Annotated[int, Meta(ge=0)] = 0  # Of all its jobs, so it grows while this one is queued.
     has_ended: bool = False
 
 

@@ -5,6 +5,8 @@ from dataclasses import dataclass
 from shardex.manifest.schema import VerifiedManifest
 from shardex.model.job import Sampling
 
+MAX_FULLY_VERIFIED_TOKEN_COUNT = 2048
+
 
 @dataclass(frozen=True, slots=True)
 class GenerationRequest:
@@ -17,7 +19,10 @@ class GenerationRequest:
     max_tokens: int
     sampling: Sampling
     is_fully_verified: bool = False
-    discarded_request_ids: tuple[str, ...] = ()  # Earlier runs of this request that failed full verification.
+
+    @property
+    def max_job_credit(self) -> int:
+        return self.max_position_count * self.manifest.content.credit_per_token
 
     @property
     def max_position_count(self) -> int:

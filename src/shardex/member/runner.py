@@ -49,7 +49,6 @@ class JobRunner:
         self._sessions = sessions
         self._links = links
         self._spool = spool
-        self._computed_count = 0
         self._outbox = StepOutbox()
         self._batcher = Batcher(self._forward_outputs, self._fail_batch)
         # Jobs that were ended before their first step arrived; an ordered set.
@@ -216,7 +215,7 @@ class JobRunner:
 
     async def _report_progress(self, _: Connection, request: QueryProgress) -> JobProgress:
         if job := self.jobs.get(request.ticket_id):
-            return JobProgress(job.received_count, job.computed_count, self._computed_count)
+            return JobProgress(job.received_count, job.computed_count)
         return JobProgress(has_ended=any(request.ticket_id in each.unreleased_ids for each in self._sessions.values()))
 
 

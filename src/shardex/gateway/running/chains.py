@@ -1,19 +1,23 @@
 """Starts attempts, delivers their members' messages to them, and ends those whose member or model is lost."""
 
 import collections
+import shutil
 from collections.abc import Callable, Sequence
 
-from shardex.chain.messages import JobFailed, Step
+from shardex.chain.messages import EndJob, JobFailed, Steps
+from shardex.chain.outbox import StepOutbox
+from shardex.chain.spool import Spool
+from shardex.gateway.committed import Model
 from shardex.chain.ticket import Ticket
 from shardex.clock import get_monotonic_s
 from shardex.errors import OverloadedError, ShardexError, UnavailableError
 from shardex.gateway.admission import LONG_STREAM_TOKEN_COUNT, AdmissionControl
-from shardex.gateway.auditing.epochs import Epochs
+from shardex.gateway.auditing.auditor import Auditor
 from shardex.gateway.request import GenerationRequest
 from shardex.gateway.routing.directory import Directory, MemberState
 from shardex.gateway.routing.route_queue import RouteQueue
 from shardex.gateway.routing.router import PACED_TURN_DURATION_S, TURN_DURATION_S, Route, Router
-from shardex.gateway.running.attempt import Attempt, Model
+from shardex.gateway.running.attempt import Attempt
 from shardex.node.runtime import Node
 from shardex.transport.connection import Connection
 from shardex.trust.identity import Role
@@ -30,32 +34,34 @@ _UNPACED_MODEL_COUNT = 3
 
 
 class Chains:
-    """`start_checks` receives the ID of a manifest, repeatedly, while its attempts wait at the lag bound."""
-
     def __init__(
         self,
         node: Node,
         directory: Directory,
         router: Router,
-        epochs: Epochs,
+        auditor: Auditor,
         admission: AdmissionControl,
-        start_checks: Callable[[str], None],
     ) -> None:
         self.attempts: dict[bytes, Attempt] = {}  # By ticket ID.
         self._attempt_counts: collections.Counter[str] = collections.Counter()  # By manifest ID; never zero.
         # By manifest ID and whether the attempts are failovers, whose timeout is longer.
         self._route_queues = collections.defaultdict[tuple[str, bool], RouteQueue[Attempt]](RouteQueue)
-        self._start_checks = start_checks
+        self.failover_count = 0
+        self.trust = node.trust
+        self._outbox = StepOutbox()
+        # Only the process that relayed an edge reads its copy.
+        shutil.rmtree(node.data_directory / "spool", ignore_errors=True)
+        self._spool = Spool(node.data_directory / "spool", node.config.max_spool_bytes)
         self._node = node
         self._router = router
-        self._epochs = epochs
-        self._admission = admission
+        self.auditor = auditor
+        self.admission = admission
         directory.handle_loss = self._fail_member_attempts
         node.trust.add_listener(self._fail_untrusted_attempts)
-        node.endpoint.on_message(Step, self._handle_step, Role.MEMBER)
+        node.endpoint.on_message(Steps, self._handle_steps, Role.MEMBER)
         node.endpoint.on_message(JobFailed, self._handle_failure, Role.MEMBER)
 
-    async def run_attempt(
+    async def start_attempt(
         self,
         model: Model,
         request: GenerationRequest,
@@ -64,7 +70,7 @@ class Chains:
         failure_count: int,
         handle_token: Callable[[Attempt, int], bool],
     ) -> Attempt:
-        """Continue `request` after `generated_ids` until it ends or fails. Raise only if it cannot start.
+        """Continue `request` after `generated_ids`. The caller must call `close_attempt` once it has ended.
 
         `failure_count` is the number of failed attempts since the last token.
         """
@@ -81,19 +87,24 @@ class Chains:
                 if not (is_failover or is_lag_bound) or get_monotonic_s() > deadline_s:
                     raise
                 if is_lag_bound:
-                    self._start_checks(manifest_id)
+                    self.auditor.expedite_checks(manifest_id)
                 return None
             return self._start_attempt(model, request, generated_ids, route, handle_token)
 
-        attempt = await self._route_queues[manifest_id, is_failover].start_in_order(start_if_routed)
-        try:
-            await attempt.ended
-        finally:
-            del self.attempts[attempt.ticket.ticket_id]
-            self._attempt_counts[manifest_id] -= 1
-            if not self._attempt_counts[manifest_id]:
-                del self._attempt_counts[manifest_id]
-        return attempt
+        return await self._route_queues[manifest_id, is_failover].start_in_order(start_if_routed)
+
+    def close_attempt(self, attempt: Attempt) -> None:
+        ticket = attempt.ticket
+        del self.attempts[ticket.ticket_id]
+        self._attempt_counts[ticket.manifest_id] -= 1
+        if not self._attempt_counts[ticket.manifest_id]:
+            del self._attempt_counts[ticket.manifest_id]
+        if attempt.committed_count < ticket.max_token_count:
+            for member in attempt.members:
+                member.send(EndJob(ticket.ticket_id))
+        self.auditor.end_attempt(ticket.ticket_id)
+        if not attempt.committed_count:
+            self.auditor.discard_attempt(ticket.ticket_id)
 
     def _select_route(
         self, model: Model, request: GenerationRequest, previous_members: Sequence[MemberState], failure_count: int
@@ -106,6 +117,7 @@ class Chains:
             () if should_reroute else previous_members,
             request.is_fully_verified or self._node.config.relay_all_edges,
             None if should_reroute else self._select_turn_duration_s(),
+            request.max_job_credit,
         )
 
     def _start_attempt(
@@ -116,7 +128,7 @@ class Chains:
         route: Route,
         handle_token: Callable[[Attempt, int], bool],
     ) -> Attempt:
-        ticket_id, epoch = self._epochs.open_ticket()
+        ticket_id = self.auditor.open_attempt(route.members, request.max_job_credit)
         for member in route.members:
             member.start_job()
         token_ids = request.prompt_token_ids + generated_ids
@@ -133,12 +145,12 @@ class Chains:
             route.relayed_edges,
             self._compute_batch_interval_s(request),
         )
-        self.attempts[ticket_id] = attempt = Attempt(model, ticket, epoch, route, handle_token)
-        attempt.start(self._node.node_id, token_ids)
+        self.attempts[ticket_id] = attempt = Attempt(model, ticket, route.members, self._outbox, handle_token)
+        attempt.start(self._node.node_id, token_ids, self._spool)
         return attempt
 
     def _compute_batch_interval_s(self, request: GenerationRequest) -> float:
-        can_wait_longer = self._admission.is_saturated and request.max_tokens <= LONG_STREAM_TOKEN_COUNT
+        can_wait_longer = self.admission.is_saturated and request.max_tokens <= LONG_STREAM_TOKEN_COUNT
         max_interval_s = MAX_OVERLOAD_BATCH_INTERVAL_S if can_wait_longer else MAX_BATCH_INTERVAL_S
         return min(max_interval_s, _BATCH_INTERVAL_PER_MODEL_S * self._count_paced_models())
 
@@ -150,9 +162,12 @@ class Chains:
             return None
         return PACED_TURN_DURATION_S if self._count_paced_models() else TURN_DURATION_S
 
-    def _handle_step(self, connection: Connection, step: Step) -> bool:
-        attempt = self.attempts.get(step.ticket_id)
-        return attempt is not None and attempt.handle_step(connection.peer_id, step)
+    def _handle_steps(self, connection: Connection, message: Steps) -> bool:
+        is_expected = False
+        for step in message.steps:
+            if attempt := self.attempts.get(step.ticket_id):
+                is_expected |= attempt.handle_step(connection.peer_id, message.edge_index, step)
+        return is_expected
 
     def _handle_failure(self, connection: Connection, failure: JobFailed) -> bool:
         attempt = self.attempts.get(failure.ticket_id)

@@ -1,9 +1,10 @@
 """What a request costs its requester, and what each of its jobs earns."""
 
-import time
+import itertools
+from collections.abc import Sequence
 
 from shardex.gateway.request import GenerationRequest
-from shardex.ledger.records import JobRecord, RequestRecord
+from shardex.gateway.committed import CommittedAttempt
 
 # A fully verified request is computed twice, once on the scarce replicas.
 FULL_VERIFICATION_PRICE_FACTOR = 4
@@ -15,31 +16,23 @@ def compute_max_credit(request: GenerationRequest) -> int:
     return _get_price_factor(request) * request.max_position_count * len(content.blocks) * content.credit_per_token
 
 
-def price_request(
-    request: GenerationRequest, jobs: list[JobRecord], is_tainted: bool, has_failed: bool
-) -> RequestRecord:
-    """Set the credit of the `jobs` that earn any, and return their record. `jobs` is in the order of the attempts.
+def price_attempts(request: GenerationRequest, attempts: Sequence[CommittedAttempt], delivered_count: int) -> list[int]:
+    """Return the credit of one job of each attempt, once `delivered_count` tokens were sent to the client.
 
-    Each position of each block is paid once, so a failover costs the requester nothing. A fully verified
-    request that `has_failed` released no token, so it costs nothing and its jobs earn nothing.
-
-    The requester pays the treasury for positions that only forfeited jobs computed. Otherwise a member could make
-    its owner's requests free by withholding its receipt.
+    Each position behind those tokens is paid once, to the attempt whose output was kept. No other position is paid.
     """
-    content = request.manifest.content
-    credit_per_token = 0 if request.is_fully_verified and has_failed else content.credit_per_token
-    paid_counts = [0] * len(content.blocks)
-    charged_counts = paid_counts.copy()
-    for job in jobs:
-        receipt = job.signed_receipt.receipt
-        if job.credit or job.is_forfeited:
-            charged_counts[receipt.block_index] = receipt.token_count
-        if job.credit:
-            job.credit = (receipt.token_count - paid_counts[receipt.block_index]) * credit_per_token
-            paid_counts[receipt.block_index] = receipt.token_count
-    fee = (_get_price_factor(request) * sum(charged_counts) - sum(paid_counts)) * credit_per_token
-    is_tainted = is_tainted and (has_failed or not request.is_fully_verified)
-    return RequestRecord(request.request_id, request.account_id, time.time(), jobs, is_tainted=is_tainted, fee=fee)
+    delivered_position_count = len(request.prompt_token_ids) + delivered_count - 1 if delivered_count else 0
+    kept_counts = []
+    for attempt in reversed(attempts):
+        kept_counts.append(min(attempt.token_count, delivered_position_count))
+        delivered_position_count = min(delivered_position_count, attempt.ticket.prompt_token_count - 1)
+    credit_per_token = request.manifest.content.credit_per_token
+    return [(stop - start) * credit_per_token for start, stop in itertools.pairwise([0, *reversed(kept_counts)])]
+
+
+def compute_fee(request: GenerationRequest, block_credit: int) -> int:
+    """Return the surcharge for the treasury, if the jobs of each block earn `block_credit` in total."""
+    return (_get_price_factor(request) - 1) * len(request.manifest.content.blocks) * block_credit
 
 
 def _get_price_factor(request: GenerationRequest) -> int:

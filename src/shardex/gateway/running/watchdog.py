@@ -1,11 +1,12 @@
 """Finds the member that stalls an attempt. A timeout reroutes the request; it never convicts."""
 
 import asyncio
+import weakref
 from collections.abc import Collection
 from typing import NoReturn
 
 from shardex.chain.layout import MIN_MULTIPLICATIONS_PER_S
-from shardex.chain.messages import Ping, QueryProgress
+from shardex.chain.messages import JobProgress, Ping, QueryProgress
 from shardex.clock import get_monotonic_s
 from shardex.errors import ShardexError, UnavailableError
 from shardex.gateway.admission import AdmissionControl
@@ -13,8 +14,8 @@ from shardex.gateway.routing.directory import Directory, MemberState
 from shardex.gateway.routing.router import Router
 from shardex.gateway.running.attempt import Attempt
 from shardex.tasks import start_task
-from shardex.transport.connection import MIN_BYTES_PER_S
 
+MIN_BYTES_PER_S = 5e5  # The slowest link for which a step timeout allows.
 SWEEP_INTERVAL_S = 0.05
 # A route is pinged once a step has taken this long, plus 1.5 times the mean, so that pings do not add to a queue.
 MIN_PING_AFTER_S = 0.15
@@ -44,6 +45,9 @@ class Watchdog:
         self._pinged_all_at_s = 0.0
         self._resumed_at_s = 0.0
         self._diagnosed_attempts: set[Attempt] = set()
+        self._slow_attempts = weakref.WeakSet[Attempt]()
+        # The highest sum of the positions that an attempt's members have reported, and when.
+        self._progress = weakref.WeakKeyDictionary[Attempt, tuple[int, float]]()
 
     async def run(self) -> NoReturn:
         while True:
@@ -71,9 +75,10 @@ class Watchdog:
             self._ping_member(member, now_s)
         if waited_s > SLOW_STEP_S and attempt not in self._diagnosed_attempts:
             # Slow pings show congestion or a distant network, for which no single member is to blame.
-            waited_s -= 8 * self._mean_round_trip_s
+            _, progressed_at_s = self._progress.get(attempt, (0, 0.0))
+            waited_s = min(waited_s, now_s - progressed_at_s) - 8 * self._mean_round_trip_s
             # Jobs accumulate at a slow member, so they extend the first threshold as little as possible.
-            is_slow = not attempt.is_reported_slow and waited_s > SLOW_STEP_S + _compute_work_time_s(attempt, 1)
+            is_slow = attempt not in self._slow_attempts and waited_s > SLOW_STEP_S + _compute_work_time_s(attempt, 1)
             is_overdue = waited_s > MIN_STEP_TIMEOUT_S + _compute_work_time_s(attempt, _MEAN_QUEUED_TOKEN_COUNT)
             if is_slow or is_overdue:
                 self._diagnosed_attempts.add(attempt)
@@ -124,7 +129,7 @@ class Watchdog:
                 self._ping_member(member, now_s)
 
     async def _diagnose_attempt(self, attempt: Attempt, should_fail: bool) -> None:
-        """Blame the first member that does not claim to have computed the overdue step."""
+        """Avoid the first member that is behind. An attempt that still makes progress does not fail."""
         issued_count = attempt.issued_count
         request = QueryProgress(attempt.ticket.ticket_id)
         # An upload extends a call's own timeout, and must not delay the diagnosis.
@@ -132,19 +137,25 @@ class Watchdog:
             asyncio.wait_for(member.call(request, _PROGRESS_TIMEOUT_S), _PROGRESS_TIMEOUT_S)
             for member in attempt.members
         ]
-        counts = await asyncio.gather(*calls, return_exceptions=True)
+        results = await asyncio.gather(*calls, return_exceptions=True)
         self._diagnosed_attempts.remove(attempt)
-        attempt.is_reported_slow = True
+        self._slow_attempts.add(attempt)
         if attempt.issued_count != issued_count or attempt.ended.done():
             return
-        for block_index, count in enumerate(counts):
-            size_bytes = attempt.model.layout.get_edge_size_bytes(
-                block_index + 1, issued_count, attempt.ticket.prompt_token_count
-            )
-            observed = attempt.observed_edges[block_index + 1]
-            is_behind = count != issued_count if observed is None else len(observed) < size_bytes
-            if is_behind:
-                attempt.blame_block(block_index)
+        reports = [result if isinstance(result, JobProgress) else JobProgress() for result in results]
+        if issued_count == attempt.ticket.max_token_count:
+            reports = [JobProgress(issued_count, issued_count) if each.has_ended else each for each in reports]
+        progress_count = sum(min(issued_count, each.received_count) + min(issued_count, each.computed_count) for each in reports)
+        previous_count, _ = self._progress.get(attempt, (0, 0.0))
+        if issued_count - attempt.committed_count > 1 and progress_count > previous_count:
+            self._progress[attempt] = progress_count, get_monotonic_s()
+            should_fail = False
+        for block_index, report in enumerate(reports):
+            edge_index = block_index + 1
+            is_relayed = attempt.ticket.relayed_edges[edge_index]
+            count = [*attempt.relayed_counts, 0][edge_index] if is_relayed else report.computed_count
+            if count != issued_count:
+                attempt.avoid_suspects(block_index)
                 if should_fail:
                     attempt.fail_block(block_index, f"the step at position={issued_count - 1} timed out")
                 return
@@ -153,9 +164,9 @@ class Watchdog:
 def _compute_work_time_s(attempt: Attempt, tokens_per_other_job: int) -> float:
     """Return the time allowed for the step's computation and transfers, and for the jobs that share its members."""
     layout = attempt.model.layout
-    token_count = attempt.issued_count - attempt.completed_count
+    token_count = min(attempt.issued_count - attempt.committed_count, layout.prefill_step_token_count)
     context_factor = 1 + attempt.issued_count / (6 * attempt.model.manifest.content.architecture.hidden_size)
     compute_s = context_factor * sum(layout.parameter_counts) / MIN_MULTIPLICATIONS_PER_S
     transfer_s = sum(layout.row_sizes_bytes) / MIN_BYTES_PER_S
     other_job_count = max(member.lag.running_count for member in attempt.members) - 1
-    return (token_count + other_job_count * tokens_per_other_job) * compute_s + token_count * transfer_s
+    return (token_count + other_job_count * tokens_per_other_job) * (compute_s + transfer_s)

@@ -1,0 +1,78 @@
+"""Draws a request's committed jobs, records them in the ledger, and hands them to the auditor."""
+
+import asyncio
+import dataclasses
+import time
+
+from shardex.accounting.writer import LedgerWriter, Reservation
+from shardex.gateway.auditing.auditor import Auditor
+from shardex.gateway.committed import CommittedAttempt
+from shardex.gateway.request import GenerationRequest
+from shardex.gateway.running.pricing import compute_fee, price_attempts
+from shardex.ledger.receipt import SignedReceipt
+from shardex.ledger.records import Disposition, JobRecord, RequestRecord
+
+
+@dataclasses.dataclass(slots=True)
+class _Entry:
+    attempt: CommittedAttempt
+    dispositions: list[Disposition]
+    is_running: bool = True
+    recorded_credit: int | None = None  # Per job.
+    recorded_attempt: CommittedAttempt | None = None
+    has_started_checks: bool = False
+
+    def create_jobs(self, attempt: CommittedAttempt, credit: int) -> list[JobRecord]:
+        return [
+            JobRecord(SignedReceipt(attempt.create_receipt(index), b""), credit, disposition, prior_credit=self.recorded_credit)
+            for index, disposition in enumerate(self.dispositions)
+        ]
+
+
+class Billing:
+    def __init__(self, request: GenerationRequest, reservation: Reservation, writer: LedgerWriter, auditor: Auditor) -> None:
+        self._request = request
+        self._reservation = reservation
+        self._writer = writer
+        self._auditor = auditor
+        self._entries: dict[bytes, _Entry] = {}  # By ticket ID, in the order of the attempts.
+        self._commit_lock = asyncio.Lock()
+
+    def update_attempt(self, attempt: CommittedAttempt, is_running: bool, is_check_forced: bool = False) -> None:
+        entry = self._entries.get(attempt.ticket.ticket_id)
+        if entry is None:
+            dispositions = self._auditor.draw_jobs(attempt, is_running, is_check_forced)
+            self._entries[attempt.ticket.ticket_id] = entry = _Entry(attempt, dispositions)
+        entry.attempt, entry.is_running = attempt, is_running
+
+    async def commit_record(self, delivered_count: int, is_interim: bool) -> RequestRecord:
+        """Pay for the positions behind `delivered_count` tokens, then start the checks of the ended attempts."""
+        async with self._commit_lock:
+            request = self._request
+            # An attempt may advance or end during the commit.
+            snapshots = [(entry, entry.attempt, entry.is_running) for entry in self._entries.values()]
+            credits = price_attempts(request, [attempt for _, attempt, _ in snapshots], delivered_count)
+            job_lists = [entry.create_jobs(attempt, credit) for (entry, attempt, _), credit in zip(snapshots, credits, strict=True)]
+            jobs = [job for job_list in job_lists for job in job_list]
+            fee = compute_fee(request, sum(credits))
+            record = RequestRecord(request.request_id, request.account_id, time.time(), jobs, fee=fee, is_interim=is_interim)
+            if jobs:
+                await self._writer.commit(record, self._reservation)
+            for (entry, attempt, is_running), credit, job_list in zip(snapshots, credits, job_lists, strict=True):
+                entry.recorded_credit, entry.recorded_attempt = credit, attempt
+                if not (is_running or entry.has_started_checks):
+                    entry.has_started_checks = True
+                    self._auditor.start_checks(attempt, job_list)
+            return record
+
+    def close(self) -> None:
+        """Release the reservation. If the last commit failed, check what an earlier one recorded."""
+        self._writer.release(self._reservation)
+        for ticket_id, entry in self._entries.items():
+            if entry.has_started_checks:
+                continue
+            if attempt := entry.recorded_attempt:
+                self._auditor.start_checks(attempt, entry.create_jobs(attempt, entry.recorded_credit or 0))
+            else:
+                self._auditor.discard_attempt(ticket_id)
+        self._entries.clear()

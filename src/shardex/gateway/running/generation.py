@@ -1,0 +1,159 @@
+"""Runs a request as a sequence of attempts, each of which continues from the tokens of those before it."""
+
+import asyncio
+import logging
+from collections.abc import Callable
+
+from shardex.accounting.writer import MAX_BATCH_JOB_COUNT
+from shardex.clock import get_monotonic_s
+from shardex.errors import LeaseExpiredError, RevokedError, ShardexError, UnavailableError, VerificationError
+from shardex.gateway.committed import Model
+from shardex.gateway.request import GenerationRequest
+from shardex.gateway.running.attempt import Attempt
+from shardex.gateway.running.billing import Billing
+from shardex.gateway.running.chains import Chains
+from shardex.ledger.records import RequestRecord
+from shardex.manifest.limits import MAX_BLOCK_COUNT
+from shardex.tasks import start_task
+
+logger = logging.getLogger(__name__)
+
+# The ledger would refuse the record of more attempts, which would drop their checks and their charges.
+MAX_ATTEMPT_COUNT = MAX_BATCH_JOB_COUNT // MAX_BLOCK_COUNT
+MAX_FAILURE_COUNT = 8  # Attempts that fail without a token in between.
+INTERIM_RECORD_INTERVAL_S = 25.0  # Bounds what a crash of the gateway leaves unpaid.
+FAILOVER_RECORD_DELAY_S = 1.0  # A failed attempt's checks do not wait for a request that runs this much longer.
+FULL_VERIFICATION_TIMEOUT_S = 120.0
+
+
+class Generation:
+    """`on_token` returns whether to continue.
+
+    `discard_output` is given if the tokens reach the client only when the request succeeds, and forgets them all.
+    """
+
+    def __init__(
+        self,
+        request: GenerationRequest,
+        model: Model,
+        chains: Chains,
+        on_token: Callable[[int], bool],
+        discard_output: Callable[[], None] | None,
+    ) -> None:
+        self.request = request
+        self.token_ids: list[int] = []
+        self._model = model
+        self._chains = chains
+        self._on_token = on_token
+        self._discard_output = discard_output
+        self._attempt: Attempt | None = None
+        self._abort_error: ShardexError | None = None
+        self._record_timer: asyncio.TimerHandle | None = None
+        self._record_task: asyncio.Task[None] | None = None
+
+    def abort(self, error: ShardexError) -> None:
+        self._abort_error = error
+        if self._attempt:
+            self._attempt.end(error)
+
+    async def run(self, billing: Billing) -> RequestRecord:
+        """Return or raise once the committed jobs are durable."""
+        has_succeeded = False
+        self._schedule_record(billing, INTERIM_RECORD_INTERVAL_S)
+        try:
+            await self._run_attempts(billing)
+            has_succeeded = True
+        finally:
+            assert self._record_timer
+            self._record_timer.cancel()
+            self._attempt = self._record_timer = None
+            if self._record_task:
+                await self._record_task
+            record = await billing.commit_record(self._count_delivered_tokens(has_succeeded), is_interim=False)
+        return record
+
+    async def _run_attempts(self, billing: Billing) -> None:
+        failure_count = 0
+        error = self._abort_error
+        for _ in range(MAX_ATTEMPT_COUNT):
+            if self._abort_error or failure_count >= MAX_FAILURE_COUNT or isinstance(error, RevokedError | LeaseExpiredError):
+                break
+            if error:
+                logger.debug("request_id=%s fails over: %s", self.request.request_id, error)
+                self._chains.failover_count += 1
+            previous_members = self._attempt.members if self._attempt else []
+            self._attempt = attempt = await self._chains.start_attempt(
+                self._model, self.request, self.token_ids, previous_members, failure_count, self._handle_token
+            )
+            if self._abort_error:
+                attempt.end(self._abort_error)
+            try:
+                error = await attempt.ended
+            finally:
+                if attempt.committed_count:
+                    billing.update_attempt(attempt.get_committed(), False, self.request.is_fully_verified)
+                self._chains.close_attempt(attempt)
+            if error is None and self.request.is_fully_verified:
+                error = await self._verify_tokens(attempt)
+            if error is None and not (self._abort_error and self._discard_output):
+                return
+            failure_count = 0 if attempt.committed_count else failure_count + 1
+            if attempt.committed_count:
+                self._schedule_record(billing, FAILOVER_RECORD_DELAY_S)
+        error = self._abort_error or error
+        assert error
+        raise error
+
+    def _handle_token(self, attempt: Attempt, token_id: int) -> bool:
+        self._chains.trust.require(self.request.manifest)
+        token_count = attempt.ticket.prompt_token_count if attempt.is_first_token else 1
+        latency_s = get_monotonic_s() - attempt.issued_at_s
+        self._chains.admission.record_step(self.request, token_count, latency_s, len(self.token_ids))
+        self.token_ids.append(token_id)
+        return self._on_token(token_id)
+
+    async def _verify_tokens(self, attempt: Attempt) -> VerificationError | None:
+        """End the output at the replicas' first differing token, if any. Return an error if it must then continue."""
+        request = self.request
+        replay = self._chains.auditor.replay_tokens(self._model, request.prompt_token_ids, self.token_ids, request.sampling)
+        try:
+            expected_ids = await asyncio.wait_for(replay, FULL_VERIFICATION_TIMEOUT_S)
+        except TimeoutError:
+            raise UnavailableError(f"the replicas gave no verdict in {FULL_VERIFICATION_TIMEOUT_S:g} s") from None
+        if expected_ids == self.token_ids:
+            return None
+        index = next(index for index, token_id in enumerate(expected_ids) if token_id != self.token_ids[index])
+        self.token_ids = expected_ids[: index + 1]
+        assert self._discard_output
+        self._discard_output()
+        if not all(map(self._on_token, self.token_ids)) or len(self.token_ids) == request.max_tokens:
+            return None
+        for member in attempt.members:  # Any of them may have caused it.
+            member.back_off()
+        return VerificationError(f"the token at index={index} differs from the replicas' replay")
+
+    def _count_delivered_tokens(self, has_succeeded: bool) -> int:
+        return len(self.token_ids) if has_succeeded or self._discard_output is None else 0
+
+    def _schedule_record(self, billing: Billing, delay_s: float) -> None:
+        """Start an interim record after `delay_s`, unless one is due sooner."""
+        loop = asyncio.get_running_loop()
+        if self._record_timer:
+            if self._record_timer.when() <= loop.time() + delay_s:
+                return
+            self._record_timer.cancel()
+        self._record_timer = loop.call_later(delay_s, self._start_record, billing)
+
+    def _start_record(self, billing: Billing) -> None:
+        self._record_timer = None
+        self._schedule_record(billing, INTERIM_RECORD_INTERVAL_S)
+        if (attempt := self._attempt) and attempt.committed_count and not attempt.ended.done():
+            billing.update_attempt(attempt.get_committed(), True, self.request.is_fully_verified)
+        if self._record_task is None or self._record_task.done():
+            self._record_task = start_task(self._commit_interim_record(billing, self._count_delivered_tokens(False)))
+
+    async def _commit_interim_record(self, billing: Billing, delivered_count: int) -> None:
+        try:
+            await billing.commit_record(delivered_count, is_interim=True)
+        except ShardexError as error:
+            self.abort(error)  # Further work could not be paid.
