@@ -21,7 +21,6 @@ from typing import Annotated
 import aiohttp
 import typer
 
-from shardex.accounting.layout import UNVERIFIABLE_PREFIX
 from shardex.cli.options import ClusterOption, print_json, run_async
 from shardex.cluster.api_client import ApiClient, ApiError
 from shardex.cluster.client import open_registry
@@ -29,7 +28,6 @@ from shardex.cluster.description import ClusterDescription, read_cluster_file
 from shardex.errors import ShardexError
 from shardex.ledger.views import JobState, JobView
 from shardex.manifest.limits import MAX_BLOCK_COUNT
-from shardex.store.interface import Selector
 from shardex.testing.faults import history
 from shardex.testing.faults.checkers import CHECKERS, check_answers
 from shardex.testing.faults.recorder import Recorder, open_recorder
@@ -95,13 +93,6 @@ async def record_lookups(
     await asyncio.gather(*map(look_up_remaining, description.api_urls * LOOKUPS_PER_GATEWAY))
 
 
-async def list_refunded_member_ids(cluster_path: Path) -> set[str]:
-    """Return the members with a job that became unverifiable after its client was told its credit."""
-    async with open_registry(cluster_path) as registry:
-        snapshot = await registry.store.read(Selector(UNVERIFIABLE_PREFIX, is_prefix=True, keys_only=True))
-    return {key.removeprefix(UNVERIFIABLE_PREFIX).partition("/")[0] for key in snapshot.entries}
-
-
 async def revoke_last_signer(cluster_path: Path, recorder: Recorder, revoke_at_s: float) -> None:
     signer_id = recorder.models[-1].signer_id
     async with open_registry(cluster_path) as registry:
@@ -163,21 +154,19 @@ def record_final_state(
     output: Annotated[Path, typer.Option(help="The history file to create.")],
     sample_fraction: float = 0.02,
 ) -> None:
-    """Look up a random sample, every request that failed, and every request of a member that lost credit."""
+    """Look up a random sample, every request that failed, and every request with a retry."""
     description = read_cluster_file(cluster_path)
     gc.disable()
     requests = [each for each in history.read_history([recorded_path]).list_events(history.Request) if each.request_id]
 
     async def run_recorder(record_event: history.RecordEvent) -> None:
         await wait_for_checks(description)
-        refunded_ids = await list_refunded_member_ids(cluster_path)
         request_ids = [
             request.request_id
             for request in requests
             if request.jobs is None
             or random.random() < sample_fraction
-            or any(job.member_id in refunded_ids for job in request.jobs)
-            or not all(job.credit for job in request.jobs)  # It may have a fee.
+            or sum(job.block_index == 0 for job in request.jobs) > 1
         ]
         random.shuffle(request_ids)  # Consecutive requests are in one segment, and so on one host.
         print(f"Looking up {len(request_ids)} of {len(requests)} requests", flush=True)

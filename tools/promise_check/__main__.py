@@ -10,7 +10,7 @@ import traceback
 from pathlib import Path
 
 from promise_check.attacks import ATTACK_NAMES, run_attack, run_full_verification
-from promise_check.audits import run_disputes, run_fines, run_lost_gateway, run_many_models, run_withheld_answers
+from promise_check.audits import run_disputes, run_lost_gateway, run_many_models, run_sleepers, run_withheld_answers
 from promise_check.control_plane import run_service_revocation, run_settler_faults, run_store_leader_loss
 from promise_check.faults import run_faults
 from promise_check.interface import run_interface, run_long_prompts, run_malformed_http
@@ -39,7 +39,7 @@ SCENARIOS = {
         run_service_revocation, role="gateway", options=("--set", "relay_all_edges=true")
     ),
     "malformed-http": run_malformed_http,
-    "fines": run_fines,
+    "sleepers": run_sleepers,
 }
 CONCURRENT_SCENARIO_COUNT = 3
 

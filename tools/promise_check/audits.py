@@ -1,8 +1,7 @@
-"""Checks that wait for their batch, long turns, digest disputes, fines and withheld answers."""
+"""Checks that wait for their batch, long turns, digest disputes, sleepers and withheld answers."""
 
 import asyncio
 import collections
-import itertools
 import json
 import random
 import signal
@@ -12,11 +11,10 @@ from pathlib import Path
 import aiohttp
 from blake3 import blake3
 
-from promise_check.client import Client, Exchange, create_body
+from promise_check.client import Client, create_body
 from promise_check.coop import Coop, Json, is_running, send_signal, wait_until
-from promise_check.history import check_convictions, check_history, fetch_records, wait_for_checks
+from promise_check.history import check_convictions, check_history, fetch_records
 from promise_check.oracle import list_wrong_answers
-from promise_check.penalties import check_penalties
 from promise_check.report import Report
 
 REPLICA_RATE = 0.08
@@ -42,7 +40,6 @@ async def run_lost_gateway(report: Report, directory: Path, seed: int) -> None:
             await _interrupt_gateway(client, signal_number, duration_s)
         report.check_violations("no request fails", client.list_errors())
         await check_history(report, client, cheater_ids=())
-        await check_penalties(report, client)
         epochs = (await client.get_json("/v1/audits/epochs", 1))["data"]
     events = [json.loads(line) for line in (directory / "evidence.jsonl").read_text().splitlines()]
     _check_drawn_jobs(report, events, epochs, fault_times_s)
@@ -80,7 +77,7 @@ def _check_drawn_jobs(report: Report, events: list[Json], epochs: list[Json], fa
         return int.from_bytes(blake3(message, key=seeds[ticket_id[:16]]).digest(6)) < REPLICA_RATE * 2**48
 
     supplied_at_s = {tuple(event["job"]): event["time_s"] for event in events if event["kind"] == "supplied"}
-    drawn = [each for each in events if each["kind"] == "signed" and not each["is_relayed"] and is_drawn(*each["job"])]
+    drawn = [each for each in events if each["kind"] == "started" and not each["is_relayed"] and is_drawn(*each["job"])]
     report.check_violations(
         f"P4: the tensors of all {len(drawn)} drawn jobs are fetched",
         [event for event in drawn if tuple(event["job"]) not in supplied_at_s],
@@ -122,7 +119,6 @@ async def run_many_models(report: Report, directory: Path, seed: int) -> None:
         await streams
         check_convictions(report, await client.get_members(), [cheater_id])
         await check_history(report, client, [cheater_id])
-        await check_penalties(report, client, [cheater_id])
 
 
 async def _send_after_delay(client: Client, body: Json, delay_s: float) -> None:
@@ -158,73 +154,22 @@ async def run_disputes(report: Report, directory: Path, seed: int) -> None:
     behaviors = [part for specification in specifications for part in ("--behavior", specification)]
     async with Coop(directory / "coop", "--gateways", 2, "--members", 20, *behaviors) as coop, Client(coop) as client:
         cheater_ids = [node["id"] for node in coop.list_nodes("member") if node["behavior"]]
-        [misquoter_id] = [node["id"] for node in coop.list_nodes("member") if node["behavior"] == "misquote=0.5"]
         async with client.run_background_load(lambda: create_body(generator, "standin-0", 8, 4), 50):
             await asyncio.sleep(30)
         report.check_violations("no request fails", client.list_errors())
         await check_history(report, client, cheater_ids)
-        await check_penalties(report, client, cheater_ids)
         records = await fetch_records(client)
     wrong = await list_wrong_answers(coop, client.exchanges)
-    report.check_violations(
-        f"each of {len(wrong)} wrong answers is tainted",
-        [each for each in wrong if not records[each.request_id]["tainted"]],
-    )
-    _check_repeated_disputes(report, client.exchanges, records, misquoter_id)
-    report.check_violations(
-        "jobs are unpaid only from a cheater's edge onward, in a tainted request",
-        [record for record in records.values() if not _is_loss_explained(record, cheater_ids)],
-    )
-    report.check_condition("the load causes a dispute", any(record["tainted"] for record in records.values()))
+    report.check_violations("no answer is wrong", wrong)
+    retried_count = sum(len(record["jobs"]) > 4 for record in records.values())
+    logs = [Path(node["data_dir"], "behavior.jsonl") for node in coop.list_nodes("member") if node["behavior"]]
+    lie_count = sum(log.read_text().count('"is_skipped":true') for log in logs if log.exists())
+    report.check_condition(f"the load causes {lie_count} false commitments", lie_count)
+    report.check_condition("no attempt with a false commitment is recorded", not retried_count, retried_count)
 
 
-def _check_repeated_disputes(
-    report: Report, exchanges: list[Exchange], records: dict[str, Json], misquoter_id: str
-) -> None:
-    """A dispute relays both ends for 2,000 jobs, which is more than a gateway gets here.
-
-    A gateway learns of a lie from the receipts, so it cannot prevent those on requests that are already running.
-    """
-    first_ended_at_s: dict[tuple[int, str], float] = {}  # By gateway index and member ID.
-    repeated, disputed_count = [], 0
-    for exchange in sorted(exchanges, key=lambda each: each.ended_at_s):
-        if member_ids := _list_disputing_ids(records.get(exchange.request_id, {"jobs": []})["jobs"], misquoter_id):
-            disputed_count += 1
-            keys = [(exchange.gateway_index, member_id) for member_id in member_ids]
-            if min(first_ended_at_s.setdefault(key, exchange.ended_at_s) for key in keys) < exchange.started_at_s:
-                repeated.append(records[exchange.request_id])
-    report.check_violations(
-        f"none of {disputed_count} disputed requests was sent after its gateway answered one with the same member",
-        repeated,
-    )
-
-
-def _list_disputing_ids(jobs: list[Json], misquoter_id: str) -> list[str]:
-    """Return both ends of each edge from which jobs are unpaid.
-
-    `misquoter_id` lies on relayed edges too. That does not relay its sender, and may cost only its own job.
-    """
-    member_ids = []
-    for is_unpaid, group in itertools.groupby(range(len(jobs)), lambda index: jobs[index]["state"] == "unverifiable"):
-        first_index, *later_indices = group
-        if is_unpaid and jobs[first_index]["member_id"] != misquoter_id:
-            member_ids += [job["member_id"] for job in jobs[max(0, first_index - 1) : first_index + 1]]
-        elif is_unpaid and later_indices:
-            member_ids.append(misquoter_id)
-    return member_ids
-
-
-def _is_loss_explained(record: Json, cheater_ids: list[str]) -> bool:
-    jobs = record["jobs"]
-    for index, job in enumerate(jobs):
-        if job["state"] == "unverifiable":
-            edge_jobs = jobs[max(0, index - 1) : index + 1]
-            return bool(record["tainted"]) and any(each["member_id"] in cheater_ids for each in edge_jobs)
-    return True
-
-
-async def run_fines(report: Report, directory: Path, seed: int) -> None:
-    """Every block has a cheater that starts to skip once its stake covers a failed check and the later jobs."""
+async def run_sleepers(report: Report, directory: Path, seed: int) -> None:
+    """Every block has a cheater that starts to skip once it has a stake."""
     generator = random.Random(seed)
     coop = Coop(directory / "coop", "--members", 16, "--behavior", "4:sleeper=0.1,600")
     async with coop, Client(coop) as client:
@@ -241,20 +186,15 @@ async def run_fines(report: Report, directory: Path, seed: int) -> None:
             await wait_until(are_convicted, 180)
         check_convictions(report, await client.get_members(), cheater_ids)
         await check_history(report, client, cheater_ids)
-        await check_penalties(report, client, cheater_ids)
 
 
 async def run_withheld_answers(report: Report, directory: Path, seed: int) -> None:
-    """Most members always skip, so that all three attempts of a fully verified request fail."""
+    """Most members always skip, so that the attempts of a fully verified request fail."""
     generator = random.Random(seed)
     coop = Coop(directory / "coop", "--members", 20, "--behavior", "16:skip=1")
     async with coop, Client(coop) as client:
-        balance = (await client.get_json("/v1/balance"))["balance"]
-        exchange = await client.send_completion(create_body(generator, "standin-0", 16, 8, verification="full"))
-        is_withheld = "did not pass its check" in exchange.error and not exchange.token_ids
-        report.check_condition("the answer is withheld", is_withheld, exchange)
-        await wait_for_checks(report, client)
-        paid_credit = balance - (await client.get_json("/v1/balance"))["balance"]
-        report.check_condition("three failed attempts cost nothing", paid_credit == 0, paid_credit)
-        members = (await client.get_members()).values()
-        report.check_violations("they earn nothing", [member for member in members if member["pending_credit"]])
+        cheater_ids = [node["id"] for node in coop.list_nodes("member") if node["behavior"]]
+        await client.send_completion(create_body(generator, "standin-0", 16, 8, verification="full"))
+        await check_history(report, client, cheater_ids)
+        states = [member["state"] for member in (await client.get_members()).values()]
+        report.check_condition("the request convicts a cheater", "convicted" in states, states)

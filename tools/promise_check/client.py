@@ -32,11 +32,7 @@ class Exchange:
     finish_reason: str | None = None
     usage: Json | None = None
     jobs: list[Json] | None = None
-    discarded_request_ids: list[str] = dataclasses.field(default_factory=list)
-
-    @property
-    def recorded_request_ids(self) -> list[str]:
-        return [self.request_id, *self.discarded_request_ids] if self.request_id else []
+    has_error_response: bool = False  # The gateway reported `error`, so every token that it sent has arrived.
 
     @property
     def is_complete(self) -> bool:
@@ -44,12 +40,12 @@ class Exchange:
 
     def add_event(self, event: Json) -> None:
         if "error" in event:
-            self.error = event["error"]["message"]
+            self.error, self.has_error_response = event["error"]["message"], True
             return
         self.request_id = event["id"]
         self.usage = event.get("usage") or self.usage
         if provenance := event.get("shardex"):
-            self.jobs, self.discarded_request_ids = provenance["jobs"], provenance.get("discarded_request_ids", [])
+            self.jobs = provenance["jobs"]
         for choice in event["choices"]:
             self.token_ids += choice.get("token_ids", [])
             self.text += choice.get("text") or (choice.get("delta") or choice.get("message") or {}).get("content") or ""
@@ -102,7 +98,7 @@ class Client:
         path = "/v1/chat/completions" if "messages" in body else "/v1/completions"
         try:
             async with self.send_request("POST", path, gateway_index, json=body) as response:
-                exchange.status = response.status
+                exchange.status, exchange.request_id = response.status, response.headers.get("X-Request-Id", "")
                 if response.content_type == "text/event-stream":
                     await _read_stream(response, exchange, disconnect_after)
                 else:

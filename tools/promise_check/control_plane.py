@@ -13,7 +13,6 @@ from promise_check.client import Client, create_body
 from promise_check.coop import Coop, Json, is_running, send_signal, wait_until
 from promise_check.faults import run_load_until_convicted
 from promise_check.history import check_convictions, check_history
-from promise_check.penalties import check_penalties
 from promise_check.report import Report
 from promise_check.revocation import REVOCATION_TIMEOUT_S
 
@@ -172,4 +171,3 @@ async def run_service_revocation(
             await run_load_until_convicted(client, generator, cheater_ids)
             check_convictions(report, await client.get_members(), cheater_ids)
         await check_history(report, client, cheater_ids)
-        await check_penalties(report, client, cheater_ids)

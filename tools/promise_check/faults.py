@@ -159,7 +159,7 @@ async def _has_recovered(client: Client, node: Json, index: int) -> bool:
             return False
     # No public route reports these roles' health. A store node that is still rejoining must survive a later fault.
     await asyncio.sleep(4 if node["role"] == "store" else 1)
-    if node["role"] == "member" and (await client.get_members())[node["id"]]["state"] not in ("active", "supervised"):
+    if node["role"] == "member" and (await client.get_members())[node["id"]]["state"] != "active":
         return False
     return is_running(node["process"])
 

@@ -3,7 +3,7 @@
 import asyncio
 import collections
 import json
-from collections.abc import Callable, Container
+from collections.abc import Container
 
 from promise_check.client import Client, Exchange
 from promise_check.coop import Json, wait_until
@@ -27,7 +27,7 @@ async def wait_for_checks(report: Report, client: Client) -> None:
 
 async def fetch_records(client: Client) -> dict[str, Json]:
     """Return the ledger's record of each request whose ID the client saw, if it has one."""
-    request_ids = [request_id for exchange in client.exchanges for request_id in exchange.recorded_request_ids]
+    request_ids = [exchange.request_id for exchange in client.exchanges if exchange.request_id]
     slots = asyncio.Semaphore(8)
 
     async def fetch_record(request_id: str) -> Json:
@@ -44,9 +44,10 @@ async def check_history(report: Report, client: Client, cheater_ids: Container[s
     await check_answers(report, client, records, cheater_ids)
     await check_requests(report, client, records, members)
     await check_balances(report, client, records, members, has_screens)
-    convicted_ids = [member["id"] for member in members.values() if member["state"] == "convicted"]
+    honest = [member for member in members.values() if member["id"] not in cheater_ids]
     report.check_violations(
-        "P4: no honest member is convicted", [member_id for member_id in convicted_ids if member_id not in cheater_ids]
+        "P4: no honest member is convicted, stays suspended or has voided credit",
+        [member for member in honest if member["state"] in ("convicted", "suspended") or member["voided_credit"]],
     )
     report.check_violations("no node logs an unhandled exception", client.coop.list_tracebacks())
 
@@ -88,58 +89,45 @@ async def check_requests(report: Report, client: Client, records: dict[str, Json
                 lost.append((exchange.request_id, exchange.jobs, jobs))
             elif not _is_priced_once(exchange, jobs, block_counts[exchange.body["model"]]):
                 mispriced.append((exchange.request_id, len(exchange.token_ids), jobs))
+        elif exchange.has_error_response:
+            is_priced_once = (
+                _is_priced_once(exchange, jobs, block_counts.get(exchange.body.get("model"), 0))
+                if exchange.token_ids
+                else not any(job["credit"] for job in jobs)
+            )
+            if not is_priced_once:
+                mispriced.append((exchange.error, len(exchange.token_ids), jobs))
         if not _is_fee_valid(exchange, record):
             overcharged.append(record)
         convicted = [job for job in jobs if members[job["member_id"]]["state"] == "convicted"]
-        is_wrongly_voided = any(job["state"] == "voided" and job not in convicted for job in jobs)
+        is_wrongly_voided = any(job["state"] not in PAID_STATES and job not in convicted for job in jobs)
         if is_wrongly_voided or any(job["state"] == "pending" or not record["tainted"] for job in convicted):
             misstated.append(record)
     report.check_violations("P5: every acknowledged receipt is in the ledger", lost)
-    report.check_violations("P5: each position of each block is paid once", mispriced)
-    report.check_violations("P5: a fee pays only for full verification or forfeited jobs", overcharged)
+    report.check_violations("P5: each delivered position of each block is paid once, and no other", mispriced)
+    report.check_violations("P5: a fee pays only for full verification", overcharged)
     report.check_violations("P5: exactly the convicted members' jobs are voided, and taint their requests", misstated)
-    if discarded_ids := [each for exchange in client.exchanges for each in exchange.discarded_request_ids]:
-        report.check_violations(
-            f"{len(discarded_ids)} withheld answers cost nothing",
-            [each for each in discarded_ids if any(job["credit"] for job in records[each]["jobs"])],
-        )
 
 
 def _count_positions(exchange: Exchange) -> int:
-    """Return the number of positions computed, or its upper bound if `exchange` is incomplete."""
+    """Return the number of positions behind the delivered tokens."""
     if exchange.usage:
         return int(exchange.usage["total_tokens"]) - 1
-    output_count = len(exchange.token_ids) if exchange.is_complete else int(exchange.body["max_tokens"])
-    return len(exchange.body["prompt"]) + output_count - 1
+    return len(exchange.body["prompt"]) + len(exchange.token_ids) - 1
 
 
-def list_jobs_after(jobs: list[Json], is_cause: Callable[[Json], bool]) -> list[Json]:
-    """Return the jobs whose own attempt has an earlier job that satisfies `is_cause`."""
-    return [job for index, job in enumerate(jobs) if any(map(is_cause, jobs[index - job["block_index"] : index]))]
-
-
-def _is_unpaid(job: Json) -> bool:
-    return job["state"] == "unverifiable" and not job["credit"]
+def _get_price_factor(exchange: Exchange) -> int:
+    return FULL_VERIFICATION_PRICE_FACTOR if exchange.body.get("verification") == "full" else 1
 
 
 def _is_fee_valid(exchange: Exchange, record: Json) -> bool:
-    """A fee is the exact surcharge, or at most the unearned credit of the blocks that have a forfeited job."""
-    jobs, fee = record["jobs"], int(record["fee"])
-    if exchange.body.get("verification") == "full":
-        return bool(fee == (FULL_VERIFICATION_PRICE_FACTOR - 1) * sum(job["credit"] for job in jobs))
-    block_indices = {job["block_index"] for job in list_jobs_after(jobs, _is_unpaid) if _is_unpaid(job)}
-    earned_credit = sum(job["credit"] for job in jobs if job["block_index"] in block_indices)
-    return not fee or 0 < fee <= len(block_indices) * _count_positions(exchange) - earned_credit
+    return bool(record["fee"] == (_get_price_factor(exchange) - 1) * sum(job["credit"] for job in record["jobs"]))
 
 
 def _is_priced_once(exchange: Exchange, jobs: list[Json], block_count: int) -> bool:
-    """A block earns one unit per position; less only if a job of it is unpaid."""
-    expected_credit = _count_positions(exchange)
-    for block_index in range(block_count):
-        credits = [job["credit"] for job in jobs if job["block_index"] == block_index]
-        if sum(credits) > expected_credit or (sum(credits) < expected_credit and 0 not in credits):
-            return False
-    return True
+    """A block earns one unit per position."""
+    credits = [sum(job["credit"] for job in jobs if job["block_index"] == index) for index in range(block_count)]
+    return credits == [_count_positions(exchange)] * block_count
 
 
 async def check_balances(
@@ -150,19 +138,14 @@ async def check_balances(
     earned: collections.Counter[str] = collections.Counter()
     fees = unknown_credit = 0
     for exchange in client.exchanges:
-        body = exchange.body
-        factor = FULL_VERIFICATION_PRICE_FACTOR if body.get("verification") == "full" else 1
+        body, factor = exchange.body, _get_price_factor(exchange)
         was_sent = not exchange.error.startswith("ClientConnectorError")
-        is_withheld = "did not pass its check" in exchange.error  # Such an answer costs nothing.
-        has_unknown_outcome = not exchange.request_id and (exchange.status == 0 or exchange.status >= 500)
-        if was_sent and has_unknown_outcome and not is_withheld:
+        if was_sent and not exchange.request_id and not exchange.has_error_response:
             unknown_credit += factor * (len(body["prompt"]) + body["max_tokens"]) * block_counts[body["model"]]
-        for job in (job for each in exchange.recorded_request_ids if each in records for job in records[each]["jobs"]):
-            earned[job["member_id"]] += job["credit"] * (job["state"] in PAID_STATES)
-            fees += (factor - 1) * job["credit"]
-        record = records.get(exchange.request_id)
-        if factor == 1 and record and sum(job["state"] == "unverifiable" for job in record["jobs"]) > 1:
-            fees += record["fee"]  # For the jobs that follow an unverifiable one.
+        if record := records.get(exchange.request_id):
+            fees += record["fee"]
+            for job in record["jobs"]:
+                earned[job["member_id"]] += job["credit"] * (job["state"] in PAID_STATES)
     balance = await client.get_json("/v1/balance")
     excess = balance["granted_credit"] - balance["balance"] - earned.total() - fees
     report.check_condition(

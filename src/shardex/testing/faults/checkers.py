@@ -87,7 +87,7 @@ def iterate_uses_after_revocation(history: History) -> Iterator[tuple[float, boo
 
 
 def check_convictions(history: History) -> Findings:
-    """P4: no honest member is convicted or stays suspended, and a member that skips 5% is convicted within 2,000 jobs."""
+    """P4: no honest member is convicted or stays suspended, and one that skips 5% is convicted within 2,000 jobs."""
     dishonest_ids, skipper_ids = history.list_member_ids(bool), history.list_member_ids(_has_minimum_skip_share)
     for snapshot in history.list_events(events.LedgerSnapshot)[-1:]:
         for member in snapshot.members:
