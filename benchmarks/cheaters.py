@@ -17,7 +17,7 @@ import msgspec
 import uvloop
 
 from shardex.cluster.local import LocalClusterOptions, start_local_cluster
-from shardex.testing.cheater_trial import CONTROL_BEHAVIOR, MemberOutcome, TrialResult, run_trial
+from shardex.testing.cheater_trial import CONTROL_BEHAVIOR, MemberOutcome, TrialResult, list_violations, run_trial
 
 JOB_HORIZON = 2000  # From P4.
 REPLICA_BUDGETS = {"replica": 0.08, "screen": 0.005}
