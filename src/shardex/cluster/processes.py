@@ -31,7 +31,7 @@ from shardex.trust.identity import Role
 logger = logging.getLogger(__name__)
 
 LOOPBACK_HOST = "127.0.0.1"
-STOP_TIMEOUT_S = 10.0
+STOP_TIMEOUT_S = 25.0  # A gateway needs up to 10 s for open requests, 5 s for checks and 3 s to close its log.
 _NODE_COMMAND = (sys.executable, "-m", "shardex.cli.node_main")
 _POLL_INTERVAL_S = 0.05
 _REAP_INTERVAL_S = 0.25

@@ -1,53 +1,48 @@
-"""Runs a request to its end: admission, reservation, attempts, commit and checks."""
+"""Connects routing, running and auditing, and takes a request from admission to its durable record."""
 
 import asyncio
 import collections
+import contextlib
 from collections.abc import Callable
 
-from shardex.accounting.writer import LedgerWriter, Reservation
+from shardex.accounting.writer import LedgerWriter
 from shardex.chain.layout import ChainLayout
-from shardex.errors import ShardexError
+from shardex.errors import ShardexError, UnavailableError
 from shardex.gateway.admission import AdmissionControl
 from shardex.gateway.auditing.auditor import Auditor
-from shardex.gateway.auditing.epochs import Epochs
-from shardex.gateway.auditing.full_verification import require_full_verification_capacity, verify_attempts
-from shardex.gateway.auditing.judges import Judges
+from shardex.gateway.committed import Model
 from shardex.gateway.request import GenerationRequest
 from shardex.gateway.routing.directory import Directory
 from shardex.gateway.routing.router import Router
-from shardex.gateway.running.attempt import Model
+from shardex.gateway.running.billing import Billing
 from shardex.gateway.running.chains import Chains
-from shardex.gateway.running.failover import Failover, Generation
-from shardex.gateway.running.pricing import compute_max_credit, price_request
+from shardex.gateway.running.generation import Generation
+from shardex.gateway.running.pricing import compute_max_credit
 from shardex.gateway.running.watchdog import Watchdog
-from shardex.ledger.records import JobRecord, RequestRecord
+from shardex.ledger.batch import OpenCheck
+from shardex.ledger.records import RequestRecord
 from shardex.manifest.schema import VerifiedManifest
 from shardex.node.runtime import Node
-from shardex.tasks import run_periodically, run_together, start_task
+from shardex.tasks import ConcurrencyLimiter, run_periodically, run_together, start_task
 from shardex.trust.identity import Role
 
-RELEASE_INTERVAL_S = 0.5
-EPOCH_UPDATE_INTERVAL_S = 0.5
 DEMAND_REPORT_INTERVAL_S = 5.0
+MAX_FULLY_VERIFIED_REQUEST_COUNT = 32  # Per gateway.
+_CANCELLATION_MESSAGE = "the client disconnected, or the gateway is stopping"
 
 
 class Engine:
     def __init__(self, node: Node) -> None:
         self.directory = Directory(node.endpoint, node.registry, node.trust, node.config.cell)
-        self.epochs = Epochs(node.registry, self.directory, node.node_id)
         self.admission = AdmissionControl()
         self.writer = LedgerWriter(node.store, node.node_id, node.config.cell, self._adopt_checks, self._drop_checks)
-        self.judges = Judges(node.endpoint, node.registry, node.trust)
-        self.auditor = Auditor(
-            self.directory, self.epochs, self.judges, self.writer, node, lambda: self._router.lag_share
-        )
+        self._gateway_count = 1
+        self.auditor = Auditor(node, self.directory, self.writer, lambda: self._gateway_count)
         self._node = node
-        self._router = Router(self.directory, lambda: self.writer.supervised_member_ids)
-        self.chains = Chains(
-            node, self.directory, self._router, self.epochs, self.admission, self.auditor.batches.start_now
-        )
-        self.failover = Failover(node, self.directory, self.chains, self.epochs, self.admission, self.writer)
-        self._fully_verified_tasks: set[asyncio.Task[RequestRecord | ShardexError]] = set()
+        self._router = Router(self.directory)
+        self.chains = Chains(node, self.directory, self._router, self.auditor, self.admission)
+        count = MAX_FULLY_VERIFIED_REQUEST_COUNT
+        self._full_verifications = ConcurrencyLimiter(count, count, "requests with verification='full'")
         self._models: dict[str, Model] = {}
         self._demand: collections.Counter[str] = collections.Counter()  # Tokens since the last report.
         node.registry.services.add_listener(lambda *_: self._update_gateways())
@@ -57,9 +52,8 @@ class Engine:
         await run_together(
             self.writer.run(),
             self.admission.run(),
+            self.auditor.run(),
             Watchdog(self.directory, self._router, self.admission, self.chains.attempts.values()).run(),
-            run_periodically(self.auditor.releases.send_due, RELEASE_INTERVAL_S),
-            run_periodically(self.epochs.update, EPOCH_UPDATE_INTERVAL_S),
             run_periodically(self._report_demand, DEMAND_REPORT_INTERVAL_S),
         )
 
@@ -70,25 +64,32 @@ class Engine:
         manifest = self._node.registry.get_manifest(manifest_id)
         return manifest is not None and self._router.is_servable(manifest_id, len(manifest.content.blocks))
 
-    async def generate(self, request: GenerationRequest, on_token: Callable[[int], bool]) -> RequestRecord:
-        """Pass each token to `on_token` until it returns False, and return once the receipts are durable.
+    async def generate(
+        self,
+        request: GenerationRequest,
+        on_token: Callable[[int], bool],
+        discard_output: Callable[[], None] | None = None,
+    ) -> RequestRecord:
+        """Run a `Generation`, and return once its record is durable.
 
-        After a cancellation, the step in flight completes and the work done is paid in the background.
+        A cancellation stops it at once, and the tokens already sent are paid in the background.
         """
         self._node.trust.require(request.manifest)
-        if request.is_fully_verified:
-            require_full_verification_capacity(len(self._fully_verified_tasks))
+        generation = Generation(request, self._get_model(request.manifest), self.chains, on_token, discard_output)
+        if not request.is_fully_verified:
+            return await self._await_generation(generation)
+        async with self._full_verifications.hold_slot():
+            return await self._await_generation(generation)
+
+    async def _await_generation(self, generation: Generation) -> RequestRecord:
+        request = generation.request
         self._demand[request.manifest.manifest_id] += len(request.prompt_token_ids)
         self.admission.enter(request)
-        generation = Generation(request, self._get_model(request.manifest), on_token)
-        task = start_task(self._run_generation(generation))
-        if request.is_fully_verified:
-            self._fully_verified_tasks.add(task)
-            task.add_done_callback(self._fully_verified_tasks.remove)
         try:
-            result = await asyncio.shield(task)
-        finally:
-            generation.is_cancelled = True
+            result = await asyncio.shield(start_task(self._run_generation(generation)))
+        except asyncio.CancelledError:
+            generation.abort(UnavailableError(_CANCELLATION_MESSAGE))
+            raise
         if isinstance(result, ShardexError):
             raise result
         return result
@@ -97,44 +98,21 @@ class Engine:
         request = generation.request
         try:
             reservation = await self.writer.reserve(request.account_id, compute_max_credit(request))
-            try:
-                closed_attempts, error = await self.failover.run_attempts(generation)
-                if request.is_fully_verified and error is None:
-                    error = await verify_attempts(self.auditor, request, closed_attempts)
-                all_jobs = [job for closed in closed_attempts for job in closed.jobs]
-                is_tainted = any(closed.is_tainted for closed in closed_attempts)
-                record = price_request(request, all_jobs, is_tainted, has_failed=error is not None)
-                if all_jobs:
-                    await self._commit_record(record, reservation)
-            finally:
-                self.writer.release(reservation)
-            for attempt, jobs, _ in closed_attempts:
-                self.auditor.start_checks(attempt, jobs)
-        except ShardexError as raised:
-            return raised
+            with contextlib.closing(Billing(request, reservation, self.writer, self.auditor)) as billing:
+                return await generation.run(billing)
+        except ShardexError as error:
+            return error
         finally:
             self.admission.leave(request)
             self._demand[request.manifest.manifest_id] += len(generation.token_ids)
-        return error or record
-
-    async def _commit_record(self, record: RequestRecord, reservation: Reservation) -> None:
-        try:
-            reservation = await self.writer.renew_reservation(reservation)
-            await self.writer.commit(record, reservation)
-        except ShardexError:
-            self.writer.release(reservation)  # A renewed reservation is unknown to the caller.
-            self.auditor.abandon_checks(record.jobs)
-            raise
 
     def _get_model(self, manifest: VerifiedManifest) -> Model:
         if manifest.manifest_id not in self._models:
             self._models[manifest.manifest_id] = Model(manifest, ChainLayout(manifest.content))
         return self._models[manifest.manifest_id]
 
-    def _adopt_checks(self, jobs: list[JobRecord]) -> None:
-        for job in jobs:
-            manifest = self._node.registry.get_manifest(job.signed_receipt.receipt.manifest_id)
-            self.auditor.adopt_check(self._get_model(manifest) if manifest else None, job)
+    def _adopt_checks(self, checks: list[OpenCheck]) -> None:
+        self.auditor.adopt_checks(checks)
 
     def _drop_checks(self) -> None:
         self.auditor.drop_checks()
@@ -145,6 +123,7 @@ class Engine:
         ids = sorted(
             {node.node_id, *(gateway.address.node_id for gateway in gateways if gateway.cell == node.config.cell)}
         )
+        self._gateway_count = len(ids)
         self._router.set_gateways(ids.index(node.node_id), len(ids))
 
     async def _report_demand(self) -> None:

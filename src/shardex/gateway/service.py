@@ -2,13 +2,11 @@
 
 import asyncio
 import contextlib
-import functools
 
 from shardex.accounting.service import create_reader
 from shardex.errors import RevokedError
 from shardex.gateway.api.server import run_api
 from shardex.gateway.engine import Engine
-from shardex.ledger.records import Outcome
 from shardex.node.runtime import Node
 from shardex.tasks import retry_until_available, run_together, start_task
 from shardex.trust.revocation import Revocation, RevocationKind
@@ -23,7 +21,7 @@ async def run_gateway(node: Node) -> None:
     """Serve until cancelled, then finish the running requests and open checks for up to DRAIN_TIMEOUT_S."""
     engine = Engine(node)
     _add_metrics(node, engine)
-    await retry_until_available(engine.epochs.start)
+    await retry_until_available(engine.auditor.start)
     await retry_until_available(engine.writer.start)
     running = start_task(engine.run())
     try:
@@ -31,15 +29,15 @@ async def run_gateway(node: Node) -> None:
         reader = create_reader(node.store, node.registry, node.endpoint)
         await run_together(run_api(node, engine, reader), _wait_for_task(running), _fail_when_revoked(node))
     finally:
+        # Closing the API has aborted the requests, so only their records are left.
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(DRAIN_TIMEOUT_S):
-                while engine.admission.running_count or engine.auditor.open_checks:
-                    engine.auditor.batches.start_all()
+                while engine.admission.running_count:
                     await asyncio.sleep(_POLL_INTERVAL_S)
-                engine.auditor.releases.send_all()
-                await engine.writer.close()
+                await engine.auditor.drain()
+        await engine.writer.close()
         running.cancel()
-        engine.judges.close()
+        engine.auditor.close()
 
 
 async def _wait_for_members(node: Node, engine: Engine) -> None:
@@ -73,8 +71,5 @@ def _add_metrics(node: Node, engine: Engine) -> None:
     add("concurrency_limit", "Running requests beyond which new ones are refused.", lambda: engine.admission.limit)
     add("step_latency_seconds", "Recent mean time from a step to its token.", lambda: engine.admission.mean_latency_s)
     add("running_attempts", "Requests that are in a chain.", lambda: len(engine.chains.attempts))
-    add("failovers_total", "Attempts that failed and were rerouted.", lambda: engine.failover.failover_count)
-    add("open_checks", "Unresolved checks of this gateway.", lambda: len(engine.auditor.open_checks))
-    for outcome in Outcome:
-        get_count = functools.partial(engine.auditor.outcome_counts.__getitem__, outcome)
-        add(f"checks_{outcome.name.lower()}_total", f"Checks that ended as {outcome.name.lower()}.", get_count)
+    add("failovers_total", "Attempts that failed and were rerouted.", lambda: engine.chains.failover_count)
+    engine.auditor.add_metrics()

@@ -7,7 +7,7 @@ from collections.abc import Callable
 from aiohttp import web
 
 from shardex.clock import get_monotonic_s
-from shardex.errors import OverloadedError, VerificationError
+from shardex.errors import OverloadedError
 from shardex.gateway.api.access import FairShare, read_body
 from shardex.gateway.api.forwarding import Forwarder
 from shardex.gateway.api.metrics import ApiMetrics
@@ -24,8 +24,6 @@ from shardex.manifest.schema import VerifiedManifest
 from shardex.model.tokenizer import ModelTokenizer
 from shardex.node.runtime import Node
 from shardex.registry.records import ApiKeyRecord
-
-MAX_VERIFICATION_ATTEMPT_COUNT = 3
 
 
 @dataclasses.dataclass(slots=True)
@@ -117,21 +115,11 @@ class CompletionRoutes:
         )
 
     async def _generate_buffered(self, completion: _Completion) -> bytes:
-        """Return the whole output. An attempt that fails full verification is discarded and run again."""
-        for _ in range(MAX_VERIFICATION_ATTEMPT_COUNT - 1 if completion.request.is_fully_verified else 0):
-            try:
-                return await self._generate_output(completion, completion.create_output())
-            except VerificationError:
-                failed = completion.request
-                completion.request = dataclasses.replace(
-                    failed,
-                    request_id=self._engine.create_request_id(),
-                    discarded_request_ids=(*failed.discarded_request_ids, failed.request_id),
-                )
+        """Return the whole output, which costs nothing unless it is complete."""
         return await self._generate_output(completion, completion.create_output())
 
     async def _generate_output(
-        self, completion: _Completion, output: OutputBuffer, on_output: Callable[[], None] = lambda: None
+        self, completion: _Completion, output: OutputBuffer, on_output: Callable[[], None] | None = None
     ) -> bytes:
         """Run one generation into `output`. Once its receipts are durable, return what is left to send."""
         request = completion.request
@@ -140,14 +128,18 @@ class CompletionRoutes:
             if not output.token_ids:
                 self._metrics.record_first_token(get_monotonic_s() - completion.received_at_s)
             is_continued = output.add_token(token_id)
-            if output.error is None:
+            if on_output and output.error is None:
                 on_output()
             return is_continued
+
+        def discard_output() -> None:
+            nonlocal output
+            output = completion.create_output()
 
         is_refused = False
         self._fair_share.acquire(request.manifest.manifest_id, request.account_id)
         try:
-            record = await self._engine.generate(request, add_token)
+            record = await self._engine.generate(request, add_token, None if on_output else discard_output)
         except OverloadedError:
             is_refused = not request.is_fully_verified  # Full verification has a separate cap.
             raise

@@ -12,7 +12,7 @@ from shardex.gateway.api.parameters import (
     ChatParameters,
     CompletionParameters,
 )
-from shardex.gateway.auditing.full_verification import MAX_FULLY_VERIFIED_TOKEN_COUNT
+from shardex.gateway.request import MAX_FULLY_VERIFIED_TOKEN_COUNT
 from shardex.manifest.schema import Architecture
 from shardex.model.tokenizer import ModelTokenizer
 

@@ -20,7 +20,7 @@ from shardex.transport.messages import Message, NodeAddress, Request, ResponseT
 from shardex.trust.identity import Role
 from shardex.trust.state import TrustState
 
-WATCH_JOB_COUNT = 100
+RELAYED_JOB_COUNT = 100
 MAX_BACKOFF_S = 64.0
 
 
@@ -43,7 +43,7 @@ class MemberState:
         self.is_convicted = False
         self.is_unresponsive = False
         self.backoff_until_s = 0.0
-        self.watch_job_count = 0  # The number of coming jobs whose edges are relayed.
+        self.relayed_job_count = 0  # The number of coming jobs whose edges are relayed.
         self._backoff_s = 0.0
 
     def send(self, message: Message) -> None:
@@ -58,8 +58,8 @@ class MemberState:
     def start_job(self) -> None:
         self.last_sequence += 1
         self.lag.start_job()
-        if self.watch_job_count:
-            self.watch_job_count -= 1
+        if self.relayed_job_count:
+            self.relayed_job_count -= 1
 
     def back_off(self) -> None:
         """Prefer other members for a time that doubles with each recent repetition."""
@@ -69,13 +69,9 @@ class MemberState:
             self._backoff_s = min(MAX_BACKOFF_S, max(1.0, 2 * self._backoff_s)) if is_repeated else 1.0
             self.backoff_until_s = now_s + self._backoff_s
 
-    def watch(self, job_count: int = WATCH_JOB_COUNT) -> None:
-        """Relay the member's edges for `job_count` jobs, so that the gateway sees who causes the next anomaly."""
-        self.watch_job_count = max(self.watch_job_count, job_count)
-
-    def extend_watch(self, job_count: int = WATCH_JOB_COUNT) -> None:
-        """Add `job_count` to the watch, so that anomalies on concurrent jobs cost as much as consecutive ones."""
-        self.watch_job_count += job_count
+    def relay_edges(self, job_count: int = RELAYED_JOB_COUNT) -> None:
+        """Relay the member's edges for `job_count` jobs, so that the gateway sees who causes the next failure."""
+        self.relayed_job_count = max(self.relayed_job_count, job_count)
 
 
 def get_ring_position(member: MemberState) -> tuple[bool, str]:

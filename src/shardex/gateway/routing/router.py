@@ -9,10 +9,9 @@ import itertools
 import math
 import random
 import time
-from collections.abc import Callable, Container, Sequence
+from collections.abc import Sequence
 from typing import NamedTuple
 
-from shardex.audit.lag import compute_lag_share
 from shardex.chain.layout import BlockKey, ChainLayout
 from shardex.chain.messages import MAX_LINK_COUNT, OpenLink
 from shardex.clock import compute_phase, get_monotonic_s
@@ -34,9 +33,9 @@ class Route(NamedTuple):
 
 
 class Router:
-    def __init__(self, directory: Directory, get_supervised_ids: Callable[[], Container[str]]) -> None:
+    def __init__(self, directory: Directory) -> None:
         self._directory = directory
-        self._get_supervised_ids = get_supervised_ids
+        self._credit = 0  # Of each job of the route that is being selected.
         self._now_s = 0.0
         self.set_gateways(0, 1)
 
@@ -44,13 +43,12 @@ class Router:
         """Record this gateway's index among those of its cell, which share the members."""
         self._gateway_index = gateway_index
         self._gateway_count = gateway_count
-        self.lag_share = compute_lag_share(gateway_count)
 
     def is_servable(self, manifest_id: str, block_count: int) -> bool:
         return all(self._directory.loaders.get((manifest_id, index)) for index in range(block_count))
 
     def has_alternative(self, key: BlockKey, route_members: Sequence[MemberState]) -> bool:
-        loaders = self._directory.loaders[key]
+        loaders, self._credit = self._directory.loaders[key], 0
         return any(self._is_available(member) and member not in route_members for member in loaders)
 
     def select_route(
@@ -60,13 +58,14 @@ class Router:
         previous_members: Sequence[MemberState],
         is_relayed: bool,
         turn_duration_s: float | None,
+        job_credit: int = 0,
     ) -> Route:
         """Return a route that keeps the healthy `previous_members`. `is_relayed` forces every edge to be relayed.
 
         Without `turn_duration_s`, start at a random fraction of the rings, as suits a gateway with nothing to batch.
         Raise OverloadedError if a block's members are all at their lag bound, and UnavailableError if it has none.
         """
-        self._now_s = get_monotonic_s()
+        self._now_s, self._credit = get_monotonic_s(), job_credit
         batch_job_count = min(MAX_BATCH_JOB_COUNT, MAX_BATCH_MULTIPLICATION_COUNT // max(layout.parameter_counts) or 1)
         job_limit = math.ceil(batch_job_count / self._gateway_count)
         ring_fraction = self._compute_ring_fraction(manifest_id, batch_job_count, turn_duration_s)
@@ -124,19 +123,16 @@ class Router:
         return [member for member in available if self._is_preferred(member)] or available
 
     def _is_available(self, member: MemberState) -> bool:
-        return not member.is_unresponsive and member.lag.get_lag() < self.lag_share
+        return not member.is_unresponsive and member.lag.has_room(self._credit)
 
     def _is_preferred(self, member: MemberState) -> bool:
         return self._now_s >= member.backoff_until_s and self._is_available(member)
 
     def _select_relayed_edges(self, members: list[MemberState], is_relayed: bool) -> list[bool]:
-        supervised_ids = self._get_supervised_ids()
-        is_watched = [
-            is_relayed or member.watch_job_count > 0 or member.member_id in supervised_ids for member in members
-        ]
+        needs_relay = [is_relayed or member.relayed_job_count > 0 or member.is_witnessed for member in members]
         relayed_edges = [True] * (len(members) + 1)
         for index, (sender, receiver) in enumerate(itertools.pairwise(members), 1):
-            if not (is_watched[index - 1] or is_watched[index]):
+            if not (needs_relay[index - 1] or needs_relay[index]):
                 if receiver.member_id in sender.linked_ids and sender.member_id in receiver.linked_ids:
                     relayed_edges[index] = False
                 else:

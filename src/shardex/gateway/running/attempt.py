@@ -87,13 +87,17 @@ class Attempt:
         """Send the prompt, in steps that follow one another through the chain."""
         members = self.members
         pairs = enumerate(itertools.pairwise(members), 1)
-        witnessed_indices = [index for index, (sender, receiver) in pairs if sender.is_witnessed or receiver.is_witnessed]
+        witnessed_indices = [
+            index for index, (sender, receiver) in pairs if sender.is_witnessed or receiver.is_witnessed
+        ]
         try:
             self._copies = EdgeCopies(self.model, self.ticket, spool, witnessed_indices)
         except OverloadedError as error:
             self.end(error)
             return
-        self._sealed_ticket, self._job_keys = seal_ticket(self.ticket, gateway_id, [each.session_key for each in members])
+        self._sealed_ticket, self._job_keys = seal_ticket(
+            self.ticket, gateway_id, [each.session_key for each in members]
+        )
         step_token_count = self.model.layout.prefill_step_token_count
         for start in range(0, len(token_ids), step_token_count):
             self._issue_tokens(array.array("I", token_ids[start : start + step_token_count]).tobytes())
@@ -104,7 +108,9 @@ class Attempt:
 
     def get_committed(self) -> CommittedAttempt:
         read_edge = functools.partial(self._copies.read_edge, self.committed_count)
-        return CommittedAttempt(self.model, self.ticket, self.committed_count, split_digests(self._edge_digests), read_edge)
+        return CommittedAttempt(
+            self.model, self.ticket, self.committed_count, split_digests(self._edge_digests), read_edge
+        )
 
     def end(self, error: ShardexError | None) -> None:
         if not self.ended.done():

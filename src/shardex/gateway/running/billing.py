@@ -24,13 +24,20 @@ class _Entry:
 
     def create_jobs(self, attempt: CommittedAttempt, credit: int) -> list[JobRecord]:
         return [
-            JobRecord(SignedReceipt(attempt.create_receipt(index), b""), credit, disposition, prior_credit=self.recorded_credit)
+            JobRecord(
+                SignedReceipt(attempt.create_receipt(index), b""),
+                credit,
+                disposition,
+                prior_credit=self.recorded_credit,
+            )
             for index, disposition in enumerate(self.dispositions)
         ]
 
 
 class Billing:
-    def __init__(self, request: GenerationRequest, reservation: Reservation, writer: LedgerWriter, auditor: Auditor) -> None:
+    def __init__(
+        self, request: GenerationRequest, reservation: Reservation, writer: LedgerWriter, auditor: Auditor
+    ) -> None:
         self._request = request
         self._reservation = reservation
         self._writer = writer
@@ -52,10 +59,15 @@ class Billing:
             # An attempt may advance or end during the commit.
             snapshots = [(entry, entry.attempt, entry.is_running) for entry in self._entries.values()]
             credits = price_attempts(request, [attempt for _, attempt, _ in snapshots], delivered_count)
-            job_lists = [entry.create_jobs(attempt, credit) for (entry, attempt, _), credit in zip(snapshots, credits, strict=True)]
+            job_lists = [
+                entry.create_jobs(attempt, credit)
+                for (entry, attempt, _), credit in zip(snapshots, credits, strict=True)
+            ]
             jobs = [job for job_list in job_lists for job in job_list]
             fee = compute_fee(request, sum(credits))
-            record = RequestRecord(request.request_id, request.account_id, time.time(), jobs, fee=fee, is_interim=is_interim)
+            record = RequestRecord(
+                request.request_id, request.account_id, time.time(), jobs, fee=fee, is_interim=is_interim
+            )
             if jobs:
                 await self._writer.commit(record, self._reservation)
             for (entry, attempt, is_running), credit, job_list in zip(snapshots, credits, job_lists, strict=True):

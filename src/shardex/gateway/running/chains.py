@@ -7,12 +7,12 @@ from collections.abc import Callable, Sequence
 from shardex.chain.messages import EndJob, JobFailed, Steps
 from shardex.chain.outbox import StepOutbox
 from shardex.chain.spool import Spool
-from shardex.gateway.committed import Model
 from shardex.chain.ticket import Ticket
 from shardex.clock import get_monotonic_s
 from shardex.errors import OverloadedError, ShardexError, UnavailableError
 from shardex.gateway.admission import LONG_STREAM_TOKEN_COUNT, AdmissionControl
 from shardex.gateway.auditing.auditor import Auditor
+from shardex.gateway.committed import Model
 from shardex.gateway.request import GenerationRequest
 from shardex.gateway.routing.directory import Directory, MemberState
 from shardex.gateway.routing.route_queue import RouteQueue

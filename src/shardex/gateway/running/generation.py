@@ -76,7 +76,11 @@ class Generation:
         failure_count = 0
         error = self._abort_error
         for _ in range(MAX_ATTEMPT_COUNT):
-            if self._abort_error or failure_count >= MAX_FAILURE_COUNT or isinstance(error, RevokedError | LeaseExpiredError):
+            if (
+                self._abort_error
+                or failure_count >= MAX_FAILURE_COUNT
+                or isinstance(error, RevokedError | LeaseExpiredError)
+            ):
                 break
             if error:
                 logger.debug("request_id=%s fails over: %s", self.request.request_id, error)
@@ -115,7 +119,9 @@ class Generation:
     async def _verify_tokens(self, attempt: Attempt) -> VerificationError | None:
         """End the output at the replicas' first differing token, if any. Return an error if it must then continue."""
         request = self.request
-        replay = self._chains.auditor.replay_tokens(self._model, request.prompt_token_ids, self.token_ids, request.sampling)
+        replay = self._chains.auditor.replay_tokens(
+            self._model, request.prompt_token_ids, self.token_ids, request.sampling
+        )
         try:
             expected_ids = await asyncio.wait_for(replay, FULL_VERIFICATION_TIMEOUT_S)
         except TimeoutError:

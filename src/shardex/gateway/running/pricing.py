@@ -3,8 +3,8 @@
 import itertools
 from collections.abc import Sequence
 
-from shardex.gateway.request import GenerationRequest
 from shardex.gateway.committed import CommittedAttempt
+from shardex.gateway.request import GenerationRequest
 
 # A fully verified request is computed twice, once on the scarce replicas.
 FULL_VERIFICATION_PRICE_FACTOR = 4

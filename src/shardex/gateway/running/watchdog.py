@@ -145,7 +145,9 @@ class Watchdog:
         reports = [result if isinstance(result, JobProgress) else JobProgress() for result in results]
         if issued_count == attempt.ticket.max_token_count:
             reports = [JobProgress(issued_count, issued_count) if each.has_ended else each for each in reports]
-        progress_count = sum(min(issued_count, each.received_count) + min(issued_count, each.computed_count) for each in reports)
+        progress_count = sum(
+            min(issued_count, each.received_count) + min(issued_count, each.computed_count) for each in reports
+        )
         previous_count, _ = self._progress.get(attempt, (0, 0.0))
         if issued_count - attempt.committed_count > 1 and progress_count > previous_count:
             self._progress[attempt] = progress_count, get_monotonic_s()
