@@ -92,17 +92,26 @@ class Allowances:
             allowance.reserved_credit -= reservation.credit
             allowance.free_credit += reservation.credit
 
+    def reduce_reservation(self, reservation: Reservation, credit: int) -> None:
+        """Free up to `credit` of `reservation`, which stays open."""
+        credit = min(credit, reservation.credit)
+        reservation.credit -= credit
+        if reservation in self.reservations:
+            allowance = self._allowances[reservation.account_id]
+            allowance.reserved_credit -= credit
+            allowance.free_credit += credit
+
     def charge_request(self, request: RequestRecord) -> None:
         """Deduct the cost of `request`, and record in it what the allowance does not cover."""
         if request.account_id == TREASURY_ACCOUNT_ID:
             return
         allowance = self._allowances[request.account_id]
+        request.subsidized_job_count = 0
         for job_index, job in enumerate(request.jobs):
-            if job.disposition.is_paid:
-                if job.credit > allowance.free_credit:
-                    request.subsidized_job_count = len(request.jobs) - job_index
-                    break
-                allowance.free_credit -= job.credit
+            if (credit := job.added_credit) > allowance.free_credit:
+                request.subsidized_job_count = len(request.jobs) - job_index
+                break
+            allowance.free_credit -= credit
         request.fee = min(request.fee, allowance.free_credit)
         allowance.free_credit -= request.fee
 

@@ -13,7 +13,7 @@ from shardex.accounting import layout
 from shardex.accounting.log import replay_open_checks
 from shardex.accounting.revisions import stamp_value
 from shardex.errors import FencedError, UnavailableError
-from shardex.ledger.batch import Batch, OpenChecks, get_check_id
+from shardex.ledger.batch import Batch, OpenChecks
 from shardex.ledger.encoding import decode_value, encode_value
 from shardex.store.interface import Entry, Selector, Store
 
@@ -21,6 +21,13 @@ logger = logging.getLogger(__name__)
 
 RETRY_DELAY_S = 0.1
 EMPTY_BATCH = Batch()
+MAX_ENDED_INCARNATION_COUNT = 16
+
+
+class AppendFencedError(FencedError):
+    """`is_applied` is None only if the gateway's log was claimed over MAX_ENDED_INCARNATION_COUNT times meanwhile."""
+
+    is_applied: bool | None = None
 
 
 class Update(NamedTuple):
@@ -28,6 +35,13 @@ class Update(NamedTuple):
 
     expected_revision: int
     value: object
+
+
+class _Append(NamedTuple):
+    batch: Batch
+    head: layout.Head
+    conditions: dict[str, int]
+    puts: dict[str, bytes]
 
 
 class LogAppender:
@@ -40,6 +54,7 @@ class LogAppender:
         self.recalled_account_ids: tuple[str, ...] = ()  # Published with the next head.
         self._store = store
         self._revision_offset = 0
+        self._unfinished_append: _Append | None = None  # Remains set if its caller is cancelled.
         self._writer_id = writer_id
         self._head_key = layout.HEAD_PREFIX + writer_id
 
@@ -50,7 +65,14 @@ class LogAppender:
         entry = snapshot.entries.get(self._head_key)
         head = decode_value(entry.value, layout.Head) if entry else self.head
         self.open_checks = await replay_open_checks(self._store, self._writer_id, head)
-        self.head = replace(head, cell=self.head.cell, incarnation_id=os.urandom(16), write_count=0)
+        self._unfinished_append = None
+        self.head = replace(
+            head,
+            cell=self.head.cell,
+            incarnation_id=os.urandom(16),
+            write_count=0,
+            ended_incarnations=head.list_incarnations()[-MAX_ENDED_INCARNATION_COUNT:],
+        )
         self.head_revision = entry.revision if entry else 0
         await self.append_batch(Batch(closed_writer_id=self._writer_id), {})
 
@@ -58,7 +80,11 @@ class LogAppender:
         """Write `batch` and `updates` atomically; an empty batch is only a heartbeat.
 
         Return False, with nothing written, if an update conflicts. Raise FencedError if the head was rewritten.
+        A cancelled append is finished first; repeating the call with the same `batch` object only returns its result.
         """
+        if (unfinished := self._unfinished_append) is not None and unfinished.batch is batch:
+            return await self.finish_append()
+        await self.finish_append()
         is_empty = batch == EMPTY_BATCH
         sequence = self.head.sequence + (not is_empty)
         replay_sequence, oldest_check_opened_at_s = self.open_checks.summarize_after(batch, sequence)
@@ -77,20 +103,23 @@ class LogAppender:
         puts = {key: encode_value(update.value) for key, update in updates.items()}
         puts[self._head_key] = encode_value(head)
         if not is_empty:
-            puts.update(self._encode_batch(batch, sequence))
+            batch_key = layout.get_batch_key(self._writer_id, sequence)
+            puts[batch_key] = stamp_value(encode_value(batch), self._revision_offset)
+        self._unfinished_append = _Append(batch, head, conditions, puts)
+        return await self.finish_append()
+
+    async def finish_append(self) -> bool:
+        """Complete the unfinished append, if there is one, and return whether it was written."""
+        if self._unfinished_append is None:
+            return False
+        batch, head, conditions, puts = self._unfinished_append
         revision = await self._transact_once(conditions, puts, head)
+        self._unfinished_append = None
         if revision is None:
             return False
         self.head, self.head_revision = head, revision
-        self.open_checks.apply_batch(batch, sequence, self._revision_offset + revision)
+        self.open_checks.apply_batch(batch, head.sequence, self._revision_offset + revision)
         return True
-
-    def _encode_batch(self, batch: Batch, sequence: int) -> dict[str, bytes]:
-        contents = {layout.get_batch_key(self._writer_id, sequence): encode_value(batch)}
-        for closed in batch.closed_checks:
-            if closed.is_refunded:
-                contents[layout.get_unverifiable_key(get_check_id(closed.resolution))] = b""
-        return {key: stamp_value(content, self._revision_offset) for key, content in contents.items()}
 
     async def _transact_once(self, conditions: dict[str, int], puts: dict[str, bytes], head: layout.Head) -> int | None:
         """Repeat the identical transaction until its outcome is known.
@@ -111,6 +140,11 @@ class LogAppender:
     def _interpret_conflict(self, entry: Entry | None, head: layout.Head) -> int | None:
         if entry is not None and entry.revision == self.head_revision:
             return None
-        if entry is not None and decode_value(entry.value, layout.Head) == head:
-            return entry.revision  # An attempt that timed out was applied.
-        raise FencedError(f"ledger writer_id={self._writer_id} was fenced at sequence={head.sequence}")
+        error = AppendFencedError(f"ledger writer_id={self._writer_id} was fenced at sequence={head.sequence}")
+        if entry is not None:
+            stored_head = decode_value(entry.value, layout.Head)
+            if stored_head == head:
+                return entry.revision  # An attempt that timed out was applied.
+            if (last_sequence := dict(stored_head.list_incarnations()).get(head.incarnation_id)) is not None:
+                error.is_applied = last_sequence == head.sequence
+        raise error

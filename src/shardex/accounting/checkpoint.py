@@ -49,7 +49,6 @@ def encode_books(books: Books, settler_id: str, conviction_count: int) -> dict[s
         books.revision,
         books.sequences,
         books.check_counts,
-        [member_id for member_id, member in books.members.items() if member.is_supervised],
         conviction_count,
         any(member.unrefunded_credit for member in books.members.values()),
     )

@@ -1,17 +1,13 @@
 """Searching the committed requests, which are in the gateways' logs or in the archive."""
 
-import collections
 import logging
 from collections.abc import AsyncIterator
-from typing import NamedTuple
 
 from shardex.accounting import layout
 from shardex.accounting.archive_client import ArchiveClient, SegmentLostError
 from shardex.accounting.archive_host import SearchSegment
 from shardex.accounting.log import HEADS_SELECTOR, get_last_sequences, iterate_log, iterate_logs, retry_on_truncation
-from shardex.accounting.revisions import unstamp_entry
 from shardex.errors import NotFoundError, UnavailableError
-from shardex.ledger.batch import get_job_check_id
 from shardex.ledger.request_id import ParsedRequestId, parse_request_id
 from shardex.ledger.segment import LoggedRequest, RequestQuery, select_requests
 from shardex.store.interface import Selector, Store
@@ -19,14 +15,6 @@ from shardex.store.interface import Selector, Store
 logger = logging.getLogger(__name__)
 
 NEARBY_BATCH_COUNT = 6  # Read first: a short request ends within this many batches of its start.
-
-
-class VoidedRange(NamedTuple):
-    """The revisions of the jobs that were pending when a member was convicted."""
-
-    member_id: str
-    first_revision: int
-    last_revision: int
 
 
 async def read_page(store: Store, page: layout.CatalogPage) -> list[layout.Segment]:
@@ -40,6 +28,7 @@ class History:
         self._archive = archive
 
     async def find_request(self, request_id: str) -> LoggedRequest:
+        """Return the request's newest record."""
         parsed = parse_request_id(request_id)
         return await retry_on_truncation(lambda: self._find_request(parsed))
 
@@ -57,49 +46,46 @@ class History:
             for request in reversed(requests):
                 yield request
 
-    async def count_unarchived_batches(self, last_revision: int) -> int:
-        """Return an upper bound on the batches up to `last_revision` that are still in the logs."""
-        snapshot = await self._store.read(HEADS_SELECTOR, Selector(layout.ARCHIVE_KEY))
-        state = layout.decode_entry(snapshot, layout.ARCHIVE_KEY, layout.ArchiveState)
-        if state.pages and state.pages[-1].span.last_revision >= last_revision:
-            return 0
-        return sum(get_last_sequences(snapshot).values()) - sum(state.sequences.values())
-
-    async def compute_refunds(self, voided: VoidedRange) -> dict[str, int]:
-        """Return what each account paid for the voided jobs, except those already refunded as unverifiable."""
-        selector = Selector(layout.get_unverifiable_prefix(voided.member_id), is_prefix=True)
-        markers = (await self._store.read(selector)).entries
-        refunded_keys = {key for key, entry in markers.items() if unstamp_entry(entry).revision <= voided.last_revision}
-        refunds: dict[str, int] = collections.defaultdict(int)
-        query = RequestQuery("", voided.member_id, voided.first_revision, voided.last_revision)
-        async for request in self.iterate_requests(query):
-            for job_index, job in enumerate(request.record.jobs):
-                is_voided = job.signed_receipt.receipt.member_id == voided.member_id and job.disposition.is_paid
-                if is_voided and layout.get_unverifiable_key(get_job_check_id(job)) not in refunded_keys:
-                    refunds[request.record.get_payer_id(job_index)] += job.credit
-        return refunds
-
     async def _find_request(self, request_id: ParsedRequestId) -> LoggedRequest:
         writer_id, query = request_id.writer_id, RequestQuery(request_id.text)
         snapshot = await self._store.read(Selector(layout.HEAD_PREFIX + writer_id), Selector(layout.ARCHIVE_KEY))
         state = layout.decode_entry(snapshot, layout.ARCHIVE_KEY, layout.ArchiveState)
         archived_sequence = state.sequences.get(writer_id, 0)
-        error: Exception = NotFoundError(f"request_id={request_id.text} is unknown, still running or expired")
+        newest: LoggedRequest | None = None
+        archive_error: UnavailableError | None = None
         if request_id.sequence < archived_sequence:
-            async for segment in self._iterate_segments(state, query):
-                try:
-                    for request in await self._search_segment(segment, query):
-                        return request
-                except UnavailableError as archive_error:
-                    error = archive_error
+            try:
+                newest = await self._find_archived_request(state, query)
+            except UnavailableError as error:
+                archive_error = error
+        if newest is not None and not newest.record.is_interim:
+            return newest
         last_sequence = get_last_sequences(snapshot).get(writer_id, 0)
         after_sequence = max(request_id.sequence, archived_sequence)
         nearby_sequence = min(after_sequence + NEARBY_BATCH_COUNT, last_sequence)
         for sequences in ((after_sequence, nearby_sequence), (after_sequence + NEARBY_BATCH_COUNT, last_sequence)):
             async for stored in iterate_log(self._store, writer_id, *sequences):
-                for request in select_requests(stored, query):
-                    return request
-        raise error
+                for newest in select_requests(stored, query):
+                    if not newest.record.is_interim:
+                        return newest
+        if newest is None:
+            raise archive_error or NotFoundError(f"request_id={request_id.text} is unknown, still running or expired")
+        return newest
+
+    async def _find_archived_request(self, state: layout.ArchiveState, query: RequestQuery) -> LoggedRequest | None:
+        """Return the newest archived record. Raise UnavailableError if an unreadable segment may hold it."""
+        archive_error: UnavailableError | None = None
+        async for segment in self._iterate_segments(state, query):
+            try:
+                requests = await self._search_segment(segment, query)
+            except UnavailableError as error:
+                archive_error = error
+                continue
+            if requests and (archive_error is None or not requests[-1].record.is_interim):
+                return requests[-1]
+        if archive_error is not None:
+            raise archive_error
+        return None
 
     async def _search_logs(self, query: RequestQuery) -> tuple[layout.ArchiveState, list[LoggedRequest]]:
         snapshot = await self._store.read(HEADS_SELECTOR, Selector(layout.ARCHIVE_KEY))

@@ -17,8 +17,7 @@ BATCH_PREFIX = "ledger/batch/"  # + writer ID and sequence: Batch, until it is a
 GRANTED_PREFIX = "ledger/granted/"  # + account ID: the sum of its grants.
 LANE_PREFIX = "ledger/lane/"  # + account ID and lane index: the sum of the lane's withdrawals.
 GRANT_PREFIX = "ledger/grant/"  # + grant ID: Grant.
-LIFT_PREFIX = "ledger/lift/"  # + member ID: an operator's order to lift supervision, until it is applied.
-UNVERIFIABLE_PREFIX = "ledger/unverifiable/"  # + member, ticket and block: a check that ended with a refund.
+UNVERIFIABLE_PREFIX = "ledger/unverifiable/"  # + member, ticket and block: a job that format version 1 refunded.
 REVISION_OFFSET_KEY = "ledger/revision-offset"  # Written only by a restore; see `revisions`.
 SUMMARY_KEY = "ledger/summary"
 ACCOUNTS_PREFIX = "ledger/accounts/"  # + partition: Account by ID.
@@ -43,6 +42,10 @@ class Head(Struct, frozen=True, array_like=True):
     is_active: bool = False
     recalled_account_ids: tuple[str, ...] = ()  # This writer needs the other writers' allowances of these.
     written_at_s: float = 0.0  # Unix time, by the writer's clock.
+    ended_incarnations: tuple[tuple[bytes, int], ...] = ()  # The ID and last sequence of the latest ones, oldest first.
+
+    def list_incarnations(self) -> tuple[tuple[bytes, int], ...]:
+        return (*self.ended_incarnations, (self.incarnation_id, self.sequence))
 
 
 class Grant(Struct, frozen=True, array_like=True):
@@ -57,7 +60,6 @@ class Summary(Struct, array_like=True):
     revision: int = 0
     sequences: dict[str, int] = {}
     check_counts: CheckCounts = field(default_factory=CheckCounts)
-    supervised_member_ids: list[str] = []
     conviction_count: int = 0  # The registry's convictions that are applied.
     has_unrefunded_credit: bool = False
 
@@ -108,13 +110,9 @@ def get_lane_prefix(account_id: str) -> str:
     return f"{LANE_PREFIX}{account_id}/"
 
 
-def get_unverifiable_prefix(member_id: str) -> str:
-    return f"{UNVERIFIABLE_PREFIX}{member_id}/"
-
-
 def get_unverifiable_key(check_id: CheckId) -> str:
     ticket_id, block_index, member_id = check_id
-    return f"{get_unverifiable_prefix(member_id)}{ticket_id.hex()}/{block_index}"
+    return f"{UNVERIFIABLE_PREFIX}{member_id}/{ticket_id.hex()}/{block_index}"
 
 
 def get_page_key(page: CatalogPage) -> str:

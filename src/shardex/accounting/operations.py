@@ -42,12 +42,6 @@ async def grant_credit(store: Store, account_id: str, credit: int, grant_id: str
     raise UnavailableError(f"account_id={account_id} had {MAX_GRANT_ATTEMPT_COUNT} conflicting updates")
 
 
-async def lift_supervision(store: Store, member_id: str) -> None:
-    """Durably order the settler to end the member's supervision, reset its count and cancel its owed fines."""
-    _validate_id("member_id", member_id)
-    await store.transact({}, {layout.LIFT_PREFIX + member_id: encode_value(None)})
-
-
 def _validate_id(name: str, value: str) -> None:
     if not _ID_PATTERN.fullmatch(value):
         raise InvalidInputError(f"{name}={value[:200]!r} does not match {_ID_PATTERN.pattern}")

@@ -43,7 +43,7 @@ class PayerIndex:
     async def read_refunds(self, partition: int, member_ids: Collection[str]) -> dict[str, dict[int, int]]:
         """Return the unrefunded credit of convicted members of `partition`, by member ID and then payer number.
 
-        Omit each member for which the index is incomplete.
+        Credit that the index lacks is omitted, and the treasury receives it.
         """
         snapshot = await self._store.read(
             Selector(layout.get_members_key(partition)),
@@ -51,14 +51,15 @@ class PayerIndex:
             *(Selector(layout.get_payers_prefix(partition) + member_id) for member_id in member_ids),
         )
         members = _decode_members(snapshot, partition)
-        members = {member_id: members[member_id] for member_id in member_ids if members[member_id].has_indexed_payers}
+        members = {member_id: members[member_id] for member_id in member_ids}
         refunds = {}
         for member_id, totals in _sum_payments(snapshot, partition, members).items():
             credits = next(iter(totals.tranches.values()), {})
-            if sum(credits.values()) == members[member_id].unrefunded_credit:
-                refunds[member_id] = credits
-            else:
+            indexed_credit = sum(credits.values())
+            if indexed_credit != members[member_id].unrefunded_credit:
                 logger.error("the payer index of member_id=%s does not sum to its unrefunded_credit", member_id)
+            if indexed_credit <= members[member_id].unrefunded_credit:
+                refunds[member_id] = credits
         return refunds
 
     async def compact_next_partition(self) -> None:

@@ -39,9 +39,10 @@ class _LedgerState(NamedTuple):
 
 
 class LedgerReader:
-    def __init__(self, store: Store, convictions: Table[Any], history: History) -> None:
+    def __init__(self, store: Store, convictions: Table[Any], suspensions: Table[Any], history: History) -> None:
         self._store = store
         self._convictions = convictions
+        self._suspensions = suspensions
         self._history = history
         self._load_lock = asyncio.Lock()
         self._load_count = 0
@@ -50,14 +51,14 @@ class LedgerReader:
         self._state: _LedgerState | None = None
 
     async def get_request(self, request_id: str) -> views.RequestView:
-        """Raise NotFoundError if the request has not ended, or has expired."""
+        """Describe the newest record. Raise NotFoundError if the request has none yet, or has expired."""
         async with self._lookup_limiter.hold_slot():
             return await self._look_up_request(request_id)
 
     async def _look_up_request(self, request_id: str) -> views.RequestView:
         logged = await self._history.find_request(request_id)
         record = logged.record
-        await self._convictions.refresh()
+        await self._refresh_member_states()
         member_ids = {job.signed_receipt.receipt.member_id for job in record.jobs}
         convicted_ids = member_ids & self._convictions.rows.keys()
         keys = {layout.get_partition_key(layout.MEMBERS_PREFIX, member_id) for member_id in member_ids}
@@ -69,31 +70,31 @@ class LedgerReader:
         def create_job_view(job: JobRecord) -> views.JobView:
             receipt = job.signed_receipt.receipt
             is_refunded = layout.get_unverifiable_key(get_job_check_id(job)) in snapshot.entries
-            if not job.disposition.is_paid or job.is_forfeited or is_refunded:
+            if not job.disposition.is_paid or is_refunded:
                 state = views.JobState.UNVERIFIABLE
             elif logged.revision <= members[receipt.member_id].settled_revision:
                 state = views.JobState.SETTLED
             else:
                 state = views.JobState.VOIDED if receipt.member_id in convicted_ids else views.JobState.PENDING
-            credit = job.credit if job.disposition.is_paid else 0
-            return views.JobView(receipt.member_id, receipt.block_index, credit, state)
+            return views.JobView(receipt.member_id, receipt.block_index, job.credit, state)
 
         jobs = [create_job_view(job) for job in record.jobs]
-        is_tainted = record.is_tainted or bool(convicted_ids)
+        is_tainted = record.is_tainted or bool(convicted_ids or member_ids & self._suspensions.rows.keys())
         return views.RequestView(record.request_id, record.account_id, jobs, is_tainted, record.fee)
 
     async def list_tainted_requests(self, member_id: str, limit: int = 1000) -> list[views.TaintedRequest]:
-        """Return the latest retained requests that `member_id` served, newest first; none unless it is convicted."""
-        await self._convictions.refresh()
-        requests: list[views.TaintedRequest] = []
-        if member_id in self._convictions.rows:
+        """Return the latest retained requests of a convicted or suspended member, newest first; otherwise none."""
+        await self._refresh_member_states()
+        requests: dict[str, views.TaintedRequest] = {}
+        if member_id in self._convictions.rows or member_id in self._suspensions.rows:
             async for logged in self._history.iterate_requests(RequestQuery(member_id=member_id)):
                 record = logged.record
                 if not record.is_screen:
-                    requests.append(views.TaintedRequest(record.request_id, record.account_id, record.ended_at_s))
+                    request = views.TaintedRequest(record.request_id, record.account_id, record.ended_at_s)
+                    requests.setdefault(record.request_id, request)
                 if len(requests) >= limit:
                     break
-        return requests
+        return list(requests.values())
 
     async def list_members(self) -> dict[str, views.MemberView]:
         """Return the members that have a job or a conviction, by ID."""
@@ -129,6 +130,10 @@ class LedgerReader:
         async with self._load_lock:
             state = await retry_on_truncation(lambda: self._load_state(lanes_selector))
         return check_conservation(state.books, state.fundings, state.revision)
+
+    async def _refresh_member_states(self) -> None:
+        await self._suspensions.refresh()  # First, so that a suspension that becomes a conviction is seen as either.
+        await self._convictions.refresh()
 
     async def _get_state(self) -> _LedgerState:
         """Return a state whose load began after this call. Concurrent callers share it, and must not change it."""
@@ -167,15 +172,7 @@ class LedgerReader:
 
 
 def _create_member_view(member: Member, account: Account) -> views.MemberView:
-    return views.MemberView(
-        member.job_count,
-        member.pending_credit,
-        account.settled_credit,
-        member.voided_credit,
-        member.is_supervised,
-        member.owed_credit,
-        account.fined_credit,
-    )
+    return views.MemberView(member.job_count, member.pending_credit, account.settled_credit, member.voided_credit)
 
 
 def _create_balance_view(state: _LedgerState, account_id: str) -> views.BalanceView:
@@ -192,6 +189,4 @@ def _create_balance_view(state: _LedgerState, account_id: str) -> views.BalanceV
         account.settled_credit,
         account.spent_credit,
         account.refunded_credit,
-        member.owed_credit,
-        account.fined_credit,
     )

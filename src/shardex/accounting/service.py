@@ -2,7 +2,6 @@
 
 from collections.abc import Mapping
 from pathlib import Path
-from typing import Any
 
 from msgspec import Struct
 
@@ -15,7 +14,6 @@ from shardex.accounting.repair import Repairer
 from shardex.accounting.settler import Settler
 from shardex.registry.registry import Registry
 from shardex.store.interface import Store
-from shardex.store.table import Table
 from shardex.tasks import run_periodically, run_together
 from shardex.transport.endpoint import Endpoint
 from shardex.transport.messages import NodeAddress
@@ -34,7 +32,8 @@ def serve_archive(endpoint: Endpoint, data_directory: Path) -> None:
 
 
 def create_reader(store: Store, registry: Registry, endpoint: Endpoint) -> LedgerReader:
-    return LedgerReader(store, registry.convictions, History(store, create_archive_client(registry, endpoint, {})))
+    history = History(store, create_archive_client(registry, endpoint, {}))
+    return LedgerReader(store, registry.convictions, registry.suspensions, history)
 
 
 class SettlementMetrics(Struct, frozen=True):
@@ -49,10 +48,9 @@ class SettlementMetrics(Struct, frozen=True):
 class Settlement:
     """Settles, archives and repairs whenever this coordinator is the leader."""
 
-    def __init__(
-        self, store: Store, convictions: Table[Any], archive: ArchiveClient, node_id: str, retention_s: float
-    ) -> None:
-        self._settler = Settler(store, convictions, History(store, archive), node_id)
+    def __init__(self, registry: Registry, archive: ArchiveClient, node_id: str, retention_s: float) -> None:
+        store = registry.store
+        self._settler = Settler(store, registry.convictions, registry.suspensions, node_id)
         self._archiver = Archiver(store, archive, retention_s)
         self._repairer = Repairer(store, archive)
 
@@ -60,7 +58,6 @@ class Settlement:
         await run_together(
             run_periodically(self._settler.settle_when_due, SETTLEMENT_INTERVAL_S, is_aligned=True),
             run_periodically(self._settler.compute_refunds, SETTLEMENT_INTERVAL_S),
-            run_periodically(self._settler.compute_unindexed_refunds, SETTLEMENT_INTERVAL_S),
             run_periodically(self._settler.compact_payer_index, COMPACTION_INTERVAL_S),
             run_periodically(self._seal_segments, ARCHIVE_INTERVAL_S),
             run_periodically(self._expire_segments, EXPIRY_INTERVAL_S),

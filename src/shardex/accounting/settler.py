@@ -7,7 +7,6 @@ from typing import Any
 
 from shardex.accounting import layout
 from shardex.accounting.checkpoint import CHECKPOINT_SELECTORS, decode_books, encode_books
-from shardex.accounting.history import History, VoidedRange
 from shardex.accounting.log import HEADS_SELECTOR, get_agreed_time_s, get_last_sequences, iterate_logs
 from shardex.accounting.payer_index import PayerIndex, encode_payments
 from shardex.clock import get_monotonic_s
@@ -27,7 +26,6 @@ MAX_ROUND_SIZE_BYTES = 32 << 20
 # A busy co-op rewrites its whole checkpoint in every round, so a large one is followed by a pause.
 CHECKPOINT_BYTES_PER_S = 500_000
 MAX_PAUSE_S = 1.0
-MAX_LIFT_COUNT = 500  # Per round.
 MAX_REFUNDED_MEMBER_COUNT = 1000  # Per round.
 CONCURRENT_PARTITION_COUNT = 8
 
@@ -38,7 +36,7 @@ class Settler:
     Leadership only avoids duplicate work. Safety comes from the condition on the summary's revision.
     """
 
-    def __init__(self, store: Store, convictions: Table[Any], history: History, settler_id: str) -> None:
+    def __init__(self, store: Store, convictions: Table[Any], suspensions: Table[Any], settler_id: str) -> None:
         self.is_leader = False
         self.is_catching_up = False  # The latest round ended at its size limit.
         self.unsettled_batch_count = 0
@@ -46,23 +44,23 @@ class Settler:
         self._store = store
         self._payer_index = PayerIndex(store)
         self._convictions = convictions
-        self._history = history
+        self._suspensions = suspensions
         self._settler_id = settler_id
         self._books: Books | None = None  # Equal to the checkpoint at `_summary_revision`.
         self._stored_values: dict[str, bytes] = {}
         self._summary_revision = -1
         self._summary_changed_at_s = self._idle_at_s = self._paused_until_s = 0.0
-        self._voided_ranges: list[VoidedRange] = []
-        self._payer_ids: list[str] = []  # Of the books that `_voided_ranges` is from.
-        self._unindexed_member_ids: set[str] = set()
+        self._unrefunded_member_ids: set[str] = set()
+        self._payer_ids: list[str] = []  # Of the checkpoint that `_unrefunded_member_ids` is from.
+        self._suspended_member_ids: set[str] = set()  # As of the last round.
         self._refunds: dict[str, dict[str, int]] = {}  # By member ID, then account ID.
 
     @property
     def unrefunded_member_count(self) -> int:
-        return len(self._voided_ranges) if self.is_leader else 0
+        return len(self._unrefunded_member_ids) if self.is_leader else 0
 
     async def settle_when_due(self) -> None:
-        """Apply the new batches, convictions, refunds and operator orders, if this settler leads or should."""
+        """Apply the new batches, convictions and refunds, if this settler leads or should."""
         max_size_bytes = MAX_ROUND_SIZE_BYTES
         try:
             while self.is_catching_up or get_monotonic_s() >= self._paused_until_s:
@@ -79,10 +77,11 @@ class Settler:
 
     async def _run_round(self, max_size_bytes: int) -> bool:
         """Apply batches until they total `max_size_bytes`, and return whether any remain."""
-        lifts = Selector(layout.LIFT_PREFIX, is_prefix=True, limit=MAX_LIFT_COUNT)
         roots = Selector(layout.SUMMARY_KEY), Selector(layout.ARCHIVE_KEY)
-        snapshot = await self._store.read(HEADS_SELECTOR, *roots, lifts)
+        snapshot = await self._store.read(HEADS_SELECTOR, *roots)
         await self._convictions.refresh()
+        if self._suspended_member_ids:
+            await self._suspensions.refresh()
         if not self._is_round_due(snapshot):
             return False
         # A round that fails leaves the books ahead of the checkpoint, so the next one loads them again.
@@ -94,14 +93,15 @@ class Settler:
             if size_bytes >= max_size_bytes:
                 break
         transaction = Transaction(self._store)
-        if size_bytes < max_size_bytes:  # A lift must follow the faults that preceded it.
-            self._apply_lifts(books, snapshot, transaction)
+        await self._suspensions.refresh()
+        self._suspensions.add_mirror_condition(transaction)
+        self._suspended_member_ids = set(self._suspensions.rows)
         await self._convictions.refresh()
         self._convictions.add_mirror_condition(transaction)  # No credit settles after a durable conviction.
         books.convict_members(self._convictions.rows)
         for member_id, refunds in self._refunds.items():
             books.refund_voided_credit(member_id, refunds)
-        books.settle_members(get_agreed_time_s(snapshot))
+        books.settle_members(get_agreed_time_s(snapshot), self._suspended_member_ids)
         await self._write_checkpoint(books, transaction)
         return size_bytes >= max_size_bytes
 
@@ -111,8 +111,7 @@ class Settler:
 
     async def compute_refunds(self) -> None:
         """Find who paid for the voided jobs of convicted members; the next round refunds them."""
-        member_ids = {voided.member_id for voided in self._voided_ranges} if self.is_leader else set()
-        member_ids -= self._unindexed_member_ids.union(self._refunds)
+        member_ids = self._unrefunded_member_ids - self._refunds.keys() if self.is_leader else set()
         partitions: dict[int, list[str]] = collections.defaultdict(list)
         for member_id in sorted(member_ids)[: max(0, MAX_REFUNDED_MEMBER_COUNT - len(self._refunds))]:
             partitions[layout.get_partition(member_id)].append(member_id)
@@ -126,20 +125,6 @@ class Settler:
         refunds = await self._payer_index.read_refunds(partition, member_ids)
         for member_id, credits in refunds.items():
             self._refunds[member_id] = {payer_ids[number]: credit for number, credit in credits.items()}
-        self._unindexed_member_ids.update(member_ids - refunds.keys())
-
-    async def compute_unindexed_refunds(self) -> None:
-        """Search the receipts of the members whose voided jobs are not all in the payer index, as after an upgrade."""
-        for voided in self._voided_ranges if self.is_leader else ():
-            if voided.member_id in self._unindexed_member_ids and voided.member_id not in self._refunds:
-                try:
-                    if await self._history.count_unarchived_batches(voided.last_revision) > BACKLOG_BATCH_COUNT:
-                        continue  # Segments are indexed by member; the logs would be read in full for each one.
-                    refunds = await self._history.compute_refunds(voided)
-                except UnavailableError as error:
-                    logger.warning("the refunds for member_id=%s are delayed: %s", voided.member_id, error)
-                else:
-                    self._refunds[voided.member_id] = refunds
 
     def _is_round_due(self, snapshot: Snapshot) -> bool:
         now_s = get_monotonic_s()
@@ -155,7 +140,7 @@ class Settler:
             get_last_sequences(snapshot) != summary.sequences
             or len(self._convictions.rows) != summary.conviction_count
             or summary.has_unrefunded_credit
-            or any(key.startswith(layout.LIFT_PREFIX) for key in snapshot.entries)
+            or (self.is_leader and bool(self._suspended_member_ids - self._suspensions.rows.keys()))
             or now_s >= self._summary_changed_at_s + IDLE_CHECKPOINT_INTERVAL_S
         )
         if not has_work:
@@ -175,14 +160,6 @@ class Settler:
         books.start_recording_payments()
         return books
 
-    def _apply_lifts(self, books: Books, snapshot: Snapshot, transaction: Transaction) -> None:
-        for key, entry in snapshot.entries.items():
-            if key.startswith(layout.LIFT_PREFIX):
-                if member := books.members.get(key.removeprefix(layout.LIFT_PREFIX)):
-                    member.lift_supervision()
-                transaction.conditions[key] = entry.revision
-                transaction.deletes.append(key)
-
     async def _write_checkpoint(self, books: Books, transaction: Transaction) -> None:
         values = encode_books(books, self._settler_id, len(self._convictions.rows))
         transaction.conditions[layout.SUMMARY_KEY] = self._summary_revision
@@ -199,11 +176,6 @@ class Settler:
         self._books, self._stored_values = books, values
         self._summary_revision, self._summary_changed_at_s = revision, get_monotonic_s()
         self._paused_until_s = get_monotonic_s() + pause_s
-        self._voided_ranges = [
-            VoidedRange(member_id, member.settled_revision + 1, member.voided_revision)
-            for member_id, member in books.members.items()
-            if member.unrefunded_credit and member.voided_revision is not None
-        ]
+        self._unrefunded_member_ids = {key for key, member in books.members.items() if member.unrefunded_credit}
         self._payer_ids = books.payer_ids
-        self._unindexed_member_ids.intersection_update(voided.member_id for voided in self._voided_ranges)
         self._refunds = {key: value for key, value in self._refunds.items() if books.members[key].unrefunded_credit}

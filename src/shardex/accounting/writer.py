@@ -7,21 +7,35 @@ import logging
 import math
 import time
 from collections.abc import Callable
-from typing import NamedTuple
+from dataclasses import dataclass
 
 from blake3 import blake3
 
-from shardex.accounting import layout
-from shardex.accounting.adoption import HEARTBEAT_INTERVAL_S, FailureDetector, Suspect, adopt_writer
+from shardex.accounting.adoption import (
+    HEARTBEAT_INTERVAL_S,
+    MAX_OBSERVATION_GAP_S,
+    FailureDetector,
+    Suspect,
+    adopt_writer,
+)
 from shardex.accounting.allowances import Allowances, Reservation
-from shardex.accounting.appender import RETRY_DELAY_S, LogAppender
+from shardex.accounting.appender import RETRY_DELAY_S, AppendFencedError, LogAppender, Update
 from shardex.accounting.log import HEADS_SELECTOR, decode_heads
+from shardex.accounting.standings import REFRESH_INTERVAL_S, Standings
 from shardex.clock import get_monotonic_s, get_tick_delay_s
-from shardex.errors import FencedError, InvalidInputError, OverloadedError, TooLargeError, UnavailableError
+from shardex.errors import (
+    FencedError,
+    InsufficientCreditError,
+    InvalidInputError,
+    OverloadedError,
+    TooLargeError,
+    UnavailableError,
+)
 from shardex.ledger.batch import Batch, CheckCounts, CheckId, OpenCheck, get_check_id
-from shardex.ledger.records import Disposition, JobRecord, RequestRecord, Resolution
+from shardex.ledger.records import RequestRecord, Resolution
 from shardex.ledger.request_id import create_request_id, parse_request_id
-from shardex.store.interface import Selector, Store
+from shardex.ledger.views import Standing
+from shardex.store.interface import Store
 from shardex.tasks import retry_until_available, run_periodically, run_together, wait_for_event
 
 __all__ = ["LedgerWriter", "Reservation"]
@@ -32,23 +46,37 @@ GROUP_COMMIT_INTERVAL_S = 0.1  # A commit costs etcd milliseconds of CPU, whatev
 BACKGROUND_COMMIT_INTERVAL_S = 0.2  # For resolutions and counters, which nobody waits for.
 POLL_INTERVAL_S = 0.5
 CLOSE_TIMEOUT_S = 3.0
+FLUSH_TIMEOUT_S = 20.0  # For closing with queued records, which no other gateway can write.
 # The archiver keeps every batch from an open check onward, so an older check is written again.
 CARRY_INTERVAL_S = 15.0
 MAX_CARRIED_CHECK_COUNT = 2000  # Per batch, as are the next two.
 MAX_BATCH_JOB_COUNT = 4000
 MAX_RESOLUTION_COUNT = 700
 MAX_QUEUED_REQUEST_COUNT = 20_000
+MAX_FUNDING_TASK_COUNT = 2000
 
 
-class _QueuedRequest(NamedTuple):
+@dataclass(slots=True)
+class _QueuedRequest:
     record: RequestRecord
     future: asyncio.Future[None] | None
+    funding_task: asyncio.Task[Reservation | None] | None = None  # Reserves the record's cost again after a fence.
+
+    def complete_commit(self, error: Exception | None = None) -> None:
+        if self.funding_task is not None:
+            self.funding_task.cancel()
+        if self.future is None or self.future.done():
+            return
+        if error is None:
+            self.future.set_result(None)
+        else:
+            self.future.set_exception(error)
 
 
 class LedgerWriter:
     """Appends one gateway's records to its log.
 
-    `on_adopted` receives the jobs whose open checks this writer now owns. `on_fenced` means that it no longer
+    `on_adopted` receives the open checks that this writer now owns. `on_fenced` means that it no longer
     owns any; the writer then continues as a new incarnation.
     """
 
@@ -57,11 +85,10 @@ class LedgerWriter:
         store: Store,
         gateway_id: str,
         cell: int | str,
-        on_adopted: Callable[[list[JobRecord]], None],
+        on_adopted: Callable[[list[OpenCheck]], None],
         on_fenced: Callable[[], None],
     ) -> None:
         self.writer_id = blake3(gateway_id.encode()).hexdigest(8)
-        self.supervised_member_ids: set[str] = set()
         self._store = store
         self._on_adopted = on_adopted
         self._on_fenced = on_fenced
@@ -71,18 +98,21 @@ class LedgerWriter:
         self._suspects: list[Suspect] = []
         self._wakeup = asyncio.Event()
         self._allowances = Allowances(store, self._wakeup.set)
-        self._queue: collections.deque[_QueuedRequest] = collections.deque()
+        self._queue: collections.deque[_QueuedRequest] = collections.deque()  # Charged to the allowances.
+        self._unfunded_queue: collections.deque[_QueuedRequest] = collections.deque()  # A fence took their credit.
+        self._unfinished_commit: tuple[Batch, dict[str, Update]] | None = None  # Its requests lead `_queue`.
+        self._standings = Standings(store)
         self._deferred_records: list[RequestRecord] = []
         self._resolutions: dict[CheckId, Resolution] = {}
         self._check_counts = CheckCounts()
-        self._fault_sequences: dict[str, int] = {}  # By member ID: own batches with a fault, until settled.
         self._committed_at_s = self._committed_at_unix_s = self._marked_at_s = 0.0
         self._carry_sequence = self._marked_sequence = 0
-        self._is_closed = False
+        self._is_closed = self._is_fenced = False
 
     async def start(self) -> None:
         """Take over this gateway's log, waiting for the store if necessary."""
         await retry_until_available(self._appender.claim_log, RETRY_DELAY_S)
+        self._is_fenced = False
         self._record_commit()
         self._report_adopted([check for _, check in self._appender.open_checks.entries.values()])
 
@@ -90,23 +120,31 @@ class LedgerWriter:
         await run_together(
             run_periodically(self._poll_store, POLL_INTERVAL_S, is_aligned=True),
             run_periodically(self._commit_when_due, 0),
+            run_periodically(self._standings.refresh_when_due, REFRESH_INTERVAL_S, is_aligned=True),
         )
 
     async def close(self) -> None:
         """Commit what is queued, return the allowances, and offer the open checks for adoption.
 
-        If that fails, another gateway does the last two after the adoption timeout.
+        It works whether or not `run` was cancelled. If the store is unavailable, another gateway does the last two
+        after the adoption timeout.
         """
         self._is_closed = True
+        timeout_s = FLUSH_TIMEOUT_S if self._queue or self._unfunded_queue else CLOSE_TIMEOUT_S
         try:
-            async with asyncio.timeout(CLOSE_TIMEOUT_S), self._append_lock:
-                while self._queue or self._resolutions or self._check_counts != CheckCounts():
-                    await self._commit_batch()
-                await self._appender.append_batch(Batch(closed_writer_id=self.writer_id), {}, is_last=True)
+            async with asyncio.timeout(timeout_s), self._append_lock:
+                await self._close_log()
         except (TimeoutError, UnavailableError) as error:
             logger.warning("the log of writer_id=%s was not closed: %r", self.writer_id, error)
-        if not self._append_lock.locked():  # Otherwise `run` is in a commit, and fails the queue when cancelled.
-            self._discard_state(FencedError(f"ledger writer_id={self.writer_id} is closed"))
+        closed_error = FencedError(f"ledger writer_id={self.writer_id} is closed")
+        self._allowances.fail_waiters(closed_error)
+        self._fail_unsent_requests(closed_error)
+        for queued in self._queue:
+            queued.complete_commit(UnavailableError(f"{closed_error}, and the store did not confirm its last batch"))
+
+    def get_standing(self, member_id: str) -> Standing:
+        """Return the member's standing in the whole co-op, a few seconds old."""
+        return self._standings.get_standing(member_id)
 
     def create_request_id(self) -> str:
         return create_request_id(self.writer_id, self._appender.head.sequence, time.time())
@@ -114,12 +152,12 @@ class LedgerWriter:
     async def reserve(self, account_id: str, credit: int) -> Reservation:
         """Set `credit` aside for one request, until `commit` or `release`. Raise InsufficientCreditError."""
         self._require_open()
-        if len(self._queue) >= MAX_QUEUED_REQUEST_COUNT:
+        if len(self._queue) + len(self._unfunded_queue) >= MAX_QUEUED_REQUEST_COUNT:
             raise OverloadedError(f"{MAX_QUEUED_REQUEST_COUNT} requests are waiting for the ledger store")
         return await self._allowances.reserve(account_id, credit)
 
     async def renew_reservation(self, reservation: Reservation) -> Reservation:
-        """Return the unused `reservation`, or an equal one if this writer has been fenced since it was made."""
+        """Return the open `reservation`, or an equal one if this writer has been fenced since it was made."""
         if reservation in self._allowances.reservations:
             return reservation
         return await self.reserve(reservation.account_id, reservation.credit)
@@ -133,19 +171,25 @@ class LedgerWriter:
     async def commit(self, record: RequestRecord, reservation: Reservation | None) -> None:
         """Charge for `record`, and return once it is durable. Cancelling the call does not withdraw the record.
 
-        After a FencedError, the record is in the ledger at most once.
+        An interim record leaves the rest of `reservation` open. The record is written exactly once, also if this
+        writer is fenced. An error means that it is never written, unless `close` timed out during its transaction.
         """
         self._require_open()
         self._validate_record(record)
-        if reservation is not None:
-            if reservation not in self._allowances.reservations:
-                raise FencedError(f"the reservation of request_id={record.request_id} is no longer valid")
+        is_funded = reservation is None or reservation in self._allowances.reservations
+        if reservation is not None and record.is_interim:
+            self._allowances.reduce_reservation(reservation, record.added_credit)
+        elif reservation is not None:
             self._allowances.release(reservation)
-        self._allowances.charge_request(record)
         if not self._queue or not self._allowances.reservations:
             self._wakeup.set()
         future = asyncio.get_running_loop().create_future()
-        self._queue.append(_QueuedRequest(record, future))
+        # The records of one request must stay in order.
+        if is_funded and all(each.record.request_id != record.request_id for each in self._unfunded_queue):
+            self._allowances.charge_request(record)
+            self._queue.append(_QueuedRequest(record, future))
+        else:
+            self._unfunded_queue.append(_QueuedRequest(record, future))
         await future
 
     def defer_screen(self, record: RequestRecord) -> None:
@@ -172,8 +216,10 @@ class LedgerWriter:
             raise InvalidInputError(f"request_id={record.request_id} was not issued by writer_id={self.writer_id}")
         if len(record.jobs) > MAX_BATCH_JOB_COUNT:
             raise TooLargeError(f"request has {len(record.jobs)} jobs; the limit is {MAX_BATCH_JOB_COUNT}")
-        if record.fee < 0 or any(job.credit < 0 for job in record.jobs):
-            raise InvalidInputError(f"request_id={record.request_id} has a negative fee or credit")
+        if record.fee < 0 or not all(0 <= (job.prior_credit or 0) <= job.credit for job in record.jobs):
+            raise InvalidInputError(f"request_id={record.request_id} has a negative fee, credit or added credit")
+        if record.fee and record.is_interim:
+            raise InvalidInputError(f"request_id={record.request_id} has fee={record.fee} in an interim record")
 
     def _compute_commit_delay_s(self) -> float:
         """Return how long to wait. While callers wait too, that helps only if a running request can join them."""
@@ -182,7 +228,7 @@ class LedgerWriter:
             return math.inf
         if self._suspects or (is_awaited and not self._allowances.reservations):
             return 0.0
-        if is_awaited or len(self._resolutions) >= MAX_RESOLUTION_COUNT:
+        if is_awaited or self._unfunded_queue or len(self._resolutions) >= MAX_RESOLUTION_COUNT:
             interval_s = GROUP_COMMIT_INTERVAL_S
         elif self._resolutions or self._allowances.has_changes or self._check_counts != CheckCounts():
             interval_s = BACKGROUND_COMMIT_INTERVAL_S
@@ -195,13 +241,54 @@ class LedgerWriter:
             self._wakeup.clear()
             await wait_for_event(self._wakeup, min(delay_s, BACKGROUND_COMMIT_INTERVAL_S))
         async with self._append_lock:
+            if self._is_closed:
+                return
             try:
                 await self._commit_batch()
                 await self._adopt_suspects()
-            except FencedError as error:
-                await self._restart_after_fence(error)
+            except AppendFencedError as error:
+                self._end_incarnation(error)
+                if not self._is_closed:
+                    await self.start()
+
+    async def _close_log(self) -> None:
+        while self._queue or self._unfunded_queue or self._deferred_records or not self._is_fenced:
+            try:
+                if self._is_fenced:
+                    await self.start()
+                if self._unfinished_commit is None:
+                    await self._appender.finish_append()  # An adoption may have been cancelled.
+                while self._has_unwritten_changes():
+                    await self._commit_batch()
+                    if self._unfunded_queue:
+                        await asyncio.sleep(RETRY_DELAY_S)
+                await self._appender.append_batch(Batch(closed_writer_id=self.writer_id), {}, is_last=True)
+            except AppendFencedError as error:
+                self._end_incarnation(error)
+            else:
+                return
+
+    def _has_unwritten_changes(self) -> bool:
+        has_records = self._queue or self._unfunded_queue or self._deferred_records or self._unfinished_commit
+        return bool(has_records or self._resolutions) or self._check_counts != CheckCounts()
 
     async def _commit_batch(self) -> None:
+        """Write the next batch, or finish the one whose commit was cancelled."""
+        batch, updates = self._unfinished_commit = self._unfinished_commit or await self._prepare_commit()
+        while not await self._appender.append_batch(batch, updates):
+            batch.withdrawals = {}  # Another gateway withdrew first; the next batch tries again.
+            updates.clear()
+            self._allowances.change_lane()
+        self._unfinished_commit = None
+        self._record_commit()
+        self._allowances.add_withdrawals(batch.withdrawals)
+        for closed in batch.closed_checks:
+            del self._resolutions[get_check_id(closed.resolution)]
+        for _ in batch.requests:
+            self._queue.popleft().complete_commit()
+
+    async def _prepare_commit(self) -> tuple[Batch, dict[str, Update]]:
+        self._fund_requests()
         try:
             withdrawals, updates = await self._allowances.plan_withdrawals()
         except UnavailableError as error:
@@ -210,22 +297,31 @@ class LedgerWriter:
         batch = self._build_batch()
         batch.withdrawals = withdrawals
         self._appender.recalled_account_ids = self._allowances.list_starved_account_ids()
-        try:
-            while not await self._appender.append_batch(batch, updates):
-                batch.withdrawals, updates = {}, {}  # Another gateway withdrew first; the next batch tries again.
-                self._allowances.change_lane()
-        except asyncio.CancelledError:
-            self._is_closed = True  # The outcome is unknown, so this incarnation must not write again.
-            self._discard_state(FencedError(f"ledger writer_id={self.writer_id} was cancelled during a commit"))
-            raise
-        self._record_commit()
-        self._allowances.add_withdrawals(batch.withdrawals)
-        self._record_faults(batch)
-        for closed in batch.closed_checks:
-            del self._resolutions[get_check_id(closed.resolution)]
-        for _ in batch.requests:
-            if (future := self._queue.popleft().future) and not future.done():
-                future.set_result(None)
+        return batch, updates
+
+    def _fund_requests(self) -> None:
+        """Queue, in order, the unfunded records whose reservation has ended, and start those of the others."""
+        while self._unfunded_queue and (task := self._unfunded_queue[0].funding_task) and task.done():
+            queued = self._unfunded_queue.popleft()
+            if reservation := task.result():
+                self._allowances.release(reservation)
+            self._allowances.charge_request(queued.record)
+            self._queue.append(queued)
+        for queued in itertools.islice(self._unfunded_queue, MAX_FUNDING_TASK_COUNT):
+            queued.funding_task = queued.funding_task or asyncio.create_task(self._reserve_cost(queued.record))
+
+    async def _reserve_cost(self, record: RequestRecord) -> Reservation | None:
+        """Return None if the account has used the credit elsewhere since the fence; the treasury then pays."""
+        while True:
+            try:
+                return await self._allowances.reserve(record.account_id, record.added_credit)
+            except InsufficientCreditError:
+                return None
+            except OverloadedError:
+                await asyncio.sleep(RETRY_DELAY_S)
+            except UnavailableError:
+                if get_monotonic_s() < self._committed_at_s + MAX_OBSERVATION_GAP_S:  # The store is not the cause.
+                    return None
 
     def _build_batch(self) -> Batch:
         batch = Batch(check_counts=self._check_counts)
@@ -233,11 +329,11 @@ class LedgerWriter:
         self._queue.extend(_QueuedRequest(record, None) for record in self._deferred_records)
         self._deferred_records.clear()
         job_count = 0
-        for record, _ in self._queue:
-            job_count += len(record.jobs) or 1
+        for queued in self._queue:
+            job_count += len(queued.record.jobs) or 1
             if job_count > MAX_BATCH_JOB_COUNT:
                 break
-            batch.requests.append(record)
+            batch.requests.append(queued.record)
         entries = self._appender.open_checks.entries
         for check_id, resolution in itertools.islice(self._resolutions.items(), MAX_RESOLUTION_COUNT):
             _, check = entries[check_id]
@@ -262,23 +358,8 @@ class LedgerWriter:
         self._committed_at_s, self._committed_at_unix_s = get_monotonic_s(), time.time()
         self._detector.record_own_write(self._committed_at_s)
 
-    def _record_faults(self, batch: Batch) -> None:
-        """Supervise the members that `batch` faults at once, without waiting for the settler."""
-        jobs = (job for request in batch.requests for job in request.jobs)
-        member_ids = [job.signed_receipt.receipt.member_id for job in jobs if job.disposition is Disposition.FAULTED]
-        member_ids += [closed.resolution.member_id for closed in batch.closed_checks if closed.is_refunded]
-        self._fault_sequences.update(dict.fromkeys(member_ids, self._appender.head.sequence))
-        self.supervised_member_ids.update(member_ids)
-
     async def _poll_store(self) -> None:
-        snapshot = await self._store.read(HEADS_SELECTOR, Selector(layout.SUMMARY_KEY))
-        summary = layout.decode_entry(snapshot, layout.SUMMARY_KEY, layout.Summary)
-        applied_sequence = summary.sequences.get(self.writer_id, 0)
-        self._fault_sequences = {
-            member_id: sequence for member_id, sequence in self._fault_sequences.items() if sequence > applied_sequence
-        }
-        self.supervised_member_ids.clear()
-        self.supervised_member_ids.update(summary.supervised_member_ids, self._fault_sequences)
+        snapshot = await self._store.read(HEADS_SELECTOR)
         heads = [head for writer_id, head in decode_heads(snapshot).items() if writer_id != self.writer_id]
         self._allowances.select_returns(
             {each for head in heads if head.is_active for each in head.recalled_account_ids}
@@ -295,21 +376,35 @@ class LedgerWriter:
             self._report_adopted(checks)
 
     def _report_adopted(self, checks: list[OpenCheck]) -> None:
-        if checks:
-            self._on_adopted([check.job for check in checks])
+        if checks and not self._is_closed:
+            self._on_adopted(checks)
 
-    async def _restart_after_fence(self, error: FencedError) -> None:
+    def _end_incarnation(self, error: AppendFencedError) -> None:
+        """Drop the allowances and checks that the fence took, and keep the records that are not in the log."""
         logger.warning("%s", error)
-        self._discard_state(error)
-        self._on_fenced()
-        if not self._is_closed:
-            await self.start()
-
-    def _discard_state(self, error: FencedError) -> None:
-        self._allowances.fail_waiters(error)
+        if self._unfinished_commit is not None:
+            batch = self._unfinished_commit[0]
+            if error.is_applied is False:
+                self._check_counts.add_counts(batch.check_counts)
+            else:
+                for _ in batch.requests:
+                    self._queue.popleft().complete_commit(None if error.is_applied else error)
+        self._unfinished_commit, self._is_fenced = None, True
+        self._unfunded_queue.extendleft(reversed(self._queue))
+        self._queue.clear()
+        for queued in self._unfunded_queue:
+            if queued.funding_task is not None:
+                queued.funding_task.cancel()
+                queued.funding_task = None
+        self._allowances.fail_waiters(FencedError(str(error)))
         self._allowances = Allowances(self._store, self._wakeup.set)
         self._appender.open_checks.entries.clear()
         self._resolutions.clear()
-        while self._queue:
-            if (future := self._queue.popleft().future) and not future.done():
-                future.set_exception(error)
+        self._on_fenced()
+
+    def _fail_unsent_requests(self, error: Exception) -> None:
+        sent_count = len(self._unfinished_commit[0].requests) if self._unfinished_commit else 0
+        while len(self._queue) > sent_count:
+            self._queue.pop().complete_commit(error)
+        while self._unfunded_queue:
+            self._unfunded_queue.pop().complete_commit(error)

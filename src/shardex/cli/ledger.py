@@ -1,4 +1,4 @@
-"""Operator commands on the ledger: `grant`, `lift-supervision`, `tainted` and `check-ledger`."""
+"""Operator commands on the ledger: `grant`, `tainted` and `check-ledger`."""
 
 import datetime
 import secrets
@@ -27,22 +27,15 @@ def grant_credit(
 ) -> None:
     """Transfer credit from the treasury to an account. It cannot be undone."""
     body = {"account_id": account_id, "credit": credit, "grant_id": grant_id or secrets.token_hex(8)}
-    # With --force the field is omitted, because a gateway of release 0.1.0 refuses it.
-    balance = _post_grant(cluster_path, body if force else {**body, "require_known_account": True})
+    balance = _post_grant(cluster_path, {**body, "require_known_account": not force})
     if is_json:
         print_json(balance)
     else:
         print(f"Granted {credit:,} to {account_id}; its balance is {balance['balance']:,}")
 
 
-def lift_supervision(member_id: MemberArgument, cluster_path: ClusterOption) -> None:
-    """End a member's supervision, even a permanent one, and cancel the fines that it still owes."""
-    run_async(_call_api(cluster_path, f"/v1/members/{quote(member_id, safe='')}/lift-supervision", {}))
-    print(f"Lifted the supervision of {member_id}")
-
-
 def list_tainted_requests(member_id: MemberArgument, cluster_path: ClusterOption, is_json: JsonOption = False) -> None:
-    """List the requests that a convicted member served, newest first: end time, request ID and account."""
+    """List the requests that a convicted or suspended member served, newest first: end time, request ID and account."""
     report = run_async(_call_api(cluster_path, f"/v1/members/{quote(member_id, safe='')}/tainted-requests"))
     if is_json:
         print_json(report)

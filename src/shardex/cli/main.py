@@ -36,7 +36,6 @@ COMMANDS = {
     "api-key": "keys:api_key_app",
     "publisher-key": "keys:publisher_key_app",
     "grant": "ledger:grant_credit",
-    "lift-supervision": "ledger:lift_supervision",
     "tainted": "ledger:list_tainted_requests",
     "check-ledger": "ledger:check_ledger",
     "store": "store:app",

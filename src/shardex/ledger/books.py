@@ -2,12 +2,12 @@
 
 import collections
 import math
-from collections.abc import Iterable, Mapping
+from collections.abc import Container, Iterable, Mapping
 
 from shardex.ledger.accounts import Account, Member
 from shardex.ledger.batch import Batch, CheckCounts, ClosedCheck
 from shardex.ledger.payers import Payments
-from shardex.ledger.records import TREASURY_ACCOUNT_ID, Disposition, Outcome, RequestRecord
+from shardex.ledger.records import TREASURY_ACCOUNT_ID, Outcome, RequestRecord
 
 # A job settles up to two tranches late. Tranches grow with the member count, which bounds the checkpoint's size.
 MIN_TRANCHE_JOB_COUNT = 10
@@ -23,7 +23,7 @@ class Books:
         self.sequences: dict[str, int] = {}  # The last batch applied from each writer.
         self.check_counts = CheckCounts()
         self.accounts: dict[str, Account] = collections.defaultdict(Account)
-        self.members: dict[str, Member] = collections.defaultdict(lambda: Member(unindexed_revision=0))
+        self.members: dict[str, Member] = collections.defaultdict(Member)
         self.payments: dict[str, Payments] = collections.defaultdict(list)  # By member ID, since the last checkpoint.
         self.payer_ids: list[str] = []
         self._is_recording_payments = False
@@ -33,10 +33,6 @@ class Books:
         self._is_recording_payments = True
         payer_ids = {each.payer_number: key for key, each in self.accounts.items() if each.payer_number is not None}
         self.payer_ids = [payer_ids[index] for index in range(len(payer_ids))]
-        for member in self.members.values():
-            if member.unindexed_revision is None:
-                last_revision = member.tranches[-1].last_revision if member.tranches else member.voided_revision
-                member.unindexed_revision = last_revision or 0
 
     def apply_batch(self, batch: Batch, writer_id: str, sequence: int, revision: int) -> None:
         """Apply a batch. The caller applies each batch once, in the order of `revision`."""
@@ -78,54 +74,46 @@ class Books:
             self.accounts[TREASURY_ACCOUNT_ID].refunded_credit += member.unrefunded_credit - sum(refunds.values())
             member.unrefunded_credit = 0
 
-    def settle_members(self, now_s: float) -> None:
-        """Settle mature credit. Fines are collected only from it, so neither pending credit nor a balance falls."""
+    def settle_members(self, now_s: float, suspended_member_ids: Container[str] = ()) -> None:
+        """Settle the mature credit of every member that is not suspended."""
         for member_id, member in self.members.items():
-            if credit := member.settle_tranches(now_s):
+            if member_id not in suspended_member_ids and (credit := member.settle_tranches(now_s)):
                 self.accounts[member_id].settled_credit += credit
-                if fined_credit := min(credit, member.owed_credit):
-                    member.owed_credit -= fined_credit
-                    self.accounts[member_id].fined_credit += fined_credit
-                    self.accounts[TREASURY_ACCOUNT_ID].settled_credit += fined_credit
 
     def _apply_request(self, request: RequestRecord, writer_id: str, tranche_job_count: int) -> None:
-        counted_job_count = int(not request.is_screen)
         ended_at_s = math.ceil(request.ended_at_s)
         requester = self.accounts[request.account_id]
         previously_spent_credit = requester.spent_credit
         for job_index, job in enumerate(request.jobs):
             member_id = job.signed_receipt.receipt.member_id
             member = self.members[member_id]
-            member.job_count += counted_job_count
-            disposition = job.disposition
+            is_first_record = job.prior_credit is None
+            is_counted = is_first_record and not request.is_screen
+            member.job_count += is_counted
+            disposition, credit = job.disposition, job.added_credit
             if disposition and not disposition.is_paid:
-                if disposition is Disposition.FAULTED:
-                    member.start_supervision()
                 continue
             payer_id = request.get_payer_id(job_index) if request.subsidized_job_count else request.account_id
             payer = self.accounts[payer_id]
-            payer.spent_credit += job.credit
+            payer.spent_credit += credit
             if member.voided_revision is not None:
-                member.voided_credit += job.credit
-                payer.refunded_credit += job.credit
+                member.voided_credit += credit
+                payer.refunded_credit += credit
                 continue
             tranche = member.get_open_tranche(self.revision, ended_at_s, tranche_job_count)
-            paid_job_count = 0 if job.is_forfeited else counted_job_count
-            tranche.job_count += paid_job_count
-            tranche.credit += job.credit
+            tranche.job_count += is_counted
+            tranche.credit += credit
             if self._is_recording_payments:
-                self._record_payment(member_id, self.revision, payer_id, job.credit)
-            if disposition:
+                self.record_payment(member_id, self.revision, payer_id, credit)
+            if disposition and is_first_record:
                 tranche.open_check_count += 1
-            if member.supervised_job_count:
-                member.supervised_job_count -= paid_job_count
         if request.fee:
             requester.spent_credit += request.fee
             self.accounts[TREASURY_ACCOUNT_ID].settled_credit += request.fee
         if request.account_id != TREASURY_ACCOUNT_ID:
             requester.add_allowance(writer_id, previously_spent_credit - requester.spent_credit)
 
-    def _record_payment(self, member_id: str, job_revision: int, payer_id: str, credit: int) -> None:
+    def record_payment(self, member_id: str, job_revision: int, payer_id: str, credit: int) -> None:
         payer = self.accounts[payer_id]
         if payer.payer_number is None:
             payer.payer_number = len(self.payer_ids)
@@ -133,27 +121,7 @@ class Books:
         self.payments[member_id].extend((job_revision, payer.payer_number, credit))
 
     def _close_check(self, closed: ClosedCheck) -> None:
-        member_id = closed.resolution.member_id
-        member = self.members[member_id]
+        member = self.members[closed.resolution.member_id]
         if member.voided_revision is None:
-            tranche = member.find_tranche(closed.job_revision)
-            tranche.open_check_count -= 1
-            if closed.is_refunded:
-                tranche.credit -= closed.credit
-                if self._is_recording_payments:
-                    self._record_payment(member_id, closed.job_revision, closed.payer_id, -closed.credit)
-                self.accounts[closed.payer_id].refunded_credit += closed.credit
-                member.start_supervision()
-        elif closed.is_refunded:
-            member.add_fine(closed.credit)  # The job leaves the stake, as it would have before the conviction.
-        if closed.resolution.outcome.is_failure:
-            self._charge_liability(member, closed)
-
-    def _charge_liability(self, member: Member, closed: ClosedCheck) -> None:
-        """Fine `member` for its job and, up to its stake, for the later jobs. Their members owe the shortfall."""
-        member.add_fine(closed.weight * closed.credit)
-        later_credit = sum(closed.later_credits.values())
-        covered_credit = min(closed.weight * later_credit, member.stake_credit)
-        member.add_fine(covered_credit)
-        for member_id, credit in closed.later_credits.items():
-            self.members[member_id].add_fine(closed.weight * credit - covered_credit * credit // later_credit)
+            member.find_tranche(closed.job_revision).open_check_count -= 1
+            member.passed_check_count += closed.resolution.outcome is Outcome.PASSED

@@ -4,7 +4,7 @@ from msgspec import Struct
 
 from shardex.ledger.accounts import Member
 
-# Consecutive triples of job revision, payer number and credit. The refund of an unverifiable job has negative credit.
+# Consecutive triples of job revision, payer number and credit. Format version 1 stored refunds as negative credit.
 Payments = list[int]
 
 
@@ -15,7 +15,7 @@ class PayerTotals(Struct, array_like=True):
     tranches: dict[int, dict[int, int]] = {}  # Credit by a revision in the tranche, then by payer number.
 
     def align_tranches(self, member: Member) -> None:
-        """Drop the tranches that `member` has settled or refunded, and merge those that it has merged or voided."""
+        """Drop the tranches that `member` has settled or refunded, and merge those that it has voided."""
         previous_tranches, self.tranches = self.tranches, {}
         for revision, credits in previous_tranches.items():
             if last_revision := _find_refundable_tranche(member, revision):

@@ -21,6 +21,7 @@ class Receipt(Struct, frozen=True, array_like=True, gc=False):
     sampling: Sampling
     input_digest: bytes
     output_digest: bytes
+    salt: bytes = b""  # Of both digests. Empty in a receipt of format version 1.
 
 
 class SignedReceipt(Struct, frozen=True, array_like=True, gc=False):
@@ -30,18 +31,23 @@ class SignedReceipt(Struct, frozen=True, array_like=True, gc=False):
     witness_id: str | None = None
 
 
-def compute_digest(tensor_bytes: bytes) -> bytes:
+def compute_digest(tensor_bytes: bytes, salt: bytes = b"") -> bytes:
     """Return the digest of the concatenated inputs, or outputs, of a job."""
-    return blake3(tensor_bytes).digest()
+    return blake3(salt).update(tensor_bytes).digest()
 
 
 def sign_receipt(receipt: Receipt, identity: Identity) -> SignedReceipt:
     """Sign as the job's member or, with any other identity, as its witness."""
-    signature = identity.sign(_SIGNATURE_DOMAIN, _encoder.encode(receipt))
+    signature = identity.sign(_SIGNATURE_DOMAIN, _encode_receipt(receipt))
     return SignedReceipt(receipt, signature, None if identity.node_id == receipt.member_id else identity.node_id)
 
 
 def verify_receipt(signed: SignedReceipt) -> None:
     """Raise VerificationError unless the signature is valid. The caller decides whether it trusts the witness."""
     signer_id = signed.witness_id or signed.receipt.member_id
-    verify_signature(signer_id, _SIGNATURE_DOMAIN, _encoder.encode(signed.receipt), signed.signature)
+    verify_signature(signer_id, _SIGNATURE_DOMAIN, _encode_receipt(signed.receipt), signed.signature)
+
+
+def _encode_receipt(receipt: Receipt) -> bytes:
+    """Return the signed bytes. An empty salt is omitted, because format version 1 has no such field."""
+    return _encoder.encode(receipt if receipt.salt else msgspec.structs.astuple(receipt)[:-1])

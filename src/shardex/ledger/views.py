@@ -9,7 +9,7 @@ class JobState(enum.StrEnum):
     PENDING = "pending"
     SETTLED = "settled"
     VOIDED = "voided"
-    UNVERIFIABLE = "unverifiable"
+    UNVERIFIABLE = "unverifiable"  # Unpaid. Only jobs of format version 1 have this state.
 
 
 class JobView(Struct, frozen=True):
@@ -23,7 +23,7 @@ class RequestView(Struct, frozen=True):
     request_id: str
     account_id: str
     jobs: list[JobView]
-    tainted: bool  # A convicted member ran one of its jobs, or `RequestRecord.is_tainted` is set.
+    tainted: bool  # A convicted or suspended member ran one of its jobs, or `RequestRecord.is_tainted` is set.
     fee: int  # What the requester paid to the treasury, besides the jobs' credit.
 
 
@@ -36,11 +36,15 @@ class TaintedRequest(Struct, frozen=True):
 class MemberView(Struct, frozen=True):
     job_count: int = 0
     pending_credit: int = 0
-    settled_credit: int = 0  # Cumulative; spending and fines do not reduce it.
+    settled_credit: int = 0  # Cumulative; spending does not reduce it.
     voided_credit: int = 0
-    is_supervised: bool = False
-    owed_credit: int = 0  # Fines not yet collected.
-    fined_credit: int = 0  # Fines collected.
+
+
+class Standing(Struct, frozen=True, gc=False):
+    """What a member's identity has at stake, and has proved, in the whole co-op."""
+
+    stake_credit: int = 0  # Its pending credit.
+    passed_check_count: int = 0
 
 
 class AuditView(Struct, frozen=True):
@@ -53,14 +57,12 @@ class AuditView(Struct, frozen=True):
 
 class BalanceView(Struct, frozen=True):
     account_id: str
-    balance: int  # What the account can spend: granted + settled + refunded - spent - fined.
+    balance: int  # What the account can spend: granted + settled + refunded - spent.
     pending_credit: int
     granted_credit: int  # Negative for the treasury, which makes the grants.
     settled_credit: int
     spent_credit: int
     refunded_credit: int
-    owed_credit: int  # Fines not yet collected.
-    fined_credit: int  # Fines collected.
 
 
 class ConservationReport(Struct, frozen=True):

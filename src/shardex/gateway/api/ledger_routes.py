@@ -5,7 +5,7 @@ from typing import Annotated, Any
 from aiohttp import web
 from msgspec import Meta, Struct
 
-from shardex.accounting.operations import grant_credit, lift_supervision
+from shardex.accounting.operations import grant_credit
 from shardex.accounting.reader import LedgerReader
 from shardex.audit.draw import AuditEpoch
 from shardex.errors import NotFoundError
@@ -104,12 +104,6 @@ class LedgerRoutes:
         await grant_credit(self._registry.store, grant.account_id, grant.credit, grant.grant_id)
         return create_json_response(await self._reader.get_balance(grant.account_id))
 
-    async def lift_supervision(self, request: web.Request, caller: ApiKeyRecord) -> web.Response:
-        require_admin(caller)
-        member_id = self._get_member_id(request)
-        await lift_supervision(self._registry.store, member_id)
-        return create_json_response({"id": member_id})
-
     async def _require_known_account(self, account_id: str) -> None:
         registry = self._registry
         await registry.api_keys.refresh()  # The key may have been created a moment ago.
@@ -125,6 +119,7 @@ class LedgerRoutes:
 
     async def _describe_members(self) -> list[dict[str, Any]]:
         views = await self._reader.list_members()
+        await self._registry.suspensions.refresh()
         await self._registry.convictions.refresh()  # A member whose credit is voided must show as convicted.
         no_jobs = MemberView()
         return [
@@ -136,7 +131,7 @@ class LedgerRoutes:
         manifest = self._registry.get_manifest(member.block.manifest_id) if member.block else None
         return {
             "id": member_id,
-            "state": _get_member_state(member, view, member_id in self._registry.convictions.rows),
+            "state": _get_member_state(self._registry, member_id, member),
             "cell": member.cell,
             "model": manifest.content.name if manifest else None,
             "block_index": member.block.block_index if member.block else None,
@@ -144,8 +139,6 @@ class LedgerRoutes:
             "pending_credit": view.pending_credit,
             "settled_credit": view.settled_credit,
             "voided_credit": view.voided_credit,
-            "owed_credit": view.owed_credit,
-            "fined_credit": view.fined_credit,
         }
 
 
@@ -160,11 +153,11 @@ def _describe_epoch(epoch: AuditEpoch) -> dict[str, Any]:
     }
 
 
-def _get_member_state(member: MemberRecord, view: MemberView, is_convicted: bool) -> str:
-    if is_convicted:
+def _get_member_state(registry: Registry, member_id: str, member: MemberRecord) -> str:
+    if member_id in registry.convictions.rows:
         return "convicted"
+    if member_id in registry.suspensions.rows:
+        return "suspended"
     if not member.is_online:
         return "offline"
-    if view.is_supervised:
-        return "supervised"
     return "active" if member.is_admitted else "joining"

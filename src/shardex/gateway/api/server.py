@@ -88,7 +88,6 @@ class Api:
             ("GET", "/v1/members", ledger.list_members),
             ("GET", "/v1/members/{id}/evidence", ledger.get_evidence),
             ("GET", "/v1/members/{id}/tainted-requests", ledger.list_tainted_requests),
-            ("POST", "/v1/members/{id}/lift-supervision", ledger.lift_supervision),
             ("GET", "/v1/audits", ledger.get_audits),
             ("GET", "/v1/audits/epochs", ledger.list_epochs),
             ("GET", "/v1/balance", ledger.get_balance),
