@@ -85,6 +85,18 @@ class ConvictionRecord(Struct, frozen=True):
     evidence_blob_id: str = ""  # Empty if there is no evidence; see Registry.read_evidence.
 
 
+class SuspensionRecord(Struct, frozen=True):
+    suspended_at_s: float
+    ticket_ids: tuple[bytes, ...]  # The attempts in which the member is part of a mismatched span.
+
+
+class WitnessRecord(Struct, frozen=True):
+    """Gateways relay the member's edges until `ends_at_s`."""
+
+    duration_s: float
+    ends_at_s: float
+
+
 class DemandRecord(Struct, frozen=True):
     """One gateway's recent load, refused requests included."""
 

@@ -18,6 +18,8 @@ from shardex.registry.records import (
     RevocationRecord,
     ServiceRecord,
     Settings,
+    SuspensionRecord,
+    WitnessRecord,
 )
 from shardex.store.blob import MAX_BLOB_SIZE_BYTES, get_blob, put_blob
 from shardex.store.interface import Store
@@ -42,6 +44,8 @@ class Registry:
         self.publishers = Table(store, "publishers", PublisherRecord)  # By signer ID.
         self.revocations = Table(store, "revocations", RevocationRecord)  # By Revocation.key; without convictions.
         self.convictions = Table(store, "convictions", ConvictionRecord)  # By member ID.
+        self.suspensions = Table(store, "suspensions", SuspensionRecord)  # By member ID.
+        self.witness_periods = Table(store, "witness_periods", WitnessRecord)  # By member ID.
         self.settings = Table(store, "settings", Settings)  # One row; see `get_settings`.
         self.demand = Table(store, "demand", DemandRecord)  # By gateway ID. Only placement refreshes it.
         self.invitations = Table(store, "invitations", InvitationRecord)  # By digest. Not mirrored.
@@ -54,6 +58,8 @@ class Registry:
             self.publishers,
             self.revocations,
             self.convictions,
+            self.suspensions,
+            self.witness_periods,
             self.settings,
         ]
         self._verified_manifests: dict[str, VerifiedManifest] = {}
