@@ -113,7 +113,9 @@ def run_load_process(options, connect_store):
 def run_settler_process(connect_store, directory):
     async def run_settlement():
         store, archive = connect_store(), create_archive_client(directory)
-        await Settlement(store, Table(store, "convictions", str), archive, "settler", math.inf).run()
+        await Settlement(
+            store, Table(store, "convictions", str), Table(store, "suspensions", str), archive, "settler", math.inf
+        ).run()
 
     uvloop.run(run_settlement())
 
@@ -134,7 +136,9 @@ async def print_query_time(name, run_query, repeat_count=5):
 
 async def measure_queries(store, directory, request_ids):
     convictions = Table(store, "convictions", str)
-    reader = LedgerReader(store, convictions, History(store, create_archive_client(directory)))
+    reader = LedgerReader(
+        store, convictions, Table(store, "suspensions", str), History(store, create_archive_client(directory))
+    )
     await print_query_time("latest request", lambda: reader.get_request(request_ids[-1]))
     await print_query_time("random request", lambda: reader.get_request(random.choice(request_ids)), 15)
     await print_query_time("members", reader.list_members)

@@ -106,7 +106,9 @@ async def generate_history(options):
     segment_count = round(options.receipts / (SEGMENT_BATCH_COUNT * BATCH_REQUEST_COUNT * JOBS_PER_REQUEST))
     memory, history = MemoryStore(), GeneratedHistory({}, [], [])
     store = ImmediateStoreClient(memory, None)
-    settlement = service.Settlement(store, Table(store, "convictions", str), None, "", math.inf)
+    settlement = service.Settlement(
+        store, Table(store, "convictions", str), Table(store, "suspensions", str), None, "", math.inf
+    )
     with ProcessPoolExecutor(PROCESS_COUNT, multiprocessing.get_context("spawn")) as executor:
         futures = (executor.submit(generate_segment, options, segment_count, index) for index in range(segment_count))
         pending = collections.deque(itertools.islice(futures, 2 * PROCESS_COUNT))

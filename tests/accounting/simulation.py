@@ -110,6 +110,7 @@ class StoreClient:
     def __init__(self, store, generator):
         self.timeout_probability = 0.0
         self.is_partitioned = False
+        self.is_dropping_replies = False
         self.write_delay_s = 0.0  # The process pauses between deciding on a write and sending it.
         self._store = store
         self._generator = generator
@@ -131,6 +132,8 @@ class StoreClient:
             await asyncio.sleep(0.25)
             raise UnavailableError("injected timeout")
         result = operation()
+        if self.is_dropping_replies:
+            raise UnavailableError("injected loss of the reply")
         await asyncio.sleep(self._generator.uniform(0.001, 0.005))
         return result
 
@@ -157,9 +160,14 @@ class Gateway:
         self.gateway_id = gateway_id
         self.store = cooperative.create_client()
         self.open_jobs = []  # The checks that this process owns.
+        self.adopted_checks = []
         self.fenced_count = 0
-        self.writer = LedgerWriter(self.store, gateway_id, cell, self.open_jobs.extend, self._drop_checks)
+        self.writer = LedgerWriter(self.store, gateway_id, cell, self._adopt_checks, self._drop_checks)
         self.task = None
+
+    def _adopt_checks(self, checks):
+        self.adopted_checks += checks
+        self.open_jobs += [check.job for check in checks]
 
     def _drop_checks(self):
         self.fenced_count += 1
@@ -177,7 +185,9 @@ class Coordinator:
     def __init__(self, cooperative, node_id, retention_s):
         self.store = cooperative.create_client()
         convictions, archive = Table(self.store, "convictions", str), cooperative.create_archive_client()
-        self.settlement = Settlement(self.store, convictions, archive, node_id, retention_s)
+        self.settlement = Settlement(
+            self.store, convictions, Table(self.store, "suspensions", str), archive, node_id, retention_s
+        )
         self.task = asyncio.create_task(self.settlement.run())
 
 
@@ -192,7 +202,10 @@ class Cooperative:
     def connect_operator(self):
         self.store = self.create_client()
         self.convictions = Table(self.store, "convictions", str)
-        self.reader = LedgerReader(self.store, self.convictions, History(self.store, self.create_archive_client()))
+        self.suspensions = Table(self.store, "suspensions", str)
+        self.reader = LedgerReader(
+            self.store, self.convictions, self.suspensions, History(self.store, self.create_archive_client())
+        )
 
     def create_client(self):
         return StoreClient(self.memory, self.generator)

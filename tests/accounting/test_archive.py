@@ -9,7 +9,7 @@ from unittest import mock
 
 import pytest
 
-from shardex.accounting import appender, archiver, layout, log, settler
+from shardex.accounting import appender, archiver, layout, log
 from shardex.accounting.allowances import IDLE_TIMEOUT_S
 from shardex.accounting.operations import grant_credit
 from shardex.accounting.repair import HOST_REPLACEMENT_TIMEOUT_S
@@ -32,12 +32,6 @@ async def archive_requests(cooperative, request_count=5, **options):
         request_ids.append(await gateway.commit_request([create_job("member"), create_job("other")]))
         await asyncio.sleep(11)
     return request_ids
-
-
-async def delete_payer_index(cooperative):
-    """Make refunds depend on the receipts, as they do for jobs from before an upgrade."""
-    prefixes = layout.PAYMENTS_PREFIX, layout.PAYERS_PREFIX
-    await cooperative.store.transact({}, {}, [key for key in cooperative.memory.entries if key.startswith(prefixes)])
 
 
 def count_copies(hosts):
@@ -160,50 +154,30 @@ async def test_unreachable_host_is_replaced_at_once_only_below_two_copies(cooper
 
 
 @simulate
-async def test_lost_segment_does_not_block_the_other_refunds(cooperative):
+async def test_lost_segment_does_not_block_refunds(cooperative):
     lost_id, *_ = await archive_requests(cooperative)
-    await delete_payer_index(cooperative)
     paths = [path for host in cooperative.hosts.values() for path in host.directory.glob("*")]
     for path in [path for path in paths if lost_id.encode() in path.read_bytes()]:
         path.unlink()
     await cooperative.convictions.put("member", "reason")
     await asyncio.sleep(20)
-    assert await cooperative.get_balance() == 10**6 - 100 + 40
-    assert (await cooperative.reader.get_balance("treasury")).refunded_credit == 10
+    assert await cooperative.get_balance() == 10**6 - 100 + 50
     assert cooperative.nodes[0].settlement.get_metrics().unreachable_segments == 1
     with pytest.raises(UnavailableError, match="is lost"):
         await cooperative.reader.get_request(lost_id)
 
 
 @simulate
-async def test_unindexed_refund_waits_until_a_large_backlog_is_archived(cooperative):
-    for host in cooperative.hosts.values():
-        host.is_down = True
-    await archive_requests(cooperative, 3)
-    await delete_payer_index(cooperative)
-    with mock.patch.object(settler, "BACKLOG_BATCH_COUNT", 2):
-        await cooperative.convictions.put("member", "reason")
-        await asyncio.sleep(20)
-        assert (await cooperative.reader.check_conservation()).totals["unrefunded"] == 30
-        for host in cooperative.hosts.values():
-            host.is_down = False
-        await asyncio.sleep(20)
-        assert (await cooperative.reader.check_conservation()).totals["unrefunded"] == 0
-    assert await cooperative.get_balance() == 10**6 - 30
-
-
-@simulate
 async def test_empty_disk_with_the_other_holder_down_is_not_reported_as_not_found(cooperative):
     del cooperative.hosts["host-2"], cooperative.hosts["host-3"]
     (request_id,) = await archive_requests(cooperative, 1)
-    await delete_payer_index(cooperative)
     shutil.rmtree(cooperative.hosts["host-0"].directory)
     cooperative.hosts["host-1"].is_down = True
     with pytest.raises(UnavailableError):
         await cooperative.reader.get_request(request_id)
     await cooperative.convictions.put("member", "reason")
     await asyncio.sleep(30)
-    assert (await cooperative.reader.check_conservation()).totals["unrefunded"] == 10
+    assert (await cooperative.reader.check_conservation()).totals["unrefunded"] == 0
     cooperative.hosts["host-1"].is_down = False
     await asyncio.sleep(3)
     assert await cooperative.get_balance() == 10**6 - 10
@@ -290,7 +264,7 @@ async def test_job_states_and_refunds_survive_repeated_restores(cooperative):
     drawn_jobs = [create_job("member", disposition=Disposition.REPLICA) for _ in range(2)]
     first_id = await gateway.commit_request([create_job("member") for _ in range(10)])
     drawn_id = await gateway.commit_request([*drawn_jobs, *(create_job("member") for _ in range(2000))])
-    gateway.writer.resolve(create_resolution(drawn_jobs[0], Outcome.UNVERIFIABLE))
+    gateway.writer.resolve(create_resolution(drawn_jobs[0], Outcome.EXCUSED))
     await asyncio.sleep(1)
     gateway = await restore_store(cooperative)
     cooperative.start_coordinator()
@@ -301,6 +275,6 @@ async def test_job_states_and_refunds_survive_repeated_restores(cooperative):
     await asyncio.sleep(2)
     assert await cooperative.get_job_states(archived_id) == ["settled", "pending"]
     assert set(await cooperative.get_job_states(first_id)) == {"settled"}
-    assert (await cooperative.get_job_states(drawn_id))[:2] == ["unverifiable", "settled"]
+    assert (await cooperative.get_job_states(drawn_id))[:2] == ["settled", "settled"]
     assert set(await cooperative.get_job_states(last_id)) == {"voided"}
-    assert await cooperative.get_balance() == 10**6 - 10 * (2 + 10 + 2001)
+    assert await cooperative.get_balance() == 10**6 - 10 * (2 + 10 + 2002)

@@ -13,10 +13,9 @@ from shardex.accounting import layout
 from shardex.accounting.appender import LogAppender
 from shardex.accounting.checkpoint import CHECKPOINT_SELECTORS, decode_books
 from shardex.accounting.log import LogTruncatedError
-from shardex.accounting.operations import grant_credit, lift_supervision
+from shardex.accounting.operations import grant_credit
 from shardex.errors import InsufficientCreditError, NotFoundError, UnavailableError
 from shardex.ledger import accounts
-from shardex.ledger.accounts import FINE_FACTOR
 from shardex.ledger.batch import get_job_check_id
 from shardex.ledger.records import TREASURY_ACCOUNT_ID, Disposition, Outcome, RequestRecord
 from shardex.tasks import run_together
@@ -40,8 +39,6 @@ GRANTS = {"large": 10**7, "medium": 20_000, "small": 300}
 DISPOSITION_WEIGHTS = {
     Disposition.UNDRAWN: 800,
     Disposition.REPLICA: 190,
-    Disposition.UNVERIFIABLE: 9,
-    Disposition.FAULTED: 1,
 }
 
 
@@ -54,7 +51,6 @@ class Scenario:
         self.grants = collections.Counter(GRANTS)
         self.acknowledged_ids = set()
         self.outcomes = {}  # A check has the same outcome whichever gateway runs it.
-        self.uncancelled_fines = collections.Counter()  # Incurred after the member's last lift was applied.
         self.gateways = []
 
     async def run_with_monitor(self):
@@ -75,27 +71,13 @@ class Scenario:
         clients = [asyncio.create_task(self.run_client()) for _ in range(12)]
         for index in range(FAULT_COUNT):
             await self.generator.choice(self.faults)(self.generator.choice([0.5, 3.0, 7.0, 14.0]))
-            member_id = self.generator.choice(MEMBER_IDS)
-            await lift_supervision(self.cooperative.store, member_id)
-            self.uncancelled_fines[member_id] = 0
             if index == FAULT_COUNT // 2:
                 await self.cooperative.convictions.put(MEMBER_IDS[1], "tampered with a chunk")
         for task in clients:
             assert task.cancel(), task.exception()
         await asyncio.sleep(60)
-        await self.check_history()
-        await self.fail_last_check()
-        await asyncio.sleep(60)
         assert checker.cancel(), checker.exception()
         await self.check_history()
-
-    async def fail_last_check(self):
-        """The lifts may have cancelled every fine of the schedule, which leaves the checker none to compare."""
-        for node in (*self.gateways, *self.coordinators):
-            node.store.timeout_probability = 0.0
-        gateway, job = self.gateways[0], create_job(MEMBER_IDS[-1], disposition=Disposition.REPLICA)
-        self.record_outcome(job, Outcome.UNVERIFIABLE)
-        self.records.append(RequestRecord(await gateway.commit_request([job], "large"), "large", time.time(), [job]))
 
     async def run_client(self):
         while True:
@@ -150,11 +132,7 @@ class Scenario:
 
     def record_outcome(self, job, outcome):
         """Return the first outcome that was recorded for the job's check."""
-        check_id, member_id = get_job_check_id(job), job.signed_receipt.receipt.member_id
-        is_lift_pending = layout.LIFT_PREFIX + member_id in self.cooperative.memory.entries
-        if check_id not in self.outcomes and outcome is Outcome.UNVERIFIABLE and not is_lift_pending:
-            self.uncancelled_fines[member_id] += FINE_FACTOR * job.credit
-        return self.outcomes.setdefault(check_id, outcome)
+        return self.outcomes.setdefault(get_job_check_id(job), outcome)
 
     def draw_outcome(self, job):
         is_cheating = job.signed_receipt.receipt.member_id == MEMBER_IDS[0] and len(self.outcomes) > 400
@@ -192,7 +170,7 @@ class Scenario:
 
     async def pause_one_coordinator(self, duration_s):
         """The other coordinator takes over, and settles further, before the delayed write arrives."""
-        await asyncio.sleep(2)  # A write that applies the preceding lift would also be conditional on that key.
+        await asyncio.sleep(2)
         node = self.generator.choice(self.coordinators)
         node.store.write_delay_s = 2 * duration_s
         await asyncio.sleep(2 * duration_s)
@@ -216,7 +194,7 @@ class Scenario:
     async def check_history(self):
         reader = self.cooperative.reader
         balances, pending_credit = self.grants.copy(), collections.Counter()
-        state_counts, fines = collections.Counter(), collections.Counter()
+        state_counts = collections.Counter()
         for record in self.records:
             try:
                 states = await self.cooperative.get_job_states(record.request_id)
@@ -227,8 +205,6 @@ class Scenario:
             balances[record.account_id] -= record.fee
             for job_index, (job, state) in enumerate(zip(record.jobs, states, strict=True)):
                 self.check_job_state(job, state)
-                if state == "unverifiable" and job.disposition.is_paid:
-                    fines[job.signed_receipt.receipt.member_id] += FINE_FACTOR * job.credit
                 if state in ("pending", "settled"):
                     balances[record.get_payer_id(job_index)] -= job.credit
                     (balances if state == "settled" else pending_credit)[job.signed_receipt.receipt.member_id] += (
@@ -237,20 +213,16 @@ class Scenario:
         for view in await reader.list_balances():
             if view.account_id != TREASURY_ACCOUNT_ID:
                 assert (view.balance, view.pending_credit) == (
-                    balances[view.account_id] - view.fined_credit,
+                    balances[view.account_id],
                     pending_credit[view.account_id],
                 )
                 assert view.balance >= 0
-                assert view.owed_credit + view.fined_credit <= fines[view.account_id]
-                if view.account_id not in self.cooperative.convictions.rows:
-                    assert view.owed_credit + view.fined_credit >= self.uncancelled_fines[view.account_id], "lost fines"
         assert (await reader.get_audit_totals()).job_count == state_counts.total()
-        assert len(state_counts) == 4 and min(state_counts.values()) >= 10, "the run had too little traffic"
+        assert len(state_counts) == 3 and min(state_counts.values()) >= 10, "the run had too little traffic"
         await self.check_nothing_remains_open()
 
     def check_job_state(self, job, state):
         outcome = self.outcomes[get_job_check_id(job)] if job.disposition.opens_check else None
-        assert (state == "unverifiable") == (not job.disposition.is_paid or outcome is Outcome.UNVERIFIABLE)
         assert state == "voided" or outcome is not Outcome.CONVICTED
         assert state != "voided" or job.signed_receipt.receipt.member_id in self.cooperative.convictions.rows
 
@@ -266,14 +238,13 @@ class Scenario:
 def run_scenario(tmp_path, monkeypatch, caplog):
     caplog.set_level("ERROR")
     monkeypatch.setattr(accounts, "SETTLEMENT_JOB_COUNT", 60)
-    monkeypatch.setattr(accounts, "SUPERVISION_JOB_COUNT", 30)
 
     def run_seed(seed, fault_names=FAULT_NAMES):
         timeout_s = 600 * (2 if "pause_one_coordinator" in fault_names else 1)  # That fault lasts twice as long.
         run_simulation(
             lambda each: Scenario(each, fault_names).run_with_monitor(), tmp_path, monkeypatch, seed, timeout_s
         )
-        assert "payer index" not in caplog.text, "a refund fell back to the receipts"
+        assert "payer index" not in caplog.text, "the payer index is incomplete"
 
     return run_seed
 
@@ -322,9 +293,3 @@ def test_checker_detects_a_build_that_repeats_a_timed_out_write(run_scenario, mo
     monkeypatch.setattr(LogAppender, "_interpret_conflict", assume_not_applied)
     with pytest.raises(AssertionError, match="credit is not conserved"):
         run_scenario(seed, ["inject_timeouts"])
-
-
-def test_checker_detects_a_build_without_fines(run_scenario, monkeypatch):
-    monkeypatch.setattr("shardex.ledger.books.Books._charge_liability", lambda *_: None)
-    with pytest.raises(AssertionError, match="lost fines"):
-        run_scenario(0)

@@ -14,7 +14,6 @@ from shardex.accounting.payer_index import PayerIndex
 from shardex.accounting.service import COMPACTION_INTERVAL_S
 from shardex.errors import UnavailableError
 from shardex.ledger import accounts
-from shardex.ledger.encoding import decode_value, encode_value
 from shardex.ledger.records import Disposition, Outcome
 from shardex.store import interface
 from tests.accounting.simulation import run_simulation, simulate
@@ -103,21 +102,21 @@ async def test_metric_counts_unrefunded_members(cooperative):
     assert coordinator.settlement.get_metrics().unrefunded_members == 0
 
 
-@pytest.mark.parametrize("is_supervised", [False, True])
-def test_index_does_not_grow_with_jobs_and_is_deleted_after_the_refund(tmp_path, monkeypatch, is_supervised):
+@pytest.mark.parametrize("is_suspended", [False, True])
+def test_index_does_not_grow_with_jobs_and_is_deleted_after_the_refund(tmp_path, monkeypatch, is_suspended):
     async def run_test(cooperative):
         _, gateway = await start_nodes(cooperative)
-        if is_supervised:
-            await gateway.commit_request([create_job("member", disposition=Disposition.FAULTED)], "alice")
+        if is_suspended:
+            await cooperative.suspensions.put("member", "reason")
         for account_id in ACCOUNT_IDS * 40:
             await gateway.commit_request([create_job("member") for _ in range(10)], account_id)
             await asyncio.sleep(1)
         await asyncio.sleep(COMPACTION_CYCLE_S)
         (value,) = get_index_values(cooperative).values()
-        assert len(value) < 50
+        assert is_suspended or len(value) < 50  # In a co-op, a suspended member gets no further jobs.
         await cooperative.convictions.put("member", "reason")
         await asyncio.sleep(COMPACTION_CYCLE_S)
-        expected = dict.fromkeys(ACCOUNT_IDS, 4000) if is_supervised else {"bob": 100, "carol": 100}
+        expected = dict.fromkeys(ACCOUNT_IDS, 4000) if is_suspended else {"bob": 100, "carol": 100}
         assert await get_refunds(cooperative) == expected
         assert get_index_values(cooperative) == {}
 
@@ -126,7 +125,7 @@ def test_index_does_not_grow_with_jobs_and_is_deleted_after_the_refund(tmp_path,
 
 
 @simulate
-async def test_incomplete_index_falls_back_to_the_receipts(cooperative):
+async def test_treasury_receives_the_credit_that_the_index_lacks(cooperative):
     _, gateway = await start_nodes(cooperative)
     await gateway.commit_request([create_job("member")], "alice")
     await asyncio.sleep(2)
@@ -134,33 +133,7 @@ async def test_incomplete_index_falls_back_to_the_receipts(cooperative):
     await gateway.commit_request([create_job("member")], "bob")
     await cooperative.convictions.put("member", "reason")
     await asyncio.sleep(3)
-    assert await get_refunds(cooperative) == {"alice": 10, "bob": 10}
-
-
-@simulate
-async def test_jobs_from_before_an_upgrade_need_the_archive_only_until_they_settle(cooperative):
-    coordinator, gateway = await start_nodes(cooperative)
-    await gateway.commit_request([create_job(member_id) for member_id in ("idle", "busy") * 10], "alice")
-    await asyncio.sleep(COMPACTION_CYCLE_S)
-    coordinator.task.cancel()
-    # A settler without the index rewrites each row without the last field, and leaves the index's keys.
-    for key, entry in list(cooperative.memory.entries.items()):
-        if key.startswith((layout.ACCOUNTS_PREFIX, layout.MEMBERS_PREFIX)):
-            rows = {row_id: row[:-1] for row_id, row in decode_value(entry.value, dict).items()}
-            await cooperative.store.transact({}, {key: encode_value(rows)})
-    for host in cooperative.hosts.values():
-        host.is_down = True
-    cooperative.start_coordinator()
-    await gateway.commit_request([create_job("idle"), *(create_job("busy") for _ in range(2000))], "bob")
-    await asyncio.sleep(2)
-    for member_id in ("idle", "busy"):
-        await cooperative.convictions.put(member_id, "reason")
-    await asyncio.sleep(3)
-    assert await get_refunds(cooperative) == {"bob": 20_000}
-    for host in cooperative.hosts.values():
-        host.is_down = False
-    await asyncio.sleep(3)
-    assert await get_refunds(cooperative) == {"alice": 100, "bob": 20_010}
+    assert await get_refunds(cooperative) == {"treasury": 10, "bob": 10}
 
 
 @pytest.mark.parametrize("seed", range(4))
@@ -182,7 +155,7 @@ def test_racing_and_interrupted_compactions_keep_refunds_exact(tmp_path, monkeyp
             jobs = [create_job(each, generator.randrange(50)) for each in generator.sample(member_ids, 2)]
             request_ids.append(await gateway.commit_request([drawn, *jobs], generator.choice(ACCOUNT_IDS)))
             await asyncio.sleep(generator.random())
-            gateway.writer.resolve(create_resolution(drawn, generator.choice([Outcome.PASSED, Outcome.UNVERIFIABLE])))
+            gateway.writer.resolve(create_resolution(drawn, generator.choice([Outcome.PASSED, Outcome.EXCUSED])))
         with record_history_searches() as search:
             for member_id in member_ids:
                 await cooperative.convictions.put(member_id, "reason")

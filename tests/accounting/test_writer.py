@@ -3,21 +3,23 @@ import functools
 import time
 
 import pytest
+from msgspec.structs import replace
 
 from shardex.accounting import layout
 from shardex.accounting.adoption import ADOPTION_TIMEOUT_S, FOREIGN_ADOPTION_TIMEOUT_S, MAX_ADOPTED_CHECK_COUNT
-from shardex.accounting.operations import grant_credit, lift_supervision
+from shardex.accounting.appender import WRITE_FAILURE_TIMEOUT_S
+from shardex.accounting.operations import grant_credit
 from shardex.accounting.reader import MAX_WAITING_LOOKUP_COUNT
 from shardex.errors import (
-    FencedError,
     InsufficientCreditError,
     InvalidInputError,
     NotFoundError,
     OverloadedError,
     UnavailableError,
 )
-from shardex.ledger.accounts import FINE_FACTOR, SETTLEMENT_JOB_COUNT
+from shardex.ledger.accounts import SETTLEMENT_JOB_COUNT
 from shardex.ledger.records import TREASURY_ACCOUNT_ID, Disposition, Outcome, RequestRecord
+from shardex.ledger.views import Standing
 from shardex.tasks import retry_until_available
 from tests.accounting.simulation import simulate
 from tests.ledger.builders import create_chain_jobs, create_job, create_resolution
@@ -37,13 +39,13 @@ def create_drawn_job(member_id="member"):
 async def test_commit_is_visible_at_once_without_a_settler(cooperative):
     await grant_credit(cooperative.store, "requester", 100)
     gateway = await cooperative.start_gateway("gateway")
-    jobs = [create_job("first"), create_job("second", disposition=Disposition.UNVERIFIABLE)]
+    jobs = [create_job("first"), create_job("second", 0)]
     request_id = await gateway.commit_request(jobs)
-    assert await cooperative.get_job_states(f"cmpl-{request_id}") == ["pending", "unverifiable"]
+    assert await cooperative.get_job_states(f"cmpl-{request_id}") == ["pending", "pending"]
     assert (await cooperative.reader.list_members())["first"].pending_credit == 10
     assert await cooperative.get_balance() == 90
     await cooperative.convictions.put("first", "reason")
-    assert await cooperative.get_job_states(request_id) == ["voided", "unverifiable"]
+    assert await cooperative.get_job_states(request_id) == ["voided", "pending"]
     assert (await cooperative.reader.get_request(request_id)).tainted
     assert (await cooperative.reader.list_members())["first"].pending_credit == 0
     with pytest.raises(NotFoundError):
@@ -148,18 +150,6 @@ async def test_member_spends_settled_credit_but_not_pending_credit(cooperative):
 
 
 @simulate
-async def test_supervision_reaches_every_gateway_and_can_be_lifted(cooperative):
-    first, second = await start_gateways(cooperative, 2)
-    await first.commit_request([create_job("member", disposition=Disposition.FAULTED)])
-    assert first.writer.supervised_member_ids == {"member"}
-    await asyncio.sleep(1.1)
-    assert first.writer.supervised_member_ids == second.writer.supervised_member_ids == {"member"}
-    await lift_supervision(cooperative.store, "member")
-    await asyncio.sleep(1.1)
-    assert first.writer.supervised_member_ids == second.writer.supervised_member_ids == set()
-
-
-@simulate
 async def test_paused_gateway_is_adopted_once_and_fenced_when_it_wakes(cooperative):
     paused, *others = await start_gateways(cooperative, 4, credit=10_000)
     jobs = [create_drawn_job(), create_drawn_job()]
@@ -172,28 +162,13 @@ async def test_paused_gateway_is_adopted_once_and_fenced_when_it_wakes(cooperati
     assert [job for gateway in others for job in gateway.open_jobs] == jobs[1:]
     await others[0].commit_request([create_job("member", 9980)])  # The allowance has returned.
 
-    paused.writer.resolve(create_resolution(jobs[1], Outcome.UNVERIFIABLE))
+    paused.writer.resolve(create_resolution(jobs[1], Outcome.CONVICTED))
     record = RequestRecord(paused.writer.create_request_id(), "requester", time.time(), [create_job("member")])
     paused.store.is_partitioned = False
-    with pytest.raises(FencedError):
-        await paused.writer.commit(record, reservation)
+    await paused.writer.commit(record, reservation)  # The requester has no credit left, so the treasury pays.
+    assert (await cooperative.reader.list_members())["member"].pending_credit == 10_010
     await paused.commit_request([create_job("member")], TREASURY_ACCOUNT_ID)
     assert (paused.fenced_count, paused.open_jobs, await cooperative.get_balance()) == (1, [], 0)
-
-
-@simulate
-async def test_follower_is_fined_once_for_a_check_that_two_gateways_resolve(cooperative):
-    paused, adopter = await start_gateways(cooperative, 2)
-    jobs = create_chain_jobs({"leader": 10, "follower": 10})
-    await paused.commit_request(jobs)
-    paused.store.is_partitioned = True
-    await asyncio.sleep(ADOPTION_TIMEOUT_S + 2)
-    await cooperative.convictions.put("leader", "reason")
-    paused.store.is_partitioned = False
-    for gateway in (paused, adopter, adopter):
-        gateway.writer.resolve(create_resolution(jobs[0], Outcome.CONVICTED))
-        await asyncio.sleep(1)
-    assert (await cooperative.reader.list_members())["follower"].owed_credit == 10 * FINE_FACTOR
 
 
 @simulate
@@ -225,11 +200,11 @@ async def test_restarted_gateway_recovers_its_open_checks_after_archiving(cooper
     gateway.task.cancel()
     gateway = await cooperative.start_gateway(gateway.gateway_id)
     assert gateway.open_jobs == [job]
-    for outcome in (Outcome.UNVERIFIABLE, Outcome.PASSED, Outcome.UNVERIFIABLE):
+    for outcome in (Outcome.PASSED, Outcome.CONVICTED, Outcome.PASSED):
         gateway.writer.resolve(create_resolution(job, outcome))
         await asyncio.sleep(1)
-    assert await cooperative.get_job_states(request_id) == ["unverifiable"]
-    assert await cooperative.get_balance() == 10**9
+    assert await cooperative.get_job_states(request_id) == ["pending"]
+    assert gateway.writer.get_standing("member") == Standing(10, 1)
     assert (await cooperative.reader.get_audit_totals()).oldest_unresolved_s == 0
 
 
@@ -291,3 +266,87 @@ async def test_deferred_screen_is_paid_by_a_later_batch(cooperative):
     gateway.writer.defer_screen(RequestRecord(request_id, TREASURY_ACCOUNT_ID, 0.0, [create_job("screener")], True))
     await gateway.writer.close()
     assert (await cooperative.reader.list_members())["screener"].pending_credit == 10
+
+
+@simulate
+async def test_commits_across_a_fence_are_recorded_exactly_once(cooperative):
+    gateway, _ = await start_gateways(cooperative, 2)
+    await gateway.commit_request([create_job("member", 1)], max_credit=1000)
+    gateway.store.is_dropping_replies = True
+    applied = asyncio.create_task(gateway.commit_request([create_job("member", 10)]))
+    await asyncio.sleep(1)
+    assert await cooperative.get_balance() == 10**9 - 11
+    queued = asyncio.create_task(gateway.commit_request([create_job("member", 100)]))
+    await asyncio.sleep(ADOPTION_TIMEOUT_S + 3)
+    gateway.store.is_dropping_replies = False
+    await asyncio.gather(applied, queued)
+    assert (gateway.fenced_count, await cooperative.get_balance()) == (1, 10**9 - 111)
+
+
+@simulate
+async def test_continuations_pay_the_difference_and_update_the_open_check(cooperative):
+    gateway, adopter = await start_gateways(cooperative, 2, credit=100)
+    jobs = create_chain_jobs({"first": 10, "second": 10})
+    record = RequestRecord(gateway.writer.create_request_id(), "requester", time.time(), jobs, is_interim=True)
+    reservation = await gateway.writer.reserve("requester", 100)
+    await gateway.writer.commit(record, reservation)
+    for credit, is_interim in ((20, True), (30, False)):
+        await asyncio.sleep(60)
+        with pytest.raises(InsufficientCreditError):
+            await gateway.writer.reserve("requester", 1)
+        jobs = [replace(job, credit=credit, prior_credit=job.credit) for job in jobs]
+        record = replace(record, jobs=jobs, ended_at_s=time.time(), is_interim=is_interim)
+        await gateway.writer.commit(record, reservation)
+        assert [job.credit for job in (await cooperative.reader.get_request(record.request_id)).jobs] == [credit] * 2
+        totals = await cooperative.reader.get_audit_totals()
+        assert (totals.job_count, await cooperative.get_balance()) == (2, 100 - 2 * credit)
+        assert 0 < totals.oldest_unresolved_s < 1
+    gateway.task.cancel()
+    await asyncio.sleep(ADOPTION_TIMEOUT_S + 3)
+    (check,) = adopter.adopted_checks
+    assert (check.job, check.route) == (jobs[0], [job.signed_receipt.receipt for job in jobs])
+    await cooperative.convictions.put("first", "reason")
+    await asyncio.sleep(3)
+    assert (await cooperative.get_balance(), len(await cooperative.reader.list_tainted_requests("first"))) == (70, 1)
+
+
+@simulate
+async def test_suspension_taints_requests_and_delays_settlement_until_it_ends(cooperative):
+    (gateway,) = await start_gateways(cooperative, 1)
+    request_id = await gateway.commit_request([create_job("member") for _ in range(10)])
+    await cooperative.suspensions.put("member", "reason")
+    await gateway.commit_request([create_job("member") for _ in range(SETTLEMENT_JOB_COUNT)])
+    for expected in (("pending", True), ("settled", False)):
+        await asyncio.sleep(3)
+        request = await cooperative.reader.get_request(request_id)
+        assert (request.jobs[0].state, request.tainted) == expected
+        await cooperative.suspensions.write({}, ["member"])
+
+
+@simulate
+async def test_close_writes_the_queue_after_a_cancelled_commit_and_a_fence(cooperative):
+    gateway, _ = await start_gateways(cooperative, 2)
+    await gateway.commit_request([create_job("member")])
+    gateway.store.is_dropping_replies = True
+    commits = []
+    for _ in range(8):
+        commits.append(asyncio.create_task(gateway.commit_request([create_job("member")])))
+        await asyncio.sleep(1)
+    gateway.task.cancel()
+    gateway.store.is_dropping_replies = False
+    await gateway.writer.close()
+    await asyncio.gather(*commits)
+    assert (gateway.fenced_count, await cooperative.get_balance()) == (1, 10**9 - 90)
+
+
+@simulate
+async def test_requests_are_refused_while_the_store_accepts_no_write(cooperative):
+    (gateway,) = await start_gateways(cooperative, 1)
+    await gateway.commit_request([create_job("member")])
+    gateway.store.is_partitioned = True
+    await asyncio.sleep(WRITE_FAILURE_TIMEOUT_S + 2)
+    with pytest.raises(UnavailableError, match="ledger writes have failed"):
+        await gateway.writer.reserve("requester", 10)
+    gateway.store.is_partitioned = False
+    await asyncio.sleep(1)
+    await gateway.commit_request([create_job("member")])

@@ -28,7 +28,6 @@ COMPLETION_BODY = {"model": MODEL_NAME, "prompt": [5], "max_tokens": 1}
         ("GET", "/v1/ledger"),
         ("GET", f"/v1/members/{MEMBER_ID}/evidence"),
         ("GET", f"/v1/members/{MEMBER_ID}/tainted-requests"),
-        ("POST", f"/v1/members/{MEMBER_ID}/lift-supervision"),
         ("POST", "/v1/grants"),
     ],
 )

@@ -53,8 +53,6 @@ async def test_grant_is_spent_exactly_across_gateways(start_cluster):
     assert report["totals"]["pending"] == 10 * REQUEST_CREDIT
     member_id = cluster.list_nodes(Role.MEMBER)[0].id
     assert await run_command(cluster, "tainted", member_id) == ""
-    assert member_id in await run_command(cluster, "lift-supervision", member_id)
-    assert "is not a member" in await run_command(cluster, "lift-supervision", "unknown", expected_status=1)
 
 
 async def test_member_spends_settled_credit_after_a_settler_failover(start_cluster):

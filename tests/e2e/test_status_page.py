@@ -44,7 +44,7 @@ async def test_page_shows_state_chats_and_escapes_text(start_cluster, page, tmp_
     await page.press("#key", "Enter")
     await expect(page.locator("#members tbody tr")).to_have_count(8)
     await expect(page.locator("#balances tbody tr")).to_have_count(1)
-    await expect(page.locator("#balances th:nth-last-child(-n+2)")).to_have_text(["Fined", "Owed"])
+    await expect(page.locator("#balances th:nth-last-child(-n+2)")).to_have_text(["Pending", "Spent"])
     await expect(page.locator("#balances td:nth-last-child(-n+2)")).to_have_text(["0", "0"])
     await page.fill("#chat-input", MARKUP)
     await page.click("#chat-send")

@@ -11,7 +11,7 @@ _ticket_numbers = itertools.count()
 
 def create_job(member_id, credit=10, disposition=Disposition.UNDRAWN, block_index=0, ticket_id=None):
     ticket_id = ticket_id or next(_ticket_numbers).to_bytes(16)
-    receipt = Receipt(ticket_id, "0" * 64, block_index, member_id, 28, 24, Sampling(), bytes(32), bytes(32))
+    receipt = Receipt(ticket_id, "0" * 64, block_index, member_id, 28, 24, Sampling(), bytes(32), bytes(32), ticket_id)
     return JobRecord(SignedReceipt(receipt, bytes(64)), credit, disposition)
 
 

@@ -1,12 +1,11 @@
 import pytest
 
-from shardex.audit.rates import REPLICA_MODE_RATE, SCREEN_MODE_RATE, compute_detection_rate
-from shardex.ledger.accounts import FINE_FACTOR, SETTLEMENT_AGE_S, SETTLEMENT_JOB_COUNT, SUPERVISION_JOB_COUNT, Funding
-from shardex.ledger.batch import Batch, ClosedCheck, list_new_checks
+from shardex.ledger.accounts import SETTLEMENT_AGE_S, SETTLEMENT_JOB_COUNT, Funding
+from shardex.ledger.batch import Batch, ClosedCheck
 from shardex.ledger.books import MIN_TRANCHE_JOB_COUNT, Books
 from shardex.ledger.conservation import check_conservation
 from shardex.ledger.records import TREASURY_ACCOUNT_ID, Disposition, Outcome, RequestRecord
-from tests.ledger.builders import create_chain_jobs, create_job, create_resolution
+from tests.ledger.builders import create_job, create_resolution
 
 GRANTED_CREDIT = 10**9
 
@@ -32,24 +31,8 @@ class Ledger:
         return job, self.books.revision
 
     def close_check(self, job, revision, outcome):
-        closed = ClosedCheck(create_resolution(job, outcome), "requester", job.credit, revision)
+        closed = ClosedCheck(create_resolution(job, outcome), revision)
         self.apply_batch(Batch(closed_checks=[closed]))
-
-    def add_unverifiable_check(self):
-        self.close_check(*self.add_jobs(1, Disposition.REPLICA), Outcome.UNVERIFIABLE)
-
-    def commit_jobs(self, jobs):
-        """Commit one request, and return its open checks."""
-        requests = [RequestRecord("id", "requester", 0.0, jobs)]
-        self.apply_batch(Batch(requests=requests))
-        return list(list_new_checks(requests, self.books.revision))
-
-    def resolve_checks(self, checks, outcome):
-        for check in checks:
-            self.apply_batch(Batch(closed_checks=[check.create_closed_check(create_resolution(check.job, outcome))]))
-
-    def get_owed_credits(self):
-        return {member_id: member.owed_credit for member_id, member in self.books.members.items() if member.owed_credit}
 
     def get_balance(self, account_id):
         return self.books.accounts[account_id].compute_balance(Funding())
@@ -99,7 +82,7 @@ def test_credit_settles_by_age_only_with_no_open_check(ledger):
 
 
 @pytest.mark.parametrize(
-    "fields", [{"disposition": Disposition.UNVERIFIABLE}, {"account_id": TREASURY_ACCOUNT_ID, "is_screen": True}]
+    "fields", [{"disposition": Disposition.UNPAID}, {"account_id": TREASURY_ACCOUNT_ID, "is_screen": True}]
 )
 def test_padding_with_unpaid_jobs_or_screens_does_not_settle_credit(ledger, fields):
     ledger.add_jobs(100)
@@ -113,7 +96,7 @@ def test_conviction_voids_pending_credit_and_refunds_once(ledger):
     assert ledger.settle_member() == 100
     other_check = ledger.add_jobs(1, Disposition.REPLICA)
     ledger.close_check(*ledger.add_jobs(1, Disposition.REPLICA), Outcome.CONVICTED)
-    ledger.close_check(*other_check, Outcome.UNVERIFIABLE)
+    ledger.close_check(*other_check, Outcome.EXCUSED)
     ledger.add_jobs(5)
     assert (ledger.member.pending_credit, ledger.member.voided_credit) == (0, SETTLEMENT_JOB_COUNT + 7)
     assert ledger.list_violations() == []
@@ -129,162 +112,10 @@ def test_treasury_receives_voided_credit_whose_history_expired(ledger):
     assert ledger.books.accounts[TREASURY_ACCOUNT_ID].refunded_credit == 7
 
 
-def test_unverifiable_check_is_refunded_and_suspends_settlement(ledger):
-    ledger.add_jobs(SETTLEMENT_JOB_COUNT)
-    ledger.add_unverifiable_check()
-    assert ledger.get_net_spending() == SETTLEMENT_JOB_COUNT
-    ledger.add_jobs(SUPERVISION_JOB_COUNT - 1)
-    assert ledger.settle_member(SETTLEMENT_AGE_S) == 0
-    ledger.add_jobs(1)
-    assert not ledger.member.is_supervised
-    assert ledger.settle_member(SETTLEMENT_AGE_S) == SETTLEMENT_JOB_COUNT + SUPERVISION_JOB_COUNT
-
-
-def test_third_supervision_is_permanent_until_lifted(ledger):
-    for expected_is_supervised in (False, False, True):
-        ledger.add_jobs(4, Disposition.FAULTED)  # One crash.
-        ledger.add_jobs(SUPERVISION_JOB_COUNT)
-        assert ledger.member.is_supervised == ledger.member.is_supervision_permanent == expected_is_supervised
-    assert ledger.settle_member() == 0
-    assert len(ledger.member.tranches) <= SETTLEMENT_JOB_COUNT // MIN_TRANCHE_JOB_COUNT + 1
-    ledger.member.lift_supervision()
-    assert ledger.settle_member() == 3 * SUPERVISION_JOB_COUNT - SETTLEMENT_JOB_COUNT
-
-
-def test_expected_fine_is_twice_the_credit_of_a_job_at_the_lowest_draw_rate():
-    assert FINE_FACTOR * min(REPLICA_MODE_RATE, SCREEN_MODE_RATE) == 2
-
-
-def test_fine_is_collected_only_from_credit_as_it_settles(ledger):
-    ledger.add_jobs(7)
-    ledger.settle_member(SETTLEMENT_AGE_S)
-    ledger.add_jobs(MIN_TRANCHE_JOB_COUNT)
-    ledger.add_unverifiable_check()
-    ledger.settle_member(SETTLEMENT_AGE_S)
-    assert (ledger.member.owed_credit, ledger.member.pending_credit) == (FINE_FACTOR, MIN_TRANCHE_JOB_COUNT)
-    assert (ledger.get_balance("member"), ledger.get_balance(TREASURY_ACCOUNT_ID)) == (7, 0)
-
-    ledger.add_jobs(SUPERVISION_JOB_COUNT + MIN_TRANCHE_JOB_COUNT)
-    first_credit = ledger.settle_member() - 7
-    assert 0 < first_credit < FINE_FACTOR
-    assert (ledger.member.owed_credit, ledger.get_balance("member")) == (FINE_FACTOR - first_credit, 7)
-    assert ledger.list_violations() == []
-
-    settled_credit = ledger.settle_member(SETTLEMENT_AGE_S)
-    assert (ledger.member.owed_credit, ledger.get_balance(TREASURY_ACCOUNT_ID)) == (0, FINE_FACTOR)
-    assert ledger.get_balance("member") == settled_credit - FINE_FACTOR
-
-
-def test_only_an_unverifiable_check_is_fined(ledger):
-    ledger.add_jobs(1, Disposition.FAULTED)
-    ledger.add_jobs(1, Disposition.UNVERIFIABLE)
-    for outcome in (Outcome.PASSED, Outcome.EXCUSED):
+def test_only_a_passed_check_of_one_block_is_counted(ledger):
+    for outcome in (Outcome.PASSED, Outcome.SPAN_PASSED, Outcome.EXCUSED):
         ledger.close_check(*ledger.add_jobs(1, Disposition.REPLICA), outcome)
-    assert ledger.member.owed_credit == 0
-    for _ in range(2):
-        ledger.add_unverifiable_check()
-    assert ledger.member.owed_credit == 2 * FINE_FACTOR
-
-
-def test_lifting_supervision_cancels_the_owed_fine(ledger):
-    ledger.add_jobs(100)
-    ledger.add_unverifiable_check()
-    ledger.member.lift_supervision()
-    assert ledger.settle_member(SETTLEMENT_AGE_S) == ledger.get_balance("member") == 100
-
-
-def test_conviction_refunds_the_requester_in_full_and_cancels_the_owed_fine(ledger):
-    ledger.add_jobs(100)
-    ledger.add_unverifiable_check()
-    ledger.books.convict_members(["member"])
-    assert (ledger.member.owed_credit, ledger.member.unrefunded_credit) == (0, 100)
-
-
-def test_forfeited_jobs_neither_settle_credit_nor_shorten_supervision(ledger):
-    ledger.add_jobs(100)
-    jobs = [create_job("member", 0) for _ in range(2 * SETTLEMENT_JOB_COUNT)]
-    for job in jobs:
-        job.is_forfeited = True
-    ledger.commit_jobs(jobs)
-    assert ledger.settle_member() == 0
-    ledger.add_jobs(1, Disposition.FAULTED)
-    ledger.commit_jobs(jobs)
-    assert ledger.member.supervised_job_count == SUPERVISION_JOB_COUNT
-
-
-def test_fine_factor_suffices_for_a_coalition_at_the_lowest_detection_rate():
-    assert FINE_FACTOR * min(REPLICA_MODE_RATE, compute_detection_rate(0.0, SCREEN_MODE_RATE)) >= 1.5
-
-
-FAILURES = [Outcome.CONVICTED, Outcome.UNVERIFIABLE]
-CHAIN_CREDITS = {"member": 2, "second": 1, "third": 3}
-
-
-@pytest.mark.parametrize("outcome", FAILURES)
-@pytest.mark.parametrize("leader_credit", [2, 0], ids=["paid", "witnessed"])
-def test_followers_of_a_leader_without_stake_pay_as_their_credit_settles(ledger, outcome, leader_credit):
-    ledger.commit_jobs([create_job("second", 100), create_job("third", 100)])
-    ledger.resolve_checks(ledger.commit_jobs(create_chain_jobs(CHAIN_CREDITS | {"member": leader_credit})), outcome)
-    second, third = ledger.books.members["second"], ledger.books.members["third"]
-    assert (second.owed_credit, third.owed_credit) == (FINE_FACTOR, 3 * FINE_FACTOR)
-    assert (second.pending_credit, second.supervision_count) == (101, 0)
-    third.lift_supervision()
-    ledger.settle_member(SETTLEMENT_AGE_S)
-    balances = [ledger.get_balance(account_id) for account_id in ("second", "third", TREASURY_ACCOUNT_ID)]
-    assert balances == [101 - FINE_FACTOR, 103, FINE_FACTOR]
-
-
-@pytest.mark.parametrize(
-    ("outcome", "expected"), [(Outcome.CONVICTED, {}), (Outcome.UNVERIFIABLE, {"member": 6 * FINE_FACTOR})]
-)
-def test_established_leader_covers_the_later_jobs_alone(ledger, outcome, expected):
-    ledger.commit_jobs([create_job("member", 1000)])
-    ledger.resolve_checks(ledger.commit_jobs(create_chain_jobs(CHAIN_CREDITS)), outcome)
-    assert ledger.get_owed_credits() == expected
-
-
-@pytest.mark.parametrize("conviction_index", range(3))
-@pytest.mark.parametrize("outcome", FAILURES)
-def test_stake_is_used_once_whenever_the_conviction_is_applied(ledger, outcome, conviction_index):
-    # The stake covers the first check, the leader's own share of the second, and 20 more.
-    voided_job_credit = 4 if outcome is Outcome.CONVICTED else 0
-    ledger.commit_jobs([create_job("member", 8 * FINE_FACTOR + 20 - voided_job_credit)])
-    checks = ledger.commit_jobs(create_chain_jobs(CHAIN_CREDITS) + create_chain_jobs(CHAIN_CREDITS))
-    ledger.resolve_checks(checks[:conviction_index], outcome)
-    ledger.books.convict_members(["member"])
-    ledger.resolve_checks(checks[conviction_index:], outcome)
-    assert ledger.get_owed_credits() == {"second": FINE_FACTOR - 5, "third": 3 * FINE_FACTOR - 15}
-
-
-@pytest.mark.parametrize("outcome", [Outcome.PASSED, Outcome.EXCUSED])
-def test_convicted_members_job_that_does_not_fail_costs_nobody(ledger, outcome):
-    checks = ledger.commit_jobs(create_chain_jobs(CHAIN_CREDITS))
-    ledger.books.convict_members(["member"])
-    ledger.resolve_checks(checks, outcome)
-    assert (ledger.get_owed_credits(), ledger.member.stake_credit) == ({}, 2)
-
-
-def test_earlier_jobs_other_attempts_and_convicted_followers_owe_nothing(ledger):
-    jobs = create_chain_jobs({"earlier": 1} | CHAIN_CREDITS)
-    jobs[0].disposition, jobs[1].disposition = Disposition.UNDRAWN, Disposition.SCREEN
-    checks = ledger.commit_jobs([*jobs, create_job("retry", block_index=3)])
-    ledger.books.convict_members(["third"])
-    ledger.resolve_checks(checks, Outcome.CONVICTED)
-    assert ledger.get_owed_credits() == {"second": FINE_FACTOR}
-
-
-def test_extra_check_is_not_liable_for_later_jobs(ledger):
-    jobs = create_chain_jobs(CHAIN_CREDITS)
-    jobs[0].has_extra_check = True
-    ledger.resolve_checks(ledger.commit_jobs(jobs), Outcome.CONVICTED)
-    assert ledger.get_owed_credits() == {}
-
-
-def test_check_under_probation_stands_for_fewer_jobs(ledger):
-    jobs = create_chain_jobs(CHAIN_CREDITS)
-    jobs[0].check_weight = 3
-    ledger.resolve_checks(ledger.commit_jobs(jobs), Outcome.UNVERIFIABLE)
-    assert ledger.get_owed_credits() == {"member": 6, "second": 3, "third": 9}
+    assert (ledger.member.passed_check_count, ledger.settle_member(SETTLEMENT_AGE_S)) == (1, 3)
 
 
 def test_self_dealing_gains_nothing(ledger):

@@ -84,7 +84,8 @@ def extend_member_certificates():
 
 
 def filter_entry(entry):
-    return None if Path(entry.name).name in OMITTED_NAMES else entry.replace(uname="", gname="", deep=False)
+    entry.uname = entry.gname = ""
+    return None if Path(entry.name).name in OMITTED_NAMES else entry
 
 
 def create_fixture(archive_path):

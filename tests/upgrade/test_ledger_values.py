@@ -4,57 +4,71 @@ Batch 1 has three requests, each with a drawn job and then one of `follower`, at
 the check of `convicted` and that of `fined`, and carries a second check of `convicted`.
 """
 
+import asyncio
 import io
 from pathlib import Path
 
 import msgspec
 import pytest
 
-from shardex.accounting.checkpoint import decode_books
-from shardex.ledger.accounts import Funding
-from shardex.ledger.batch import Batch
-from shardex.ledger.books import Books
-from shardex.ledger.conservation import check_conservation
-from shardex.ledger.encoding import decode_value
-from shardex.ledger.records import Outcome
+from shardex.accounting import layout
+from shardex.accounting.migration import migrate_ledger
+from shardex.errors import UnavailableError, VerificationError
 from shardex.ledger.segment import RequestQuery, search_segment
-from shardex.store.interface import Entry, Snapshot
-from tests.ledger.builders import create_resolution
+from tests.accounting.simulation import Cooperative, run_simulation
 
 VALUES = msgspec.msgpack.decode(Path(__file__).with_name("ledger-3452801.msgpack").read_bytes())
 
 
-def replay_batches():
-    books = Books()
-    for revision, encoded in enumerate(VALUES["batches"], 1):
-        books.apply_batch(decode_value(encoded, Batch), "writer", revision, revision)
-    return books
+def store_version_1_ledger(cooperative, has_checkpoint=True, **overrides):
+    values = {
+        layout.HEAD_PREFIX + "writer": [0, b"incarnation", 2, 2, 1, 1.0, False, [], 0.0],
+        layout.GRANTED_PREFIX + "requester": 100,
+        layout.get_lane_prefix("requester") + "0": 100,
+    }
+    for sequence, encoded in enumerate(VALUES["batches"], 1):
+        values[layout.get_batch_key("writer", sequence)] = [encoded, sequence, True]
+    puts = {key: b"\x01" + msgspec.msgpack.encode(value) for key, value in (values | overrides).items()}
+    cooperative.memory.apply_transaction({}, puts | (VALUES["checkpoint"] if has_checkpoint else {}), ())
 
 
-def load_checkpoint():
-    entries = {key: Entry(value=value, revision=2) for key, value in VALUES["checkpoint"].items()}
-    return decode_books(Snapshot(entries=entries, revision=2))
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("has_checkpoint", [False, True])
+def test_racing_and_interrupted_migrations_keep_balances_and_payers(tmp_path, monkeypatch, has_checkpoint, seed):
+    async def run_test(cooperative):
+        store_version_1_ledger(cooperative, has_checkpoint)
+        with pytest.raises(UnavailableError, match="until a coordinator migrates it"):
+            await cooperative.get_balance()
+        for index in range(3):
+            cooperative.start_coordinator(f"coordinator-{index}").store.timeout_probability = 0.05 * seed
+        gateway = await cooperative.start_gateway("gateway")
+        await asyncio.sleep(60)
+        members = await cooperative.reader.list_members()
+        credits = {member_id: (view.pending_credit, view.voided_credit) for member_id, view in members.items()}
+        assert credits == {"convicted": (0, 20), "fined": (0, 0), "follower": (30, 0)}
+        assert await cooperative.get_balance() == 70
+        assert (gateway.open_jobs, (await cooperative.reader.get_audit_totals()).oldest_unresolved_s) == ([], 0)
+        await cooperative.convictions.put("follower", "reason")
+        await asyncio.sleep(60)
+        assert await cooperative.get_balance() == 100
+
+    run_simulation(run_test, tmp_path, monkeypatch, seed)
 
 
-@pytest.mark.parametrize("load_books", [replay_batches, load_checkpoint])
-def test_books_keep_their_balances_and_close_a_carried_check(load_books):
-    books = load_books()
-    (check,) = decode_value(VALUES["batches"][1], Batch).carried_checks
-    closed = check.create_closed_check(create_resolution(check.job, Outcome.CONVICTED))
-    books.apply_batch(Batch(closed_checks=[closed]), "writer", 3, 3)
-    assert {
-        member_id: (member.pending_credit, member.voided_credit, member.owed_credit)
-        for member_id, member in books.members.items()
-    } == {"convicted": (0, 20, 0), "fined": (0, 0, 250), "follower": (30, 0, 0)}
-    assert check_conservation(books, {"requester": Funding(100, 100)}, 3).is_conserved
-
-
-def test_pending_jobs_are_not_in_the_payer_index():
-    books = load_checkpoint()
-    books.start_recording_payments()
-    assert not books.members["follower"].has_indexed_payers
-    assert not books.members["convicted"].has_indexed_payers
-    assert books.members["new"].has_indexed_payers
+@pytest.mark.parametrize(
+    ("overrides", "expected_text"),
+    [
+        ({"ledger/funding/requester": {"granted_credit": 100, "withdrawn_credit": 100}}, "predates release 0.1.0"),
+        ({layout.GRANTED_PREFIX + "requester": 0}, "account_id=requester is overdrawn"),
+    ],
+)
+async def test_invalid_ledger_is_refused_and_left_unchanged(tmp_path, overrides, expected_text):
+    cooperative = Cooperative(tmp_path, 0)
+    store_version_1_ledger(cooperative, **overrides)
+    revision = cooperative.memory.revision
+    with pytest.raises(VerificationError, match=expected_text):
+        await migrate_ledger(cooperative.store, None)
+    assert cooperative.memory.revision == revision
 
 
 def test_segment_is_searchable():

@@ -1,4 +1,4 @@
-"""Data that version 0.1.0 stored opens whole in this version. create_fixture.py describes the archive."""
+"""Data that each release stored opens whole in this version. create_fixture.py describes the archive."""
 
 import contextlib
 import json
@@ -15,15 +15,14 @@ from shardex.node.directory import NodeDirectory
 from shardex.trust.identity import Role
 from tests.support import run_shardex
 
-FIXTURE_PATH = Path(__file__).with_name("release-0.1.0.tar.xz")
 OPTIONS = LocalClusterOptions(Path("co-op"), models=("model",), node_settings={"receipt_retention_days": 1e6})
 # These describe running processes, or placement, and not stored data.
 VOLATILE_FIELDS = {"time_s", "history", "holder_counts"}
 
 
-@pytest.fixture(autouse=True)
-def extract_fixture(tmp_path):
-    with tarfile.open(FIXTURE_PATH) as archive:
+@pytest.fixture(autouse=True, params=["1cf7ee6", "0.1.0"])
+def extract_fixture(tmp_path, request):
+    with tarfile.open(Path(__file__).with_name(f"release-{request.param}.tar.xz")) as archive:
         archive.extraction_filter = getattr(tarfile, "data_filter", None)  # Python 3.11.4 added it.
         archive.extractall(tmp_path)
     with contextlib.chdir(tmp_path):
@@ -35,10 +34,15 @@ def normalize_response(value):
     if isinstance(value, list):
         return sorted(map(normalize_response, value), key=lambda item: item.get("id", ""))  # Members have no order.
     if not isinstance(value, dict):
-        return "settled" if value == "pending" else value
+        return {"pending": "settled", "supervised": "active"}.get(value, value)
     fields = {name: normalize_response(item) for name, item in value.items() if name not in VOLATILE_FIELDS}
     if "job_count" in fields and "cell" in fields:  # A member may be placed on another block.
         del fields["block_index"], fields["model"]
+    fields.pop("owed_credit", None)  # The migration cancels owed fines and supervisions.
+    if fined_credit := fields.pop("fined_credit", 0):
+        fields["settled_credit"] -= fined_credit
+    if supervised_count := fields.pop("supervised", 0):
+        fields["active"] += supervised_count
     if pending_credit := fields.pop("pending_credit", 0):
         fields |= {name: fields[name] + pending_credit for name in ("settled_credit", "balance") if name in fields}
     return fields

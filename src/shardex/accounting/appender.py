@@ -12,6 +12,7 @@ from msgspec.structs import replace
 from shardex.accounting import layout
 from shardex.accounting.log import replay_open_checks
 from shardex.accounting.revisions import stamp_value
+from shardex.clock import get_monotonic_s
 from shardex.errors import FencedError, UnavailableError
 from shardex.ledger.batch import Batch, OpenChecks
 from shardex.ledger.encoding import decode_value, encode_value
@@ -21,6 +22,7 @@ logger = logging.getLogger(__name__)
 
 RETRY_DELAY_S = 0.1
 EMPTY_BATCH = Batch()
+WRITE_FAILURE_TIMEOUT_S = 10.0  # Longer than a leader election of the store.
 MAX_ENDED_INCARNATION_COUNT = 16
 
 
@@ -54,9 +56,14 @@ class LogAppender:
         self.recalled_account_ids: tuple[str, ...] = ()  # Published with the next head.
         self._store = store
         self._revision_offset = 0
+        self._write_error: UnavailableError | None = None  # Set while an append has failed for too long.
         self._unfinished_append: _Append | None = None  # Remains set if its caller is cancelled.
         self._writer_id = writer_id
         self._head_key = layout.HEAD_PREFIX + writer_id
+
+    def require_writable(self) -> None:
+        if self._write_error is not None:
+            raise UnavailableError(f"ledger writes have failed for {WRITE_FAILURE_TIMEOUT_S:g} s: {self._write_error}")
 
     async def claim_log(self) -> None:
         """Fence the previous incarnation, return its allowances and take over its open checks."""
@@ -113,7 +120,10 @@ class LogAppender:
         if self._unfinished_append is None:
             return False
         batch, head, conditions, puts = self._unfinished_append
-        revision = await self._transact_once(conditions, puts, head)
+        try:
+            revision = await self._transact_once(conditions, puts, head)
+        finally:
+            self._write_error = None
         self._unfinished_append = None
         if revision is None:
             return False
@@ -126,6 +136,7 @@ class LogAppender:
 
         A revision never recurs, so once the conditions have failed, no delayed attempt can be applied.
         """
+        deadline_s = get_monotonic_s() + WRITE_FAILURE_TIMEOUT_S
         while True:
             try:
                 if revision := await self._store.transact(conditions, puts):
@@ -133,6 +144,8 @@ class LogAppender:
                 snapshot = await self._store.read(Selector(self._head_key))
             except UnavailableError as error:
                 logger.warning("ledger append of sequence=%d will be retried: %s", head.sequence, error)
+                if get_monotonic_s() >= deadline_s:
+                    self._write_error = error
                 await asyncio.sleep(RETRY_DELAY_S)
             else:
                 return self._interpret_conflict(snapshot.entries.get(self._head_key), head)

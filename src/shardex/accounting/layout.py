@@ -19,6 +19,7 @@ LANE_PREFIX = "ledger/lane/"  # + account ID and lane index: the sum of the lane
 GRANT_PREFIX = "ledger/grant/"  # + grant ID: Grant.
 UNVERIFIABLE_PREFIX = "ledger/unverifiable/"  # + member, ticket and block: a job that format version 1 refunded.
 REVISION_OFFSET_KEY = "ledger/revision-offset"  # Written only by a restore; see `revisions`.
+MIGRATED_KEY = "ledger/migrated"  # Present once the ledger has the current format; see `migration`.
 SUMMARY_KEY = "ledger/summary"
 ACCOUNTS_PREFIX = "ledger/accounts/"  # + partition: Account by ID.
 MEMBERS_PREFIX = "ledger/members/"  # + partition: Member by ID.

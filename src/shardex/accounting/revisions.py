@@ -7,7 +7,7 @@ and raises the offset above them all.
 from msgspec import Struct
 
 from shardex.accounting import layout
-from shardex.ledger.encoding import decode_value, encode_value
+from shardex.ledger.encoding import decode_value, encode_value, set_current_version
 from shardex.store.interface import Entry, Snapshot
 
 
@@ -23,7 +23,7 @@ def stamp_value(content: bytes, revision_offset: int) -> bytes:
 
 def unstamp_entry(entry: Entry) -> Entry:
     """Return the content of a stamped value, with its ledger revision."""
-    stamped = decode_value(entry.value, _StampedValue)
+    stamped = decode_value(set_current_version(entry.value), _StampedValue)
     return Entry(stamped.content, stamped.revision_offset + (0 if stamped.is_pinned else entry.revision))
 
 
@@ -33,6 +33,6 @@ def pin_revisions(snapshot: Snapshot) -> dict[str, bytes]:
     for key, entry in snapshot.entries.items():
         if key.startswith((layout.BATCH_PREFIX, layout.UNVERIFIABLE_PREFIX)):
             values[key] = encode_value(_StampedValue(*unstamp_entry(entry), is_pinned=True))
-    revision_offset = layout.decode_entry(snapshot, layout.REVISION_OFFSET_KEY, int)
+    revision_offset = decode_value(set_current_version(values.get(layout.REVISION_OFFSET_KEY, encode_value(0))), int)
     values[layout.REVISION_OFFSET_KEY] = encode_value(revision_offset + snapshot.revision)
     return values

@@ -1,7 +1,9 @@
 """The ledger's parts as each role runs them."""
 
+import functools
 from collections.abc import Mapping
 from pathlib import Path
+from typing import Any
 
 from msgspec import Struct
 
@@ -9,12 +11,14 @@ from shardex.accounting.archive_client import ArchiveClient
 from shardex.accounting.archive_host import ArchiveHost
 from shardex.accounting.archiver import Archiver
 from shardex.accounting.history import History
+from shardex.accounting.migration import migrate_ledger
 from shardex.accounting.reader import LedgerReader
 from shardex.accounting.repair import Repairer
 from shardex.accounting.settler import Settler
 from shardex.registry.registry import Registry
 from shardex.store.interface import Store
-from shardex.tasks import run_periodically, run_together
+from shardex.store.table import Table
+from shardex.tasks import retry_until_available, run_periodically, run_together
 from shardex.transport.endpoint import Endpoint
 from shardex.transport.messages import NodeAddress
 from shardex.trust.identity import Role
@@ -48,13 +52,22 @@ class SettlementMetrics(Struct, frozen=True):
 class Settlement:
     """Settles, archives and repairs whenever this coordinator is the leader."""
 
-    def __init__(self, registry: Registry, archive: ArchiveClient, node_id: str, retention_s: float) -> None:
-        store = registry.store
-        self._settler = Settler(store, registry.convictions, registry.suspensions, node_id)
+    def __init__(
+        self,
+        store: Store,
+        convictions: Table[Any],
+        suspensions: Table[Any],
+        archive: ArchiveClient,
+        node_id: str,
+        retention_s: float,
+    ) -> None:
+        self._migrate_ledger = functools.partial(migrate_ledger, store, History(store, archive))
+        self._settler = Settler(store, convictions, suspensions, node_id)
         self._archiver = Archiver(store, archive, retention_s)
         self._repairer = Repairer(store, archive)
 
     async def run(self) -> None:
+        await retry_until_available(self._migrate_ledger)
         await run_together(
             run_periodically(self._settler.settle_when_due, SETTLEMENT_INTERVAL_S, is_aligned=True),
             run_periodically(self._settler.compute_refunds, SETTLEMENT_INTERVAL_S),

@@ -21,6 +21,7 @@ from shardex.accounting.adoption import (
 from shardex.accounting.allowances import Allowances, Reservation
 from shardex.accounting.appender import RETRY_DELAY_S, AppendFencedError, LogAppender, Update
 from shardex.accounting.log import HEADS_SELECTOR, decode_heads
+from shardex.accounting.migration import require_supported_format
 from shardex.accounting.standings import REFRESH_INTERVAL_S, Standings
 from shardex.clock import get_monotonic_s, get_tick_delay_s
 from shardex.errors import (
@@ -32,7 +33,7 @@ from shardex.errors import (
     UnavailableError,
 )
 from shardex.ledger.batch import Batch, CheckCounts, CheckId, OpenCheck, get_check_id
-from shardex.ledger.records import RequestRecord, Resolution
+from shardex.ledger.records import Outcome, RequestRecord, Resolution
 from shardex.ledger.request_id import create_request_id, parse_request_id
 from shardex.ledger.views import Standing
 from shardex.store.interface import Store
@@ -111,6 +112,7 @@ class LedgerWriter:
 
     async def start(self) -> None:
         """Take over this gateway's log, waiting for the store if necessary."""
+        await retry_until_available(lambda: require_supported_format(self._store), RETRY_DELAY_S)
         await retry_until_available(self._appender.claim_log, RETRY_DELAY_S)
         self._is_fenced = False
         self._record_commit()
@@ -152,6 +154,7 @@ class LedgerWriter:
     async def reserve(self, account_id: str, credit: int) -> Reservation:
         """Set `credit` aside for one request, until `commit` or `release`. Raise InsufficientCreditError."""
         self._require_open()
+        self._appender.require_writable()
         if len(self._queue) + len(self._unfunded_queue) >= MAX_QUEUED_REQUEST_COUNT:
             raise OverloadedError(f"{MAX_QUEUED_REQUEST_COUNT} requests are waiting for the ledger store")
         return await self._allowances.reserve(account_id, credit)
@@ -376,8 +379,15 @@ class LedgerWriter:
             self._report_adopted(checks)
 
     def _report_adopted(self, checks: list[OpenCheck]) -> None:
-        if checks and not self._is_closed:
-            self._on_adopted(checks)
+        verifiable_checks = []
+        for check in checks:
+            receipt = check.job.signed_receipt.receipt
+            if receipt.salt:
+                verifiable_checks.append(check)
+            else:  # Format version 1: its tensors were only in the memory of the previous release's processes.
+                self.resolve(Resolution(*get_check_id(receipt), Outcome.EXCUSED))
+        if verifiable_checks and not self._is_closed:
+            self._on_adopted(verifiable_checks)
 
     def _end_incarnation(self, error: AppendFencedError) -> None:
         """Drop the allowances and checks that the fence took, and keep the records that are not in the log."""

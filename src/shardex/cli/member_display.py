@@ -61,8 +61,6 @@ def list_status_lines(member: "Member", credit: MemberView | None) -> dict[str, 
     if credit:
         lines["Jobs"] += f", {credit.job_count:,} in total"
         lines["Credit"] = f"{credit.pending_credit:,} pending, {credit.settled_credit:,} settled"
-        if credit.owed_credit or credit.fined_credit:
-            lines["Fines"] = f"{credit.owed_credit:,} owed, {credit.fined_credit:,} paid"
     return lines
 
 
@@ -79,6 +77,4 @@ def describe_state(member: "Member", credit: MemberView | None) -> str:
         return f"idle: {follower.load_error}" if follower.load_error else "fetching the block"
     if assignment.block not in assignment.admitted_blocks:
         return f"idle: {assignment.notice or 'waiting for the admission probe'}"
-    if credit and credit.is_supervised:
-        return "supervised: a job could not be verified, so credit stays pending for now"
     return "active"

@@ -19,8 +19,6 @@ _BALANCE_COLUMNS = {
     "settled_credit": "Earned",
     "spent_credit": "Spent",
     "refunded_credit": "Refunded",
-    "fined_credit": "Fined",
-    "owed_credit": "Owed",
 }
 _MAX_PRINTED_COUNT = 10
 

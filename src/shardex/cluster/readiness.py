@@ -76,7 +76,7 @@ async def _check_gateway(
         members, models = await get_entries("/v1/members"), await get_entries("/v1/models")
     except (aiohttp.ClientError, TimeoutError) as error:
         return f"{url} does not answer yet: {error}"
-    active_ids = {member["id"] for member in members if member["state"] in ("active", "supervised")}
+    active_ids = {member["id"] for member in members if member["state"] in ("active", "suspended")}
     if inactive_ids := member_ids - active_ids:
         return f"{len(inactive_ids)} members are not active at {url}"
     if unservable_names := model_names - {model["id"] for model in models if model["is_servable"]}:

@@ -95,7 +95,9 @@ async def _run_settlement(config: NodeConfig, directory: NodeDirectory, node_id:
     endpoint.on_message(PushRevocations, lambda *_: None, Role.COORDINATOR)  # A revoked host leaves `services` too.
     registry = Registry(store)
     archive = create_archive_client(registry, endpoint, {node_id: ArchiveHost(directory.path)})
-    settlement = Settlement(registry, archive, node_id, config.receipt_retention_days * 24 * 3600)
+    settlement = Settlement(
+        store, registry.convictions, registry.suspensions, archive, node_id, config.receipt_retention_days * 24 * 3600
+    )
 
     async def report_metrics() -> None:
         with contextlib.suppress(BrokenPipeError):  # `_exit_with_parent` is about to end this process.

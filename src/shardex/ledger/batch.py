@@ -4,7 +4,8 @@ from typing import NamedTuple
 
 from msgspec import Struct, field
 
-from shardex.ledger.encoding import decode_value
+from shardex.ledger import version1
+from shardex.ledger.encoding import PREVIOUS_FORMAT_VERSION, decode_value, set_current_version
 from shardex.ledger.receipt import Receipt
 from shardex.ledger.records import JobRecord, RequestRecord, Resolution
 
@@ -26,7 +27,7 @@ class OpenCheck(Struct, array_like=True, gc=False):
     job: JobRecord
     opened_at_s: float
     job_revision: int  # The revision of the batch with the job's first record.
-    route: list[Receipt]  # Of every block of the job's attempt, in order. Empty if format version 1 stored the check.
+    route: list[Receipt]  # Of every block of the job's attempt, in order.
 
     def create_closed_check(self, resolution: Resolution) -> "ClosedCheck":
         return ClosedCheck(resolution, self.job_revision)
@@ -58,7 +59,21 @@ class StoredBatch(NamedTuple):
     encoded: bytes
 
     def decode_batch(self) -> Batch:
+        if self.encoded.startswith(PREVIOUS_FORMAT_VERSION):
+            return _convert_batch(decode_value(set_current_version(self.encoded), version1.Batch))
         return decode_value(self.encoded, Batch)
+
+
+def _convert_batch(batch: version1.Batch) -> Batch:
+    return Batch(
+        batch.closed_writer_id,
+        batch.withdrawals,
+        [request.convert_request() for request in batch.requests],
+        batch.returns,
+        [ClosedCheck(closed.convert_resolution(), closed.job_revision) for closed in batch.closed_checks],
+        CheckCounts(*batch.check_counts),
+        [OpenCheck(each.job.convert_job(), each.opened_at_s, each.job_revision, []) for each in batch.carried_checks],
+    )
 
 
 def get_check_id(record: Receipt | Resolution) -> CheckId:

@@ -63,7 +63,7 @@ class Books:
             if member.voided_revision is None:
                 member.voided_revision = self.revision
                 member.voided_credit = member.unrefunded_credit = member.pending_credit
-                member.tranches, member.owed_credit, member.voided_fine_credit = [], 0, member.owed_credit
+                member.tranches = []
 
     def refund_voided_credit(self, member_id: str, refunds: Mapping[str, int]) -> None:
         """Pay `refunds`, by account, once. The treasury receives the credit of jobs whose history has expired."""

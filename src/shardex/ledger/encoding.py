@@ -5,11 +5,12 @@ from typing import Any, TypeVar
 
 import msgspec
 
-from shardex.errors import VerificationError
+from shardex.errors import UnavailableError, VerificationError
 
 ValueT = TypeVar("ValueT")
 
-FORMAT_VERSION = b"\x01"
+FORMAT_VERSION = b"\x02"
+PREVIOUS_FORMAT_VERSION = b"\x01"
 _encoder = msgspec.msgpack.Encoder()
 
 
@@ -17,7 +18,14 @@ def encode_value(value: object) -> bytes:
     return FORMAT_VERSION + _encoder.encode(value)
 
 
+def set_current_version(encoded: bytes) -> bytes:
+    """Make a value of the previous version decodable. The caller must decode it with that version's type."""
+    return FORMAT_VERSION + encoded[1:] if encoded.startswith(PREVIOUS_FORMAT_VERSION) else encoded
+
+
 def decode_value(encoded: bytes, value_type: type[ValueT]) -> ValueT:
+    if encoded[:1] == PREVIOUS_FORMAT_VERSION:
+        raise UnavailableError("the ledger has format version=1 until a coordinator migrates it")
     if encoded[:1] != FORMAT_VERSION:
         raise VerificationError(
             f"ledger value has format version=0x{encoded[:1].hex()}; expected 0x{FORMAT_VERSION.hex()}"

@@ -8,7 +8,7 @@ const STATUS_INTERVAL_MS = 2000;
 const ACCOUNTS_INTERVAL_MS = 10000;
 const MAX_ROW_COUNT = 100;
 const MAX_LAG_POINT_COUNT = 300;
-const STATE_CLASSES = { active: "good", joining: "muted", offline: "muted", supervised: "warning", convicted: "bad" };
+const STATE_CLASSES = { active: "good", joining: "muted", offline: "muted", suspended: "warning", convicted: "bad" };
 
 const lagPoints = [];
 
@@ -125,8 +125,8 @@ async function refreshAccounts() {
       member.model === null ? "" : `${member.model} #${member.block_index}`,
       member.job_count, member.pending_credit, member.settled_credit,
     ]), "No member has joined."));
-    showContent("balances", createTable(["Account", "Balance", "Pending", "Spent", "Fined", "Owed"], balances.slice(0, MAX_ROW_COUNT).map((account) => [
-      createId(account.account_id), account.balance, account.pending_credit, account.spent_credit, account.fined_credit, account.owed_credit,
+    showContent("balances", createTable(["Account", "Balance", "Pending", "Spent"], balances.slice(0, MAX_ROW_COUNT).map((account) => [
+      createId(account.account_id), account.balance, account.pending_credit, account.spent_credit,
     ]), "No account has credit."));
   } catch (error) {
     for (const id of ["members", "balances"]) showContent(id, createText("muted", error.message));
