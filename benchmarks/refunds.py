@@ -28,7 +28,7 @@ from benchmarks.settlement import start_process
 from shardex.accounting import layout, service
 from shardex.accounting.appender import LogAppender
 from shardex.accounting.archiver import PAGE_SEGMENT_COUNT
-from shardex.accounting.checkpoint import CHECKPOINT_SELECTORS, decode_books
+from shardex.accounting.checkpoint import CHECKPOINT_SELECTORS, decode_state
 from shardex.accounting.revisions import stamp_value
 from shardex.accounting.settler import MAX_ROUND_SIZE_BYTES
 from shardex.cluster.operator import Operator
@@ -215,7 +215,7 @@ class Scenario:
     async def wait_for_refunds(self):
         while len(self.delays_s) < CHEATER_COUNT:
             await asyncio.sleep(0.25)
-            members = decode_books(await self.store.read(Selector(layout.MEMBERS_PREFIX, is_prefix=True))).members
+            members = decode_state(await self.store.read(Selector(layout.MEMBERS_PREFIX, is_prefix=True))).members
             for member_id, convicted_at_s in self.convicted_at_s.items():
                 if members[member_id].voided_revision is not None and not members[member_id].unrefunded_credit:
                     self.delays_s.setdefault(member_id, time.monotonic() - convicted_at_s)
@@ -233,12 +233,12 @@ class Scenario:
 
 
 async def verify_refunds(store, history):
-    books, expected = decode_books(await store.read(*CHECKPOINT_SELECTORS)), collections.Counter()
+    state, expected = decode_state(await store.read(*CHECKPOINT_SELECTORS)), collections.Counter()
     for member_id, revision, payer_id in history.cheater_jobs:
-        member = books.members[member_id]
+        member = state.members[member_id]
         if member.voided_revision is not None and not member.unrefunded_credit and revision > member.settled_revision:
             expected[payer_id] += JOB_CREDIT
-    assert {key: each.refunded_credit for key, each in books.accounts.items() if each.refunded_credit} == expected
+    assert {key: each.refunded_credit for key, each in state.accounts.items() if each.refunded_credit} == expected
     print(f"exact: {expected.total():,} credits refunded to {len(expected):,} accounts")
 
 

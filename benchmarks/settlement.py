@@ -25,11 +25,11 @@ import uvloop
 from benchmarks.ledger import JOB_CREDIT, JOBS_PER_REQUEST, create_job, get_cpu_s
 from shardex.accounting import layout
 from shardex.accounting.appender import LogAppender
-from shardex.accounting.checkpoint import CHECKPOINT_SELECTORS, decode_books, encode_books
+from shardex.accounting.checkpoint import CHECKPOINT_SELECTORS, decode_state, encode_state
 from shardex.cluster.operator import Operator
-from shardex.ledger.accounts import Tranche
+from shardex.ledger.accounts import SettlementBatch
 from shardex.ledger.batch import Batch, ClosedCheck
-from shardex.ledger.books import MAX_TRANCHE_JOB_COUNT, Books
+from shardex.ledger.state import MAX_SETTLEMENT_BATCH_JOB_COUNT, LedgerState
 from shardex.ledger.records import TREASURY_ACCOUNT_ID, Outcome, RequestRecord, Resolution
 from shardex.ledger.request_id import create_request_id
 from shardex.node.directory import NodeDirectory
@@ -42,17 +42,17 @@ from shardex.trust.identity import Role
 from shardex.trust.revocation import EMPTY_SET_DIGEST
 from tests.store.etcd_cluster import EtcdCluster, find_free_ports
 
-PENDING_TRANCHE_COUNT = 8
+PENDING_SETTLEMENT_BATCH_COUNT = 8
 RENEWAL_INTERVAL_S = 1.0  # Per connection.
 
 
 async def write_checkpoint(store, member_ids):
-    """Write the books of a co-op that has run for long, without credit."""
-    books = Books()
+    """Write the state of a co-op that has run for long, without credit."""
+    state = LedgerState()
     for member_id in member_ids:
-        tranches = [Tranche(0, int(time.time()), MAX_TRANCHE_JOB_COUNT) for _ in range(PENDING_TRANCHE_COUNT)]
-        books.members[member_id].tranches = tranches
-    await store.transact({}, encode_books(books, "", 0))
+        batches = [SettlementBatch(0, int(time.time()), MAX_SETTLEMENT_BATCH_JOB_COUNT) for _ in range(PENDING_SETTLEMENT_BATCH_COUNT)]
+        state.members[member_id].settlement_batches = batches
+    await store.transact({}, encode_state(state, "", 0))
 
 
 async def fill_log(store, member_ids, batch_count, request_count):
@@ -137,8 +137,8 @@ async def measure_settlement(options, resources, store, operator, directory, por
     cpu_us = 1e6 * (get_cpu_s(processes) - started_cpu_s) / receipt_count
     rss_sizes_mib = [process.memory_info().rss >> 20 for process in processes]
     print(f"coordinator, with leases: {cpu_us:.1f} CPU us per receipt; RSS MiB by process {rss_sizes_mib}")
-    books = decode_books(await store.read(*CHECKPOINT_SELECTORS))
-    earned_credit = sum(books.members[each].pending_credit + books.accounts[each].settled_credit for each in member_ids)
+    state = decode_state(await store.read(*CHECKPOINT_SELECTORS))
+    earned_credit = sum(state.members[each].pending_credit + state.accounts[each].settled_credit for each in member_ids)
     assert earned_credit == receipt_count * JOB_CREDIT
 
 

@@ -11,7 +11,7 @@ import pytest
 
 from shardex.accounting import layout
 from shardex.accounting.appender import LogAppender
-from shardex.accounting.checkpoint import CHECKPOINT_SELECTORS, decode_books
+from shardex.accounting.checkpoint import CHECKPOINT_SELECTORS, decode_state
 from shardex.accounting.log import LogTruncatedError
 from shardex.accounting.operations import grant_credit
 from shardex.errors import InsufficientCreditError, NotFoundError, UnavailableError
@@ -229,8 +229,8 @@ class Scenario:
     async def check_nothing_remains_open(self):
         totals = (await self.cooperative.reader.check_conservation()).totals
         assert totals["allowances"] == totals["unrefunded"] == 0
-        books = decode_books(await self.cooperative.store.read(*CHECKPOINT_SELECTORS))
-        assert not any(tranche.open_check_count for member in books.members.values() for tranche in member.tranches)
+        state = decode_state(await self.cooperative.store.read(*CHECKPOINT_SELECTORS))
+        assert not any(batch.open_check_count for member in state.members.values() for batch in member.settlement_batches)
         assert self.cooperative.memory.count_keys(layout.BATCH_PREFIX) == 0
 
 
@@ -263,7 +263,7 @@ def test_delayed_checkpoint_of_a_replaced_leader_changes_nothing(run_scenario):
     ("ignored_prefix", "fault_name"),
     [
         (layout.HEAD_PREFIX, "pause_node"),
-        (layout.LANE_PREFIX, "race_for_last_credit"),
+        (layout.WITHDRAWALS_PREFIX, "race_for_last_credit"),
         (layout.SUMMARY_KEY, "pause_one_coordinator"),
     ],
 )

@@ -92,6 +92,7 @@ async def test_expired_jobs_are_refunded_to_their_payers(cooperative):
 async def test_metric_counts_unrefunded_members(cooperative):
     coordinator, gateway = await start_nodes(cooperative)
     await gateway.commit_request([create_job("first"), create_job("second")], "alice")
+    await asyncio.sleep(1)  # A job that is applied after the conviction is refunded at once.
     with mock.patch.object(PayerIndex, "read_refunds", side_effect=UnavailableError("injected timeout")):
         for member_id in ("first", "second", "without-jobs"):
             await cooperative.convictions.put(member_id, "reason")
@@ -181,7 +182,7 @@ async def test_backlog_whose_payments_exceed_a_transaction_is_settled_in_smaller
     gateway = await cooperative.start_gateway("gateway")
     for _ in range(20):
         await gateway.commit_request([create_job("member") for _ in range(50)], "alice")
-    with mock.patch.object(interface, "MAX_TRANSACTION_SIZE_BYTES", 2000):  # The books need less than half of it.
+    with mock.patch.object(interface, "MAX_TRANSACTION_SIZE_BYTES", 2000):  # The state needs less than half of it.
         coordinator = cooperative.start_coordinator()
         await asyncio.sleep(3)
         assert not coordinator.task.done(), coordinator.task.exception()

@@ -24,7 +24,7 @@ def store_version_1_ledger(cooperative, has_checkpoint=True, **overrides):
     values = {
         layout.HEAD_PREFIX + "writer": [0, b"incarnation", 2, 2, 1, 1.0, False, [], 0.0],
         layout.GRANTED_PREFIX + "requester": 100,
-        layout.get_lane_prefix("requester") + "0": 100,
+        layout.get_withdrawals_prefix("requester") + "0": 100,
     }
     for sequence, encoded in enumerate(VALUES["batches"], 1):
         values[layout.get_batch_key("writer", sequence)] = [encoded, sequence, True]
@@ -52,6 +52,7 @@ def test_racing_and_interrupted_migrations_keep_balances_and_payers(tmp_path, mo
         await asyncio.sleep(60)
         assert await cooperative.get_balance() == 100
 
+    monkeypatch.setattr("shardex.ledger.accounts.SETTLEMENT_AGE_S", float("inf"))
     run_simulation(run_test, tmp_path, monkeypatch, seed)
 
 

@@ -12,7 +12,7 @@ from shardex.accounting.appender import Update
 from shardex.accounting.funding import read_funds
 from shardex.clock import get_monotonic_s
 from shardex.errors import FencedError, InsufficientCreditError, InvalidInputError, OverloadedError, UnavailableError
-from shardex.ledger.lanes import LANE_COUNT
+from shardex.ledger.withdrawals import WITHDRAWAL_PARTITION_COUNT
 from shardex.ledger.records import TREASURY_ACCOUNT_ID, RequestRecord
 from shardex.store.interface import Store
 
@@ -23,7 +23,7 @@ IDLE_TIMEOUT_S = 30.0  # An allowance that is unused for this long returns to it
 WITHDRAWAL_RETRY_DELAY_S = 0.2
 RESERVATION_TIMEOUT_S = 8.0  # Long enough for another gateway's allowance to return, or for it to be fenced.
 MAX_WAITER_COUNT = 4096  # Per account.
-MAX_WITHDRAWAL_COUNT = 200  # Accounts, and lanes, per batch.
+MAX_WITHDRAWAL_COUNT = 200  # Accounts, and partitions, per batch.
 
 
 @dataclass(slots=True, eq=False)
@@ -59,7 +59,7 @@ class Allowances:
         self.returns: dict[str, int] = {}  # By account ID; for the next batch.
         self._store = store
         self._on_demand = on_demand
-        self._lane_index = random.randrange(LANE_COUNT)
+        self._partition_index = random.randrange(WITHDRAWAL_PARTITION_COUNT)
         self._allowances: dict[str, _Allowance] = collections.defaultdict(_Allowance)
         self._low_account_ids: dict[str, None] = {}  # An ordered set.
 
@@ -132,7 +132,7 @@ class Allowances:
                 del self._allowances[account_id]
 
     async def plan_withdrawals(self) -> tuple[dict[str, int], dict[str, Update]]:
-        """Return the credit to withdraw by account, and the updates of the lanes that withdraw it."""
+        """Return the credit to withdraw by account, and the updates of the partitions that withdraw it."""
         account_ids = self._list_due_account_ids()
         if not account_ids:
             return {}, {}
@@ -142,9 +142,9 @@ class Allowances:
         updates: dict[str, Update] = {}
         for account_id, funds in (await read_funds(self._store, account_ids)).items():
             self._refuse_waiters(account_id, earlier_waiters[account_id], funds.balance)
-            if credit := self._size_withdrawal(account_id, funds.lanes.free_credit):
+            if credit := self._size_withdrawal(account_id, funds.partitions.free_credit):
                 withdrawals[account_id] = credit
-                updates.update(funds.create_updates(credit, self._lane_index))
+                updates.update(funds.create_updates(credit, self._partition_index))
             if len(updates) >= MAX_WITHDRAWAL_COUNT:
                 break
         return withdrawals, updates
@@ -157,9 +157,9 @@ class Allowances:
             self._admit_waiters(account_id)
             allowance.refill_threshold = allowance.free_credit // 2
 
-    def change_lane(self) -> None:
-        """Call after a conflict, so that gateways end up spread over the lanes."""
-        self._lane_index = random.randrange(LANE_COUNT)
+    def change_partition(self) -> None:
+        """Call after a conflict, so that gateways end up spread over the partitions."""
+        self._partition_index = random.randrange(WITHDRAWAL_PARTITION_COUNT)
 
     def fail_waiters(self, error: FencedError) -> None:
         for allowance in self._allowances.values():

@@ -1,4 +1,4 @@
-"""The books in the store: a summary, and partitions of accounts and members."""
+"""The ledger state in the store: a summary, and partitions of accounts and members."""
 
 import collections
 from collections.abc import Iterable
@@ -7,7 +7,7 @@ import msgspec
 
 from shardex.accounting import layout
 from shardex.ledger.accounts import Account, Member
-from shardex.ledger.books import Books
+from shardex.ledger.state import LedgerState
 from shardex.ledger.encoding import encode_value
 from shardex.store.interface import Selector, Snapshot
 
@@ -18,15 +18,15 @@ CHECKPOINT_SELECTORS = (
 )
 
 
-def decode_books(snapshot: Snapshot) -> Books:
-    books = Books()
+def decode_state(snapshot: Snapshot) -> LedgerState:
+    state = LedgerState()
     summary = layout.decode_entry(snapshot, layout.SUMMARY_KEY, layout.Summary)
-    books.revision, books.sequences, books.check_counts = summary.revision, summary.sequences, summary.check_counts
+    state.revision, state.sequences, state.check_counts = summary.revision, summary.sequences, summary.check_counts
     for accounts in layout.decode_entries(snapshot, layout.ACCOUNTS_PREFIX, dict[str, Account]).values():
-        books.accounts.update(accounts)
+        state.accounts.update(accounts)
     for members in layout.decode_entries(snapshot, layout.MEMBERS_PREFIX, dict[str, Member]).values():
-        books.members.update(members)
-    return books
+        state.members.update(members)
+    return state
 
 
 def decode_members(snapshot: Snapshot, member_ids: Iterable[str]) -> dict[str, Member]:
@@ -39,17 +39,17 @@ def decode_members(snapshot: Snapshot, member_ids: Iterable[str]) -> dict[str, M
     return members
 
 
-def encode_books(books: Books, settler_id: str, conviction_count: int) -> dict[str, bytes]:
+def encode_state(state: LedgerState, settler_id: str, conviction_count: int) -> dict[str, bytes]:
     partitions: dict[str, dict[str, object]] = collections.defaultdict(dict)
-    for prefix, rows in ((layout.ACCOUNTS_PREFIX, books.accounts), (layout.MEMBERS_PREFIX, books.members)):
+    for prefix, rows in ((layout.ACCOUNTS_PREFIX, state.accounts), (layout.MEMBERS_PREFIX, state.members)):
         for row_id, row in rows.items():
             partitions[layout.get_partition_key(prefix, row_id)][row_id] = row
     summary = layout.Summary(
         settler_id,
-        books.revision,
-        books.sequences,
-        books.check_counts,
+        state.revision,
+        state.sequences,
+        state.check_counts,
         conviction_count,
-        any(member.unrefunded_credit for member in books.members.values()),
+        any(member.unrefunded_credit for member in state.members.values()),
     )
     return {key: encode_value(value) for key, value in (*partitions.items(), (layout.SUMMARY_KEY, summary))}

@@ -15,7 +15,7 @@ ValueT = TypeVar("ValueT")
 HEAD_PREFIX = "ledger/head/"  # + writer ID: Head. Never deleted, so a sequence is never reused.
 BATCH_PREFIX = "ledger/batch/"  # + writer ID and sequence: Batch, until it is archived.
 GRANTED_PREFIX = "ledger/granted/"  # + account ID: the sum of its grants.
-LANE_PREFIX = "ledger/lane/"  # + account ID and lane index: the sum of the lane's withdrawals.
+WITHDRAWALS_PREFIX = "ledger/lane/"  # + account ID and partition index: the sum of the partition's withdrawals.
 GRANT_PREFIX = "ledger/grant/"  # + grant ID: Grant.
 UNVERIFIABLE_PREFIX = "ledger/unverifiable/"  # + member, ticket and block: a job that format version 1 refunded.
 REVISION_OFFSET_KEY = "ledger/revision-offset"  # Written only by a restore; see `revisions`.
@@ -107,8 +107,8 @@ def get_payers_prefix(partition: int) -> str:
     return f"{PAYERS_PREFIX}{partition}/"
 
 
-def get_lane_prefix(account_id: str) -> str:
-    return f"{LANE_PREFIX}{account_id}/"
+def get_withdrawals_prefix(account_id: str) -> str:
+    return f"{WITHDRAWALS_PREFIX}{account_id}/"
 
 
 def get_unverifiable_key(check_id: CheckId) -> str:

@@ -54,7 +54,7 @@ class PayerIndex:
         members = {member_id: members[member_id] for member_id in member_ids}
         refunds = {}
         for member_id, totals in _sum_payments(snapshot, partition, members).items():
-            credits = next(iter(totals.tranches.values()), {})
+            credits = next(iter(totals.settlement_batches.values()), {})
             indexed_credit = sum(credits.values())
             if indexed_credit != members[member_id].unrefunded_credit:
                 logger.error("the payer index of member_id=%s does not sum to its unrefunded_credit", member_id)
@@ -73,7 +73,7 @@ class PayerIndex:
         )
         changes = {}  # An empty value deletes its key.
         for member_id, totals in _sum_payments(snapshot, partition, _decode_members(snapshot, partition)).items():
-            key, value = payers_prefix + member_id, encode_value(totals) if totals.tranches else b""
+            key, value = payers_prefix + member_id, encode_value(totals) if totals.settlement_batches else b""
             if value != (snapshot.entries[key].value if key in snapshot.entries else b""):
                 changes[key] = value
         for batch in split_into_batches(changes):
@@ -94,7 +94,7 @@ def _sum_payments(snapshot: Snapshot, partition: int, members: Mapping[str, Memb
     stored_totals = layout.decode_entries(snapshot, layout.get_payers_prefix(partition), PayerTotals)
     totals = {member_id: stored_totals.get(member_id, PayerTotals()) for member_id in members}
     for member_id, member in members.items():
-        totals[member_id].align_tranches(member)
+        totals[member_id].align_settlement_batches(member)
     checkpoints = layout.decode_entries(snapshot, layout.get_payments_prefix(partition), dict[str, msgspec.Raw])
     for revision, rows in checkpoints.items():
         for member_id in rows.keys() & members.keys():

@@ -5,7 +5,7 @@ import time
 from typing import Any, NamedTuple
 
 from shardex.accounting import layout
-from shardex.accounting.checkpoint import CHECKPOINT_SELECTORS, decode_books, decode_members
+from shardex.accounting.checkpoint import CHECKPOINT_SELECTORS, decode_state, decode_members
 from shardex.accounting.funding import decode_fundings
 from shardex.accounting.history import History
 from shardex.accounting.log import HEADS_SELECTOR, decode_heads, get_last_sequences, iterate_logs, retry_on_truncation
@@ -14,7 +14,7 @@ from shardex.errors import UnavailableError
 from shardex.ledger import views
 from shardex.ledger.accounts import Account, Funding, Member, compute_treasury_funding
 from shardex.ledger.batch import get_job_check_id
-from shardex.ledger.books import Books
+from shardex.ledger.state import LedgerState
 from shardex.ledger.conservation import check_conservation
 from shardex.ledger.records import TREASURY_ACCOUNT_ID, JobRecord
 from shardex.ledger.segment import RequestQuery
@@ -23,15 +23,15 @@ from shardex.store.table import Table
 from shardex.tasks import ConcurrencyLimiter
 
 MAX_UNSETTLED_BATCH_COUNT = 20_000
-IDLE_TIME_RATIO = 3.0  # Loading the books takes at most a quarter of the process's time.
+IDLE_TIME_RATIO = 3.0  # Loading the state takes at most a quarter of the process's time.
 BATCHES_PER_YIELD = 16
 # Lookups search segments on the coordinators, where too many would starve settlement.
 CONCURRENT_LOOKUP_COUNT = 4
 MAX_WAITING_LOOKUP_COUNT = 1024
 
 
-class _LedgerState(NamedTuple):
-    books: Books
+class _LoadedLedger(NamedTuple):
+    state: LedgerState
     fundings: dict[str, Funding]
     oldest_check_opened_at_s: float | None
     revision: int
@@ -48,7 +48,7 @@ class LedgerReader:
         self._load_count = 0
         self._lookup_limiter = ConcurrencyLimiter(CONCURRENT_LOOKUP_COUNT, MAX_WAITING_LOOKUP_COUNT, "request lookups")
         self._next_load_at_s = 0.0
-        self._state: _LedgerState | None = None
+        self._state: _LoadedLedger | None = None
 
     async def get_request(self, request_id: str) -> views.RequestView:
         """Describe the newest record. Raise NotFoundError if the request has none yet, or has expired."""
@@ -98,18 +98,18 @@ class LedgerReader:
 
     async def list_members(self) -> dict[str, views.MemberView]:
         """Return the members that have a job or a conviction, by ID."""
-        books = (await self._get_state()).books
+        state = (await self._get_state()).state
         no_account = Account()
         return {
-            member_id: _create_member_view(member, books.accounts.get(member_id, no_account))
-            for member_id, member in books.members.items()
+            member_id: _create_member_view(member, state.accounts.get(member_id, no_account))
+            for member_id, member in state.members.items()
         }
 
     async def get_audit_totals(self) -> views.AuditView:
-        state = await self._get_state()
-        counts, opened_at_s = state.books.check_counts, state.oldest_check_opened_at_s
+        ledger = await self._get_state()
+        counts, opened_at_s = ledger.state.check_counts, ledger.oldest_check_opened_at_s
         return views.AuditView(
-            sum(member.job_count for member in state.books.members.values()),
+            sum(member.job_count for member in ledger.state.members.values()),
             counts.replica_check_count,
             counts.escalation_count,
             counts.screen_count,
@@ -120,22 +120,22 @@ class LedgerReader:
         return _create_balance_view(await self._get_state(), account_id)
 
     async def list_balances(self) -> list[views.BalanceView]:
-        state = await self._get_state()
-        account_ids = {TREASURY_ACCOUNT_ID, *state.fundings, *state.books.accounts, *state.books.members}
-        return [_create_balance_view(state, account_id) for account_id in sorted(account_ids)]
+        ledger = await self._get_state()
+        account_ids = {TREASURY_ACCOUNT_ID, *ledger.fundings, *ledger.state.accounts, *ledger.state.members}
+        return [_create_balance_view(ledger, account_id) for account_id in sorted(account_ids)]
 
     async def check_conservation(self) -> views.ConservationReport:
         """Check one snapshot of the ledger, which need not be idle."""
-        lanes_selector = Selector(layout.LANE_PREFIX, is_prefix=True)
+        partitions_selector = Selector(layout.WITHDRAWALS_PREFIX, is_prefix=True)
         async with self._load_lock:
-            state = await retry_on_truncation(lambda: self._load_state(lanes_selector))
-        return check_conservation(state.books, state.fundings, state.revision)
+            ledger = await retry_on_truncation(lambda: self._load_state(partitions_selector))
+        return check_conservation(ledger.state, ledger.fundings, ledger.revision)
 
     async def _refresh_member_states(self) -> None:
         await self._suspensions.refresh()  # First, so that a suspension that becomes a conviction is seen as either.
         await self._convictions.refresh()
 
-    async def _get_state(self) -> _LedgerState:
+    async def _get_state(self) -> _LoadedLedger:
         """Return a state whose load began after this call. Concurrent callers share it, and must not change it."""
         earlier_load_count = self._load_count
         async with self._load_lock:
@@ -143,7 +143,7 @@ class LedgerReader:
                 self._state = await retry_on_truncation(self._load_state)
             return self._state
 
-    async def _load_state(self, *extra_selectors: Selector) -> _LedgerState:
+    async def _load_state(self, *extra_selectors: Selector) -> _LoadedLedger:
         """Load the checkpoint, and apply the batches that the settler has not reached."""
         await asyncio.sleep(self._next_load_at_s - get_monotonic_s())
         self._load_count += 1
@@ -152,35 +152,35 @@ class LedgerReader:
         granted_selector = Selector(layout.GRANTED_PREFIX, is_prefix=True)
         snapshot = await self._store.read(HEADS_SELECTOR, granted_selector, *CHECKPOINT_SELECTORS, *extra_selectors)
         started_at_s = time.thread_time()
-        books, last_sequences = decode_books(snapshot), get_last_sequences(snapshot)
+        state, last_sequences = decode_state(snapshot), get_last_sequences(snapshot)
         fundings = decode_fundings(snapshot)
         busy_s = time.thread_time() - started_at_s
-        batch_count = sum(last_sequences.values()) - sum(books.sequences.values())
+        batch_count = sum(last_sequences.values()) - sum(state.sequences.values())
         if batch_count > MAX_UNSETTLED_BATCH_COUNT:
             raise UnavailableError(f"settlement is {batch_count} batches behind; is a coordinator running?")
-        async for stored in iterate_logs(self._store, dict(books.sequences), last_sequences):
+        async for stored in iterate_logs(self._store, dict(state.sequences), last_sequences):
             started_at_s = time.thread_time()
-            books.apply_batch(stored.decode_batch(), stored.writer_id, stored.sequence, stored.revision)
+            state.apply_batch(stored.decode_batch(), stored.writer_id, stored.sequence, stored.revision)
             busy_s += time.thread_time() - started_at_s
             if stored.sequence % BATCHES_PER_YIELD == 0:
                 await asyncio.sleep(0)
-        books.convict_members(convicted_ids)
+        state.convict_members(convicted_ids)
         self._next_load_at_s = get_monotonic_s() + IDLE_TIME_RATIO * busy_s
         times_s = [head.oldest_check_opened_at_s for head in decode_heads(snapshot).values()]
         oldest_at_s = min((time_s for time_s in times_s if time_s is not None), default=None)
-        return _LedgerState(books, fundings, oldest_at_s, snapshot.revision, self._load_count)
+        return _LoadedLedger(state, fundings, oldest_at_s, snapshot.revision, self._load_count)
 
 
 def _create_member_view(member: Member, account: Account) -> views.MemberView:
     return views.MemberView(member.job_count, member.pending_credit, account.settled_credit, member.voided_credit)
 
 
-def _create_balance_view(state: _LedgerState, account_id: str) -> views.BalanceView:
-    account = state.books.accounts.get(account_id, Account())
-    member = state.books.members.get(account_id, Member())
-    funding = state.fundings.get(account_id, Funding())
+def _create_balance_view(ledger: _LoadedLedger, account_id: str) -> views.BalanceView:
+    account = ledger.state.accounts.get(account_id, Account())
+    member = ledger.state.members.get(account_id, Member())
+    funding = ledger.fundings.get(account_id, Funding())
     if account_id == TREASURY_ACCOUNT_ID:
-        funding = compute_treasury_funding(state.fundings.values())
+        funding = compute_treasury_funding(ledger.fundings.values())
     return views.BalanceView(
         account_id,
         account.compute_balance(funding),

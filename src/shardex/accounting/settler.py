@@ -1,4 +1,4 @@
-"""Settlement: applies the gateways' logs to the books, and checkpoints the result."""
+"""Settlement: applies the gateways' logs to the state, and checkpoints the result."""
 
 import asyncio
 import collections
@@ -6,12 +6,12 @@ import logging
 from typing import Any
 
 from shardex.accounting import layout
-from shardex.accounting.checkpoint import CHECKPOINT_SELECTORS, decode_books, encode_books
+from shardex.accounting.checkpoint import CHECKPOINT_SELECTORS, decode_state, encode_state
 from shardex.accounting.log import HEADS_SELECTOR, get_agreed_time_s, get_last_sequences, iterate_logs
 from shardex.accounting.payer_index import PayerIndex, encode_payments
 from shardex.clock import get_monotonic_s
 from shardex.errors import TooLargeError, UnavailableError
-from shardex.ledger.books import Books
+from shardex.ledger.state import LedgerState
 from shardex.store.interface import Selector, Snapshot, Store
 from shardex.store.table import Table, Transaction
 
@@ -40,13 +40,13 @@ class Settler:
         self.is_leader = False
         self.is_catching_up = False  # The latest round ended at its size limit.
         self.unsettled_batch_count = 0
-        self.unarchived_batch_count = 0  # Applied to the books, and still in the store.
+        self.unarchived_batch_count = 0  # Applied to the state, and still in the store.
         self._store = store
         self._payer_index = PayerIndex(store)
         self._convictions = convictions
         self._suspensions = suspensions
         self._settler_id = settler_id
-        self._books: Books | None = None  # Equal to the checkpoint at `_summary_revision`.
+        self._state: LedgerState | None = None  # Equal to the checkpoint at `_summary_revision`.
         self._stored_values: dict[str, bytes] = {}
         self._summary_revision = -1
         self._summary_changed_at_s = self._idle_at_s = self._paused_until_s = 0.0
@@ -67,7 +67,7 @@ class Settler:
                 try:
                     if not await self._run_round(max_size_bytes):
                         return
-                except TooLargeError as error:  # A backlog's payments may not fit beside large books.
+                except TooLargeError as error:  # A backlog's payments may not fit beside a large state.
                     if not (max_size_bytes := max_size_bytes // 4):
                         raise
                     logger.warning("repeating the round with max_size_bytes=%d: %s", max_size_bytes, error)
@@ -84,11 +84,11 @@ class Settler:
             await self._suspensions.refresh()
         if not self._is_round_due(snapshot):
             return False
-        # A round that fails leaves the books ahead of the checkpoint, so the next one loads them again.
-        books, self._books = self._books or await self._load_books(), None
+        # A round that fails leaves the state ahead of the checkpoint, so the next one loads it again.
+        state, self._state = self._state or await self._load_state(), None
         size_bytes = 0
-        async for stored in iterate_logs(self._store, books.sequences, get_last_sequences(snapshot)):
-            books.apply_batch(stored.decode_batch(), stored.writer_id, stored.sequence, stored.revision)
+        async for stored in iterate_logs(self._store, state.sequences, get_last_sequences(snapshot)):
+            state.apply_batch(stored.decode_batch(), stored.writer_id, stored.sequence, stored.revision)
             size_bytes += len(stored.encoded)
             if size_bytes >= max_size_bytes:
                 break
@@ -98,11 +98,11 @@ class Settler:
         self._suspended_member_ids = set(self._suspensions.rows)
         await self._convictions.refresh()
         self._convictions.add_mirror_condition(transaction)  # No credit settles after a durable conviction.
-        books.convict_members(self._convictions.rows)
+        state.convict_members(self._convictions.rows)
         for member_id, refunds in self._refunds.items():
-            books.refund_voided_credit(member_id, refunds)
-        books.settle_members(get_agreed_time_s(snapshot), self._suspended_member_ids)
-        await self._write_checkpoint(books, transaction)
+            state.refund_voided_credit(member_id, refunds)
+        state.settle_members(get_agreed_time_s(snapshot), self._suspended_member_ids)
+        await self._write_checkpoint(state, transaction)
         return size_bytes >= max_size_bytes
 
     async def compact_payer_index(self) -> None:
@@ -131,7 +131,7 @@ class Settler:
         summary = layout.decode_entry(snapshot, layout.SUMMARY_KEY, layout.Summary)
         summary_revision = layout.get_revision(snapshot, layout.SUMMARY_KEY)
         if summary_revision != self._summary_revision:
-            self._books, self._summary_revision, self._summary_changed_at_s = None, summary_revision, now_s
+            self._state, self._summary_revision, self._summary_changed_at_s = None, summary_revision, now_s
         self.is_leader = summary.settler_id in (self._settler_id, "")
         archive = layout.decode_entry(snapshot, layout.ARCHIVE_KEY, layout.ArchiveState)
         self.unsettled_batch_count = sum(get_last_sequences(snapshot).values()) - sum(summary.sequences.values())
@@ -151,31 +151,31 @@ class Settler:
         )
         return self.is_leader or now_s >= max(self._idle_at_s, self._summary_changed_at_s) + timeout_s
 
-    async def _load_books(self) -> Books:
+    async def _load_state(self) -> LedgerState:
         snapshot = await self._store.read(*CHECKPOINT_SELECTORS)
         if layout.get_revision(snapshot, layout.SUMMARY_KEY) != self._summary_revision:
             raise UnavailableError(f"another settler wrote a checkpoint after revision={self._summary_revision}")
         self._stored_values = {key: entry.value for key, entry in snapshot.entries.items()}
-        books = decode_books(snapshot)
-        books.start_recording_payments()
-        return books
+        state = decode_state(snapshot)
+        state.start_recording_payments()
+        return state
 
-    async def _write_checkpoint(self, books: Books, transaction: Transaction) -> None:
-        values = encode_books(books, self._settler_id, len(self._convictions.rows))
+    async def _write_checkpoint(self, state: LedgerState, transaction: Transaction) -> None:
+        values = encode_state(state, self._settler_id, len(self._convictions.rows))
         transaction.conditions[layout.SUMMARY_KEY] = self._summary_revision
         transaction.puts = {key: value for key, value in values.items() if value != self._stored_values.get(key)}
         transaction.puts[layout.SUMMARY_KEY] = values[layout.SUMMARY_KEY]
         pause_s = min(sum(map(len, transaction.puts.values())) / CHECKPOINT_BYTES_PER_S, MAX_PAUSE_S)
         # A payment implies a new batch, so no earlier checkpoint has used this revision in a key.
-        transaction.puts.update(encode_payments(books.payments, books.revision))
-        books.payments.clear()
+        transaction.puts.update(encode_payments(state.payments, state.revision))
+        state.payments.clear()
         revision = await transaction.commit()
         if revision is None:
             return
         self.is_leader = True
-        self._books, self._stored_values = books, values
+        self._state, self._stored_values = state, values
         self._summary_revision, self._summary_changed_at_s = revision, get_monotonic_s()
         self._paused_until_s = get_monotonic_s() + pause_s
-        self._unrefunded_member_ids = {key for key, member in books.members.items() if member.unrefunded_credit}
-        self._payer_ids = books.payer_ids
-        self._refunds = {key: value for key, value in self._refunds.items() if books.members[key].unrefunded_credit}
+        self._unrefunded_member_ids = {key for key, member in state.members.items() if member.unrefunded_credit}
+        self._payer_ids = state.payer_ids
+        self._refunds = {key: value for key, value in self._refunds.items() if state.members[key].unrefunded_credit}

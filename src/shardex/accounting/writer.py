@@ -281,7 +281,7 @@ class LedgerWriter:
         while not await self._appender.append_batch(batch, updates):
             batch.withdrawals = {}  # Another gateway withdrew first; the next batch tries again.
             updates.clear()
-            self._allowances.change_lane()
+            self._allowances.change_partition()
         self._unfinished_commit = None
         self._record_commit()
         self._allowances.add_withdrawals(batch.withdrawals)

@@ -43,7 +43,7 @@ REPORT_INTERVAL_S = 0.5
 CREDENTIALS_RELOAD_INTERVAL_S = 3600.0  # The parent renews the certificate.
 _METRIC_DESCRIPTIONS = {
     "settlement_leader": "1 if this coordinator settles and archives.",
-    "unsettled_batches": "Batches of receipts that are not applied to the books.",
+    "unsettled_batches": "Batches of receipts that are not applied to the state.",
     "unarchived_batches": "Batches of receipts that are applied, and still in the store.",
     "degraded_segments": "Archive segments with fewer reachable copies than the target; from the settlement leader.",
     "unreachable_segments": "Archive segments with no reachable copy; from the settlement leader.",

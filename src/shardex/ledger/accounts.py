@@ -8,7 +8,7 @@ from msgspec import Struct
 
 SETTLEMENT_JOB_COUNT = 2000
 SETTLEMENT_AGE_S = 24 * 3600
-TRANCHE_DURATION_S = 3600
+SETTLEMENT_BATCH_DURATION_S = 3600
 
 
 class Funding(Struct, gc=False):
@@ -26,7 +26,7 @@ class Account(Struct, array_like=True):
     spent_credit: int = 0
     returned_credit: int = 0
     allowances: dict[str, int] = {}  # The current allowance of each writer.
-    payer_number: int | None = None  # Its index in `Books.payer_ids`, from its first recorded payment.
+    payer_number: int | None = None  # Its index in `LedgerState.payer_ids`, from its first recorded payment.
 
     def compute_balance(self, funding: Funding) -> int:
         return self._compute_income(funding) - self.spent_credit
@@ -45,7 +45,7 @@ class Account(Struct, array_like=True):
         return funding.granted_credit + self.settled_credit + self.refunded_credit
 
 
-class Tranche(Struct, array_like=True, gc=False):
+class SettlementBatch(Struct, array_like=True, gc=False):
     """Consecutive paid jobs of a member, which settle together."""
 
     last_revision: int
@@ -57,7 +57,7 @@ class Tranche(Struct, array_like=True, gc=False):
 
 class Member(Struct, array_like=True):
     job_count: int = 0  # Screens excluded.
-    tranches: list[Tranche] = []  # The pending credit, oldest first.
+    settlement_batches: list[SettlementBatch] = []  # The pending credit, oldest first.
     settled_revision: int = 0  # The jobs committed at or before this revision are settled.
     voided_revision: int | None = None  # The revision at which the conviction was applied.
     voided_credit: int = 0
@@ -66,48 +66,48 @@ class Member(Struct, array_like=True):
 
     @property
     def pending_credit(self) -> int:
-        return sum(tranche.credit for tranche in self.tranches)
+        return sum(batch.credit for batch in self.settlement_batches)
 
-    def get_open_tranche(self, revision: int, ended_at_s: int, max_job_count: int) -> Tranche:
-        """Return the tranche for a new job. A revision never spans two, so it identifies a job's tranche."""
-        if self.tranches:
-            tranche = self.tranches[-1]
-            is_same_period = ended_at_s // TRANCHE_DURATION_S <= tranche.last_ended_at_s // TRANCHE_DURATION_S
-            if (tranche.job_count < max_job_count and is_same_period) or tranche.last_revision == revision:
-                tranche.last_revision = revision
-                tranche.last_ended_at_s = max(tranche.last_ended_at_s, ended_at_s)
-                return tranche
-        self.tranches.append(Tranche(revision, ended_at_s))
-        return self.tranches[-1]
+    def get_open_settlement_batch(self, revision: int, ended_at_s: int, max_job_count: int) -> SettlementBatch:
+        """Return the batch for a new job. A revision never spans two, so it identifies a job's batch."""
+        if self.settlement_batches:
+            batch = self.settlement_batches[-1]
+            is_same_period = ended_at_s // SETTLEMENT_BATCH_DURATION_S <= batch.last_ended_at_s // SETTLEMENT_BATCH_DURATION_S
+            if (batch.job_count < max_job_count and is_same_period) or batch.last_revision == revision:
+                batch.last_revision = revision
+                batch.last_ended_at_s = max(batch.last_ended_at_s, ended_at_s)
+                return batch
+        self.settlement_batches.append(SettlementBatch(revision, ended_at_s))
+        return self.settlement_batches[-1]
 
-    def find_tranche(self, revision: int) -> Tranche:
-        return self.tranches[bisect.bisect_left(self.tranches, revision, key=attrgetter("last_revision"))]
+    def find_settlement_batch(self, revision: int) -> SettlementBatch:
+        return self.settlement_batches[bisect.bisect_left(self.settlement_batches, revision, key=attrgetter("last_revision"))]
 
-    def settle_tranches(self, now_s: float) -> int:
-        """Remove the tranches that can settle, and return their credit."""
-        mature_count = self._count_mature_tranches(now_s)
+    def settle_batches(self, now_s: float) -> int:
+        """Remove the batches that can settle, and return their credit."""
+        mature_count = self._count_mature_batches(now_s)
         if not mature_count:
             return 0
-        mature = self.tranches[:mature_count]
-        credit = sum(tranche.credit for tranche in mature)
+        mature = self.settlement_batches[:mature_count]
+        credit = sum(batch.credit for batch in mature)
         self.settled_revision = mature[-1].last_revision
-        del self.tranches[:mature_count]
+        del self.settlement_batches[:mature_count]
         return credit
 
-    def _count_mature_tranches(self, now_s: float) -> int:
-        later_job_count = 0  # Jobs after the current tranche and before the first open check.
+    def _count_mature_batches(self, now_s: float) -> int:
+        later_job_count = 0  # Jobs after the current batch and before the first open check.
         has_open_check = False
-        for tranche in self.tranches:
-            if tranche.open_check_count:
+        for batch in self.settlement_batches:
+            if batch.open_check_count:
                 has_open_check = True
                 break
-            later_job_count += tranche.job_count
-        for index, tranche in enumerate(self.tranches):
-            later_job_count -= tranche.job_count
-            is_old = not has_open_check and now_s >= tranche.last_ended_at_s + SETTLEMENT_AGE_S
+            later_job_count += batch.job_count
+        for index, batch in enumerate(self.settlement_batches):
+            later_job_count -= batch.job_count
+            is_old = not has_open_check and now_s >= batch.last_ended_at_s + SETTLEMENT_AGE_S
             if later_job_count < SETTLEMENT_JOB_COUNT and not is_old:
                 return index
-        return len(self.tranches)
+        return len(self.settlement_batches)
 
 
 def compute_treasury_funding(fundings: Iterable[Funding]) -> Funding:

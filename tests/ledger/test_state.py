@@ -2,7 +2,7 @@ import pytest
 
 from shardex.ledger.accounts import SETTLEMENT_AGE_S, SETTLEMENT_JOB_COUNT, Funding
 from shardex.ledger.batch import Batch, ClosedCheck
-from shardex.ledger.books import MIN_TRANCHE_JOB_COUNT, Books
+from shardex.ledger.state import MIN_SETTLEMENT_BATCH_JOB_COUNT, LedgerState
 from shardex.ledger.conservation import check_conservation
 from shardex.ledger.records import TREASURY_ACCOUNT_ID, Disposition, Outcome, RequestRecord
 from tests.ledger.builders import create_job, create_resolution
@@ -11,41 +11,41 @@ GRANTED_CREDIT = 10**9
 
 
 class Ledger:
-    """Books with one writer, one member and one requester whose whole grant is the writer's allowance."""
+    """LedgerState with one writer, one member and one requester whose whole grant is the writer's allowance."""
 
     def __init__(self):
-        self.books = Books()
+        self.state = LedgerState()
         self.fundings = {"requester": Funding(GRANTED_CREDIT, GRANTED_CREDIT)}
-        self.member = self.books.members["member"]
+        self.member = self.state.members["member"]
         self.apply_batch(Batch(withdrawals={"requester": GRANTED_CREDIT}))
 
     def apply_batch(self, batch):
-        revision = self.books.revision + 1
-        self.books.apply_batch(batch, "writer", revision, revision)
+        revision = self.state.revision + 1
+        self.state.apply_batch(batch, "writer", revision, revision)
 
     def add_jobs(self, job_count, disposition=Disposition.UNDRAWN, account_id="requester", **fields):
         """Commit jobs of 1 credit, one per batch, and return the last with its revision."""
         for _ in range(job_count):
             job = create_job("member", 1, disposition)
             self.apply_batch(Batch(requests=[RequestRecord("id", account_id, 0.0, [job], **fields)]))
-        return job, self.books.revision
+        return job, self.state.revision
 
     def close_check(self, job, revision, outcome):
         closed = ClosedCheck(create_resolution(job, outcome), revision)
         self.apply_batch(Batch(closed_checks=[closed]))
 
     def get_balance(self, account_id):
-        return self.books.accounts[account_id].compute_balance(Funding())
+        return self.state.accounts[account_id].compute_balance(Funding())
 
     def settle_member(self, now_s=0.0):
-        self.books.settle_members(now_s)
-        return self.books.accounts["member"].settled_credit
+        self.state.settle_members(now_s)
+        return self.state.accounts["member"].settled_credit
 
     def get_net_spending(self):
-        return GRANTED_CREDIT - self.books.accounts["requester"].compute_balance(self.fundings["requester"])
+        return GRANTED_CREDIT - self.state.accounts["requester"].compute_balance(self.fundings["requester"])
 
     def list_violations(self):
-        return check_conservation(self.books, self.fundings, self.books.revision).violations
+        return check_conservation(self.state, self.fundings, self.state.revision).violations
 
 
 @pytest.fixture
@@ -56,10 +56,10 @@ def ledger():
 
 
 def test_credit_settles_after_the_next_2000_jobs(ledger):
-    ledger.add_jobs(MIN_TRANCHE_JOB_COUNT + SETTLEMENT_JOB_COUNT - 1)
+    ledger.add_jobs(MIN_SETTLEMENT_BATCH_JOB_COUNT + SETTLEMENT_JOB_COUNT - 1)
     assert ledger.settle_member() == 0
     ledger.add_jobs(1)
-    assert ledger.settle_member() == MIN_TRANCHE_JOB_COUNT
+    assert ledger.settle_member() == MIN_SETTLEMENT_BATCH_JOB_COUNT
     assert ledger.member.pending_credit == SETTLEMENT_JOB_COUNT
 
 
@@ -101,15 +101,15 @@ def test_conviction_voids_pending_credit_and_refunds_once(ledger):
     assert (ledger.member.pending_credit, ledger.member.voided_credit) == (0, SETTLEMENT_JOB_COUNT + 7)
     assert ledger.list_violations() == []
     for _ in range(2):
-        ledger.books.refund_voided_credit("member", {"requester": SETTLEMENT_JOB_COUNT + 2})
+        ledger.state.refund_voided_credit("member", {"requester": SETTLEMENT_JOB_COUNT + 2})
     assert ledger.get_net_spending() == ledger.settle_member(SETTLEMENT_AGE_S) == 100
 
 
 def test_treasury_receives_voided_credit_whose_history_expired(ledger):
     ledger.add_jobs(10)
-    ledger.books.convict_members(["member"])
-    ledger.books.refund_voided_credit("member", {"requester": 3})
-    assert ledger.books.accounts[TREASURY_ACCOUNT_ID].refunded_credit == 7
+    ledger.state.convict_members(["member"])
+    ledger.state.refund_voided_credit("member", {"requester": 3})
+    assert ledger.state.accounts[TREASURY_ACCOUNT_ID].refunded_credit == 7
 
 
 def test_only_a_passed_check_of_one_block_is_counted(ledger):
@@ -123,21 +123,21 @@ def test_self_dealing_gains_nothing(ledger):
     ledger.apply_batch(Batch(withdrawals={"member": 100}))
     ledger.add_jobs(100, account_id="member")
     ledger.settle_member(SETTLEMENT_AGE_S)
-    assert ledger.books.accounts["member"].compute_balance(funding) == 100
+    assert ledger.state.accounts["member"].compute_balance(funding) == 100
 
 
 def test_fee_and_subsidy_are_booked_to_the_treasury(ledger):
     jobs = [create_job("member", 5), create_job("member", 7)]
     ledger.apply_batch(Batch(requests=[RequestRecord("id", "requester", 0.0, jobs, fee=3, subsidized_job_count=1)]))
     assert ledger.get_net_spending() == 8
-    assert ledger.books.accounts[TREASURY_ACCOUNT_ID].compute_balance(Funding()) == -4
+    assert ledger.state.accounts[TREASURY_ACCOUNT_ID].compute_balance(Funding()) == -4
 
 
 @pytest.mark.parametrize(
     ("corrupt_ledger", "expected_text"),
     [
-        (lambda ledger: ledger.member.tranches.pop(), "totals sum to -1"),
-        (lambda ledger: setattr(ledger.books.accounts["member"], "settled_credit", 1), "totals sum to 1"),
+        (lambda ledger: ledger.member.settlement_batches.pop(), "totals sum to -1"),
+        (lambda ledger: setattr(ledger.state.accounts["member"], "settled_credit", 1), "totals sum to 1"),
         (lambda ledger: ledger.apply_batch(Batch(withdrawals={"requester": 1})), "has withdrawn_credit="),
         (lambda ledger: ledger.add_jobs(1, account_id="unfunded"), "account_id=unfunded is overdrawn by 1"),
         (lambda ledger: ledger.close_check(*ledger.add_jobs(1), Outcome.PASSED), "negative credit or open_check"),

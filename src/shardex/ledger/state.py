@@ -9,13 +9,13 @@ from shardex.ledger.batch import Batch, CheckCounts, ClosedCheck
 from shardex.ledger.payers import Payments
 from shardex.ledger.records import TREASURY_ACCOUNT_ID, Outcome, RequestRecord
 
-# A job settles up to two tranches late. Tranches grow with the member count, which bounds the checkpoint's size.
-MIN_TRANCHE_JOB_COUNT = 10
-MAX_TRANCHE_JOB_COUNT = 250
-MEMBERS_PER_TRANCHE_JOB = 24
+# A job settles up to two settlement batches late. They grow with the member count, which bounds the checkpoint's size.
+MIN_SETTLEMENT_BATCH_JOB_COUNT = 10
+MAX_SETTLEMENT_BATCH_JOB_COUNT = 250
+MEMBERS_PER_SETTLEMENT_BATCH_JOB = 24
 
 
-class Books:
+class LedgerState:
     """The result of applying all batches up to `revision`."""
 
     def __init__(self) -> None:
@@ -43,10 +43,10 @@ class Books:
                 account.returned_credit += account.allowances.pop(batch.closed_writer_id, 0)
         for account_id, credit in batch.withdrawals.items():
             self.accounts[account_id].add_allowance(writer_id, credit)
-        tranche_job_count = len(self.members) // MEMBERS_PER_TRANCHE_JOB
-        tranche_job_count = min(max(tranche_job_count, MIN_TRANCHE_JOB_COUNT), MAX_TRANCHE_JOB_COUNT)
+        max_job_count = len(self.members) // MEMBERS_PER_SETTLEMENT_BATCH_JOB
+        max_job_count = min(max(max_job_count, MIN_SETTLEMENT_BATCH_JOB_COUNT), MAX_SETTLEMENT_BATCH_JOB_COUNT)
         for request in batch.requests:
-            self._apply_request(request, writer_id, tranche_job_count)
+            self._apply_request(request, writer_id, max_job_count)
         for account_id, credit in batch.returns.items():
             self.accounts[account_id].add_allowance(writer_id, -credit)
             self.accounts[account_id].returned_credit += credit
@@ -63,7 +63,7 @@ class Books:
             if member.voided_revision is None:
                 member.voided_revision = self.revision
                 member.voided_credit = member.unrefunded_credit = member.pending_credit
-                member.tranches = []
+                member.settlement_batches = []
 
     def refund_voided_credit(self, member_id: str, refunds: Mapping[str, int]) -> None:
         """Pay `refunds`, by account, once. The treasury receives the credit of jobs whose history has expired."""
@@ -77,10 +77,10 @@ class Books:
     def settle_members(self, now_s: float, suspended_member_ids: Container[str] = ()) -> None:
         """Settle the mature credit of every member that is not suspended."""
         for member_id, member in self.members.items():
-            if member_id not in suspended_member_ids and (credit := member.settle_tranches(now_s)):
+            if member_id not in suspended_member_ids and (credit := member.settle_batches(now_s)):
                 self.accounts[member_id].settled_credit += credit
 
-    def _apply_request(self, request: RequestRecord, writer_id: str, tranche_job_count: int) -> None:
+    def _apply_request(self, request: RequestRecord, writer_id: str, max_job_count: int) -> None:
         ended_at_s = math.ceil(request.ended_at_s)
         requester = self.accounts[request.account_id]
         previously_spent_credit = requester.spent_credit
@@ -100,13 +100,13 @@ class Books:
                 member.voided_credit += credit
                 payer.refunded_credit += credit
                 continue
-            tranche = member.get_open_tranche(self.revision, ended_at_s, tranche_job_count)
-            tranche.job_count += is_counted
-            tranche.credit += credit
+            batch = member.get_open_settlement_batch(self.revision, ended_at_s, max_job_count)
+            batch.job_count += is_counted
+            batch.credit += credit
             if self._is_recording_payments:
                 self.record_payment(member_id, self.revision, payer_id, credit)
             if disposition and is_first_record:
-                tranche.open_check_count += 1
+                batch.open_check_count += 1
         if request.fee:
             requester.spent_credit += request.fee
             self.accounts[TREASURY_ACCOUNT_ID].settled_credit += request.fee
@@ -123,5 +123,5 @@ class Books:
     def _close_check(self, closed: ClosedCheck) -> None:
         member = self.members[closed.resolution.member_id]
         if member.voided_revision is None:
-            member.find_tranche(closed.job_revision).open_check_count -= 1
+            member.find_settlement_batch(closed.job_revision).open_check_count -= 1
             member.passed_check_count += closed.resolution.outcome is Outcome.PASSED
