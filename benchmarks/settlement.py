@@ -29,9 +29,9 @@ from shardex.accounting.checkpoint import CHECKPOINT_SELECTORS, decode_state, en
 from shardex.cluster.operator import Operator
 from shardex.ledger.accounts import SettlementBatch
 from shardex.ledger.batch import Batch, ClosedCheck
-from shardex.ledger.state import MAX_SETTLEMENT_BATCH_JOB_COUNT, LedgerState
 from shardex.ledger.records import TREASURY_ACCOUNT_ID, Outcome, RequestRecord, Resolution
 from shardex.ledger.request_id import create_request_id
+from shardex.ledger.state import MAX_SETTLEMENT_BATCH_JOB_COUNT, LedgerState
 from shardex.node.directory import NodeDirectory
 from shardex.node.messages import RenewLease
 from shardex.store.credentials import CREDENTIALS_FILE_NAME
@@ -50,7 +50,10 @@ async def write_checkpoint(store, member_ids):
     """Write the state of a co-op that has run for long, without credit."""
     state = LedgerState()
     for member_id in member_ids:
-        batches = [SettlementBatch(0, int(time.time()), MAX_SETTLEMENT_BATCH_JOB_COUNT) for _ in range(PENDING_SETTLEMENT_BATCH_COUNT)]
+        batches = [
+            SettlementBatch(0, int(time.time()), MAX_SETTLEMENT_BATCH_JOB_COUNT)
+            for _ in range(PENDING_SETTLEMENT_BATCH_COUNT)
+        ]
         state.members[member_id].settlement_batches = batches
     await store.transact({}, encode_state(state, "", 0))
 
@@ -63,7 +66,7 @@ async def fill_log(store, member_ids, batch_count, request_count):
         batch = Batch()
         for check_id, (_, check) in appender.open_checks.entries.items():
             resolution = Resolution(*check_id, Outcome.PASSED)
-            batch.closed_checks.append(ClosedCheck(resolution, check.payer_id, JOB_CREDIT, check.job_revision))
+            batch.closed_checks.append(ClosedCheck(resolution, check.job_revision))
         for _ in range(request_count if index < batch_count else 0):
             jobs = [create_job(random.choice(member_ids), block_index) for block_index in range(JOBS_PER_REQUEST)]
             request_id = create_request_id(writer_id, index, time.time())

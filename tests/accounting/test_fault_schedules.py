@@ -230,7 +230,9 @@ class Scenario:
         totals = (await self.cooperative.reader.check_conservation()).totals
         assert totals["allowances"] == totals["unrefunded"] == 0
         state = decode_state(await self.cooperative.store.read(*CHECKPOINT_SELECTORS))
-        assert not any(batch.open_check_count for member in state.members.values() for batch in member.settlement_batches)
+        assert not any(
+            batch.open_check_count for member in state.members.values() for batch in member.settlement_batches
+        )
         assert self.cooperative.memory.count_keys(layout.BATCH_PREFIX) == 0
 
 

@@ -2,9 +2,9 @@ import pytest
 
 from shardex.ledger.accounts import SETTLEMENT_AGE_S, SETTLEMENT_JOB_COUNT, Funding
 from shardex.ledger.batch import Batch, ClosedCheck
-from shardex.ledger.state import MIN_SETTLEMENT_BATCH_JOB_COUNT, LedgerState
 from shardex.ledger.conservation import check_conservation
 from shardex.ledger.records import TREASURY_ACCOUNT_ID, Disposition, Outcome, RequestRecord
+from shardex.ledger.state import MIN_SETTLEMENT_BATCH_JOB_COUNT, LedgerState
 from tests.ledger.builders import create_job, create_resolution
 
 GRANTED_CREDIT = 10**9

@@ -12,8 +12,8 @@ from shardex.accounting.appender import Update
 from shardex.accounting.funding import read_funds
 from shardex.clock import get_monotonic_s
 from shardex.errors import FencedError, InsufficientCreditError, InvalidInputError, OverloadedError, UnavailableError
-from shardex.ledger.withdrawals import WITHDRAWAL_PARTITION_COUNT
 from shardex.ledger.records import TREASURY_ACCOUNT_ID, RequestRecord
+from shardex.ledger.withdrawals import WITHDRAWAL_PARTITION_COUNT
 from shardex.store.interface import Store
 
 # A withdrawal adds the cost of this many requests, but at most this share of what the account has left.

@@ -7,8 +7,8 @@ import msgspec
 
 from shardex.accounting import layout
 from shardex.ledger.accounts import Account, Member
-from shardex.ledger.state import LedgerState
 from shardex.ledger.encoding import encode_value
+from shardex.ledger.state import LedgerState
 from shardex.store.interface import Selector, Snapshot
 
 CHECKPOINT_SELECTORS = (

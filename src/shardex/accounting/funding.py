@@ -25,7 +25,9 @@ class AccountFunds(NamedTuple):
 async def read_funds(store: Store, account_ids: Collection[str]) -> dict[str, AccountFunds]:
     keys = {layout.GRANTED_PREFIX + account_id for account_id in account_ids}
     keys |= {layout.get_partition_key(layout.ACCOUNTS_PREFIX, account_id) for account_id in account_ids}
-    partition_selectors = [Selector(layout.get_withdrawals_prefix(account_id), is_prefix=True) for account_id in account_ids]
+    partition_selectors = [
+        Selector(layout.get_withdrawals_prefix(account_id), is_prefix=True) for account_id in account_ids
+    ]
     snapshot = await store.read(*map(Selector, keys), *partition_selectors)
     partitions = layout.decode_entries(snapshot, layout.ACCOUNTS_PREFIX, dict[str, Account])
     accounts = {account_id: account for each in partitions.values() for account_id, account in each.items()}
@@ -45,7 +47,9 @@ def decode_fundings(snapshot: Snapshot) -> dict[str, Funding]:
 def _decode_funds(snapshot: Snapshot, account_id: str, account: Account) -> AccountFunds:
     funding = Funding(layout.decode_entry(snapshot, layout.GRANTED_PREFIX + account_id, int))
     keys = [f"{layout.get_withdrawals_prefix(account_id)}{index}" for index in range(WITHDRAWAL_PARTITION_COUNT)]
-    partitions = WithdrawalPartitions(account.compute_deposits(funding), [layout.decode_entry(snapshot, key, int) for key in keys])
+    partitions = WithdrawalPartitions(
+        account.compute_deposits(funding), [layout.decode_entry(snapshot, key, int) for key in keys]
+    )
     return AccountFunds(
         account.compute_balance(funding), partitions, {key: layout.get_revision(snapshot, key) for key in keys}
     )

@@ -20,10 +20,10 @@ from shardex.errors import UnavailableError, VerificationError
 from shardex.ledger import version1
 from shardex.ledger.accounts import Account, Member, SettlementBatch
 from shardex.ledger.batch import CheckCounts, get_job_check_id
-from shardex.ledger.state import LedgerState
 from shardex.ledger.conservation import check_conservation
 from shardex.ledger.encoding import PREVIOUS_FORMAT_VERSION, decode_value, encode_value, set_current_version
 from shardex.ledger.segment import RequestQuery
+from shardex.ledger.state import LedgerState
 from shardex.store.interface import Entry, Selector, Snapshot, Store, split_into_batches
 
 logger = logging.getLogger(__name__)

@@ -5,7 +5,7 @@ import time
 from typing import Any, NamedTuple
 
 from shardex.accounting import layout
-from shardex.accounting.checkpoint import CHECKPOINT_SELECTORS, decode_state, decode_members
+from shardex.accounting.checkpoint import CHECKPOINT_SELECTORS, decode_members, decode_state
 from shardex.accounting.funding import decode_fundings
 from shardex.accounting.history import History
 from shardex.accounting.log import HEADS_SELECTOR, decode_heads, get_last_sequences, iterate_logs, retry_on_truncation
@@ -14,10 +14,10 @@ from shardex.errors import UnavailableError
 from shardex.ledger import views
 from shardex.ledger.accounts import Account, Funding, Member, compute_treasury_funding
 from shardex.ledger.batch import get_job_check_id
-from shardex.ledger.state import LedgerState
 from shardex.ledger.conservation import check_conservation
 from shardex.ledger.records import TREASURY_ACCOUNT_ID, JobRecord
 from shardex.ledger.segment import RequestQuery
+from shardex.ledger.state import LedgerState
 from shardex.store.interface import Selector, Store
 from shardex.store.table import Table
 from shardex.tasks import ConcurrencyLimiter

@@ -72,7 +72,9 @@ class Member(Struct, array_like=True):
         """Return the batch for a new job. A revision never spans two, so it identifies a job's batch."""
         if self.settlement_batches:
             batch = self.settlement_batches[-1]
-            is_same_period = ended_at_s // SETTLEMENT_BATCH_DURATION_S <= batch.last_ended_at_s // SETTLEMENT_BATCH_DURATION_S
+            is_same_period = (
+                ended_at_s // SETTLEMENT_BATCH_DURATION_S <= batch.last_ended_at_s // SETTLEMENT_BATCH_DURATION_S
+            )
             if (batch.job_count < max_job_count and is_same_period) or batch.last_revision == revision:
                 batch.last_revision = revision
                 batch.last_ended_at_s = max(batch.last_ended_at_s, ended_at_s)
@@ -81,7 +83,9 @@ class Member(Struct, array_like=True):
         return self.settlement_batches[-1]
 
     def find_settlement_batch(self, revision: int) -> SettlementBatch:
-        return self.settlement_batches[bisect.bisect_left(self.settlement_batches, revision, key=attrgetter("last_revision"))]
+        return self.settlement_batches[
+            bisect.bisect_left(self.settlement_batches, revision, key=attrgetter("last_revision"))
+        ]
 
     def settle_batches(self, now_s: float) -> int:
         """Remove the batches that can settle, and return their credit."""

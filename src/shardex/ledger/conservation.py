@@ -3,8 +3,8 @@
 from collections.abc import Iterator, Mapping
 
 from shardex.ledger.accounts import Account, Funding, compute_treasury_funding
-from shardex.ledger.state import LedgerState
 from shardex.ledger.records import TREASURY_ACCOUNT_ID
+from shardex.ledger.state import LedgerState
 from shardex.ledger.views import ConservationReport
 
 MAX_VIOLATION_COUNT = 100

@@ -1,7 +1,7 @@
 """Withdrawal partitions: an account's withdrawals are a sharded counter, so that gateways rarely update the same key.
 
-Each partition may withdraw its share of the account's deposits. Deposits only grow, so a compare-and-swap of the partitions
-that a withdrawal uses, against any earlier value of the deposits, cannot overdraw the account.
+Each partition may withdraw its share of the account's deposits. Deposits only grow, so a compare-and-swap of the
+partitions that a withdrawal uses, against any earlier value of the deposits, cannot overdraw the account.
 """
 
 from collections.abc import Sequence
@@ -20,7 +20,9 @@ class WithdrawalPartitions:
 
     def split_withdrawal(self, credit: int, preferred_index: int) -> dict[int, int]:
         """Return the new value of as few partitions as possible. `credit` must be at most `free_credit`."""
-        indexes = [(preferred_index + offset) % WITHDRAWAL_PARTITION_COUNT for offset in range(WITHDRAWAL_PARTITION_COUNT)]
+        indexes = [
+            (preferred_index + offset) % WITHDRAWAL_PARTITION_COUNT for offset in range(WITHDRAWAL_PARTITION_COUNT)
+        ]
         indexes.sort(key=lambda index: -min(self._free_credits[index], credit))
         values = {}
         for index in indexes:
