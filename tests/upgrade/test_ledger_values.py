@@ -17,17 +17,18 @@ from shardex.errors import UnavailableError, VerificationError
 from shardex.ledger.segment import RequestQuery, search_segment
 from tests.accounting.simulation import Cooperative, run_simulation
 
+WRITER_ID = "0" * 16
 VALUES = msgspec.msgpack.decode(Path(__file__).with_name("ledger-3452801.msgpack").read_bytes())
 
 
 def store_version_1_ledger(cooperative, has_checkpoint=True, **overrides):
     values = {
-        layout.HEAD_PREFIX + "writer": [0, b"incarnation", 2, 2, 1, 1.0, False, [], 0.0],
+        layout.HEAD_PREFIX + WRITER_ID: [0, b"incarnation", 2, 2, 1, 1.0, False, [], 0.0],
         layout.GRANTED_PREFIX + "requester": 100,
         layout.get_withdrawals_prefix("requester") + "0": 100,
     }
     for sequence, encoded in enumerate(VALUES["batches"], 1):
-        values[layout.get_batch_key("writer", sequence)] = [encoded, sequence, True]
+        values[layout.get_batch_key(WRITER_ID, sequence)] = [encoded, sequence, True]
     puts = {key: b"\x01" + msgspec.msgpack.encode(value) for key, value in (values | overrides).items()}
     cooperative.memory.apply_transaction({}, puts | (VALUES["checkpoint"] if has_checkpoint else {}), ())
 
