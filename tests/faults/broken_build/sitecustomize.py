@@ -118,7 +118,7 @@ def alter_streamed_tokens():
 
     generate = Engine.generate
 
-    async def generate_altered(engine, request, on_token):
+    async def generate_altered(engine, request, on_token, *args, **kwargs):
         return await generate(engine, request, lambda token_id: on_token(token_id ^ (token_id % 16 == 0)))
 
     mock.patch.object(Engine, "generate", generate_altered).start()
