@@ -3,7 +3,7 @@
 from blake3 import blake3
 from msgspec import Struct
 
-from shardex.audit.rates import REPLICA_MODE_RATES, SUPERVISION_RATE_FACTOR, AuditRates
+from shardex.audit.rates import REPLICA_MODE_RATES, AuditRates
 from shardex.ledger.records import Disposition
 
 SEED_SIZE_BYTES = 32
@@ -39,10 +39,10 @@ def compute_draw(seed: bytes, ticket_id: bytes, block_index: int, member_id: str
     return int.from_bytes(digest) / (1 << 48)
 
 
-def select_check(draw: float, rates: AuditRates, is_supervised: bool, min_rate: float = 0.0) -> Disposition:
-    """Return the check that `draw` selects. Supervision and `min_rate` add checks; in screen mode, only screens."""
+def select_check(draw: float, rates: AuditRates, min_rate: float = 0.0) -> Disposition:
+    """Return the check that `draw` selects. `min_rate` adds checks; in screen mode, only screens."""
     if draw < rates.replica_rate:
         return Disposition.REPLICA
-    if draw < min_rate or draw < rates.total_rate * (SUPERVISION_RATE_FACTOR if is_supervised else 1):
+    if draw < max(min_rate, rates.total_rate):
         return Disposition.SCREEN if rates.uses_screens else Disposition.ESCALATION
     return Disposition.UNDRAWN

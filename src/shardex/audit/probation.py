@@ -2,38 +2,29 @@
 
 import math
 
-from shardex.audit.rates import MAX_COLLUDING_SHARE, SCREEN_MODE_RATE
-from shardex.ledger.accounts import FINE_FACTOR, SETTLEMENT_AGE_S
+from shardex.audit.rates import MAX_COLLUDING_SHARE
 
-STAKE_WINDOW_S = SETTLEMENT_AGE_S / 2  # No credit settles by age within a window.
+STAKE_WINDOW_S = 60.0
 
 
 class StakeWindow:
-    """The positions of one member's recent paid jobs at one gateway."""
+    """One member's recent credit at one gateway: its stake while the ledger's standing is out of date."""
 
-    __slots__ = ("_expires_at_s", "_token_count")
+    __slots__ = ("_credit", "_expires_at_s")
 
     def __init__(self) -> None:
-        self._token_count = 0
+        self._credit = 0
         self._expires_at_s = -math.inf
 
-    def get_token_count(self, now_s: float) -> int:
-        return self._token_count if now_s < self._expires_at_s else 0
+    def get_credit(self, now_s: float) -> int:
+        return self._credit if now_s < self._expires_at_s else 0
 
-    def add_job(self, token_count: int, now_s: float) -> None:
+    def add_job(self, credit: int, now_s: float) -> None:
         if now_s >= self._expires_at_s:
-            self._token_count, self._expires_at_s = 0, now_s + STAKE_WINDOW_S
-        self._token_count += token_count
+            self._credit, self._expires_at_s = 0, now_s + STAKE_WINDOW_S
+        self._credit += credit
 
 
-def compute_probation_rate(token_count: int, stake_token_count: int) -> float:
-    """Return the draw rate at which skipping a job risks as much credit as it earns."""
-    return min(1.0, token_count / (token_count + stake_token_count or 1) / (1 - MAX_COLLUDING_SHARE))
-
-
-def compute_check_weight(rate: float) -> int:
-    """Return the number of jobs for which a failed check is liable, if jobs like it are drawn at `rate`."""
-    return min(FINE_FACTOR, math.ceil(FINE_FACTOR * SCREEN_MODE_RATE / rate))
-
-
-CERTAIN_CHECK_WEIGHT = compute_check_weight(1.0)
+def compute_probation_rate(credit: int, stake_credit: int) -> float:
+    """Return the draw rate at which skipping a job of `credit` risks as much as it earns."""
+    return min(1.0, credit / (credit + stake_credit or 1) / (1 - MAX_COLLUDING_SHARE))

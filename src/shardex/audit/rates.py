@@ -12,9 +12,9 @@ CONVICTION_PROBABILITY = 0.99
 MAX_LAG_JOB_COUNT = 400
 MAX_COLLUDING_SHARE = 1 / 3
 MIN_SCREENER_COUNT = 8
-SUPERVISION_RATE_FACTOR = 4
 REPLICA_MODE_RATE = 0.08
 SCREEN_MODE_RATE = 0.10
+MAX_BUDGETED_SCREEN_RATE = 0.4  # Probation adds screens.
 # Draws are random, so their expected share stays below the budget.
 _BUDGET_UTILIZATION = 0.9
 
@@ -58,6 +58,5 @@ def derive_rates(replica_budget: float) -> AuditRates:
         raise InvalidInputError(f"replica_budget={replica_budget} must be in (0, 1]")
     if replica_budget >= REPLICA_MODE_RATE:
         return REPLICA_MODE_RATES
-    # Screens are jobs too, and their own replica checks come out of the same budget, however many are supervised.
-    max_screen_rate = SUPERVISION_RATE_FACTOR * SCREEN_MODE_RATE
-    return AuditRates(_BUDGET_UTILIZATION * replica_budget / (1 + max_screen_rate), SCREEN_MODE_RATE)
+    # Screens are jobs too, and their own replica checks come out of the same budget.
+    return AuditRates(_BUDGET_UTILIZATION * replica_budget / (1 + MAX_BUDGETED_SCREEN_RATE), SCREEN_MODE_RATE)

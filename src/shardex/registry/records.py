@@ -87,7 +87,7 @@ class ConvictionRecord(Struct, frozen=True):
 
 class SuspensionRecord(Struct, frozen=True):
     suspended_at_s: float
-    ticket_ids: tuple[bytes, ...]  # The attempts in which the member is part of a mismatched span.
+    check_keys: frozenset[str]  # "TICKET_ID/BLOCK_INDEX" of each check with the member in a mismatched span.
 
 
 class WitnessRecord(Struct, frozen=True):

@@ -58,7 +58,7 @@ def simulate_cheater(scenario: Scenario, seed: int) -> SimulatedCheater:
         is_skipped = job_index == 0 or generator.random() < SKIP_SHARE
         skipped_count += is_skipped
         draw = compute_draw(gateway.seed, generator.randbytes(16), 0, member_id)
-        check = select_check(draw, scenario.rates, is_supervised=False)
+        check = select_check(draw, scenario.rates)
         if check.opens_check:
             is_vouched = check == Disposition.SCREEN and generator.random() < scenario.colluding_share
             gateway.open_checks.append((job_index, is_skipped and not is_vouched))

@@ -8,13 +8,12 @@ import asyncio
 import bisect
 import math
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 
-from shardex.audit.lag import LagWindow
 from shardex.clock import compute_phase, get_tick_delay_s
 
 MAX_CHECK_DELAY_S = 4.0
-# The interval between start times halves at each of these fractions of a gateway's share of the lag bound.
+# The interval between start times halves at each of these fractions of a member's window.
 _LAG_FRACTIONS = (0.4, 0.48, 0.56, 0.63, 0.7, 0.8)
 
 
@@ -25,21 +24,19 @@ class _Batch:
 
 
 class CheckBatches:
-    def __init__(self, get_lag_share: Callable[[], int]) -> None:
-        self._get_lag_share = get_lag_share
+    def __init__(self) -> None:
         self._batches: dict[str, _Batch] = {}  # By manifest ID; only those that have not started.
 
-    async def wait_for_batch(self, manifest_id: str, window: LagWindow) -> None:
-        """Wait until the model's next batch starts. `window` is that of the member under check."""
+    async def wait_for_batch(self, manifest_id: str, utilization: float) -> None:
+        """Wait until the model's next batch starts. `utilization` is that of the checked member's window."""
         batch = self._batches.get(manifest_id) or self._batches.setdefault(manifest_id, _Batch())
-        self.observe_lags(manifest_id, [window])
+        self.observe_lags(manifest_id, [utilization])
         await batch.started.wait()
 
-    def observe_lags(self, manifest_id: str, windows: Iterable[LagWindow]) -> None:
+    def observe_lags(self, manifest_id: str, utilizations: Iterable[float]) -> None:
         """Start the model's batch earlier if a member could otherwise reach its lag bound."""
         if batch := self._batches.get(manifest_id):
-            lag_fraction = max(map(LagWindow.get_lag, windows)) / self._get_lag_share()
-            interval_s = MAX_CHECK_DELAY_S / (1 << bisect.bisect(_LAG_FRACTIONS, lag_fraction))
+            interval_s = MAX_CHECK_DELAY_S / (1 << bisect.bisect(_LAG_FRACTIONS, max(utilizations)))
             if interval_s < batch.interval_s:
                 batch.interval_s = interval_s
                 # Each model has its own phase, so that the checks of all models do not delay requests at one instant.

@@ -1,87 +1,89 @@
-"""Collects the tensors of a drawn job. Each is held by both ends of its edge, and either copy serves."""
+"""Collects the edges and signatures of a committed attempt. An edge counts only if it matches its commitment."""
 
 import asyncio
 import contextlib
+from collections.abc import Awaitable, Callable, Iterable
 
-from shardex.audit.evidence import Evidence
-from shardex.chain.checks import FetchTensors
+from shardex.chain.checks import FetchEdge, SignReceipt
 from shardex.errors import ShardexError
-from shardex.gateway.routing.directory import MemberState
-from shardex.gateway.running.attempt import Attempt, Model
-from shardex.ledger.receipt import SignedReceipt, compute_digest
-from shardex.ledger.records import JobRecord
-from shardex.model.admissibility import is_admissible
+from shardex.gateway.committed import Model
+from shardex.gateway.routing.directory import Directory, MemberState
+from shardex.ledger.receipt import Receipt, SignedReceipt, compute_digest, sign_receipt, verify_receipt
+from shardex.tasks import start_task
 from shardex.transport.connection import MIN_BYTES_PER_S
+from shardex.trust.identity import Identity
 
-FETCH_TIMEOUT_S = 1.0
-# The deadline is a number of rounds, not a time, so that a pause of the gateway does not use it up.
-FETCH_ROUND_COUNT = 4
-_ROUND_INTERVAL_S = 1.0
-# Processors round an RMS differently, so an honest member may have accepted an input just outside the range.
-_RANGE_FACTOR = 1.001
+FETCH_TIMEOUT_S = 2.0
+SIGNATURE_TIMEOUT_S = 0.5
+# The other end of an edge is also asked if the first is slower than this.
+_HEDGE_DELAY_S = 0.25
+_HEDGE_BYTES_PER_S = 4 << 20
+_MAX_INLINE_HASH_SIZE_BYTES = 4 << 20
 
 
-async def collect_evidence(
-    model: Model,
-    signed: SignedReceipt,
-    member: MemberState,
-    attempt: Attempt | None,
-    round_count: int = FETCH_ROUND_COUNT,
-) -> Evidence | None:
-    """Return the tensors that match the receipt's digests, or None if nobody supplies them in time.
+class RouteEvidence:
+    def __init__(
+        self,
+        directory: Directory,
+        model: Model,
+        receipts: Iterable[Receipt],
+        read_edge: Callable[[int], Awaitable[bytes | None]] | None = None,
+    ) -> None:
+        """`receipts` may omit blocks. `read_edge` returns the gateway's own copies; an adopter has none."""
+        self.model = model
+        self.receipts = {receipt.block_index: receipt for receipt in receipts}
+        self.members = {index: directory.get_member(receipt.member_id) for index, receipt in self.receipts.items()}
+        self._read_edge = read_edge
 
-    Without `attempt`, as for an adopted check, only `member` can be asked.
-    """
-    receipt = signed.receipt
-    index = receipt.block_index
-    if attempt and index in attempt.preserved_evidence:
-        return attempt.preserved_evidence[index]
-    digests = (receipt.input_digest, receipt.output_digest)
-    sizes_bytes = [
-        model.layout.get_edge_size_bytes(edge, receipt.token_count, receipt.prompt_token_count)
-        for edge in (index, index + 1)
-    ]
-    tensors: list[bytes | None] = [None, None]
+    def get_edge_size_bytes(self, edge_index: int) -> int:
+        receipt = next(iter(self.receipts.values()))
+        return self.model.layout.get_edge_size_bytes(edge_index, receipt.token_count, receipt.prompt_token_count)
 
-    def offer_tensors(*candidates: bytes | None) -> Evidence | None:
-        for side, candidate in enumerate(candidates):
-            is_needed = tensors[side] is None and candidate is not None and len(candidate) == sizes_bytes[side]
-            if is_needed and compute_digest(candidate or b"") == digests[side]:
-                tensors[side] = candidate
-        job_input, job_output = tensors
-        return None if job_input is None or job_output is None else Evidence(signed, job_input, job_output)
-
-    async def search_tensors() -> Evidence | None:
-        sources = [member]
-        if attempt:
-            observed = [attempt.get_observed_tensor(edge, receipt.token_count) for edge in (index, index + 1)]
-            if evidence := offer_tensors(*observed):
-                return evidence
-            sources += [*attempt.members[max(0, index - 1) : index], *attempt.members[index + 1 : index + 2]]
-        request = FetchTensors(receipt.ticket_id, receipt.token_count)
-        max_size_bytes = 2 * receipt.token_count * model.layout.row_sizes_bytes[-1]
-        for _ in range(round_count):
-            for source in sources:
-                with contextlib.suppress(ShardexError):
-                    timeout_s = FETCH_TIMEOUT_S + max_size_bytes / MIN_BYTES_PER_S
-                    held = await source.call(request, timeout_s, max_size_bytes)
-                    candidates = (held.input, held.output) if source is member else (held.output, held.input)
-                    if evidence := offer_tensors(*candidates):
-                        return evidence
-            await asyncio.sleep(_ROUND_INTERVAL_S)
+    async def load_edge(self, edge_index: int, checked_index: int) -> bytes | None:
+        """Return the gateway's copy or either end's. The end nearer to block `checked_index` is asked first."""
+        indices = [index for index in (edge_index - 1, edge_index) if index in self.receipts]
+        if not indices:
+            return None
+        if self._read_edge and (edge := await self._verify_edge(edge_index, await self._read_edge(edge_index))):
+            return edge
+        hedge_delay_s = _HEDGE_DELAY_S + self.get_edge_size_bytes(edge_index) / _HEDGE_BYTES_PER_S
+        fetches = []
+        for index in sorted(indices, key=lambda index: abs(index - checked_index)):
+            fetches.append(start_task(self._fetch_edge(index, edge_index)))
+            finished, _ = await asyncio.wait(fetches, timeout=hedge_delay_s, return_when=asyncio.FIRST_COMPLETED)
+            if any(fetch.result() for fetch in finished):
+                break
+        for fetch in asyncio.as_completed(fetches):
+            if edge := await fetch:
+                return edge
         return None
 
-    found = await search_tensors()
-    # An honest member refuses an inadmissible input, and no output can be judged against one.
-    return found if found and is_admissible(model.manifest.content, index, found.input, _RANGE_FACTOR) else None
+    async def _fetch_edge(self, block_index: int, edge_index: int) -> bytes | None:
+        size_bytes = self.get_edge_size_bytes(edge_index)
+        request = FetchEdge(self.receipts[block_index].ticket_id, edge_index, size_bytes)
+        timeout_s = FETCH_TIMEOUT_S + size_bytes / MIN_BYTES_PER_S
+        try:
+            edge = await self.members[block_index].call(request, timeout_s, size_bytes)
+        except ShardexError:
+            return None
+        return await self._verify_edge(edge_index, edge)
+
+    async def _verify_edge(self, edge_index: int, edge: bytes | None) -> bytes | None:
+        if edge is None:
+            return None
+        receipt = self.receipts.get(edge_index) or self.receipts[edge_index - 1]
+        expected_digest = receipt.input_digest if receipt.block_index == edge_index else receipt.output_digest
+        if len(edge) > _MAX_INLINE_HASH_SIZE_BYTES:
+            digest = await asyncio.to_thread(compute_digest, edge, receipt.salt)
+        else:
+            digest = compute_digest(edge, receipt.salt)
+        return edge if digest == expected_digest else None
 
 
-async def preserve_evidence(attempt: Attempt, jobs: list[JobRecord]) -> None:
-    """Store the tensors of the drawn `jobs` in `attempt`, in case their members leave before the checks start."""
-
-    async def preserve_job(signed: SignedReceipt) -> None:
-        index = signed.receipt.block_index
-        if evidence := await collect_evidence(attempt.model, signed, attempt.members[index], attempt):
-            attempt.preserved_evidence[index] = evidence
-
-    await asyncio.gather(*(preserve_job(job.signed_receipt) for job in jobs if job.disposition.opens_check))
+async def request_signature(member: MemberState, receipt: Receipt, witness: Identity) -> SignedReceipt:
+    """Return `receipt` signed by `member`, or else by `witness`, which attests to the member's verified tag."""
+    with contextlib.suppress(ShardexError):
+        signed = SignedReceipt(receipt, await member.call(SignReceipt(receipt), SIGNATURE_TIMEOUT_S))
+        verify_receipt(signed)
+        return signed
+    return sign_receipt(receipt, witness)

@@ -9,7 +9,7 @@ from shardex.audit.verdict import Verdict
 from shardex.chain.checks import JudgeJobs
 from shardex.chain.layout import MIN_MULTIPLICATIONS_PER_S
 from shardex.errors import RevokedError, ShardexError, UnauthorizedError
-from shardex.gateway.running.attempt import Model
+from shardex.gateway.committed import Model
 from shardex.registry.registry import Registry
 from shardex.registry.replicas import select_replicas
 from shardex.transport.connection import LARGE_MESSAGE_SIZE_BYTES

@@ -1,9 +1,12 @@
 """Tells members which tensors they may discard, in batches, because each message wakes a process."""
 
+import collections
+from collections.abc import Iterable
+
 from shardex.chain.messages import ReleaseJobs
 from shardex.clock import get_monotonic_s
+from shardex.gateway.auditing.evidence import RouteEvidence
 from shardex.gateway.routing.directory import MemberState
-from shardex.gateway.running.attempt import Attempt
 
 MAX_RELEASE_DELAY_S = 10.0
 MAX_UNRELEASED_SIZE_BYTES = 2 << 20  # Per member.
@@ -18,17 +21,20 @@ class _Batch:
 
 class Releases:
     def __init__(self) -> None:
-        self._batches: dict[MemberState, _Batch] = {}
+        self._batches: dict[MemberState, _Batch] = collections.defaultdict(_Batch)
 
-    def release_attempt(self, attempt: Attempt) -> None:
-        sizes_bytes = attempt.model.layout.position_sizes_bytes
-        for member, position_size_bytes in zip(attempt.members, sizes_bytes, strict=True):
-            batch = self._batches.get(member) or self._batches.setdefault(member, _Batch())
-            batch.ticket_ids.append(attempt.ticket.ticket_id)
-            batch.size_bytes += attempt.issued_count * position_size_bytes
-            # A failed attempt may still be computing.
-            if batch.size_bytes > MAX_UNRELEASED_SIZE_BYTES or not attempt.completed_count:
+    def release_route(self, route: RouteEvidence) -> None:
+        for index, member in route.members.items():
+            batch = self._batches[member]
+            batch.ticket_ids.append(route.receipts[index].ticket_id)
+            batch.size_bytes += route.get_edge_size_bytes(index) + route.get_edge_size_bytes(index + 1)
+            if batch.size_bytes > MAX_UNRELEASED_SIZE_BYTES:
                 self._send_batch(member)
+
+    def release_immediately(self, ticket_id: bytes, members: Iterable[MemberState]) -> None:
+        for member in members:
+            self._batches[member].ticket_ids.append(ticket_id)
+            self._send_batch(member)
 
     async def send_due(self) -> None:
         """Send the batches that are old, and those of members that report no block because they are draining."""
@@ -42,4 +48,5 @@ class Releases:
             self._send_batch(member)
 
     def _send_batch(self, member: MemberState) -> None:
-        member.send(ReleaseJobs(self._batches.pop(member).ticket_ids))
+        if member.connection or member.is_convicted:  # Otherwise the batch waits for a reconnection.
+            member.send(ReleaseJobs(self._batches.pop(member).ticket_ids))

@@ -11,9 +11,9 @@ from shardex.chain.checks import RunScreen
 from shardex.chain.layout import MIN_MULTIPLICATIONS_PER_S
 from shardex.errors import ProtocolError, ShardexError
 from shardex.gateway.auditing.epochs import Epochs
+from shardex.gateway.committed import Model
 from shardex.gateway.routing.directory import Directory, MemberState
-from shardex.gateway.running.attempt import Model
-from shardex.ledger.receipt import Receipt, SignedReceipt, verify_receipt
+from shardex.ledger.receipt import Receipt, SignedReceipt, compute_digest, verify_receipt
 from shardex.transport.connection import MIN_BYTES_PER_S
 
 MIN_SCREEN_TIMEOUT_S = 1.5
@@ -63,7 +63,9 @@ async def _call_screener(screener: MemberState, model: Model, request: RunScreen
     result = await screener.call(request, MIN_SCREEN_TIMEOUT_S + compute_s + transfer_s, size_bytes)
     if len(result.output) != size_bytes:
         raise ProtocolError(f"the screen has {len(result.output)} bytes; expected {size_bytes}")
-    screen_receipt = request.create_receipt(screener.member_id, layout, receipt.input_digest, result.output)
+    screen_receipt = request.create_receipt(
+        screener.member_id, layout, compute_digest(request.job.payload), result.output
+    )
     signed = SignedReceipt(screen_receipt, result.signature)
     verify_receipt(signed)
     return Evidence(signed, request.job.payload, result.output)

@@ -3,6 +3,7 @@
 import bisect
 import collections
 import os
+import time
 from collections.abc import Callable
 
 from shardex.audit.lag import LagWindow
@@ -12,6 +13,7 @@ from shardex.chain.messages import MemberStatus, OpenSession, RequestSession
 from shardex.chain.ticket import SESSION_KEY_SIZE_BYTES
 from shardex.clock import get_monotonic_s
 from shardex.errors import ProtocolError, UnavailableError
+from shardex.registry.records import SuspensionRecord, WitnessRecord
 from shardex.registry.registry import Registry
 from shardex.transport.addresses import restrict_address
 from shardex.transport.connection import Connection
@@ -41,10 +43,16 @@ class MemberState:
         self.lag = LagWindow()
         self.stake = StakeWindow()
         self.is_convicted = False
+        self.witnessed_until_s = 0.0  # Unix time.
         self.is_unresponsive = False
         self.backoff_until_s = 0.0
         self.relayed_job_count = 0  # The number of coming jobs whose edges are relayed.
         self._backoff_s = 0.0
+
+    @property
+    def is_witnessed(self) -> bool:
+        """Whether the gateway must relay, hash and keep the member's edges."""
+        return time.time() < self.witnessed_until_s
 
     def send(self, message: Message) -> None:
         if self.connection:
@@ -85,7 +93,7 @@ class Directory:
         self.members: dict[str, MemberState] = {}
         self.holders: dict[BlockKey, list[MemberState]] = collections.defaultdict(list)  # By `chain_block`.
         self.loaders: dict[BlockKey, list[MemberState]] = collections.defaultdict(list)  # By `usable_blocks`.
-        self.handle_loss: Callable[[MemberState], None] = lambda _: None  # On disconnection and conviction.
+        self.handle_loss: Callable[[MemberState], None] = lambda _: None  # On disconnection, suspension, conviction.
         self._registry = registry
         self._trust = trust
         self._cell = cell
@@ -93,12 +101,15 @@ class Directory:
         endpoint.on_message(RequestSession, self._open_session, Role.MEMBER)
         registry.members.add_listener(lambda member_id, _: self._index_member(self.get_member(member_id)))
         registry.convictions.add_listener(lambda member_id, _: self.mark_convicted(member_id))
+        registry.suspensions.add_listener(self._apply_suspension)
+        registry.witness_periods.add_listener(self._apply_witness_period)
         trust.add_listener(self._apply_convictions)
 
     def get_member(self, member_id: str) -> MemberState:
         if member_id not in self.members:
             self.members[member_id] = member = MemberState(member_id)
             member.is_convicted = self._trust.is_convicted(member_id) or member_id in self._registry.convictions.rows
+            self._apply_witness_period(member_id, self._registry.witness_periods.rows.get(member_id))
         return self.members[member_id]
 
     def mark_convicted(self, member_id: str) -> None:
@@ -106,6 +117,15 @@ class Directory:
         member.is_convicted = True
         self._index_member(member)
         self.handle_loss(member)
+
+    def _apply_suspension(self, member_id: str, suspension: SuspensionRecord | None) -> None:
+        member = self.get_member(member_id)
+        self._index_member(member)
+        if suspension:
+            self.handle_loss(member)
+
+    def _apply_witness_period(self, member_id: str, period: WitnessRecord | None) -> None:
+        self.get_member(member_id).witnessed_until_s = period.ends_at_s if period else 0.0
 
     def _open_session(self, connection: Connection, _: RequestSession) -> None:
         member = self.get_member(connection.peer_id)
@@ -153,6 +173,8 @@ class Directory:
         record = self._registry.members.rows.get(member.member_id)
         # A member that moved to another cell stays connected only to finish its jobs, so it must get no more.
         if record is None or record.cell != self._cell or member.is_convicted:
+            return
+        if member.member_id in self._registry.suspensions.rows:
             return
         for block in record.admitted_blocks:
             key = (block.manifest_id, block.block_index)

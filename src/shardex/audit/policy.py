@@ -1,0 +1,160 @@
+"""The policy of one check: a state machine without I/O.
+
+`CheckPolicy.run` is a generator. It yields an action, and its driver sends the action's result as the next event.
+The gateway and the simulator are the two drivers. Edge `i` is the input of block `i`.
+"""
+
+import dataclasses
+from collections.abc import Generator, Iterable, Set
+from typing import Any, NamedTuple
+
+from shardex.audit.verdict import Verdict
+from shardex.ledger.records import Outcome
+
+MIN_RETRY_DELAY_S = 1.0
+MAX_RETRY_DELAY_S = 600.0
+# These count the delays between rounds, not elapsed time, so a pause of the gateway does not consume them.
+INNER_EDGE_TIMEOUT_S = 3.0
+OUTER_EDGE_TIMEOUT_S = 15.0  # Members must have time to redial a restarted gateway.
+
+
+@dataclasses.dataclass(frozen=True)
+class LoadEdge:
+    """Result: whether any holder supplied the committed bytes. The driver keeps the last two loaded edges."""
+
+    edge_index: int
+
+
+@dataclasses.dataclass(frozen=True)
+class JudgeBlocks:
+    """Result: the Verdict on the last two loaded edges. A mismatch convicts only if there is one block."""
+
+    block_indices: range
+
+
+@dataclasses.dataclass(frozen=True)
+class WitnessMembers:
+    block_indices: range
+
+
+@dataclasses.dataclass(frozen=True)
+class SetSuspension:
+    block_indices: Set[int]
+    is_suspended: bool
+
+
+@dataclasses.dataclass(frozen=True)
+class ReadStatus:
+    """Result: the current RouteStatus."""
+
+
+@dataclasses.dataclass(frozen=True)
+class ReleaseWindow:
+    """The drawn job has its outcome, so this check no longer limits its member's window."""
+
+
+@dataclasses.dataclass(frozen=True)
+class WaitForChange:
+    """Wait until a member of the route reconnects or changes state, or for `timeout_s`."""
+
+    timeout_s: float
+
+
+Action = LoadEdge | JudgeBlocks | WitnessMembers | SetSuspension | ReadStatus | ReleaseWindow | WaitForChange
+
+
+class RouteStatus(NamedTuple):
+    convicted_indices: Set[int]
+    suspended_indices: Set[int]  # By this check.
+
+
+class CheckPolicy:
+    def __init__(self, block_index: int, block_count: int, suspended_indices: Set[int] = frozenset()) -> None:
+        """`suspended_indices` are the blocks whose members this check suspended before it was adopted."""
+        self._block_index = block_index
+        self._block_count = block_count
+        self._suspended_indices = set(suspended_indices)
+        self._pending_indices = {block_index, *suspended_indices}
+        self._outcomes: dict[int, Outcome] = {}
+        self._mismatched_spans: set[range] = set()
+        self._total_delay_s = 0.0
+
+    def run(self) -> Generator[Action, Any, Outcome]:
+        """Return the drawn job's outcome, once this check suspends no member."""
+        while self._pending_indices:
+            first_index = min(self._pending_indices)
+            yield from self._judge_pending_blocks()
+            yield from self._lift_suspensions()
+            if self._pending_indices and min(self._pending_indices) >= first_index:
+                delay_s = min(MAX_RETRY_DELAY_S, self._total_delay_s + MIN_RETRY_DELAY_S)
+                yield WaitForChange(delay_s)
+                self._total_delay_s += delay_s
+        return self._outcomes[self._block_index]
+
+    def _judge_pending_blocks(self) -> Generator[Action, Any, None]:
+        """Split the pending blocks at each available edge, and judge each part."""
+        index = min(self._pending_indices)
+        start = yield from _load_first_edge(range(index, -1, -1))
+        while index <= max(self._pending_indices, default=-1):
+            stop = yield from _load_first_edge(range(index + 1, self._block_count + 1))
+            span = range(start or 0, stop or self._block_count)
+            if start is None or stop is None:  # An outer edge was lost with a gateway.
+                if self._total_delay_s >= OUTER_EDGE_TIMEOUT_S:
+                    yield from self._set_outcome(set(span) - self._suspended_indices, Outcome.EXCUSED)
+            elif self._should_judge(span):
+                yield from self._judge_span(span)
+            start, index = stop, span.stop
+
+    def _should_judge(self, span: range) -> bool:
+        if self._pending_indices.isdisjoint(span) or span in self._mismatched_spans:
+            return False
+        return len(span) == 1 or self._total_delay_s >= INNER_EDGE_TIMEOUT_S
+
+    def _judge_span(self, span: range) -> Generator[Action, Any, None]:
+        verdict: Verdict = yield JudgeBlocks(span)
+        if len(span) == 1:
+            yield from self._set_outcome(span, Outcome.CONVICTED if verdict.is_mismatch else Outcome.PASSED)
+        else:
+            yield WitnessMembers(span)
+            if verdict.is_mismatch:
+                yield from self._suspend_members(span)
+            else:
+                yield from self._set_outcome(span, Outcome.SPAN_PASSED)
+        if verdict.has_unverified_token and span.start and span.start - 1 not in self._outcomes:
+            self._pending_indices.add(span.start - 1)
+
+    def _suspend_members(self, span: range) -> Generator[Action, Any, None]:
+        self._mismatched_spans.add(span)
+        status: RouteStatus = yield ReadStatus()
+        if not status.convicted_indices.isdisjoint(span):  # The conviction explains the mismatch.
+            yield from self._set_outcome(span, Outcome.EXCUSED)
+        elif indices := set(span) - self._outcomes.keys() - self._suspended_indices:
+            self._pending_indices |= indices
+            self._suspended_indices |= indices
+            yield SetSuspension(indices, True)
+
+    def _lift_suspensions(self) -> Generator[Action, Any, None]:
+        """Lift each suspension that a verdict, a conviction within the span or an operator has ended."""
+        if not self._suspended_indices:
+            return
+        status: RouteStatus = yield ReadStatus()
+        is_explained = not status.convicted_indices.isdisjoint(self._suspended_indices)
+        remaining_indices = frozenset() if is_explained else status.suspended_indices
+        yield from self._set_outcome(self._suspended_indices - remaining_indices, Outcome.EXCUSED)
+        if indices := self._suspended_indices - self._pending_indices:
+            self._suspended_indices -= indices
+            yield SetSuspension(indices, False)
+
+    def _set_outcome(self, block_indices: Iterable[int], outcome: Outcome) -> Generator[Action, Any, None]:
+        for index in self._pending_indices.intersection(block_indices):
+            self._pending_indices.remove(index)
+            self._outcomes[index] = outcome
+            if index == self._block_index:
+                yield ReleaseWindow()
+
+
+def _load_first_edge(edge_indices: range) -> Generator[Action, Any, int | None]:
+    for edge_index in edge_indices:
+        if (yield LoadEdge(edge_index)):
+            return edge_index
+    return None

@@ -1,0 +1,134 @@
+"""Performs the actions of one check's policy."""
+
+import asyncio
+import contextlib
+import functools
+import logging
+from collections.abc import Iterable
+
+from shardex.audit import policy
+from shardex.errors import RevokedError
+from shardex.gateway.auditing.byte_budget import ByteBudget
+from shardex.gateway.auditing.checker import Checker
+from shardex.gateway.auditing.evidence import RouteEvidence
+from shardex.ledger.batch import get_check_id
+from shardex.ledger.records import Disposition, JobRecord, Outcome
+from shardex.node.runtime import Node
+from shardex.registry.suspensions import set_suspension, start_witness_period
+from shardex.tasks import retry_until_available
+
+logger = logging.getLogger(__name__)
+
+_POLL_INTERVAL_S = 1.0
+
+
+class CheckDriver:
+    def __init__(self, node: Node, checker: Checker, budget: ByteBudget, route: RouteEvidence, job: JobRecord) -> None:
+        self._registry = node.registry
+        self._trust = node.trust
+        self._checker = checker
+        self._budget = budget
+        self._route = route
+        self._disposition = job.disposition
+        self._receipt = job.signed_receipt.receipt
+        self._check_key = f"{self._receipt.ticket_id.hex()}/{self._receipt.block_index}"
+        self._edges: dict[int, bytes] = {}  # The last two that were loaded.
+        self._reservation: contextlib.AsyncExitStack | None = None
+        self._round_snapshot: tuple[policy.RouteStatus, list[bytes]] | None = None
+
+    async def run_check(self, is_adopted: bool) -> Outcome:
+        """Raise CancelledError if this gateway is revoked, so that the check stays open for its adopter."""
+        index = self._receipt.block_index
+        status = await self._read_status() if is_adopted else self._get_status()
+        if index in status.convicted_indices and not status.suspended_indices:
+            return Outcome.EXCUSED
+        actions = policy.CheckPolicy(index, self._route.model.layout.block_count, status.suspended_indices).run()
+        event = None
+        try:
+            while True:
+                event = await self._perform_action(actions.send(event))
+        except StopIteration as result:
+            return Outcome(result.value)
+        except RevokedError:
+            if not self._trust.is_revoked(self._route.model.manifest):
+                raise asyncio.CancelledError from None
+            await self._set_suspensions((await self._read_status()).suspended_indices, False)
+            return Outcome.EXCUSED
+        finally:
+            await self._release_edges()
+
+    async def _perform_action(self, action: policy.Action) -> object:
+        members, checked_index = self._route.members, self._receipt.block_index
+        match action:
+            case policy.LoadEdge(edge_index):
+                return await self._load_edge(edge_index)
+            case policy.JudgeBlocks(span):
+                disposition = self._disposition if checked_index in span else Disposition.ESCALATION
+                return await self._checker.judge_blocks(self._route, span, self._edges, disposition)
+            case policy.ReadStatus():
+                return await self._read_status()
+            case policy.WitnessMembers(span):
+                for index in span:
+                    update = functools.partial(start_witness_period, self._registry, members[index].member_id)
+                    await retry_until_available(update)
+            case policy.SetSuspension(block_indices, is_suspended):
+                await self._set_suspensions(block_indices, is_suspended)
+            case policy.ReleaseWindow():
+                members[checked_index].lag.resolve_check(get_check_id(self._receipt))
+            case policy.WaitForChange(timeout_s):
+                await self._release_edges()
+                await self._wait_for_change(timeout_s)
+        return None
+
+    async def _load_edge(self, edge_index: int) -> bool:
+        if self._reservation is None:
+            self._round_snapshot = self._get_snapshot()
+            self._reservation = contextlib.AsyncExitStack()
+            edge_indices = range(self._route.model.layout.block_count + 1)
+            size_bytes = 2 * max(map(self._route.get_edge_size_bytes, edge_indices))
+            await self._reservation.enter_async_context(
+                self._budget.reserve_bytes(self._receipt.manifest_id, size_bytes)
+            )
+        self._edges = dict(list(self._edges.items())[-1:])
+        edge = await self._route.load_edge(edge_index, self._receipt.block_index)
+        if edge is not None:
+            self._edges[edge_index] = edge
+        return edge is not None
+
+    async def _release_edges(self) -> None:
+        self._edges = {}
+        if self._reservation:
+            await self._reservation.aclose()
+            self._reservation = None
+
+    async def _set_suspensions(self, block_indices: Iterable[int], is_suspended: bool) -> None:
+        for index in block_indices:
+            member_id = self._route.members[index].member_id
+            logger.warning("check=%s sets is_suspended=%s for member_id=%s", self._check_key, is_suspended, member_id)
+            update = functools.partial(set_suspension, self._registry, member_id, self._check_key, is_suspended)
+            await retry_until_available(update)
+
+    async def _read_status(self) -> policy.RouteStatus:
+        await retry_until_available(self._registry.suspensions.refresh)
+        return self._get_status()
+
+    def _get_status(self) -> policy.RouteStatus:
+        members, rows = self._route.members.items(), self._registry.suspensions.rows
+        return policy.RouteStatus(
+            {index for index, member in members if member.is_convicted},
+            {
+                index
+                for index, member in members
+                if (row := rows.get(member.member_id)) and self._check_key in row.check_keys
+            },
+        )
+
+    def _get_snapshot(self) -> tuple[policy.RouteStatus, list[bytes]]:
+        return self._get_status(), [member.session_key for member in self._route.members.values()]
+
+    async def _wait_for_change(self, timeout_s: float) -> None:
+        """Compare with the start of the round, because a member may have reconnected after its fetch failed."""
+        for _ in range(round(timeout_s / _POLL_INTERVAL_S)):
+            await asyncio.sleep(_POLL_INTERVAL_S)
+            if self._get_snapshot() != self._round_snapshot:
+                return

@@ -1,0 +1,39 @@
+"""Updates of members' suspensions and witness periods. Each is atomic and idempotent."""
+
+import time
+
+from shardex.registry.records import SuspensionRecord, WitnessRecord
+from shardex.registry.registry import Registry
+
+MIN_WITNESS_DURATION_S = 600.0
+MAX_WITNESS_DURATION_S = 7 * 86400.0
+WITNESS_HALF_LIFE_S = 6 * 3600.0
+
+
+async def set_suspension(registry: Registry, member_id: str, check_key: str, is_suspended: bool) -> None:
+    """Add or remove `check_key` as a cause of the member's suspension. The row exists while it has a cause."""
+    table = registry.suspensions
+    while True:
+        row, revision = await table.get_with_revision(member_id)
+        row = row or SuspensionRecord(time.time(), frozenset())
+        if (check_key in row.check_keys) == is_suspended:
+            return
+        row = SuspensionRecord(row.suspended_at_s, row.check_keys ^ {check_key})
+        puts, deletes = ({member_id: row}, []) if row.check_keys else ({}, [member_id])
+        if await table.write(puts, deletes, {table.get_store_key(member_id): revision}):
+            return
+
+
+def compute_witness_period(previous: WitnessRecord | None, now_s: float) -> WitnessRecord | None:
+    """Return the period that follows a missing edge, or None during `previous`: one outage counts once."""
+    duration_s = MIN_WITNESS_DURATION_S
+    if previous:
+        if now_s < previous.ends_at_s:
+            return None
+        decayed_s = previous.duration_s * 0.5 ** ((now_s - previous.ends_at_s) / WITNESS_HALF_LIFE_S)
+        duration_s = min(MAX_WITNESS_DURATION_S, max(duration_s, 2 * decayed_s))
+    return WitnessRecord(duration_s, now_s + duration_s)
+
+
+async def start_witness_period(registry: Registry, member_id: str) -> None:
+    await registry.witness_periods.update(member_id, lambda previous: compute_witness_period(previous, time.time()))
