@@ -43,7 +43,7 @@ REPORT_INTERVAL_S = 0.5
 CREDENTIALS_RELOAD_INTERVAL_S = 3600.0  # The parent renews the certificate.
 _METRIC_DESCRIPTIONS = {
     "settlement_leader": "1 if this coordinator settles and archives.",
-    "unsettled_batches": "Batches of receipts that are not applied to the books.",
+    "unsettled_batches": "Batches of receipts that are not applied to the state.",
     "unarchived_batches": "Batches of receipts that are applied, and still in the store.",
     "degraded_segments": "Archive segments with fewer reachable copies than the target; from the settlement leader.",
     "unreachable_segments": "Archive segments with no reachable copy; from the settlement leader.",
@@ -95,7 +95,9 @@ async def _run_settlement(config: NodeConfig, directory: NodeDirectory, node_id:
     endpoint.on_message(PushRevocations, lambda *_: None, Role.COORDINATOR)  # A revoked host leaves `services` too.
     registry = Registry(store)
     archive = create_archive_client(registry, endpoint, {node_id: ArchiveHost(directory.path)})
-    settlement = Settlement(store, registry.convictions, archive, node_id, config.receipt_retention_days * 24 * 3600)
+    settlement = Settlement(
+        store, registry.convictions, registry.suspensions, archive, node_id, config.receipt_retention_days * 24 * 3600
+    )
 
     async def report_metrics() -> None:
         with contextlib.suppress(BrokenPipeError):  # `_exit_with_parent` is about to end this process.

@@ -92,6 +92,18 @@ class ConvictionRecord(Struct, frozen=True):
     evidence_replica_id: str = ""  # If not empty, that replica holds the evidence instead of the store.
 
 
+class SuspensionRecord(Struct, frozen=True):
+    suspended_at_s: float
+    check_keys: frozenset[str]  # "TICKET_ID/BLOCK_INDEX" of each check with the member in a mismatched span.
+
+
+class WitnessRecord(Struct, frozen=True):
+    """Gateways relay the member's edges until `ends_at_s`."""
+
+    duration_s: float
+    ends_at_s: float
+
+
 class DemandRecord(Struct, frozen=True):
     """One gateway's recent load, refused requests included."""
 

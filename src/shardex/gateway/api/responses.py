@@ -133,5 +133,5 @@ class ResponseEncoder:
         ]
         provenance: dict[str, Any] = {"manifest_id": request.manifest.manifest_id, "jobs": jobs}
         if request.is_fully_verified:
-            provenance.update(fee=record.fee, discarded_request_ids=request.discarded_request_ids)
+            provenance["fee"] = record.fee
         return provenance

@@ -17,7 +17,7 @@ from shardex.audit.verdict import Verdict
 from shardex.chain.checks import JudgeJobs, JudgeTokens, ReplayBlock
 from shardex.chain.layout import MIN_MULTIPLICATIONS_PER_S
 from shardex.errors import InvalidInputError, RevokedError, ShardexError, UnauthorizedError, UnavailableError
-from shardex.gateway.running.attempt import Model
+from shardex.gateway.committed import Model
 from shardex.ledger.receipt import Receipt
 from shardex.model.arrays import TOKEN_DTYPE
 from shardex.model.job import JobInput, Sampling

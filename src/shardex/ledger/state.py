@@ -2,20 +2,20 @@
 
 import collections
 import math
-from collections.abc import Iterable, Mapping
+from collections.abc import Container, Iterable, Mapping
 
 from shardex.ledger.accounts import Account, Member
 from shardex.ledger.batch import Batch, CheckCounts, ClosedCheck
 from shardex.ledger.payers import Payments
-from shardex.ledger.records import TREASURY_ACCOUNT_ID, Disposition, Outcome, RequestRecord
+from shardex.ledger.records import TREASURY_ACCOUNT_ID, Outcome, RequestRecord
 
-# A job settles up to two tranches late. Tranches grow with the member count, which bounds the checkpoint's size.
-MIN_TRANCHE_JOB_COUNT = 10
-MAX_TRANCHE_JOB_COUNT = 250
-MEMBERS_PER_TRANCHE_JOB = 24
+# A job settles up to two settlement batches late. They grow with the member count, which bounds the checkpoint's size.
+MIN_SETTLEMENT_BATCH_JOB_COUNT = 10
+MAX_SETTLEMENT_BATCH_JOB_COUNT = 250
+MEMBERS_PER_SETTLEMENT_BATCH_JOB = 24
 
 
-class Books:
+class LedgerState:
     """The result of applying all batches up to `revision`."""
 
     def __init__(self) -> None:
@@ -23,7 +23,7 @@ class Books:
         self.sequences: dict[str, int] = {}  # The last batch applied from each writer.
         self.check_counts = CheckCounts()
         self.accounts: dict[str, Account] = collections.defaultdict(Account)
-        self.members: dict[str, Member] = collections.defaultdict(lambda: Member(unindexed_revision=0))
+        self.members: dict[str, Member] = collections.defaultdict(Member)
         self.payments: dict[str, Payments] = collections.defaultdict(list)  # By member ID, since the last checkpoint.
         self.payer_ids: list[str] = []
         self._is_recording_payments = False
@@ -33,10 +33,6 @@ class Books:
         self._is_recording_payments = True
         payer_ids = {each.payer_number: key for key, each in self.accounts.items() if each.payer_number is not None}
         self.payer_ids = [payer_ids[index] for index in range(len(payer_ids))]
-        for member in self.members.values():
-            if member.unindexed_revision is None:
-                last_revision = member.tranches[-1].last_revision if member.tranches else member.voided_revision
-                member.unindexed_revision = last_revision or 0
 
     def apply_batch(self, batch: Batch, writer_id: str, sequence: int, revision: int) -> None:
         """Apply a batch. The caller applies each batch once, in the order of `revision`."""
@@ -47,10 +43,10 @@ class Books:
                 account.returned_credit += account.allowances.pop(batch.closed_writer_id, 0)
         for account_id, credit in batch.withdrawals.items():
             self.accounts[account_id].add_allowance(writer_id, credit)
-        tranche_job_count = len(self.members) // MEMBERS_PER_TRANCHE_JOB
-        tranche_job_count = min(max(tranche_job_count, MIN_TRANCHE_JOB_COUNT), MAX_TRANCHE_JOB_COUNT)
+        max_job_count = len(self.members) // MEMBERS_PER_SETTLEMENT_BATCH_JOB
+        max_job_count = min(max(max_job_count, MIN_SETTLEMENT_BATCH_JOB_COUNT), MAX_SETTLEMENT_BATCH_JOB_COUNT)
         for request in batch.requests:
-            self._apply_request(request, writer_id, tranche_job_count)
+            self._apply_request(request, writer_id, max_job_count)
         for account_id, credit in batch.returns.items():
             self.accounts[account_id].add_allowance(writer_id, -credit)
             self.accounts[account_id].returned_credit += credit
@@ -67,7 +63,7 @@ class Books:
             if member.voided_revision is None:
                 member.voided_revision = self.revision
                 member.voided_credit = member.unrefunded_credit = member.pending_credit
-                member.tranches, member.owed_credit, member.voided_fine_credit = [], 0, member.owed_credit
+                member.settlement_batches = []
 
     def refund_voided_credit(self, member_id: str, refunds: Mapping[str, int]) -> None:
         """Pay `refunds`, by account, once. The treasury receives the credit of jobs whose history has expired."""
@@ -78,54 +74,46 @@ class Books:
             self.accounts[TREASURY_ACCOUNT_ID].refunded_credit += member.unrefunded_credit - sum(refunds.values())
             member.unrefunded_credit = 0
 
-    def settle_members(self, now_s: float) -> None:
-        """Settle mature credit. Fines are collected only from it, so neither pending credit nor a balance falls."""
+    def settle_members(self, now_s: float, suspended_member_ids: Container[str] = ()) -> None:
+        """Settle the mature credit of every member that is not suspended."""
         for member_id, member in self.members.items():
-            if credit := member.settle_tranches(now_s):
+            if member_id not in suspended_member_ids and (credit := member.settle_batches(now_s)):
                 self.accounts[member_id].settled_credit += credit
-                if fined_credit := min(credit, member.owed_credit):
-                    member.owed_credit -= fined_credit
-                    self.accounts[member_id].fined_credit += fined_credit
-                    self.accounts[TREASURY_ACCOUNT_ID].settled_credit += fined_credit
 
-    def _apply_request(self, request: RequestRecord, writer_id: str, tranche_job_count: int) -> None:
-        counted_job_count = int(not request.is_screen)
+    def _apply_request(self, request: RequestRecord, writer_id: str, max_job_count: int) -> None:
         ended_at_s = math.ceil(request.ended_at_s)
         requester = self.accounts[request.account_id]
         previously_spent_credit = requester.spent_credit
         for job_index, job in enumerate(request.jobs):
             member_id = job.signed_receipt.receipt.member_id
             member = self.members[member_id]
-            member.job_count += counted_job_count
-            disposition = job.disposition
+            is_first_record = job.prior_credit is None
+            is_counted = is_first_record and not request.is_screen
+            member.job_count += is_counted
+            disposition, credit = job.disposition, job.added_credit
             if disposition and not disposition.is_paid:
-                if disposition is Disposition.FAULTED:
-                    member.start_supervision()
                 continue
             payer_id = request.get_payer_id(job_index) if request.subsidized_job_count else request.account_id
             payer = self.accounts[payer_id]
-            payer.spent_credit += job.credit
+            payer.spent_credit += credit
             if member.voided_revision is not None:
-                member.voided_credit += job.credit
-                payer.refunded_credit += job.credit
+                member.voided_credit += credit
+                payer.refunded_credit += credit
                 continue
-            tranche = member.get_open_tranche(self.revision, ended_at_s, tranche_job_count)
-            paid_job_count = 0 if job.is_forfeited else counted_job_count
-            tranche.job_count += paid_job_count
-            tranche.credit += job.credit
+            batch = member.get_open_settlement_batch(self.revision, ended_at_s, max_job_count)
+            batch.job_count += is_counted
+            batch.credit += credit
             if self._is_recording_payments:
-                self._record_payment(member_id, self.revision, payer_id, job.credit)
-            if disposition:
-                tranche.open_check_count += 1
-            if member.supervised_job_count:
-                member.supervised_job_count -= paid_job_count
+                self.record_payment(member_id, self.revision, payer_id, credit)
+            if disposition and is_first_record:
+                batch.open_check_count += 1
         if request.fee:
             requester.spent_credit += request.fee
             self.accounts[TREASURY_ACCOUNT_ID].settled_credit += request.fee
         if request.account_id != TREASURY_ACCOUNT_ID:
             requester.add_allowance(writer_id, previously_spent_credit - requester.spent_credit)
 
-    def _record_payment(self, member_id: str, job_revision: int, payer_id: str, credit: int) -> None:
+    def record_payment(self, member_id: str, job_revision: int, payer_id: str, credit: int) -> None:
         payer = self.accounts[payer_id]
         if payer.payer_number is None:
             payer.payer_number = len(self.payer_ids)
@@ -133,27 +121,7 @@ class Books:
         self.payments[member_id].extend((job_revision, payer.payer_number, credit))
 
     def _close_check(self, closed: ClosedCheck) -> None:
-        member_id = closed.resolution.member_id
-        member = self.members[member_id]
+        member = self.members[closed.resolution.member_id]
         if member.voided_revision is None:
-            tranche = member.find_tranche(closed.job_revision)
-            tranche.open_check_count -= 1
-            if closed.is_refunded:
-                tranche.credit -= closed.credit
-                if self._is_recording_payments:
-                    self._record_payment(member_id, closed.job_revision, closed.payer_id, -closed.credit)
-                self.accounts[closed.payer_id].refunded_credit += closed.credit
-                member.start_supervision()
-        elif closed.is_refunded:
-            member.add_fine(closed.credit)  # The job leaves the stake, as it would have before the conviction.
-        if closed.resolution.outcome.is_failure:
-            self._charge_liability(member, closed)
-
-    def _charge_liability(self, member: Member, closed: ClosedCheck) -> None:
-        """Fine `member` for its job and, up to its stake, for the later jobs. Their members owe the shortfall."""
-        member.add_fine(closed.weight * closed.credit)
-        later_credit = sum(closed.later_credits.values())
-        covered_credit = min(closed.weight * later_credit, member.stake_credit)
-        member.add_fine(covered_credit)
-        for member_id, credit in closed.later_credits.items():
-            self.members[member_id].add_fine(closed.weight * credit - covered_credit * credit // later_credit)
+            member.find_settlement_batch(closed.job_revision).open_check_count -= 1
+            member.passed_check_count += closed.resolution.outcome is Outcome.PASSED
