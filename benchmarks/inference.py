@@ -6,7 +6,6 @@ A phase is WORKLOAD:RATE:DURATION_S, optionally followed by :kill or :pause, whi
 halfway through it, or by :one-holder, which pauses all but one holder of a block of the most requested model.
 RATE and DURATION_S may list consecutive segments, as in short:2000+6000+2000:10+30+10.
 A RATE such as 3x is a multiple of the on-time rate of the last phase that had one segment and no fault.
-The phase `lift` ends every supervision, so that those of one fault do not add to the cost of the next.
 Arguments after `--` go to `shardex up`.
 """
 
@@ -39,19 +38,10 @@ RECOVERED_ON_TIME_SHARE = 0.99
 FAULT_SIGNALS = {"kill": signal.SIGKILL, "pause": signal.SIGSTOP, "one-holder": signal.SIGSTOP}
 
 
-def fetch_json(cluster, path, body=None):
+def fetch_json(cluster, path):
     headers = {"Authorization": f"Bearer {cluster['admin_key']}"}
-    with urllib.request.urlopen(urllib.request.Request(cluster["api_urls"][0] + path, body, headers)) as response:
+    with urllib.request.urlopen(urllib.request.Request(cluster["api_urls"][0] + path, None, headers)) as response:
         return json.load(response)
-
-
-def lift_supervisions(cluster):
-    """Return the number of supervised members."""
-    members = fetch_json(cluster, "/v1/members")["data"]
-    member_ids = [member["id"] for member in members if member["state"] == "supervised"]
-    for member_id in member_ids:
-        fetch_json(cluster, f"/v1/members/{member_id}/lift-supervision", b"{}")
-    return len(member_ids)
 
 
 def count_failovers(cluster):
@@ -89,7 +79,7 @@ def fetch_holders(cluster):
     pids = {node["id"]: node["pid"] for node in cluster["nodes"]}
     holders = collections.defaultdict(set)
     for member in fetch_json(cluster, "/v1/members")["data"]:
-        if member["state"] in ("active", "supervised"):
+        if member["state"] == "active":
             holders[member["model"], member["block_index"]].add(pids[member["id"]])
     return holders
 
@@ -213,9 +203,6 @@ def main():
                 print(f"ready in {time.monotonic() - started_at_s:.0f} s; idle PSS MiB {measure_memory(cluster)}")
                 reference_per_s = 0.0
                 for relative_phase in arguments.phases:
-                    if relative_phase == "lift":
-                        print(f"lifted the supervision of {lift_supervisions(cluster)} members")
-                        continue
                     phase = resolve_rates(relative_phase, reference_per_s)
                     report = run_phase(cluster_path, cluster, phase, ["--check-fraction", arguments.check_fraction])
                     print(format_report(phase, report), report["error_counts"] or "", flush=True)
