@@ -5,7 +5,7 @@ import contextlib
 import itertools
 import socket
 import time
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncIterator
 from dataclasses import dataclass
 from pathlib import Path
 from types import SimpleNamespace
@@ -32,10 +32,11 @@ MODEL_NAME = "standin-0"
 MEMBER_ID = "ab" * 32
 API_KEYS = {"alice": "alice-key", "bob": "bob-key", "admin": "admin-key"}
 BLOCK = object()  # A script step that waits until the engine's `unblocked` is set.
+DISCARD = object()  # A script step that discards the tokens so far.
 
 
 class ScriptedEngine:
-    """Each generation follows the next of `scripts`: token IDs, exceptions and BLOCK. The default never ends."""
+    """Each generation follows the next of `scripts`: token IDs, exceptions, BLOCK and DISCARD."""
 
     def __init__(self) -> None:
         self.scripts: list[list[object]] = []
@@ -53,7 +54,7 @@ class ScriptedEngine:
     def create_request_id(self) -> str:
         return f"request-{next(self._request_numbers)}"
 
-    async def generate(self, request: GenerationRequest, on_token: Callable[[int], bool]) -> RequestRecord:
+    async def generate(self, request: GenerationRequest, on_token, discard_output=None) -> RequestRecord:
         self.requests.append(request)
         token_count = 0
         try:
@@ -61,6 +62,9 @@ class ScriptedEngine:
                 await (self.unblocked.wait() if step is BLOCK else asyncio.sleep(self.step_duration_s))
                 if isinstance(step, Exception):
                     raise step
+                if step is DISCARD:
+                    discard_output()
+                    token_count = 0
                 if isinstance(step, int):
                     token_count += 1
                     if not on_token(step) or token_count == request.max_tokens:

@@ -7,7 +7,7 @@ import pytest
 from shardex import errors
 from shardex.cluster.api_client import ApiClient, ApiError
 from shardex.gateway.api import streaming
-from tests.api.harness import API_KEYS, BLOCK, MEMBER_ID, MODEL_NAME, start_gateway
+from tests.api.harness import API_KEYS, BLOCK, DISCARD, MEMBER_ID, MODEL_NAME, start_gateway
 from tests.support import wait_until
 
 PATH = "/v1/completions"
@@ -102,14 +102,14 @@ async def test_disconnect_cancels_generation(gateway, is_streamed, script):
 
 
 async def test_full_verification_releases_no_token_of_failed_attempt(gateway, client):
-    gateway.engine.scripts = [[666, errors.VerificationError("mismatch")], [400, 401, 402]]
+    gateway.engine.scripts = [[666, DISCARD, 400, 401, 402]]
     events = [event async for event in client.stream_events(PATH, {**BODY, "verification": "full"})]
     assert [event["choices"][0]["token_ids"] for event in events] == [[400], [401], [402], []]
     assert events[0]["id"] == gateway.engine.requests[0].request_id
 
 
 async def test_full_verification_gives_up(gateway, client):
-    gateway.engine.scripts = [[666, errors.VerificationError("mismatch")]] * 3
+    gateway.engine.scripts = [[666, errors.VerificationError("mismatch")]]
     with pytest.raises(ApiError, match="HTTP 503, verification_failed"):
         await anext(client.stream_events(PATH, {**BODY, "verification": "full"}))
 

@@ -9,17 +9,18 @@ from shardex.model.job import Sampling
 
 KEYS = [b"a" * 32, b"b" * 32]
 TICKET = Ticket(b"t" * 16, "manifest", 3, 5, Sampling(), ["first", "second"], [1, 1], [True, False, True])
-SEALED, MARKS = seal_ticket(TICKET, "gateway", KEYS)
+SEALED, JOB_KEYS = seal_ticket(TICKET, "gateway", KEYS)
 
 
 def test_each_member_verifies_its_own_tag():
-    tickets, marks = zip(
-        *(TicketVerifier(key).verify_ticket(SEALED, index) for index, key in enumerate(KEYS)), strict=True
-    )
-    assert tickets == (TICKET, TICKET)
-    expected = [TICKET.get_mark(MARKS[1], count) for count in (3, 4, 5)]
-    assert [TICKET.get_mark(marks[0], count) ^ TICKET.get_mark(marks[1], count) for count in (3, 4, 5)] == expected
-    assert len(set(expected)) == 3
+    results = [TicketVerifier(key).verify_ticket(SEALED, index) for index, key in enumerate(KEYS)]
+    assert results == [(TICKET, job_key) for job_key in JOB_KEYS]
+
+
+def test_job_keys_are_distinct_and_not_in_the_sealed_ticket():
+    _, other_keys = seal_ticket(replace(TICKET, ticket_id=b"u" * 16), "gateway", KEYS)
+    assert len({*JOB_KEYS, *other_keys}) == 4
+    assert not any(job_key[:8] in SEALED.tags + SEALED.payload for job_key in JOB_KEYS)
 
 
 def test_ticket_altered_by_an_upstream_member_is_refused():

@@ -1,7 +1,7 @@
 import pytest
 
 from shardex.chain.layout import ChainLayout
-from shardex.gateway.running.attempt import Model
+from shardex.gateway.committed import Model
 from shardex.model.packing import pack_model
 from shardex.model.standin import write_standin
 from shardex.trust.identity import Identity

@@ -1,0 +1,106 @@
+import collections
+import errno
+import os
+import random
+
+import pytest
+
+from shardex.chain import spool as spool_module
+from shardex.chain.spool import Spool
+from shardex.errors import NotFoundError, OverloadedError, UnavailableError
+
+QUOTA_BYTES = 1 << 16
+FIRST, SECOND = b"1" * 16, b"2" * 16
+
+
+def get_disk_usage_bytes(directory):
+    return sum(path.stat().st_size for path in directory.iterdir())
+
+
+def write_ticket(spool, ticket_id, payload):
+    spool.reserve(ticket_id, len(payload))
+    spool.append_parts([(ticket_id, 1, payload)])
+    spool.end_ticket(ticket_id)
+
+
+@pytest.mark.parametrize("seed", range(5))
+async def test_unreleased_edges_survive_restarts(tmp_path, seed):
+    generator = random.Random(seed)
+    spool, edges, running_ids = Spool(tmp_path, QUOTA_BYTES * 4), {}, []
+    for _ in range(300):
+        action = generator.choices(["start", "append", "release", "restart"], [3, 10, 2, 0.3])[0]
+        if action == "start":
+            running_ids.append(generator.randbytes(16))
+            spool.reserve(running_ids[-1], 100)
+            edges[running_ids[-1]] = collections.defaultdict(bytes)
+        elif action == "append" and running_ids:
+            parts = [
+                (generator.choice(running_ids), generator.randrange(2), generator.randbytes(200)) for _ in range(3)
+            ]
+            spool.append_parts(parts)
+            for ticket_id, edge_index, payload in parts:
+                edges[ticket_id][edge_index] += payload
+        elif action == "release" and running_ids:
+            ticket_id = running_ids.pop(generator.randrange(len(running_ids)))
+            spool.release_ticket(ticket_id)
+            del edges[ticket_id]
+        elif action == "restart":
+            spool.close_segment()
+            spool, running_ids = Spool(tmp_path, QUOTA_BYTES * 4), []
+    assert edges
+    for ticket_id, tensors in edges.items():
+        for edge_index, tensor in tensors.items():
+            size_bytes = generator.randint(1, len(tensor))
+            assert await spool.read_edge(ticket_id, edge_index, size_bytes) == tensor[:size_bytes]
+
+
+async def test_prefix_is_served_after_a_power_cut_at_any_offset(tmp_path):
+    spool = Spool(tmp_path, QUOTA_BYTES)
+    spool.reserve(FIRST, 20)
+    spool.append_parts([(FIRST, 1, b"a" * 10)])
+    first_size_bytes = get_disk_usage_bytes(tmp_path)
+    spool.append_parts([(FIRST, 1, b"b" * 10)])
+    spool.close_segment()
+    (path,) = tmp_path.iterdir()
+    content = path.read_bytes()
+    for size_bytes in range(len(content)):
+        path.write_bytes(content[:size_bytes])
+        spool = Spool(tmp_path, QUOTA_BYTES)
+        with pytest.raises(NotFoundError):
+            await spool.read_edge(FIRST, 1, 20)
+        if size_bytes >= first_size_bytes:
+            assert await spool.read_edge(FIRST, 1, 10) == b"a" * 10
+
+
+async def test_full_spool_refuses_jobs_instead_of_dropping_recent_evidence(tmp_path, monkeypatch):
+    spool = Spool(tmp_path, QUOTA_BYTES)
+    write_ticket(spool, FIRST, bytes(40_000))
+    with pytest.raises(OverloadedError, match="max_spool_bytes"):
+        spool.reserve(SECOND, 40_000)
+    assert len(await spool.read_edge(FIRST, 1, 40_000)) == 40_000
+    monkeypatch.setattr(spool_module, "MIN_RETENTION_S", -1)
+    write_ticket(spool, SECOND, bytes(40_000))
+    assert get_disk_usage_bytes(tmp_path) == spool.used_bytes <= QUOTA_BYTES
+
+
+def test_released_bytes_leave_the_disk(tmp_path):
+    spool = Spool(tmp_path, QUOTA_BYTES)
+    write_ticket(spool, FIRST, bytes(100))
+    spool.release_ticket(FIRST)
+    spool.discard_expired()
+    assert get_disk_usage_bytes(tmp_path) == spool.used_bytes == 0
+
+
+async def test_full_disk_fails_one_batch_only(tmp_path, monkeypatch):
+    def fail_write(*_):
+        raise OSError(errno.ENOSPC, os.strerror(errno.ENOSPC))
+
+    spool = Spool(tmp_path, QUOTA_BYTES)
+    write_ticket(spool, FIRST, b"kept")
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "write", fail_write)
+        with pytest.raises(UnavailableError, match="No space"):
+            write_ticket(spool, SECOND, b"lost")
+    write_ticket(spool, b"3" * 16, b"later")
+    assert (await spool.read_edge(FIRST, 1, 4), await spool.read_edge(b"3" * 16, 1, 5)) == (b"kept", b"later")
+    spool.close_segment()
