@@ -14,7 +14,7 @@ from shardex.manifest.schema import BlockEntry, FileEntry, Shard
 from shardex.manifest.signing import sign_manifest
 from shardex.model.reference import open_model
 from shardex.model.standin import write_standin
-from shardex.node.messages import AssignmentChanged, PublishManifest, ReportMember
+from shardex.node.messages import AssignmentChanged, PublishManifest, ReportMember, UnpublishModel
 from shardex.registry.records import BlockId, Capacity, MemberRecord, PublisherRecord
 from shardex.trust.identity import Identity, Role
 from shardex.trust.revocation import Revocation, RevocationKind
@@ -63,6 +63,13 @@ async def test_name_belongs_to_its_signer_until_revoked(plane, create_manifest):
     await publish_manifest(plane, second)
     node = await plane.start_node("member")
     assert await node.resolve_model(second.content.name) == second
+
+
+async def test_only_its_signer_can_unpublish_a_name(plane, create_manifest):
+    await publish_manifest(plane, manifest := create_manifest(Identity.generate()))
+    publisher = await plane.start_node("publisher", Role.PUBLISHER)
+    with pytest.raises(UnauthorizedError, match="belongs to"):
+        await publisher.call_coordinator(UnpublishModel(manifest.content.name))
 
 
 async def start_scripted_member(plane, name, probe_output):

@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
+from shardex.cluster.api_client import ApiClient, ApiError
 from shardex.cluster.client import open_client_node, open_publisher_node
 from shardex.errors import NotFoundError, OverloadedError, UnauthorizedError, UnavailableError, VerificationError
 from shardex.manifest.schema import CHUNK_SIZE_BYTES
@@ -190,3 +191,38 @@ async def test_replica_refuses_a_manifest_of_a_signer_that_is_not_enrolled(share
         connection = await node.endpoint.connect(address.host, address.port)
         with pytest.raises(UnauthorizedError, match=stranger.node_id):
             await connection.call(ReplicateModel(signed), 30)
+
+
+async def test_name_moves_without_a_failed_request_and_can_be_unpublished(start_cluster, tmp_path):
+    cluster = await start_cluster(member_count=8)
+    write_standin(tmp_path / "next", "tiny", 5)
+    body = {"model": "standin-0", "prompt": "a request", "max_tokens": 8}
+    manifest_ids = []
+    async with ApiClient(cluster.description.api_urls, cluster.description.api_key) as client:
+
+        async def send_requests_until_moved():
+            response = await client.post_json("/v1/completions", body)
+            manifest_ids.append(response["shardex"]["manifest_id"])
+            assert len((await client.get_json("/v1/models"))["data"]) == 1
+            await cluster.registry.refresh()
+            blocks = [member.block for member in cluster.registry.members.rows.values() if member.is_admitted]
+            return [block.manifest_id for block in blocks] == [manifest_ids[-1]] * 8 and len(set(manifest_ids)) == 2
+
+        requests = asyncio.create_task(wait_until(send_requests_until_moved))
+        async with open_publisher_node(cluster.cluster_path) as node:
+            manifest = await publish_model(node, tmp_path / "next", "standin-0")
+        await requests
+        assert manifest_ids[-1] == manifest.manifest_id
+        events = client.stream_events("/v1/completions", {**body, "max_tokens": 3000, "ignore_eos": True})
+        await anext(events)
+        await asyncio.to_thread(run_shardex, "unpublish", "standin-0", "--cluster", cluster.cluster_path)
+        assert [event async for event in events][-1]["shardex"]["manifest_id"] == manifest.manifest_id
+
+        async def is_unlisted():
+            return not (await client.get_json("/v1/models"))["data"]
+
+        await wait_until(is_unlisted)
+        with pytest.raises(ApiError, match="HTTP 404"):
+            await client.post_json("/v1/completions", body)
+    await cluster.registry.refresh()
+    assert not cluster.registry.revocations.rows

@@ -1,5 +1,7 @@
+import fnmatch
 import itertools
 import json
+import shutil
 import tracemalloc
 
 import numpy as np
@@ -10,6 +12,7 @@ from msgspec.structs import replace
 from shardex.errors import InvalidInputError, NotFoundError
 from shardex.manifest.merkle import compute_root, hash_leaf
 from shardex.manifest.schema import CHUNK_SIZE_BYTES, Architecture, RopeScaling
+from shardex.model import hub
 from shardex.model.hub import resolve_model_directory
 from shardex.model.huggingface_config import read_config
 from shardex.model.layout import get_tensor_shapes, partition_layers
@@ -179,6 +182,8 @@ def test_generation_config_overrides_the_eos_token(directory):
         ({"hidden_act": "gelu"}, "hidden_act='gelu'"),
         ({"attention_bias": True}, "attention_bias"),
         ({"quantization_config": {"bits": 4}}, "quantization_config"),
+        ({"quantization_config": {"quant_method": "awq"}}, "AWQ format.*unquantized safetensors"),
+        ({"quantization_config": {"quant_method": "gptq"}}, "GPTQ format.*unquantized safetensors"),
         ({"partial_rotary_factor": 0.5}, "partial_rotary_factor"),
         ({"model_type": "mistral"}, "sliding_window=4096"),
         ({"rope_scaling": {"type": "dynamic", "factor": 2}}, "rope_type='dynamic'"),
@@ -256,3 +261,43 @@ def test_path_that_is_not_a_directory_is_named(directory):
     for path in (directory / "absent", directory / "config.json"):
         with pytest.raises(NotFoundError, match=path.name):
             resolve_model_directory(str(path), is_offline=True)
+
+
+@pytest.mark.parametrize("deleted_name", ["config.json", "model.safetensors"])
+def test_gguf_directory_is_refused_by_format(directory, deleted_name):
+    (directory / deleted_name).rename(directory / "model-q4_k_m.gguf")
+    with pytest.raises(InvalidInputError, match=r"the GGUF format.*unquantized safetensors"):
+        pack_directory(directory)
+
+
+def test_tied_checkpoint_may_store_only_the_output_head(directory):
+    update_config(directory, tie_word_embeddings=True)
+    update_weights(directory, {"lm_head.weight": None})
+    expected = pack_directory(directory).manifest
+    embedding = load_weights(directory)["model.embed_tokens.weight"]
+    update_weights(directory, {"lm_head.weight": embedding, "model.embed_tokens.weight": None})
+    assert pack_directory(directory).manifest == expected
+
+
+@pytest.mark.parametrize("template", ["{% for %}", "{{ messages[0].content.missing() }}"])
+def test_broken_chat_template_is_refused_before_signing(directory, template):
+    (directory / "chat_template.jinja").write_text(template)
+    with pytest.raises(InvalidInputError, match="chat template failed"):
+        pack_directory(directory)
+
+
+def test_indexed_shards_of_any_name_are_downloaded(directory, tmp_path_factory, monkeypatch):
+    expected, snapshot = pack_directory(directory).manifest, tmp_path_factory.mktemp("snapshot")
+    (directory / "model.safetensors").rename(directory / "part[1].safetensors")
+    (directory / "model.safetensors.index.json").write_text('{"weight_map": {"x": "part[1].safetensors"}}')
+    (directory / "consolidated.safetensors").write_bytes(b"unused")
+
+    def download_snapshot(name, allow_patterns, local_files_only):
+        for path in directory.iterdir():
+            if any(fnmatch.fnmatch(path.name, pattern) for pattern in allow_patterns):
+                shutil.copy(path, snapshot)
+        return snapshot
+
+    monkeypatch.setattr(hub, "snapshot_download", download_snapshot)
+    assert pack_directory(resolve_model_directory("owner/name")).manifest == expected
+    assert not (snapshot / "consolidated.safetensors").exists()

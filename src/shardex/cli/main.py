@@ -18,6 +18,7 @@ COMMANDS = {
     "status": "status:show_status",
     "balance": "status:show_balance",
     "publish": "models:run_publish",
+    "unpublish": "models:run_unpublish",
     "fetch": "models:run_fetch",
     "audit": "evidence:app",
     "join": "roles:join_cooperative",

@@ -1,4 +1,4 @@
-"""`shardex publish` and `shardex fetch`."""
+"""`shardex publish`, `shardex unpublish` and `shardex fetch`."""
 
 from pathlib import Path
 from typing import Annotated
@@ -14,15 +14,19 @@ from shardex.manifest.schema import VerifiedManifest
 from shardex.model.hub import resolve_model_directory
 from shardex.model.packing import PackingOptions
 from shardex.node.export import export_model
+from shardex.node.messages import UnpublishModel
 from shardex.node.publishing import publish_model
 
 
 def run_publish(
-    model: Annotated[str, typer.Argument(metavar="HUB_NAME_OR_PATH", help="A Llama-family safetensors model.")],
+    model: Annotated[str, typer.Argument(metavar="HUB_NAME_OR_PATH", help="A safetensors model.")],
     cluster_path: ClusterOption,
     name: Annotated[str | None, typer.Option(help="The name that clients use. Default: HUB_NAME_OR_PATH.")] = None,
     block_count: Annotated[int | None, typer.Option("--blocks", help="4 to 8. Default: chosen by size.")] = None,
     credit_per_token: Annotated[int, typer.Option(help="Paid to each block's member per position.")] = 1,
+    is_immediate: Annotated[
+        bool, typer.Option("--immediate", help="Retire the name's previous manifest before this one is servable.")
+    ] = False,
     is_json: JsonOption = False,
 ) -> None:
     """Sign a model and upload it. Returns once the replicas hold it."""
@@ -39,11 +43,26 @@ def run_publish(
                     lambda phase, completed, total: bar.update(
                         task_id, description=phase, completed=completed, total=total
                     ),
+                    is_immediate,
                 )
 
     read_cluster_file(cluster_path)  # Fails before a long download.
     directory = resolve_model_directory(model)
     _print_manifest("Published", run_async(publish_directory()), is_json)
+
+
+def run_unpublish(
+    name: Annotated[str, typer.Argument(metavar="MODEL", help="A name that this publisher's key owns.")],
+    cluster_path: ClusterOption,
+) -> None:
+    """Stop serving a model without revoking it. Running requests finish, and their credit is paid."""
+
+    async def unpublish_model() -> None:
+        async with open_publisher_node(cluster_path) as node:
+            await node.call_coordinator(UnpublishModel(name))
+
+    run_async(unpublish_model())
+    print(f"Unpublished {name}")
 
 
 def run_fetch(

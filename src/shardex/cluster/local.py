@@ -143,7 +143,7 @@ class LocalCluster:
 
     async def _publish_model(self, node: Node, name: str, directory: Path) -> ModelDescription | None:
         try:
-            manifest = await publish_model(node, directory, name)
+            manifest = await publish_model(node, directory, name, is_immediate=True)
         except RevokedError as error:
             logger.warning("Not serving %s: %s", name, error)
             return None

@@ -2,24 +2,58 @@
 
 import asyncio
 
+from msgspec.structs import replace
+
+from shardex.clock import get_monotonic_s
 from shardex.errors import NotFoundError, UnauthorizedError
 from shardex.manifest.schema import SignedManifest
 from shardex.manifest.signing import verify_manifest
-from shardex.node.messages import GetManifest, ListReplicas, PublishManifest, ResolveModel
+from shardex.node.messages import GetManifest, ListReplicas, PublishManifest, ResolveModel, UnpublishModel
+from shardex.registry.coverage import Coverage
+from shardex.registry.records import ModelRecord
 from shardex.registry.registry import Registry
+from shardex.tasks import run_periodically
 from shardex.transport.connection import Connection
 from shardex.transport.endpoint import Endpoint
 from shardex.transport.messages import NodeAddress
 from shardex.trust.identity import ENROLLED_ROLES, Role
 
+RETIREMENT_POLL_INTERVAL_S = 1.0
+RETIREMENT_DELAY_S = 10.0  # For every gateway to learn of the new chain, and to load its tokenizer.
+
 
 class CatalogService:
     def __init__(self, endpoint: Endpoint, registry: Registry) -> None:
         self._registry = registry
+        self._coverage = Coverage(registry)
+        self._replaceable_since_s: dict[ModelRecord, float] = {}
         endpoint.on_request(GetManifest, self._get_manifest, *ENROLLED_ROLES)
         endpoint.on_request(ResolveModel, self._resolve_model, *ENROLLED_ROLES)
         endpoint.on_request(ListReplicas, self._list_replicas, Role.PUBLISHER)
         endpoint.on_request(PublishManifest, self._publish_manifest, Role.PUBLISHER)
+        endpoint.on_request(UnpublishModel, self._unpublish_model, Role.PUBLISHER)
+
+    async def run(self) -> None:
+        await run_periodically(self._retire_previous_manifests, RETIREMENT_POLL_INTERVAL_S)
+
+    async def _retire_previous_manifests(self) -> None:
+        models, now_s = self._registry.models, get_monotonic_s()
+        replaceable = {name: model for name, model in models.rows.items() if self._is_previous_replaceable(model)}
+        since_s = {model: self._replaceable_since_s.get(model, now_s) for model in replaceable.values()}
+        self._replaceable_since_s = since_s
+        revisions = dict(models.revisions)
+        for name, model in replaceable.items():
+            if now_s - since_s[model] >= RETIREMENT_DELAY_S:
+                await models.compare_and_swap(name, revisions[name], replace(model, previous_manifest_id=""))
+
+    def _is_previous_replaceable(self, model: ModelRecord) -> bool:
+        """Return whether the new manifest has a whole chain, or the previous one has none."""
+        if not model.previous_manifest_id:
+            return False
+        self._coverage.refresh()
+        previous, manifest = self._registry.get_previous_manifest(model), self._registry.get_manifest(model.manifest_id)
+        find_cells = self._coverage.find_cells
+        return bool(manifest and find_cells(manifest)) or not (previous and find_cells(previous))
 
     async def _get_manifest(self, connection: Connection, request: GetManifest) -> SignedManifest:
         manifests = self._registry.manifests
@@ -41,8 +75,11 @@ class CatalogService:
         await self._registry.services.refresh()
         return [service.address for service in self._registry.list_services(Role.REPLICA)]
 
-    async def _publish_manifest(self, connection: Connection, request: PublishManifest) -> None:
+    async def _publish_manifest(self, connection: Connection, request: PublishManifest) -> str:
         manifest = verify_manifest(request.signed)
         if manifest.content.signer_id != connection.peer_id:
             raise UnauthorizedError(f"signer_id={manifest.content.signer_id} is not the caller {connection.peer_id}")
-        await self._registry.publish(manifest)
+        return await self._registry.publish(manifest, request.is_immediate)
+
+    async def _unpublish_model(self, connection: Connection, request: UnpublishModel) -> None:
+        await self._registry.unpublish(request.name, connection.peer_id)

@@ -31,7 +31,7 @@ async def run_coordinator(node: Node) -> None:
     registry.services.add_listener(dial_replicas)
     dial_replicas()
     Tracker(endpoint, node.trust)
-    CatalogService(endpoint, registry)
+    catalog = CatalogService(endpoint, registry)
     AccountService(endpoint, registry, create_reader(node.store, registry, endpoint))
     enrolment = EnrolmentService(endpoint, registry, authority)
     leases = LeaseService(endpoint, registry, authority.identity)
@@ -59,6 +59,7 @@ async def run_coordinator(node: Node) -> None:
             leases.run(list(node.trust.revocations.values())),
             writer.run(),
             placement.run(),
+            catalog.run(),
             settler.run(),
         )
     finally:

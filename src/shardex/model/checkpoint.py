@@ -7,7 +7,7 @@ import msgspec
 
 from shardex.errors import InvalidInputError
 from shardex.model import safetensors_format
-from shardex.model.huggingface_config import ModelConfig, read_config, read_json
+from shardex.model.huggingface_config import ModelConfig, describe_missing_files, read_config, read_json
 from shardex.model.layout import EMBEDDING_NAME, OUTPUT_HEAD_NAME, get_tensor_shapes
 
 WEIGHTS_FILE_NAME = "model.safetensors"
@@ -17,6 +17,7 @@ _IGNORED_TENSOR_SUFFIX = ".rotary_emb.inv_freq"
 
 
 class StoredTensor(NamedTuple):
+    name: str  # In its file, which may differ from its name in a block.
     path: Path
     offset: int
     info: safetensors_format.TensorInfo
@@ -41,6 +42,8 @@ def open_checkpoint(directory: Path) -> Checkpoint:
             if name in tensors and not (config.architecture.has_tied_embeddings and name == EMBEDDING_NAME):
                 raise InvalidInputError(f"{tensor.path}: tensor {name} is also in {tensors[name].path.name}")
             tensors[name] = tensor
+    if config.architecture.has_tied_embeddings and EMBEDDING_NAME not in tensors and OUTPUT_HEAD_NAME in tensors:
+        tensors[EMBEDDING_NAME] = tensors.pop(OUTPUT_HEAD_NAME)
     if OUTPUT_HEAD_NAME in tensors:
         # Like transformers, prefer a stored output head to tie_word_embeddings.
         architecture = msgspec.structs.replace(config.architecture, has_tied_embeddings=False)
@@ -52,11 +55,16 @@ def open_checkpoint(directory: Path) -> Checkpoint:
 def _list_weight_files(directory: Path) -> list[str]:
     if (directory / WEIGHTS_FILE_NAME).exists():
         return [WEIGHTS_FILE_NAME]
-    index_path = directory / INDEX_FILE_NAME
-    if not index_path.exists():
+    if not (directory / INDEX_FILE_NAME).exists():
         raise InvalidInputError(
-            f"{directory} has neither {WEIGHTS_FILE_NAME} nor {INDEX_FILE_NAME}; only safetensors weights are supported"
+            f"{directory} has neither {WEIGHTS_FILE_NAME} nor {INDEX_FILE_NAME}; {describe_missing_files(directory)}"
         )
+    return read_index(directory)
+
+
+def read_index(directory: Path) -> list[str]:
+    """Return the names of the weight files that the index lists."""
+    index_path = directory / INDEX_FILE_NAME
     file_names = sorted(set(read_json(index_path, _Index).weight_map.values()))
     for file_name in file_names:
         if "/" in file_name or "\0" in file_name:
@@ -75,7 +83,7 @@ def _locate_tensors(path: Path) -> dict[str, StoredTensor]:
     except InvalidInputError as error:
         raise InvalidInputError(f"{path}: {error}") from None
     return {
-        name: StoredTensor(path, data_offset + info.data_offsets[0], info)
+        name: StoredTensor(name, path, data_offset + info.data_offsets[0], info)
         for name, info in header.items()
         if not name.endswith(_IGNORED_TENSOR_SUFFIX)
     }

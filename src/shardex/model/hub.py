@@ -1,12 +1,13 @@
 """Locating a model that is given as a directory or as a name on the Hugging Face Hub."""
 
+import glob
 from pathlib import Path
 
 from huggingface_hub import snapshot_download
 from huggingface_hub.errors import HFValidationError
 
 from shardex.errors import NotFoundError
-from shardex.model.checkpoint import INDEX_FILE_NAME
+from shardex.model.checkpoint import INDEX_FILE_NAME, WEIGHTS_FILE_NAME, read_index
 from shardex.model.huggingface_config import read_config
 from shardex.model.packing import METADATA_FILE_NAMES
 
@@ -19,8 +20,11 @@ def resolve_model_directory(hub_name_or_path: str, is_offline: bool = False) -> 
     if path.exists():
         raise NotFoundError(f"model={hub_name_or_path!r} is a file; expected the directory that holds config.json")
     # An unsupported model is refused before its weights are downloaded.
-    read_config(_download_files(hub_name_or_path, list(METADATA_FILE_NAMES), is_offline))
-    return _download_files(hub_name_or_path, [*METADATA_FILE_NAMES, INDEX_FILE_NAME, "model*.safetensors"], is_offline)
+    names = [*METADATA_FILE_NAMES, INDEX_FILE_NAME]
+    directory = _download_files(hub_name_or_path, names, is_offline)
+    read_config(directory)
+    names += read_index(directory) if (directory / INDEX_FILE_NAME).exists() else [WEIGHTS_FILE_NAME]
+    return _download_files(hub_name_or_path, list(map(glob.escape, names)), is_offline)
 
 
 def _download_files(hub_name: str, patterns: list[str], is_offline: bool) -> Path:

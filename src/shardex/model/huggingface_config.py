@@ -22,12 +22,12 @@ _SUPPORTED_VALUES: dict[str, list[object]] = {
     "rope_interleaved": [False],
     "partial_rotary_factor": [1],
     "is_causal": [True],
-    "quantization_config": [],
     "auto_map": [],
     "layer_types": [],
     "per_layer_config": [],
 }
 _MISTRAL_DEFAULT_SLIDING_WINDOW = 4096
+_UNQUANTIZED_ADVICE = "publish the original, unquantized safetensors model"
 
 
 class _RopeParameters(msgspec.Struct, forbid_unknown_fields=True):
@@ -77,6 +77,8 @@ class ModelConfig(msgspec.Struct, frozen=True):
 def read_config(directory: Path) -> ModelConfig:
     """Read config.json, and generation_config.json if it exists."""
     path = directory / "config.json"
+    if not path.exists():
+        raise InvalidInputError(f"{directory} has no config.json; {describe_missing_files(directory)}")
     settings = read_json(path, dict[str, Any])
     generation_path = directory / "generation_config.json"
     generation = read_json(generation_path, _GenerationConfig) if generation_path.exists() else _GenerationConfig()
@@ -93,6 +95,13 @@ def read_config(directory: Path) -> ModelConfig:
     return ModelConfig(architecture, eos_token_ids, config.shardex_block_count)
 
 
+def describe_missing_files(directory: Path) -> str:
+    """Return the likely reason why a model's files are missing, and the alternative."""
+    if any(directory.glob("*.gguf")):
+        return f"the GGUF format is not supported: {_UNQUANTIZED_ADVICE}"
+    return f"formats such as GGUF and pickle (.bin) are not supported: {_UNQUANTIZED_ADVICE}"
+
+
 def read_json(path: Path, value_type: type[ValueT]) -> ValueT:
     try:
         if (size_bytes := path.stat().st_size) > MAX_METADATA_FILE_SIZE_BYTES:
@@ -105,6 +114,10 @@ def read_json(path: Path, value_type: type[ValueT]) -> ValueT:
 
 
 def _check_settings(settings: dict[str, Any]) -> None:
+    if (quantization := settings.get("quantization_config")) is not None:
+        method = quantization.get("quant_method") if isinstance(quantization, dict) else None
+        name = str(method or "quantized")[:50].upper()
+        raise InvalidInputError(f"the {name} format (quantization_config) is not supported: {_UNQUANTIZED_ADVICE}")
     for name, supported_values in _SUPPORTED_VALUES.items():
         if (value := settings.get(name)) is not None and value not in supported_values:
             expected = " or ".join(map(repr, supported_values)) or "null"

@@ -152,7 +152,7 @@ def _check_tokenizer(directory: Path, files: dict[str, PackedFile]) -> None:
         if name.endswith(".json"):
             read_json(directory / name, dict[str, msgspec.Raw])
     try:
-        ModelTokenizer({path: file.read(0, file.size_bytes) for path, file in files.items()})
+        ModelTokenizer({path: file.read(0, file.size_bytes) for path, file in files.items()}).check_chat_template()
     except InvalidInputError as error:
         raise InvalidInputError(f"{directory}: {error}") from None
 

@@ -1,6 +1,5 @@
 """A model run in one process from a Hugging Face directory, to check the answers of a co-op."""
 
-from collections import ChainMap
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 
@@ -38,8 +37,8 @@ def open_model(directory: Path, block_count: int) -> tuple[Manifest, Mapping[str
         credit_per_token=1,
     )
     paths = {tensor.path for tensor in checkpoint.tensors.values()}
-    files = [read_tensors(np.memmap(path, mode="r").data) for path in paths]
-    return manifest, ChainMap(*files)  # type: ignore[arg-type]
+    files = {path: read_tensors(np.memmap(path, mode="r").data) for path in paths}
+    return manifest, {name: files[tensor.path][tensor.name] for name, tensor in checkpoint.tensors.items()}
 
 
 def encode_tokens(token_ids: Sequence[int]) -> bytes:

@@ -97,6 +97,11 @@ class ModelTokenizer:
             source, {**self._config.template_variables, **defaults, **variables, "messages": messages}
         )
 
+    def check_chat_template(self) -> None:
+        """Raise InvalidInputError if the model has a chat template that fails on the simplest conversation."""
+        if "default" in self._config.chat_templates:
+            self.render_chat([{"role": "user", "content": "Hello"}])
+
     def encode_chat(self, messages: Sequence[Mapping[str, object]], **variables: object) -> list[int]:
         return self.encode_text(self.render_chat(messages, **variables), add_special_tokens=False)
 

@@ -73,10 +73,17 @@ class ListReplicas(Request[list[NodeAddress]]):
     """Publisher to coordinator: return the registered replicas, running or not."""
 
 
-class PublishManifest(Request[None]):
+class PublishManifest(Request[str]):
     """Publisher to coordinator; see Registry.publish."""
 
     signed: SignedManifest
+    is_immediate: bool = False
+
+
+class UnpublishModel(Request[None]):
+    """Publisher to coordinator; see Registry.unpublish."""
+
+    name: Annotated[str, Meta(max_length=256)]
 
 
 class Assignment(Struct, array_like=True, frozen=True):

@@ -43,6 +43,7 @@ async def publish_model(
     name: str,
     options: PackingOptions = PackingOptions(),  # noqa: B008
     on_progress: PublishingCallback = lambda phase, completed_bytes, total_bytes: None,
+    is_immediate: bool = False,
 ) -> VerifiedManifest:
     """Return once the replicas hold the model durably and `name` refers to it. `node` must be a publisher."""
     modification_times = _read_modification_times(directory)
@@ -63,7 +64,12 @@ async def publish_model(
             await upload.wait_until_durable(report_upload)
     finally:
         node.swarm.release(manifest.manifest_id, manifest.content.files)
-    await node.call_coordinator(PublishManifest(manifest.signed))
+    if previous_id := await node.call_coordinator(PublishManifest(manifest.signed, is_immediate)):
+        logger.warning(
+            "manifest_id=%s answers for %r until spare members hold every new block; --immediate retires it at once",
+            previous_id,
+            name,
+        )
     return manifest
 
 

@@ -47,6 +47,7 @@ class ModelRecord(Struct, frozen=True):
     manifest_id: str
     signer_id: str
     published_at_s: float
+    previous_manifest_id: str = ""  # Of the same signer. It answers requests until `manifest_id` is servable.
 
 
 class ServiceRecord(Struct, frozen=True):

@@ -4,6 +4,8 @@ import asyncio
 import time
 from typing import Any
 
+from msgspec.structs import replace
+
 from shardex.errors import NotFoundError, RevokedError, UnauthorizedError
 from shardex.manifest.schema import SignedManifest, VerifiedManifest
 from shardex.manifest.signing import verify_manifest
@@ -98,22 +100,37 @@ class Registry:
         model = self.models.rows.get(name)
         return self.get_manifest(model.manifest_id) if model else None
 
+    def get_previous_manifest(self, model: ModelRecord) -> VerifiedManifest | None:
+        """Return the unrevoked manifest that still answers for the name of `model`, if any."""
+        manifest_id = model.previous_manifest_id
+        if not manifest_id or self.has_revocation(Revocation(RevocationKind.MANIFEST, manifest_id)):
+            return None
+        return self.get_manifest(manifest_id)
+
     def list_current_manifests(self) -> list[VerifiedManifest]:
-        """Return the unrevoked manifests that a name refers to, oldest first."""
+        """Return the unrevoked manifests that a name refers to, oldest name first. A moving name has two."""
         models = sorted(self.models.rows.values(), key=lambda model: (model.published_at_s, model.manifest_id))
-        manifests = (self.get_manifest(model.manifest_id) for model in models if not self.is_revoked(model))
-        return [manifest for manifest in manifests if manifest]
+        return [
+            manifest
+            for model in models
+            if not self.is_revoked(model)
+            for manifest in (self.get_previous_manifest(model), self.get_manifest(model.manifest_id))
+            if manifest
+        ]
 
     def is_revoked(self, model: ModelRecord) -> bool:
         return self.has_revocation(Revocation(RevocationKind.MANIFEST, model.manifest_id)) or self.has_revocation(
             Revocation(RevocationKind.SIGNER, model.signer_id)
         )
 
-    async def publish(self, manifest: VerifiedManifest) -> None:
-        """Store `manifest` and make its name refer to it. A name belongs to its signer until it is revoked."""
+    async def publish(self, manifest: VerifiedManifest, is_immediate: bool = False) -> str:
+        """Store `manifest` and make its name refer to it. A name belongs to its signer until it is revoked.
+
+        Return the ID of the manifest that answers until this one is servable, or "". `is_immediate` keeps none.
+        """
         name = manifest.content.name
         model = ModelRecord(manifest.manifest_id, manifest.content.signer_id, time.time())
-        await asyncio.gather(self.publishers.refresh(), self.revocations.refresh())
+        await asyncio.gather(self.publishers.refresh(), self.revocations.refresh(), self.manifests.refresh())
         if model.signer_id not in self.publishers.rows:
             raise UnauthorizedError(f"signer_id={model.signer_id} is not an enrolled publisher")
         if self.is_revoked(model):
@@ -122,11 +139,28 @@ class Registry:
         def replace_model(current: ModelRecord | None) -> ModelRecord | None:
             if current and current.signer_id != model.signer_id and not self.is_revoked(current):
                 raise UnauthorizedError(f"model name={name!r} belongs to signer_id={current.signer_id}")
-            return None if current and current.manifest_id == model.manifest_id else model
+            if current and current.manifest_id == model.manifest_id:
+                return replace(current, previous_manifest_id="") if is_immediate else None
+            if current is None or is_immediate or self.is_revoked(current):
+                return model
+            previous = self.get_previous_manifest(current)
+            previous_id = previous.manifest_id if previous else current.manifest_id
+            return model if previous_id == model.manifest_id else replace(model, previous_manifest_id=previous_id)
 
         replace_model(await self.models.get(name))  # Refuses before the manifest is stored.
         await self.manifests.insert(manifest.manifest_id, manifest.signed)
-        await self.models.update(name, replace_model)
+        return (await self.models.update(name, replace_model) or model).previous_manifest_id
+
+    async def unpublish(self, name: str, signer_id: str) -> None:
+        """Delete `name`. Its manifests stay valid, so running requests and pending checks finish."""
+        while True:
+            model, revision = await self.models.get_with_revision(name)
+            if model is None:
+                raise NotFoundError(f"model={name!r} is not published")
+            if model.signer_id != signer_id:
+                raise UnauthorizedError(f"model name={name!r} belongs to signer_id={model.signer_id}")
+            if await self.models.write({}, [name], {self.models.get_store_key(name): revision}):
+                return
 
     async def revoke(self, revocation: Revocation, reason: str = "") -> None:
         """Return once `revocation` is durable. That of a member is a conviction for `reason`, without evidence."""

@@ -13,7 +13,7 @@ from shardex.gateway.api.batch import Batch
 from shardex.gateway.api.errors import ChatContextLengthError
 from shardex.gateway.api.forwarding import Forwarder
 from shardex.gateway.api.metrics import ApiMetrics
-from shardex.gateway.api.model_routes import resolve_model
+from shardex.gateway.api.model_routes import ModelRoutes
 from shardex.gateway.api.output import OutputBuffer
 from shardex.gateway.api.parameters import (
     MAX_BATCH_OUTPUT_TOKEN_COUNT,
@@ -30,7 +30,6 @@ from shardex.gateway.engine import Engine
 from shardex.gateway.request import GenerationRequest
 from shardex.manifest.schema import VerifiedManifest
 from shardex.model.tokenizer import ContextLengthError, ModelTokenizer
-from shardex.node.runtime import Node
 from shardex.registry.records import ApiKeyRecord
 
 
@@ -51,9 +50,9 @@ class _Completion:
 
 class CompletionRoutes:
     def __init__(
-        self, node: Node, engine: Engine, tokenizers: TokenizerCache, forwarder: Forwarder, metrics: ApiMetrics
+        self, models: ModelRoutes, engine: Engine, tokenizers: TokenizerCache, forwarder: Forwarder, metrics: ApiMetrics
     ) -> None:
-        self._node = node
+        self._models = models
         self._engine = engine
         self._tokenizers = tokenizers
         self._forwarder = forwarder
@@ -76,7 +75,7 @@ class CompletionRoutes:
         received_at_s = get_monotonic_s()
         body = await read_body(request)
         parameters = parse_body(body, parameters_type)
-        manifest = resolve_model(self._node, parameters.model)
+        manifest = self._models.resolve_model(parameters.model)
         manifest_id = manifest.manifest_id
         was_servable = self._engine.is_servable(manifest_id)
         if (

@@ -8,7 +8,6 @@ import aiohttp
 from aiohttp import web
 
 from shardex.errors import UnavailableError
-from shardex.gateway.api.coverage import Coverage
 from shardex.gateway.api.errors import encode_error
 from shardex.gateway.api.responses import (
     REQUEST_ID_HEADER,
@@ -20,6 +19,7 @@ from shardex.gateway.api.responses import (
 from shardex.gateway.api.target_health import TargetHealth
 from shardex.manifest.schema import VerifiedManifest
 from shardex.node.runtime import Node
+from shardex.registry.coverage import Coverage
 from shardex.trust.identity import Role
 
 logger = logging.getLogger(__name__)

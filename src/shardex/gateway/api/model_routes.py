@@ -5,13 +5,13 @@ from typing import Any
 from aiohttp import web
 
 from shardex.errors import NotFoundError
-from shardex.gateway.api.coverage import Coverage
 from shardex.gateway.api.forwarding import Forwarder
 from shardex.gateway.api.responses import create_json_response
 from shardex.gateway.api.tokenizer_cache import TokenizerCache
 from shardex.gateway.engine import Engine
 from shardex.manifest.schema import VerifiedManifest
 from shardex.node.runtime import Node
+from shardex.registry.coverage import Coverage
 from shardex.registry.records import ApiKeyRecord
 
 
@@ -29,36 +29,49 @@ class ModelRoutes:
         return create_json_response({"object": "list", "data": self.describe_models()})
 
     async def get_model(self, request: web.Request, caller: ApiKeyRecord) -> web.Response:
-        return create_json_response(self._describe_model(resolve_model(self._node, request.match_info["name"])))
+        return create_json_response(self._describe_model(self.resolve_model(request.match_info["name"])))
 
     def describe_models(self) -> list[dict[str, Any]]:
-        manifests = sorted(self._node.registry.list_current_manifests(), key=lambda manifest: manifest.content.name)
+        names = {manifest.content.name for manifest in self._node.registry.list_current_manifests()}
+        manifests = filter(None, map(self._select_manifest, sorted(names)))
         return [self._describe_model(manifest) for manifest in manifests if not self._node.trust.is_revoked(manifest)]
+
+    def resolve_model(self, name: str) -> VerifiedManifest:
+        """Return the manifest of a model that may be used at this instant."""
+        manifest = self._select_manifest(name)
+        if manifest is None:
+            raise NotFoundError(f"model={name!r} is not published; see GET /v1/models")
+        self._node.trust.require(manifest)
+        return manifest
+
+    def _select_manifest(self, name: str) -> VerifiedManifest | None:
+        """While a name moves, prefer the manifest that this cell serves, because a request is forwarded only once."""
+        registry, trust = self._node.registry, self._node.trust
+        manifest = registry.get_model(name)
+        previous = manifest and registry.get_previous_manifest(registry.models.rows[name])
+        if not manifest or not previous or trust.is_revoked(manifest) or trust.is_revoked(previous):
+            return manifest
+        return max(
+            (manifest, previous),
+            key=lambda candidate: (self._is_servable(candidate), self._engine.is_servable(candidate.manifest_id)),
+        )
+
+    def _is_servable(self, manifest: VerifiedManifest) -> bool:
+        if self._engine.is_servable(manifest.manifest_id):
+            return self._tokenizers.is_loaded(manifest)
+        return bool(self._forwarder.list_target_urls(manifest))
 
     def _describe_model(self, manifest: VerifiedManifest) -> dict[str, Any]:
         content = manifest.content
-        if self._engine.is_servable(manifest.manifest_id):
-            is_servable = self._tokenizers.is_loaded(manifest)
-        else:
-            is_servable = bool(self._forwarder.list_target_urls(manifest))
         return {
             "id": content.name,
             "object": "model",
             "created": int(self._node.registry.models.rows[content.name].published_at_s),
             "owned_by": content.signer_id,
             "manifest_id": manifest.manifest_id,
-            "is_servable": is_servable,
+            "is_servable": self._is_servable(manifest),
             "context_length": content.architecture.context_length,
             "vocabulary_size": content.architecture.vocabulary_size,
             "credit_per_token": content.credit_per_token * len(content.blocks),
             "holder_counts": self._coverage.count_holders(manifest),
         }
-
-
-def resolve_model(node: Node, name: str) -> VerifiedManifest:
-    """Return the manifest of a model that may be used at this instant."""
-    manifest = node.registry.get_model(name)
-    if manifest is None:
-        raise NotFoundError(f"model={name!r} is not published; see GET /v1/models")
-    node.trust.require(manifest)
-    return manifest

@@ -18,7 +18,6 @@ from shardex.gateway.api.access import AccountLimiter, authenticate_request, get
 from shardex.gateway.api.certificate import ApiCertificate
 from shardex.gateway.api.completions import CompletionRoutes
 from shardex.gateway.api.connections import ConnectionLimiter, LimitedListener
-from shardex.gateway.api.coverage import Coverage
 from shardex.gateway.api.errors import create_error_response
 from shardex.gateway.api.forwarding import Forwarder
 from shardex.gateway.api.ledger_routes import LedgerRoutes
@@ -29,6 +28,7 @@ from shardex.gateway.api.status_route import StatusRoute
 from shardex.gateway.api.tokenizer_cache import TokenizerCache
 from shardex.gateway.engine import Engine
 from shardex.node.runtime import Node
+from shardex.registry.coverage import Coverage
 from shardex.registry.records import ApiKeyRecord
 from shardex.tasks import run_periodically
 
@@ -75,8 +75,8 @@ class Api:
         self._tokenizers = tokenizers = TokenizerCache(node)
         self._coverage = Coverage(node.registry)
         self._forwarder = forwarder = Forwarder(node, self._coverage, self.certificate.client_context)
-        self._completions = CompletionRoutes(node, engine, tokenizers, forwarder, metrics)
         self._models = ModelRoutes(node, engine, tokenizers, self._coverage, forwarder)
+        self._completions = CompletionRoutes(self._models, engine, tokenizers, forwarder, metrics)
         self._ledger = LedgerRoutes(node, ledger_reader)
         self._status = StatusRoute(node, self._models, self._ledger, metrics)
         self._refresh_count = 0
