@@ -5,6 +5,7 @@ import contextlib
 import pytest
 
 from shardex.cluster.local import LocalClusterOptions, start_local_cluster
+from shardex.model.kernels.launch import load_kernels
 from shardex.node.directory import NodeDirectory
 from shardex.transport.tls import Credentials
 from shardex.trust.certificates import Authority
@@ -12,6 +13,11 @@ from shardex.trust.identity import Identity
 from tests.support import run_up_command
 
 SLOW_DIRECTORY_NAMES = ("faults", "e2e", "store")
+
+
+def pytest_sessionstart():
+    """Compile before any test's timeout starts."""
+    load_kernels()
 
 
 def pytest_collection_modifyitems(items):

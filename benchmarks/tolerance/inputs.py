@@ -10,7 +10,7 @@ import torch
 from tokenizers import Tokenizer
 
 from benchmarks.tolerance.members import TransformersBlock
-from shardex.model.arrays import REFERENCE_DTYPE, Array, run_unchecked
+from shardex.model.arrays import Array
 from shardex.model.block import Block
 from shardex.model.job import JobInput, Sampling
 from shardex.model.reference import encode_tokens, open_model
@@ -119,9 +119,7 @@ def search_amplification(block: TransformersBlock, initial_rows: Array, step_cou
 
 def compute_last_updates(block: Block, sequences: Array) -> Array:
     """Return the float64 update of the last position of each sequence."""
-    sequence_count, length, hidden_size = sequences.shape
-    segments = [(block.create_cache(length, REFERENCE_DTYPE), length, 1) for _ in range(sequence_count)]
-    return run_unchecked(block.stack.run, sequences.reshape(-1, hidden_size), segments, np.matmul) - sequences[:, -1]
+    return np.stack([block.compute_reference(rows, np.matmul)[-1] - rows[-1] for rows in sequences])
 
 
 def search_zero_update(block: Block, initial_rows: Array, iteration_count: int = 20) -> Array:

@@ -78,7 +78,10 @@ class TransformersBlock:
         for index in range(entry.start_layer, entry.stop_layer):
             layer = LlamaDecoderLayer(config, index).requires_grad_(False)
             layer.load_state_dict(
-                {name: torch.tensor(tensors[f"model.layers.{index}.{name}"]) for name in layer.state_dict()}
+                {
+                    name: torch.tensor(tensors[f"model.layers.{index}.{name}"].astype(np.float32))
+                    for name in layer.state_dict()
+                }
             )
             self.layers.append(layer)
 

@@ -1,13 +1,11 @@
 """Steps, batches and replay of a block agree with one another."""
 
 import tracemalloc
-from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
 
 from shardex.errors import InvalidInputError, TooLargeError
-from shardex.model import matrix, products
 from shardex.model.admissibility import is_admissible, is_job_admissible
 from shardex.model.block import Block, BlockStep
 from shardex.model.job import JobInput, Sampling
@@ -162,24 +160,3 @@ def test_admissible_lengths_tokens_and_parameters(blocks):
     assert not is_job_admissible(manifest, FIRST, JobInput(payload, 0, SAMPLING))
     for sampling in (Sampling(-1), Sampling(np.nan), Sampling(1e308), Sampling(1, 0), Sampling(1, 1, 1 << 64)):
         assert not is_job_admissible(manifest, FIRST, JobInput(payload, 1, sampling))
-
-
-@pytest.mark.parametrize("hidden_sizes", [range(256, 512), range(128, 256)], ids=["blas_threads", "thread_pool"])
-def test_several_threads_give_the_same_output(directory, blocks, monkeypatch, hidden_sizes):
-    for module in (matrix, products):
-        monkeypatch.setattr(module, "BLAS_THREADED_HIDDEN_SIZES", hidden_sizes)
-    monkeypatch.setattr(products, "_MIN_THREAD_WEIGHT_COUNT", 1000)
-    manifest, tensors = open_model(directory, 4)
-    block = Block(manifest, LAST, tensors, thread_count=2)
-    jobs = [JobInput(create_payload(block, 9), 6, SAMPLING)]
-    assert_outputs_close(block, *block.replay(jobs), *blocks[LAST].replay(jobs))
-
-
-def test_threads_share_a_block(blocks):
-    prompts = [[token_id] for token_id in range(8)]
-    expected = [generate_tokens(blocks, prompt_ids, 10, SAMPLING) for prompt_ids in prompts]
-    with ThreadPoolExecutor(4) as executor:
-        assert (
-            list(executor.map(lambda prompt_ids: generate_tokens(blocks, prompt_ids, 10, SAMPLING), prompts))
-            == expected
-        )

@@ -26,8 +26,11 @@ MAX_TOLERANCE = 0.1  # Above this, a token's tolerance could admit skipped work.
 BIAS_SIGNS = (0, 1, -1) + (0,) * 29  # One noisy run each; see `NoisyMatmul`.
 
 
-def judge_jobs(block: Block, claims: Sequence[tuple[JobInput, bytes]]) -> list[Verdict]:
-    """Return one verdict per (job, claimed output). Both may be arbitrary; `block` must have no injected drift."""
+def judge_jobs(block: Block, claims: Sequence[tuple[JobInput, bytes]], has_exact_tokens: bool = True) -> list[Verdict]:
+    """Return one verdict per (job, claimed output). Both may be arbitrary; `block` must have no injected drift.
+
+    `has_exact_tokens` is False for version 1 receipts, which allow either token of a near tie.
+    """
     if block.drift:
         raise ValueError(f"the judge needs a block with drift=0, not drift={block.drift}")
     verdicts = [_check_form(block, job, output) for job, output in claims]
@@ -35,7 +38,7 @@ def judge_jobs(block: Block, claims: Sequence[tuple[JobInput, bytes]]) -> list[V
         block.compute_states([job for (job, _), verdict in zip(claims, verdicts, strict=True) if not verdict])
     )
     return [
-        verdict or _judge_job(block, job, output, next(replays))
+        verdict or _judge_job(block, job, output, next(replays), has_exact_tokens)
         for (job, output), verdict in zip(claims, verdicts, strict=True)
     ]
 
@@ -78,7 +81,7 @@ def _check_form(block: Block, job: JobInput, output: bytes) -> Verdict | None:
     return None
 
 
-def _judge_job(block: Block, job: JobInput, output: bytes, replayed: Array) -> Verdict:
+def _judge_job(block: Block, job: JobInput, output: bytes, replayed: Array, has_exact_tokens: bool) -> Verdict:
     claimed = block.layout.view_output_states(output)
     inputs = block.embed_input(job.payload)[block.layout.get_first_output_position(job) :]
     scores = compute_token_scores(claimed, replayed, inputs)
@@ -93,7 +96,7 @@ def _judge_job(block: Block, job: JobInput, output: bytes, replayed: Array) -> V
         verdict = _judge_adaptively(block, job, claimed[:prefix_length], inputs[:prefix_length])
         if not verdict.is_mismatch and prefix_length < len(claimed):
             verdict = _judge_adaptively(block, job, claimed, inputs)
-    return verdict if verdict.is_mismatch else _check_tokens(block, job, output) or verdict
+    return verdict if verdict.is_mismatch else _check_tokens(block, job, output, has_exact_tokens) or verdict
 
 
 def _judge_adaptively(block: Block, job: JobInput, claimed: Array, inputs: Array) -> Verdict:
@@ -133,14 +136,18 @@ def create_verdict(scores: Array, tolerances: Array, floor: float, first_positio
     return Verdict(False, False, max_score, "")
 
 
-def _check_tokens(block: Block, job: JobInput, output: bytes) -> Verdict | None:
+def _check_tokens(block: Block, job: JobInput, output: bytes, has_exact_tokens: bool = True) -> Verdict | None:
     """Return a mismatch if a token does not follow from the state that the member committed to beside it."""
     if not block.layout.is_last:
         return None
     head = block.get_head()
     token_ids = block.layout.view_output_tokens(output)[:, 0].tolist()
-    margin = head.compute_logit_margin(block.manifest.contract.drift_bound)
-    row = head.find_implausible_token(job, block.layout.view_output_states(output), token_ids, margin)
+    states = block.layout.view_output_states(output)
+    if has_exact_tokens:
+        row = head.find_wrong_token(job, states, token_ids)
+    else:
+        margin = head.compute_logit_margin(block.manifest.contract.drift_bound)
+        row = head.find_implausible_token(job, states, token_ids, margin)
     if row is None:
         return None
     reason = f"token_id={token_ids[row]} does not follow from the state at position {job.prompt_token_count - 1 + row}"

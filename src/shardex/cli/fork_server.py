@@ -20,6 +20,8 @@ def fork_members() -> list[str] | None:
     """Return its arguments in each child process, and None in this one once the input has ended."""
     node_main.set_thread_count(1)
     importlib.import_module("shardex.member.service")
+    importlib.import_module("shardex.model.kernels.interpreter")
+    gc.collect()
     gc.freeze()  # Otherwise each child's first collection would copy the shared pages.
     signal.signal(signal.SIGCHLD, signal.SIG_IGN)  # The kernel then reaps the children.
     for line in sys.stdin:

@@ -46,8 +46,7 @@ def run_node(
     config: NodeConfig, data_directory: Path, log_path: Path | None = None, observer: "MemberObserver | None" = None
 ) -> None:
     """Call this before NumPy is imported."""
-    # A replica runs `max_cores` threads of its own.
-    set_thread_count(config.get_core_count() if config.role == Role.MEMBER else 1)
+    set_thread_count(1)  # Members and replicas run `max_cores` threads of their own.
     if config.role == Role.MEMBER and sys.platform == "linux":
         # A member that wakes up then preempts neither the volunteer's programs nor another member's batch.
         os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
@@ -105,6 +104,9 @@ def _import_role(
         from shardex.gateway.service import run_gateway
 
         return run_gateway
+    from shardex.model.kernels.launch import load_kernels
+
+    load_kernels()  # Compiling later would hold the GIL while leases must be renewed.
     if config.role == Role.REPLICA:
         from shardex.replica.service import run_replica
 

@@ -1,9 +1,11 @@
 """Array types shared by the model and the audits."""
 
 import contextvars
+import mmap
 from collections.abc import Callable
-from typing import Any, TypeVar, TypeVarTuple
+from typing import Any, TypeVar, TypeVarTuple, cast
 
+import ml_dtypes
 import numpy as np
 from numpy.typing import NDArray
 
@@ -17,11 +19,11 @@ Matmul = Callable[..., Array]
 
 VALUE_DTYPE = np.dtype("<f4")
 REFERENCE_DTYPE = np.dtype(np.float64)
+BFLOAT16_DTYPE = np.dtype(ml_dtypes.bfloat16)
 TOKEN_DTYPE = np.dtype("<u4")
 FLOAT32_ROUNDOFF = 2.0**-24
-_COMPLEX_DTYPES: dict[int, np.dtype[Any]] = {4: np.dtype(np.complex64), 8: np.dtype(np.complex128)}
 
-# Overflow is part of the mathematics (see `Layer.compute_state`), and hostile input must not raise warnings.
+# Overflow is part of the mathematics (see `layer.py`), and hostile input must not raise warnings.
 _UNCHECKED_CONTEXT = contextvars.Context()
 _UNCHECKED_CONTEXT.run(np.seterr, all="ignore")
 
@@ -31,5 +33,14 @@ def run_unchecked(function: Callable[[*ArgumentsT], ResultT], *arguments: *Argum
     return _UNCHECKED_CONTEXT.copy().run(function, *arguments)
 
 
-def get_complex_dtype(dtype: FloatDtype) -> np.dtype[np.complexfloating[Any, Any]]:
-    return _COMPLEX_DTYPES[dtype.itemsize]
+def allocate_pages(size_bytes: int) -> Array:
+    """Return private, zeroed, page-aligned bytes, which return to the system when the array is dropped."""
+    return np.frombuffer(mmap.mmap(-1, size_bytes, flags=mmap.MAP_PRIVATE), np.uint8)
+
+
+def release_pages(content: memoryview, part: Array) -> None:
+    """Free the whole pages inside `part`, a contiguous view of `content`, which starts an anonymous mapping."""
+    offset = part.ctypes.data - np.frombuffer(content, np.uint8).ctypes.data
+    start, stop = offset + -offset % mmap.PAGESIZE, (offset + part.nbytes) // mmap.PAGESIZE * mmap.PAGESIZE
+    if start < stop:
+        cast(mmap.mmap, content.obj).madvise(mmap.MADV_DONTNEED, start, stop - start)

@@ -1,6 +1,6 @@
 """A block: consecutive layers of a model, which one member runs."""
 
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 
 import numpy as np
 from msgspec import Struct
@@ -8,19 +8,18 @@ from msgspec import Struct
 from shardex.errors import InvalidInputError, TooLargeError
 from shardex.manifest.schema import Manifest
 from shardex.model.arrays import VALUE_DTYPE, Array, FloatDtype, Matmul, run_unchecked
+from shardex.model.executor import MAX_PASS_ROW_COUNT, Executor, Segment
 from shardex.model.head import Head
-from shardex.model.job import JobInput, Sampling
+from shardex.model.job import VALUE_SIZE_BYTES, JobInput, Sampling
 from shardex.model.job_layout import BlockLayout
 from shardex.model.kv_cache import KvCache
-from shardex.model.layer import Segment
-from shardex.model.products import select_matmul
-from shardex.model.stack import LayerStack
+from shardex.model.layer import compute_layer
 from shardex.model.weights import WeightLoader
 
 __all__ = ["Block", "BlockStep", "KvCache"]
 
-# Whole jobs are computed in passes of at most this many rows, which bounds the temporary arrays.
-_MAX_PASS_ROW_COUNT = 256
+# The next positions of one sequence: (cache, payload, index of the first row that needs an output).
+_Extension = tuple[KvCache, bytes, int]
 
 
 class BlockStep(Struct, gc=False):
@@ -35,7 +34,8 @@ class Block:
     """Immutable once constructed, so threads may share it. Inputs must have passed `is_admissible`.
 
     `drift` is the relative error to inject into every product with a weight matrix. Large products are
-    divided among `thread_count` threads. The block keeps no reference to `tensors`.
+    divided among `thread_count` threads. The block keeps no reference to `tensors`, and calls `on_copied` with
+    each part of them that it will not read again.
     """
 
     def __init__(
@@ -45,6 +45,7 @@ class Block:
         tensors: Mapping[str, Array],
         drift: float = 0.0,
         thread_count: int = 1,
+        on_copied: Callable[[Array], None] = lambda _: None,
     ) -> None:
         self.manifest = manifest
         self.block_index = block_index
@@ -52,25 +53,42 @@ class Block:
         self.layout = BlockLayout(manifest, block_index)
         architecture, entry = manifest.architecture, manifest.blocks[block_index]
         layers = range(entry.start_layer, entry.stop_layer)
-        loader = WeightLoader(architecture, layers, tensors, drift, thread_count)
-        self._matmul = select_matmul(architecture.hidden_size, thread_count)
-        self._embedding = loader.load_embedding() if self.layout.is_first else None
-        self.stack = LayerStack(architecture, layers, loader)
-        self._head = Head(architecture, loader, self._matmul) if self.layout.is_last else None
+        loader = WeightLoader(architecture, layers, tensors, drift, on_copied)
+        is_head_embedding = self.layout.is_last and architecture.has_tied_embeddings
+        self._embedding = loader.load_embedding() if self.layout.is_first and not is_head_embedding else None
+        self._layers = [loader.load_layer(index) for index in layers]
+        self._executor = Executor(architecture, self._layers, thread_count)
+        self._head = Head(manifest, loader, drift, thread_count) if self.layout.is_last else None
 
-    def create_cache(self, capacity: int, dtype: FloatDtype = VALUE_DTYPE) -> KvCache:
+    def create_cache(self, capacity: int) -> KvCache:
         """Return an empty cache for `capacity` positions."""
         context_length = self.manifest.architecture.context_length
         if capacity > context_length:
             raise TooLargeError(f"capacity={capacity} exceeds context_length={context_length}")
-        return self.stack.create_cache(capacity, dtype)
+        return KvCache(self._executor.pool, capacity)
 
     def run_steps(self, steps: Sequence[BlockStep]) -> list[bytes]:
-        """Run steps of different requests in one pass, and return each step's output.
+        """Run steps of different requests as one batch, and return each step's output.
 
         Raise InvalidInputError, and change no cache, if a step is not whole rows or does not fit its cache.
         """
-        return run_unchecked(self._run_steps, steps) if steps else []
+        extensions, samples = [], []
+        for step in steps:
+            row_count = self._count_step_rows(step)
+            if self._head is None:
+                extensions.append((step.cache, step.payload, 0))
+            elif step.sampling is None:
+                extensions.append((step.cache, step.payload, row_count))
+            else:
+                extensions.append((step.cache, step.payload, row_count - 1))
+                samples.append((step.sampling, step.cache.token_count + row_count - 1))
+        if len(steps) > 1 and len({step.cache for step in steps}) < len(steps):
+            raise InvalidInputError("two steps of one batch have the same cache")
+        outputs = self._extend_sequences(extensions, len(steps))
+        if self._head is None or not samples:
+            return outputs
+        rows = iter(run_unchecked(self._head.sample_rows, self._view_states(b"".join(outputs)), samples))
+        return [output and next(rows) for output in outputs]
 
     def replay(self, jobs: Sequence[JobInput]) -> list[bytes]:
         """Return the output of each whole job, in the layout of its concatenated steps."""
@@ -86,14 +104,29 @@ class Block:
     def compute_states(
         self, jobs: Sequence[JobInput], dtype: FloatDtype = VALUE_DTYPE, matmul: Matmul | None = None
     ) -> list[Array]:
-        """Return the states of each job's output rows, computed in `dtype` and with `matmul` for every product."""
-        parts: list[list[Array]] = [[] for _ in jobs]
-        for job_indices, payloads, segments in self._plan_passes(jobs, dtype):
-            inputs = self.embed_input(b"".join(payloads)).astype(dtype, copy=False)
-            states = run_unchecked(self.stack.run, inputs, segments, matmul or self._matmul)
-            for job_index, part in zip(job_indices, _split_rows(states, segments), strict=True):
-                parts[job_index].append(part)
-        return [job_parts[0] if len(job_parts) == 1 else np.concatenate(job_parts) for job_parts in parts]
+        """Return the states of each job's output rows.
+
+        With another `dtype`, or a `matmul` for every product, the reference implementation replaces the kernels.
+        """
+        if dtype != VALUE_DTYPE or matmul is not None:
+            outputs = (
+                self.compute_reference(self.embed_input(job.payload).astype(dtype), matmul or np.matmul) for job in jobs
+            )
+            return [
+                states[self.layout.get_first_output_position(job) :] for job, states in zip(jobs, outputs, strict=True)
+            ]
+        layout = self.layout
+        extensions = (
+            (self.create_cache(layout.count_positions(job.payload)), job.payload, layout.get_first_output_position(job))
+            for job in jobs
+        )
+        return [self._view_states(output).copy() for output in self._extend_sequences(extensions, len(jobs))]
+
+    def compute_reference(self, states: Array, matmul: Matmul) -> Array:
+        """Return the reference implementation's output for the input states of one whole sequence."""
+        for weights in self._layers:
+            states = run_unchecked(compute_layer, self.manifest.architecture, weights, states, matmul)
+        return states
 
     def get_head(self) -> Head:
         if self._head is None:
@@ -103,57 +136,53 @@ class Block:
     def embed_input(self, payload: bytes) -> Array:
         """Return the states that enter the block's first layer."""
         rows = self.layout.view_input(payload)
-        return rows if self._embedding is None else self._embedding.take(rows, 0)
+        if not self.layout.is_first:
+            return rows
+        if self._embedding is None:
+            return self.get_head().matrix.read_rows(rows)
+        return self._embedding.take(rows, 0).astype(VALUE_DTYPE, copy=False)
 
-    def _run_steps(self, steps: Sequence[BlockStep]) -> list[bytes]:
-        segments, payloads, samples = [], [], []
-        for step in steps:
-            cache = step.cache
-            row_count, remainder = divmod(len(step.payload), self.layout.input_row_size_bytes)
-            if remainder or not 0 < row_count <= cache.capacity - cache.token_count:
-                raise InvalidInputError(
-                    f"a payload of {len(step.payload)} bytes is not 1 to {cache.capacity - cache.token_count} rows "
-                    f"of {self.layout.input_row_size_bytes} bytes"
-                )
-            segments.append((cache, row_count, row_count if self._head is None else int(step.sampling is not None)))
-            payloads.append(step.payload)
-            if step.sampling is not None:
-                samples.append((step.sampling, cache.token_count + row_count - 1))
-        states = self.stack.run(self.embed_input(b"".join(payloads)), segments, self._matmul)
-        if self._head is not None:
-            rows = iter(self._head.sample_rows(states, samples))
-            return [b"" if step.sampling is None else next(rows) for step in steps]
-        output, size_bytes, offset = states.tobytes(), self.layout.output_row_size_bytes, 0
-        return [output[offset : (offset := offset + row_count * size_bytes)] for _, row_count, _ in segments]
+    def _count_step_rows(self, step: BlockStep) -> int:
+        row_count, remainder = divmod(len(step.payload), self.layout.input_row_size_bytes)
+        free_count = step.cache.capacity - step.cache.token_count
+        if remainder or not 0 < row_count <= free_count:
+            raise InvalidInputError(
+                f"a payload of {len(step.payload)} bytes is not 1 to {free_count} rows "
+                f"of {self.layout.input_row_size_bytes} bytes"
+            )
+        return row_count
 
-    def _plan_passes(
-        self, jobs: Sequence[JobInput], dtype: FloatDtype
-    ) -> Iterator[tuple[list[int], list[bytes], list[Segment]]]:
-        """Yield (job indices, payloads, segments). Short jobs share a pass, and a long job spans several."""
+    def _view_states(self, content: bytes) -> Array:
+        return np.frombuffer(content, VALUE_DTYPE).reshape(-1, self.layout.hidden_size)
+
+    def _extend_sequences(self, extensions: Iterable[_Extension], sequence_count: int) -> list[bytes]:
+        """Return the states of each extension's output rows."""
+        parts: list[list[bytes]] = [[] for _ in range(sequence_count)]
+        state_size_bytes = self.layout.hidden_size * VALUE_SIZE_BYTES
+        for indices, payload, segments in self._plan_passes(extensions):
+            states = self.embed_input(payload).tobytes() if self.layout.is_first else payload
+            output, offset = self._executor.run_pass(states, segments), 0
+            for index, (_, _, row_count) in zip(indices, segments, strict=True):
+                parts[index].append(bytes(output[offset : (offset := offset + row_count * state_size_bytes)]))
+        return [b"".join(sequence_parts) for sequence_parts in parts]
+
+    def _plan_passes(self, extensions: Iterable[_Extension]) -> Iterator[tuple[list[int], bytes, list[Segment]]]:
+        """Yield (extension indices, payload, segments). Short extensions share a pass, and a long one spans several."""
         row_size_bytes = self.layout.input_row_size_bytes
-        job_indices: list[int] = []
+        indices: list[int] = []
         payloads: list[bytes] = []
         segments: list[Segment] = []
         pass_row_count = 0
-        for job_index, job in enumerate(jobs):
-            position_count = self.layout.count_positions(job.payload)
-            first_output_position = self.layout.get_first_output_position(job)
-            cache = self.create_cache(position_count, dtype)
-            for start in range(0, position_count, _MAX_PASS_ROW_COUNT):
-                stop = min(start + _MAX_PASS_ROW_COUNT, position_count)
-                if pass_row_count + stop - start > _MAX_PASS_ROW_COUNT:
-                    yield job_indices, payloads, segments
-                    job_indices, payloads, segments, pass_row_count = [], [], [], 0
-                job_indices.append(job_index)
-                payloads.append(job.payload[start * row_size_bytes : stop * row_size_bytes])
-                segments.append((cache, stop - start, max(stop - max(start, first_output_position), 0)))
+        for index, (cache, payload, first_output_row) in enumerate(extensions):
+            row_count = len(payload) // row_size_bytes
+            for start in range(0, row_count, MAX_PASS_ROW_COUNT):
+                stop = min(start + MAX_PASS_ROW_COUNT, row_count)
+                if pass_row_count + stop - start > MAX_PASS_ROW_COUNT:
+                    yield indices, b"".join(payloads), segments
+                    indices, payloads, segments, pass_row_count = [], [], [], 0
+                indices.append(index)
+                payloads.append(payload[start * row_size_bytes : stop * row_size_bytes])
+                segments.append((cache, stop - start, max(stop - max(start, first_output_row), 0)))
                 pass_row_count += stop - start
         if segments:
-            yield job_indices, payloads, segments
-
-
-def _split_rows(states: Array, segments: Sequence[Segment]) -> Iterator[Array]:
-    start_row = 0
-    for _, _, output_row_count in segments:
-        yield states[start_row : start_row + output_row_count]
-        start_row += output_row_count
+            yield indices, b"".join(payloads), segments

@@ -1,15 +1,20 @@
 """The final norm and output head of the last block."""
 
+import functools
 import math
 from collections.abc import Iterator, Sequence
 
 import numpy as np
 
-from shardex.manifest.schema import Architecture
-from shardex.model.arrays import FLOAT32_ROUNDOFF, Array, Matmul
-from shardex.model.job import TOKEN_SIZE_BYTES, JobInput, Sampling
-from shardex.model.layer import normalize_rows
-from shardex.model.sampling import is_token_plausible, sample_token
+from shardex.manifest.schema import Manifest
+from shardex.model.arrays import FLOAT32_ROUNDOFF, REFERENCE_DTYPE, VALUE_DTYPE, Array
+from shardex.model.executor import create_norm_operation, create_product_operation
+from shardex.model.job import TOKEN_SIZE_BYTES, VALUE_SIZE_BYTES, JobInput, Sampling
+from shardex.model.kernels.launch import Program
+from shardex.model.kernels.program import pad_to_panels
+from shardex.model.layout import EMBEDDING_NAME, OUTPUT_HEAD_NAME
+from shardex.model.matrix import iterate_row_slices
+from shardex.model.sampling import is_token_plausible, sample_exact_token
 from shardex.model.weights import WeightLoader
 
 _MAX_BATCH_ROW_COUNT = 64  # Bounds the memory of the logits.
@@ -17,28 +22,58 @@ _MARGIN_FACTOR = 8
 
 
 class Head:
-    def __init__(self, architecture: Architecture, loader: WeightLoader, matmul: Matmul) -> None:
+    def __init__(self, manifest: Manifest, loader: WeightLoader, drift: float, thread_count: int) -> None:
+        architecture = manifest.architecture
         self._hidden_size = architecture.hidden_size
-        self._epsilon = architecture.rms_norm_epsilon * architecture.hidden_size
-        self._vocabulary_size = architecture.vocabulary_size
-        self._panel_layout = loader.panel_layout
-        self._matmul = matmul
-        self._panels, self._max_logit = loader.load_head()
+        self._epsilon = architecture.rms_norm_epsilon
+        self._gains = loader.load_gains("model.norm.weight")
+        self.matrix = loader.load_matrix(EMBEDDING_NAME if architecture.has_tied_embeddings else OUTPUT_HEAD_NAME)
+        row_slices = self._iterate_rows(np.arange(architecture.vocabulary_size))
+        self._max_row_norm = math.sqrt(max(np.vecdot(rows, rows).max() for rows in row_slices))
+        # The worst case, so that no crafted state exceeds it: the roundings of one partial sum, of adding the
+        # partial sums, and of the norm.
+        rounding_count = min(self._hidden_size, 256) + self._hidden_size // 64 + 32
+        self._relative_error = 1.01 * (drift + rounding_count * FLOAT32_ROUNDOFF)
+        self._logit_width = pad_to_panels(architecture.vocabulary_size)
+        self._normalized_offset = VALUE_SIZE_BYTES * _MAX_BATCH_ROW_COUNT * self._hidden_size
+        self._logit_offset = 2 * self._normalized_offset
+        operations = [
+            create_norm_operation(self._gains, self._normalized_offset),
+            create_product_operation(self.matrix, self._normalized_offset, self._logit_offset, self._logit_width),
+        ]
+        size_bytes = self._logit_offset + VALUE_SIZE_BYTES * _MAX_BATCH_ROW_COUNT * self._logit_width
+        self._program = Program(operations, size_bytes, self._epsilon, thread_count)
 
     def iterate_logits(self, states: Array) -> Iterator[Array]:
-        """Yield the logits of each row of `states`."""
-        for start in range(0, len(states), _MAX_BATCH_ROW_COUNT):
-            rows = normalize_rows(states[start : start + _MAX_BATCH_ROW_COUNT], self._epsilon)
-            logits, logit_panels = self._panel_layout.allocate_product(len(rows), self._vocabulary_size, rows.dtype)
-            self._matmul(rows, self._panels, logit_panels)
-            yield from logits
+        """Yield the float32 logits of each row of `states`."""
+        return (logits for logits, _ in self._estimate_logits(states))
+
+    def sample_tokens(self, states: Array, samples: Sequence[tuple[Sampling, int]]) -> list[int]:
+        """Return the token of each state and its (sampling, position). It depends on neither drift nor the machine."""
+        return [
+            sample_exact_token(logits, margin, functools.partial(self.compute_exact_logits, states[row]), *samples[row])
+            for row, (logits, margin) in enumerate(self._estimate_logits(states))
+        ]
 
     def sample_rows(self, states: Array, samples: Sequence[tuple[Sampling, int]]) -> list[bytes]:
         """Return the last block's output row for each state and its (sampling, position)."""
         return [
-            states[row].tobytes() + sample_token(logits, *samples[row]).to_bytes(TOKEN_SIZE_BYTES, "little")
-            for row, logits in enumerate(self.iterate_logits(states))
+            states[row].tobytes() + token_id.to_bytes(TOKEN_SIZE_BYTES, "little")
+            for row, token_id in enumerate(self.sample_tokens(states, samples))
         ]
+
+    def compute_exact_logits(self, state: Array, token_ids: Array) -> Array:
+        """Return float64 logits. Unlike BLAS, `sum` adds in one order for every row and on every machine."""
+        row = state.astype(REFERENCE_DTYPE)
+        row = row * self._gains / np.sqrt((row * row).sum() / self._hidden_size + self._epsilon)
+        return np.concatenate([(weights * row).sum(1) for weights in self._iterate_rows(token_ids)])
+
+    @np.errstate(all="ignore")
+    def find_wrong_token(self, job: JobInput, states: Array, token_ids: Sequence[int]) -> int | None:
+        """Return the first output row whose token is not the token of its state."""
+        samples = [(job.sampling, job.prompt_token_count - 1 + row) for row in range(len(states))]
+        expected_ids = self.sample_tokens(states, samples)
+        return next((row for row, token_id in enumerate(token_ids) if token_id != expected_ids[row]), None)
 
     @np.errstate(all="ignore")
     def find_implausible_token(
@@ -53,8 +88,24 @@ class Head:
         return None
 
     def compute_logit_margin(self, drift_bound: float) -> float:
-        """Return a bound on the difference between two honest logits of the same state.
+        """Return the error of a logit that a version 1 receipt allows, whose tokens came from float32 logits."""
+        scaled_slices = (rows * self._gains for rows in self._iterate_rows(np.arange(self.matrix.output_size)))
+        max_logit = math.sqrt(self._hidden_size * max(np.vecdot(rows, rows).max() for rows in scaled_slices))
+        return _MARGIN_FACTOR * (drift_bound + math.sqrt(self._hidden_size) * FLOAT32_ROUNDOFF) * max_logit
 
-        A normalized row has an L2 norm below 1, so the absolute summands of a logit total at most `_max_logit`.
-        """
-        return _MARGIN_FACTOR * (drift_bound + math.sqrt(self._hidden_size) * FLOAT32_ROUNDOFF) * self._max_logit
+    def _iterate_rows(self, token_ids: Array) -> Iterator[Array]:
+        for part in iterate_row_slices(len(token_ids), self._hidden_size):
+            yield self.matrix.read_rows(token_ids[part]).astype(REFERENCE_DTYPE)
+
+    def _estimate_logits(self, states: Array) -> Iterator[tuple[Array, float]]:
+        """Yield the float32 logits of each row, and a bound on their error by the Cauchy-Schwarz inequality."""
+        for start in range(0, len(states), _MAX_BATCH_ROW_COUNT):
+            rows = states[start : start + _MAX_BATCH_ROW_COUNT].astype(VALUE_DTYPE, copy=False)
+            memory = self._program.run_pass(rows.tobytes(), len(rows), len(rows))
+            normalized = np.ndarray(rows.shape, VALUE_DTYPE, memory, self._normalized_offset)
+            logits = np.ndarray((len(rows), self._logit_width), VALUE_DTYPE, memory, self._logit_offset)
+            factor = self._relative_error * self._max_row_norm
+            margins = [
+                factor * math.sqrt(total) for total in np.vecdot(normalized, normalized, dtype=REFERENCE_DTYPE).tolist()
+            ]
+            yield from zip(logits[:, : self.matrix.output_size].copy(), margins, strict=True)

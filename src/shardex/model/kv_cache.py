@@ -1,43 +1,70 @@
-"""The keys and values of one sequence in one block."""
+"""The keys and values of a block's sequences, in pages that are reused."""
+
+import mmap
+from array import array
 
 import numpy as np
 
-from shardex.manifest.schema import Architecture
-from shardex.model.arrays import Array, FloatDtype
+from shardex.model.kernels.program import PAGE_LENGTH
 
-_MIN_SPARE_LENGTH = 64
+_MIN_SLAB_SIZE_BYTES = 4 << 20
+_MIN_RETAINED_SIZE_BYTES = 12 << 20
+
+
+class PagePool:
+    """Pages, named by their addresses. A few free ones stay resident, since the first write to memory is slow.
+
+    It uses only atomic list operations and no lock, because the garbage collector may release a cache at any time.
+    """
+
+    def __init__(self, page_size_bytes: int) -> None:
+        self._page_size_bytes = page_size_bytes + -page_size_bytes % mmap.PAGESIZE
+        self._max_retained_count = -(-_MIN_RETAINED_SIZE_BYTES // self._page_size_bytes)
+        self._locations: dict[int, tuple[mmap.mmap, int]] = {}
+        self._resident_pages: list[int] = []
+        self._unbacked_pages: list[int] = []
+
+    def acquire_page(self) -> int:
+        while True:
+            try:
+                return (self._resident_pages or self._unbacked_pages).pop()
+            except IndexError:
+                self._add_slab()
+
+    def release_page(self, address: int) -> None:
+        if len(self._resident_pages) < self._max_retained_count:
+            self._resident_pages.append(address)
+            return
+        slab, offset = self._locations[address]
+        slab.madvise(mmap.MADV_DONTNEED, offset, self._page_size_bytes)
+        self._unbacked_pages.append(address)
+
+    def _add_slab(self) -> None:
+        offsets = range(0, _MIN_SLAB_SIZE_BYTES, self._page_size_bytes)
+        slab = mmap.mmap(-1, len(offsets) * self._page_size_bytes, flags=mmap.MAP_PRIVATE)
+        address = np.frombuffer(slab, np.uint8).ctypes.data
+        for offset in reversed(offsets):
+            self._locations[address + offset] = slab, offset
+            self._unbacked_pages.append(address + offset)
 
 
 class KvCache:
-    """Storage for up to `capacity` positions, allocated on demand.
+    """Up to `capacity` positions of one sequence. Its pages return to `pool` when it is dropped."""
 
-    Keys are stored with the position last, which BLAS reads 30% faster from memory (journal/model-kernels.md).
-    """
+    __slots__ = ("_pages", "capacity", "pool", "token_count")
 
-    __slots__ = ("_keys", "_values", "capacity", "token_count")
-
-    def __init__(self, architecture: Architecture, layer_count: int, capacity: int, dtype: FloatDtype) -> None:
-        length = min(capacity, _MIN_SPARE_LENGTH)
-        self._allocate((layer_count, architecture.kv_head_count, 1), architecture.head_size, length, dtype)
+    def __init__(self, pool: PagePool, capacity: int) -> None:
+        self._pages = array("q")
+        self.pool = pool
         self.capacity = capacity
-        self.token_count = 0  # Advanced after all the layers have been extended.
+        self.token_count = 0
 
-    def extend_layer(self, layer_index: int, new_keys: Array, new_values: Array) -> tuple[Array, Array]:
-        """Store keys and values after `token_count`, and return all of them. The axes are those of `attend`."""
-        start, stop = self.token_count, self.token_count + new_values.shape[2]
-        if stop > self._values.shape[3]:
-            self._reallocate(min(stop + max(_MIN_SPARE_LENGTH, stop // 4), self.capacity))
-        self._keys[layer_index, ..., start:stop] = new_keys
-        self._values[layer_index, :, :, start:stop] = new_values
-        return self._keys[layer_index, ..., :stop], self._values[layer_index, :, :, :stop]
+    def reserve_pages(self, position_count: int) -> int:
+        """Cover `position_count` positions, and return the address of the page table, valid until the next call."""
+        while len(self._pages) * PAGE_LENGTH < position_count:
+            self._pages.append(self.pool.acquire_page())
+        return self._pages.buffer_info()[0]
 
-    def _reallocate(self, length: int) -> None:
-        keys, values = self._keys[..., : self.token_count], self._values[..., : self.token_count, :]
-        self._allocate(keys.shape[:3], keys.shape[3], length, keys.dtype)
-        self._keys[..., : self.token_count], self._values[..., : self.token_count, :] = keys, values
-
-    def _allocate(self, leading_shape: tuple[int, ...], head_size: int, length: int, dtype: FloatDtype) -> None:
-        self._keys, self._values = (
-            np.empty((*leading_shape, head_size, length), dtype),
-            np.empty((*leading_shape, length, head_size), dtype),
-        )
+    def __del__(self) -> None:
+        while self._pages:
+            self.pool.release_page(self._pages.pop())

@@ -1,75 +1,51 @@
-"""The mathematics of a Llama decoder layer.
+"""The reference implementation of a Llama decoder layer, in plain NumPy. Only its results can convict.
 
-Steps, replay, the float64 reference and the judge's noisy runs all use this code. The precision follows the
-dtype of the state, and the noise comes from the `matmul` argument.
+The precision follows the dtype of the states, and the judge's noise comes from the `matmul` argument.
 """
-
-import math
-from collections.abc import Sequence
 
 import numpy as np
 
 from shardex.manifest.schema import Architecture
 from shardex.model.arrays import Array, Matmul
 from shardex.model.attention import attend
-from shardex.model.kv_cache import KvCache
-from shardex.model.weights import WeightLoader
-from shardex.model.workspace import Workspace
+from shardex.model.rope import get_rotation_table
+from shardex.model.weights import LayerWeights
 
-# Consecutive rows of a batch that continue one sequence: (cache, row_count, output_row_count).
-# Only the last `output_row_count` rows need an output from the block; the others only extend the cache.
-Segment = tuple[KvCache, int, int]
-
-_ONE = np.ones((), np.float32)  # NumPy would convert a Python scalar on every call.
+_MAX_MLP_ROW_COUNT = 512  # Bounds the temporary arrays.
 
 
-def normalize_rows(rows: Array, epsilon: float) -> Array:
-    """Return `rows / sqrt(sum of squares + epsilon)`. The rest of RMSNorm is folded into the next matrix."""
-    norms: float | Array
-    if len(rows) == 1:  # The usual step. A Python scalar saves three NumPy calls.
-        norms = math.sqrt(float(np.vdot(rows, rows)) + epsilon)
-    else:
-        norms = np.sqrt(np.vecdot(rows, rows) + epsilon)[:, None]
-    normalized: Array = rows / norms
+def compute_layer(architecture: Architecture, weights: LayerWeights, states: Array, matmul: Matmul) -> Array:
+    """Return the layer's output for the states of one whole sequence."""
+    epsilon = architecture.rms_norm_epsilon
+    normalized = _normalize_rows(states, weights.attention_gains, epsilon)
+    states = states + weights.output.multiply_rows(_compute_context(architecture, weights, normalized, matmul), matmul)
+    for start in range(0, len(states), _MAX_MLP_ROW_COUNT):
+        rows = states[start : start + _MAX_MLP_ROW_COUNT]
+        normalized = _normalize_rows(rows, weights.mlp_gains, epsilon)
+        gate, up = weights.gate.multiply_rows(normalized, matmul), weights.up.multiply_rows(normalized, matmul)
+        # An overflow to infinity gives the correct quotient, 0.
+        rows += weights.down.multiply_rows(gate / (1 + np.exp(-gate)) * up, matmul)
+    return states
+
+
+def _normalize_rows(rows: Array, gains: Array, epsilon: float) -> Array:
+    normalized: Array = rows / np.sqrt(np.vecdot(rows, rows) / len(gains) + epsilon)[:, None] * gains
     return normalized
 
 
-class Layer:
-    """One decoder layer of the block that holds `layer_indices`."""
+def _compute_context(architecture: Architecture, weights: LayerWeights, rows: Array, matmul: Matmul) -> Array:
+    def split_heads(matrix: Array) -> Array:
+        return matrix.reshape(len(rows), architecture.kv_head_count, -1, architecture.head_size).transpose(1, 2, 0, 3)
 
-    def __init__(
-        self, architecture: Architecture, loader: WeightLoader, layer_index: int, layer_indices: range
-    ) -> None:
-        self._cache_index = layer_index - layer_indices.start
-        self._is_last = layer_index == layer_indices[-1]
-        self._epsilon = architecture.rms_norm_epsilon * architecture.hidden_size
-        self._qkv, self._output = loader.load_attention(layer_index)
-        self._gate_up, self._down = loader.load_mlp(layer_index)
+    def rotate_heads(heads: Array) -> Array:
+        real, imaginary = heads[..., : cosines.shape[1]], heads[..., cosines.shape[1] :]
+        return np.concatenate([real * cosines - imaginary * sines, imaginary * cosines + real * sines], -1)
 
-    def compute_context(
-        self, state: Array, rotations: Array, segments: Sequence[Segment], workspace: Workspace, matmul: Matmul
-    ) -> None:
-        """Extend the caches, and write the attention of every row that needs an output to `workspace.context`."""
-        matmul(normalize_rows(state, self._epsilon), self._qkv, workspace.qkv_panels)
-        workspace.rotated_heads *= rotations
-        stop_row = 0
-        for cache, row_count, output_row_count in segments:
-            start_row, stop_row = stop_row, stop_row + row_count
-            query_count = output_row_count if self._is_last else row_count
-            queries, new_keys, new_values, context = workspace.slice_heads(start_row, stop_row, query_count)
-            keys, values = cache.extend_layer(self._cache_index, new_keys, new_values)
-            if query_count:
-                attend(queries, keys, values, context, matmul)
-
-    def compute_state(self, state: Array, workspace: Workspace, matmul: Matmul) -> Array:
-        """Return the layer's output, given its input and the context in `workspace`."""
-        matmul(workspace.context, self._output, workspace.update_panels)
-        state = state + workspace.update
-        matmul(normalize_rows(state, self._epsilon), self._gate_up, workspace.gate_up_panels)
-        activation = np.exp(workspace.gate)  # An overflow to infinity gives the correct quotient, 0.
-        activation += _ONE
-        np.divide(workspace.gate, activation, activation)
-        activation *= workspace.up
-        matmul(activation, self._down, workspace.update_panels)
-        state += workspace.update
-        return state
+    cosines, sines = get_rotation_table(architecture, rows.dtype).get_rotations(len(rows))[: len(rows)].swapaxes(0, 1)
+    queries, keys, values = (
+        split_heads(matrix.multiply_rows(rows, matmul)) for matrix in (weights.query, weights.key, weights.value)
+    )
+    context = np.empty((len(rows), weights.output.input_size), rows.dtype)
+    queries = rotate_heads(queries) * architecture.head_size**-0.5
+    attend(queries, rotate_heads(keys).swapaxes(2, 3), values, split_heads(context), matmul)
+    return context

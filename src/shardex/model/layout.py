@@ -6,6 +6,7 @@ import math
 from shardex.errors import InvalidInputError
 from shardex.manifest.schema import Architecture, BlockEntry
 from shardex.model.job import VALUE_SIZE_BYTES
+from shardex.model.kernels.program import PANEL_WIDTH
 
 EMBEDDING_NAME = "model.embed_tokens.weight"
 OUTPUT_HEAD_NAME = "lm_head.weight"
@@ -27,9 +28,10 @@ def get_tensor_shapes(architecture: Architecture, layers: range) -> Shapes:
 
 
 def compute_loaded_size_bytes(architecture: Architecture, block: BlockEntry) -> int:
-    """Return the memory that a block's weights take in float32."""
-    shapes = get_tensor_shapes(architecture, range(block.start_layer, block.stop_layer))
-    return VALUE_SIZE_BYTES * sum(map(math.prod, shapes.values()))
+    """Return the memory of a block's weights: its file, with each matrix padded to whole panels."""
+    shapes = get_tensor_shapes(architecture, range(block.start_layer, block.stop_layer)).values()
+    padding_count = sum(-shape[0] % PANEL_WIDTH * shape[1] for shape in shapes if len(shape) == 2)
+    return block.file.size_bytes + VALUE_SIZE_BYTES * padding_count
 
 
 def _get_layer_shapes(architecture: Architecture) -> Shapes:

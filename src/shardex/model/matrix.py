@@ -1,38 +1,59 @@
-"""The memory layout of weight matrices: contiguous panels of columns (journal/model-kernels.md).
+"""A weight matrix in its stored number format, arranged in the panels that the kernels read."""
 
-BLAS repacks the whole matrix for a product with a few rows, which triples the memory traffic. A narrow panel
-stays in the cache, and is small enough for OpenBLAS's kernel that does not repack. But BLAS divides only large
-products among its threads, so where those are used a matrix is one panel.
-"""
+from collections.abc import Iterator
 
 import numpy as np
 
-from shardex.manifest.schema import Architecture
-from shardex.model.arrays import Array, FloatDtype
+from shardex.model.arrays import BFLOAT16_DTYPE, VALUE_DTYPE, Array, Matmul, allocate_pages
+from shardex.model.kernels.program import BFLOAT16, FLOAT16, FLOAT32, PANEL_WIDTH, pad_to_panels
 
-NARROW_PANEL_WIDTH = 64
-# Smaller products gain nothing from threads. Larger ones last long enough for threads that block between them.
-BLAS_THREADED_HIDDEN_SIZES = range(512, 2048)
-_CACHE_LINE_SIZE_BYTES = 64
+_FORMAT_IDS = {VALUE_DTYPE: FLOAT32, np.dtype(np.float16): FLOAT16, BFLOAT16_DTYPE: BFLOAT16}
+_MAX_SLICE_WEIGHT_COUNT = 1 << 20  # Bounds temporary copies.
 
 
-class PanelLayout:
-    def __init__(self, architecture: Architecture, thread_count: int) -> None:
-        is_threaded = thread_count > 1 and architecture.hidden_size in BLAS_THREADED_HIDDEN_SIZES
-        self._width = None if is_threaded else NARROW_PANEL_WIDTH
+def iterate_row_slices(row_count: int, input_size: int) -> Iterator[slice]:
+    """Divide the rows of a checkpoint's matrix into slices of whole panels."""
+    step = pad_to_panels(_MAX_SLICE_WEIGHT_COUNT // input_size)
+    return (slice(start, min(start + step, row_count)) for start in range(0, row_count, step))
 
-    def create_panels(self, weights: Array) -> Array:
-        """Convert weights of shape (output_size, input_size) to zero-padded panels: (panel, input_size, column)."""
-        width = self._width or len(weights)
-        padded = np.pad(weights, ((0, -len(weights) % width), (0, 0)))
-        source = padded.reshape(-1, width, weights.shape[1]).transpose(0, 2, 1)
-        buffer = np.empty(source.nbytes + _CACHE_LINE_SIZE_BYTES, np.uint8)
-        panels = np.ndarray(source.shape, source.dtype, buffer, -buffer.ctypes.data % _CACHE_LINE_SIZE_BYTES)
-        panels[...] = source
-        return panels
 
-    def allocate_product(self, row_count: int, output_size: int, dtype: FloatDtype) -> tuple[Array, Array]:
-        """Return an array of shape (row_count, output_size), and its view for `out` of `matmul(rows, panels)`."""
-        width = self._width or output_size
-        panels = np.empty((row_count, -(-output_size // width), width), dtype)
-        return panels.reshape(row_count, -1)[:, :output_size], panels.transpose(1, 0, 2)
+class Matrix:
+    """Weights of shape (output_size, input_size). If `drift_factors` is set, it scales the columns of products."""
+
+    def __init__(self, output_size: int, input_size: int, dtype: np.dtype[np.generic]) -> None:
+        dtype = dtype if dtype in _FORMAT_IDS else VALUE_DTYPE
+        self.output_size, self.input_size, self.format_id = output_size, input_size, _FORMAT_IDS[dtype]
+        self.drift_factors: Array | None = None
+        storage = allocate_pages(pad_to_panels(output_size) * input_size * dtype.itemsize).view(dtype)
+        self.address = storage.ctypes.data
+        # Indexed by (panel, vector pair, vector, lane, channel). Two bfloat16 vectors share 32-bit lanes, so
+        # that one shift or one mask widens each.
+        if self.format_id == BFLOAT16:
+            self._rows = storage.reshape(-1, input_size, 2, 16, 2).transpose(0, 2, 4, 3, 1)
+        else:
+            self._rows = storage.reshape(-1, input_size, 2, 2, 16).transpose(0, 2, 3, 4, 1)
+
+    def write_rows(self, start_row: int, rows: Array) -> None:
+        """`start_row` is the first row of a panel."""
+        rows = rows.astype(self._rows.dtype, copy=False).view(f"u{self._rows.itemsize}")
+        if padding := -len(rows) % PANEL_WIDTH:
+            rows = np.pad(rows, ((0, padding), (0, 0)))
+        panels = rows.reshape(-1, *self._rows.shape[1:])
+        self._rows.view(rows.dtype)[start_row // PANEL_WIDTH :][: len(panels)] = panels
+
+    def read_rows(self, indices: Array) -> Array:
+        """Return the rows at `indices`, widened exactly to float32."""
+        rows: Array = self._rows[np.unravel_index(indices, self._rows.shape[:-1])]
+        return rows.astype(VALUE_DTYPE, "C", copy=False)
+
+    def multiply_rows(self, inputs: Array, matmul: Matmul) -> Array:
+        """Return the reference product, in the dtype of `inputs`. It widens one slice of the weights at a time."""
+        product = np.empty((len(inputs), pad_to_panels(self.output_size)), inputs.dtype)
+        product_panels = product.reshape(len(inputs), -1, PANEL_WIDTH).transpose(1, 0, 2)
+        for rows in iterate_row_slices(product.shape[1], self.input_size):
+            panels = slice(rows.start // PANEL_WIDTH, rows.stop // PANEL_WIDTH)
+            weights = self._rows[panels].transpose(0, 4, 1, 2, 3).astype(inputs.dtype, "C", copy=False)
+            matmul(inputs, weights.reshape(-1, self.input_size, PANEL_WIDTH), product_panels[panels])
+        if self.drift_factors is not None:
+            product *= self.drift_factors
+        return product[:, : self.output_size]

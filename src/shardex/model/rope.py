@@ -1,4 +1,4 @@
-"""Rotary position embeddings, as one complex factor per position and frequency."""
+"""Rotary position embeddings, as a cosine and a sine per position and frequency."""
 
 import functools
 import math
@@ -6,7 +6,7 @@ import math
 import numpy as np
 
 from shardex.manifest.schema import Architecture, RopeScaling
-from shardex.model.arrays import Array, FloatDtype, get_complex_dtype
+from shardex.model.arrays import Array, FloatDtype
 
 _MIN_TABLE_LENGTH = 256
 
@@ -51,16 +51,17 @@ class RotationTable:
     def __init__(self, architecture: Architecture, dtype: FloatDtype) -> None:
         self._frequencies = compute_frequencies(architecture)
         self._amplitude = architecture.rope_scaling.attention_factor if architecture.rope_scaling else 1.0
-        self._rotations: Array = np.empty(0, get_complex_dtype(dtype))
+        self._rotations: Array = np.empty(0, dtype)
 
     def get_rotations(self, stop_position: int) -> Array:
-        """Return an array of shape (position, 1, frequency) that covers the positions below `stop_position`."""
+        """Return an array of shape (position, 2, frequency) that covers the positions below `stop_position`."""
         rotations = self._rotations
         if stop_position > len(rotations):
             # Angles are float64: in float32 their error grows with the position and differs among machines.
             positions = np.arange(max(_MIN_TABLE_LENGTH, 1 << (stop_position - 1).bit_length()))
             angles = positions[:, None, None] * self._frequencies
-            rotations = self._rotations = (self._amplitude * np.exp(1j * angles)).astype(rotations.dtype)
+            factors = self._amplitude * np.concatenate([np.cos(angles), np.sin(angles)], 1)
+            rotations = self._rotations = factors.astype(rotations.dtype)
         return rotations
 
 

@@ -4,18 +4,19 @@ The safetensors package is not used because it cannot stream a tensor or return 
 """
 
 import math
-from collections.abc import Iterator, Mapping
+from collections.abc import Mapping
 from typing import Annotated
 
 import msgspec
 import numpy as np
-from numpy.typing import NDArray
 
 from shardex.errors import InvalidInputError, TooLargeError
+from shardex.model.arrays import BFLOAT16_DTYPE, VALUE_DTYPE, Array
 
 LENGTH_SIZE_BYTES = 8
 MAX_HEADER_SIZE_BYTES = 16 << 20
-ITEM_SIZES_BYTES = {"F32": 4, "F16": 2, "BF16": 2}
+_DTYPES: dict[str, np.dtype[np.generic]] = {"F32": VALUE_DTYPE, "F16": np.dtype("<f2"), "BF16": BFLOAT16_DTYPE}
+ITEM_SIZES_BYTES = {name: dtype.itemsize for name, dtype in _DTYPES.items()}
 _DATA_ALIGNMENT_BYTES = 64
 _INFINITY_BITS = {"F32": 0x7F80_0000, "F16": 0x7C00, "BF16": 0x7F80}
 _METADATA_KEY = "__metadata__"
@@ -94,35 +95,11 @@ def are_values_finite(buffer: Buffer, dtype: str) -> bool:
     )
 
 
-def read_tensors(buffer: Buffer) -> Mapping[str, NDArray[np.float32]]:
-    """Return the tensors of a whole file as float32 arrays.
-
-    A float32 tensor is a view of `buffer`. A 16-bit tensor is widened on each lookup, so that a caller which
-    repacks the weights never holds two float32 copies of all of them.
-    """
-    return _TensorMapping(memoryview(buffer))
-
-
-class _TensorMapping(Mapping[str, NDArray[np.float32]]):
-    def __init__(self, buffer: memoryview) -> None:
-        self._tensors = parse_header(buffer, len(buffer))
-        self._data = buffer[get_data_offset(buffer) :]
-
-    def __getitem__(self, name: str) -> NDArray[np.float32]:
-        tensor = self._tensors[name]
-        data = self._data[slice(*tensor.data_offsets)]
-        values: NDArray[np.float32]
-        if tensor.dtype == "BF16":
-            values = np.left_shift(np.frombuffer(data, "<u2"), 16, dtype=np.uint32).view(np.float32)
-        else:
-            values = np.frombuffer(data, f"<f{ITEM_SIZES_BYTES[tensor.dtype]}").astype(np.float32, copy=False)
-        return values.reshape(tensor.shape)
-
-    def __contains__(self, name: object) -> bool:
-        return name in self._tensors
-
-    def __iter__(self) -> Iterator[str]:
-        return iter(self._tensors)
-
-    def __len__(self) -> int:
-        return len(self._tensors)
+def read_tensors(buffer: Buffer) -> dict[str, Array]:
+    """Return the tensors of a whole file in their stored dtypes, as views of `buffer`."""
+    content = memoryview(buffer)
+    tensors, data = parse_header(content, len(content)), content[get_data_offset(content) :]
+    return {
+        name: np.frombuffer(data[slice(*tensor.data_offsets)], _DTYPES[tensor.dtype]).reshape(tensor.shape)
+        for name, tensor in tensors.items()
+    }

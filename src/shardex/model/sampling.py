@@ -6,6 +6,7 @@ near tie, so a token can be checked on another machine.
 
 import math
 import struct
+from collections.abc import Callable
 
 import numpy as np
 from blake3 import blake3
@@ -14,7 +15,9 @@ from shardex.model.arrays import Array
 from shardex.model.job import Sampling
 
 MAX_TEMPERATURE = 100.0
+_MAX_MARGIN = 1e30  # Above this, a float32 estimate may have overflowed.
 _SEED_FORMAT = struct.Struct("<QQ")
+_REFINED_TOKEN_COUNTS = (8, 128, 2048)
 _MASS_ROUNDING_ERROR = 1e-9  # Of a float64 sum of probabilities.
 
 
@@ -26,10 +29,62 @@ def sample_token(logits: Array, sampling: Sampling, position: int) -> int:
     """Return the token that follows `position`.
 
     It has the largest key among the tokens of the nucleus: those whose more probable tokens total less than top_p.
+    A key is a logit plus noise, and ties go to the lower ID.
     """
     if not sampling.temperature:
         return int(logits.argmax())
-    keys = _compute_keys(logits, sampling, position)
+    return _select_token(logits, logits + _draw_noise(len(logits), sampling, position), sampling)
+
+
+def sample_exact_token(
+    estimates: Array, margin: float, compute_logits: Callable[[Array], Array], sampling: Sampling, position: int
+) -> int:
+    """Return `sample_token` of the logits that `compute_logits(token_ids)` gives, and compute few of them.
+
+    Each of `estimates` is within `margin` of its logit.
+    """
+    if not margin < _MAX_MARGIN:
+        return sample_token(compute_logits(np.arange(len(estimates))), sampling, position)
+    noise = _draw_noise(len(estimates), sampling, position) if sampling.temperature else None
+    if noise is None or sampling.top_p == 1:
+        keys = estimates if noise is None else estimates + noise
+        (token_ids,) = (keys >= keys.item(keys.argmax()) - 2 * margin).nonzero()
+        if len(token_ids) == 1:
+            return int(token_ids[0])
+        return int(token_ids[(compute_logits(token_ids) + (0 if noise is None else noise[token_ids])).argmax()])
+    logits, margins = estimates.astype(np.float64), np.full(len(estimates), margin)
+    for count in (*_REFINED_TOKEN_COUNTS, len(logits)):
+        keys = logits + noise
+        token_id = _select_token(logits, keys, sampling)
+        if _is_selection_certain(token_id, logits - margins, logits + margins, noise, sampling):
+            return token_id
+        start = max(len(logits) - count, 0)
+        token_ids = np.union1d(logits.argpartition(start)[start:], keys.argpartition(start)[start:])
+        logits[token_ids], margins[token_ids] = compute_logits(token_ids), 0
+    return _select_token(logits, logits + noise, sampling)
+
+
+def _is_selection_certain(token_id: int, lower: Array, upper: Array, noise: Array, sampling: Sampling) -> bool:
+    """Return True only if all logits between `lower` and `upper` select `token_id`."""
+    min_weights, max_weights = (np.exp((bounds - upper.max()) / sampling.temperature) for bounds in (lower, upper))
+    may_precede = upper > lower[token_id]
+    may_precede[token_id] = False
+    max_mass = max_weights @ may_precede
+    if not max_mass < (sampling.top_p - _MASS_ROUNDING_ERROR * sampling.top_p) * (
+        max_mass + min_weights @ ~may_precede
+    ):
+        return False
+    is_rival = upper + noise >= lower[token_id] + noise[token_id]
+    is_rival[token_id] = False
+    if not is_rival.any():
+        return True
+    # Every token that may have a larger key must be outside the nucleus. The most probable one decides.
+    must_precede = lower > upper[is_rival].max()
+    min_mass = min_weights @ must_precede
+    return bool(min_mass > (sampling.top_p + _MASS_ROUNDING_ERROR) * (min_mass + max_weights @ ~must_precede))
+
+
+def _select_token(logits: Array, keys: Array, sampling: Sampling) -> int:
     token_id = int(keys.argmax())
     if sampling.top_p < 1:
         # Rejection needs a few passes on average, which is cheaper than sorting the vocabulary.
@@ -49,7 +104,7 @@ def is_token_plausible(token_id: int, logits: Array, sampling: Sampling, positio
     gap = 2 * margin
     if not sampling.temperature:
         return bool(logits[token_id] >= logits.max() - gap)
-    keys = _compute_keys(logits, sampling, position)
+    keys = logits + _draw_noise(len(logits), sampling, position)
     rival_ids = np.flatnonzero(keys > keys[token_id] + gap)
     if sampling.top_p == 1:
         return not len(rival_ids)
@@ -72,12 +127,12 @@ def is_token_plausible(token_id: int, logits: Array, sampling: Sampling, positio
     return max_mass + _MASS_ROUNDING_ERROR >= sampling.top_p
 
 
-def _compute_keys(logits: Array, sampling: Sampling, position: int) -> Array:
-    """Return `logits + temperature * Gumbel noise`, in float64. The noise does not depend on NumPy's version."""
+def _draw_noise(token_count: int, sampling: Sampling, position: int) -> Array:
+    """Return `temperature * Gumbel noise`, in float64. The noise does not depend on NumPy's version."""
     stream = blake3(_SEED_FORMAT.pack(sampling.seed, position), derive_key_context="shardex sampling 1")
-    uniform = (np.frombuffer(stream.digest(4 * len(logits)), "<u4") + 0.5) * 2.0**-32
-    keys: Array = logits - sampling.temperature * np.log(-np.log(uniform))
-    return keys
+    uniform = (np.frombuffer(stream.digest(4 * token_count), "<u4") + 0.5) * 2.0**-32
+    noise: Array = -sampling.temperature * np.log(-np.log(uniform))
+    return noise
 
 
 @np.errstate(over="ignore")

@@ -1,86 +1,88 @@
-"""Turns checkpoint tensors into the matrices that the layers multiply by.
+"""Copies checkpoint tensors into private matrices, without changing their values or their number format."""
 
-Every constant factor is folded into a matrix at load time, so that a step makes few NumPy calls.
-"""
-
-import math
 import os
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
+from typing import NamedTuple
 
 import numpy as np
 
 from shardex.errors import InvalidInputError
 from shardex.manifest.schema import Architecture
-from shardex.model.arrays import Array
+from shardex.model.arrays import VALUE_DTYPE, Array
 from shardex.model.drift import Drift
-from shardex.model.layout import EMBEDDING_NAME, OUTPUT_HEAD_NAME, get_tensor_shapes
-from shardex.model.matrix import PanelLayout
+from shardex.model.kernels.program import PANEL_WIDTH, pad_to_panels
+from shardex.model.layout import EMBEDDING_NAME, get_tensor_shapes
+from shardex.model.matrix import Matrix, iterate_row_slices
+
+
+class LayerWeights(NamedTuple):
+    attention_gains: Array
+    mlp_gains: Array
+    query: Matrix
+    key: Matrix
+    value: Matrix
+    output: Matrix
+    gate: Matrix
+    up: Matrix
+    down: Matrix
 
 
 class WeightLoader:
-    """Reads tensors by their Hugging Face names and checks their shapes.
+    """Reads tensors by their Hugging Face names and checks their shapes. Each tensor may be loaded once.
 
-    A non-zero `drift` scales each output column of each matrix by `1 + drift` or `1 - drift`, at random. That
-    gives every element of every product this relative error, at no cost per step.
+    A non-zero `drift` scales each column of each matrix's products by `1 + drift` or `1 - drift`, at random.
+    `on_copied` is called with each part of a tensor that will not be read again.
     """
 
     def __init__(
-        self, architecture: Architecture, layers: range, tensors: Mapping[str, Array], drift: float, thread_count: int
+        self,
+        architecture: Architecture,
+        layers: range,
+        tensors: Mapping[str, Array],
+        drift: float,
+        on_copied: Callable[[Array], None],
     ) -> None:
-        self.panel_layout = PanelLayout(architecture, thread_count)
-        self._architecture = architecture
         self._shapes = get_tensor_shapes(architecture, layers)
         self._tensors = tensors
         self._drift = Drift(drift, os.urandom(32))
+        self._on_copied = on_copied
 
     def load_embedding(self) -> Array:
-        return self._read(EMBEDDING_NAME)
+        tensor = self._get_tensor(EMBEDDING_NAME)
+        embedding = np.empty(tensor.shape, tensor.dtype)
+        for rows in iterate_row_slices(*tensor.shape):
+            embedding[rows] = tensor[rows]
+            self._on_copied(tensor[rows])
+        return embedding
 
-    def load_head(self) -> tuple[Array, float]:
-        """Return the output head, with the final norm folded in, and the largest L2 norm of its columns."""
-        weights = self._read(EMBEDDING_NAME if self._architecture.has_tied_embeddings else OUTPUT_HEAD_NAME)
-        weights *= self._read_norm("model.norm.weight")
-        return self._create_panels(weights), math.sqrt(np.vecdot(weights, weights).max())
-
-    def load_attention(self, layer_index: int) -> tuple[Array, Array]:
-        """Return the fused query, key and value projection, and the output projection."""
+    def load_layer(self, layer_index: int) -> LayerWeights:
         prefix = f"model.layers.{layer_index}"
-        query, key, value, output = (self._read(f"{prefix}.self_attn.{name}_proj.weight") for name in "qkvo")
-        query /= math.sqrt(self._architecture.head_size)
-        fused = np.concatenate([self._interleave_halves(query), self._interleave_halves(key), value])
-        fused *= self._read_norm(f"{prefix}.input_layernorm.weight")
-        return self._create_panels(fused), self._create_panels(output)
+        names = ("self_attn.q", "self_attn.k", "self_attn.v", "self_attn.o", "mlp.gate", "mlp.up", "mlp.down")
+        return LayerWeights(
+            self.load_gains(f"{prefix}.input_layernorm.weight"),
+            self.load_gains(f"{prefix}.post_attention_layernorm.weight"),
+            *(self.load_matrix(f"{prefix}.{name}_proj.weight") for name in names),
+        )
 
-    def load_mlp(self, layer_index: int) -> tuple[Array, Array]:
-        """Return the fused gate and up projection, and the down projection.
+    def load_gains(self, name: str) -> Array:
+        """Return a norm's float32 gains. The memory after them is padded, because kernels load whole vectors."""
+        return np.pad(self._get_tensor(name).astype(VALUE_DTYPE), (0, PANEL_WIDTH))[:-PANEL_WIDTH]
 
-        Both halves are negated: with g = -gate and u = -up, silu(gate) * up equals g * u / (1 + exp(g)).
-        """
-        prefix = f"model.layers.{layer_index}"
-        gate, up, down = (self._read(f"{prefix}.mlp.{name}_proj.weight") for name in ("gate", "up", "down"))
-        fused = np.concatenate([gate, up])
-        fused *= -self._read_norm(f"{prefix}.post_attention_layernorm.weight")
-        return self._create_panels(fused), self._create_panels(down)
+    def load_matrix(self, name: str) -> Matrix:
+        tensor = self._get_tensor(name)
+        output_size, input_size = tensor.shape
+        matrix = Matrix(output_size, input_size, tensor.dtype)
+        for rows in iterate_row_slices(output_size, input_size):
+            matrix.write_rows(rows.start, tensor[rows])
+            self._on_copied(tensor[rows])
+        if self._drift.relative_error:
+            matrix.drift_factors = self._drift.draw_factors((pad_to_panels(output_size),))
+        return matrix
 
-    def _interleave_halves(self, weights: Array) -> Array:
-        """Make each pair of channels that RoPE rotates together adjacent, so that it is one complex number."""
-        halves = weights.reshape(-1, 2, self._architecture.head_size // 2, weights.shape[1])
-        return halves.transpose(0, 2, 1, 3).reshape(weights.shape)
-
-    def _read_norm(self, name: str) -> Array:
-        """Return the gains for rows of unit L2 norm, which `normalize_rows` produces."""
-        return self._read(name) * math.sqrt(self._architecture.hidden_size)
-
-    def _read(self, name: str) -> Array:
-        """Return a private float32 copy."""
+    def _get_tensor(self, name: str) -> Array:
         tensor = self._tensors.get(name)
         if tensor is None:
             raise InvalidInputError(f"tensor {name} is missing")
         if tensor.shape != self._shapes[name]:
             raise InvalidInputError(f"tensor {name} has shape={tensor.shape}; expected {self._shapes[name]}")
-        return tensor.astype(np.float32)
-
-    def _create_panels(self, weights: Array) -> Array:
-        if self._drift.relative_error:
-            weights *= self._drift.draw_factors((len(weights), 1))
-        return self.panel_layout.create_panels(weights)
+        return tensor

@@ -1,12 +1,14 @@
 """Reading a manifest's files through the swarm and the cache, verified."""
 
 import asyncio
+import functools
 import logging
 from collections.abc import Callable
 from typing import TypeVar
 
 from shardex.errors import NotFoundError, VerificationError
 from shardex.manifest.schema import FileEntry, VerifiedManifest
+from shardex.model.arrays import release_pages
 from shardex.model.block import Block
 from shardex.model.safetensors_format import read_tensors
 from shardex.node.runtime import Node
@@ -30,8 +32,9 @@ async def load_block(
     thread_count = node.config.get_core_count()
 
     def read_block() -> Block:
-        tensors = read_tensors(node.cache.read_file(manifest, file))
-        return Block(manifest.content, block_index, tensors, drift, thread_count)
+        content = node.cache.read_file(manifest, file)
+        on_copied = functools.partial(release_pages, content)  # So that the weights are never in memory twice.
+        return Block(manifest.content, block_index, read_tensors(content), drift, thread_count, on_copied)
 
     return await _consume_file(node, manifest, file, read_block, on_progress)
 

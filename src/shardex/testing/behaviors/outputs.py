@@ -66,7 +66,7 @@ class WeightCheater(Cheater):
         entry = loaded.manifest.content.blocks[loaded.block_index]
         prefix = f"model.layers.{(entry.start_layer + entry.stop_layer) // 2}."
         tensors = read_tensors(self.node.cache.read_file(loaded.manifest, entry.file))
-        altered = {name: self.alter_tensor(name, tensor, prefix) for name, tensor in tensors.items()}
+        altered = {name: self.alter_tensor(name, tensor.astype(np.float32), prefix) for name, tensor in tensors.items()}
         return Block(loaded.manifest.content, loaded.block_index, altered)
 
 

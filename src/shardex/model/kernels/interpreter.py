@@ -1,0 +1,150 @@
+"""The compiled entry point, which runs a table of operations. Importing this module loads or compiles it.
+
+Each operation is divided into tasks, numbered through the whole pass. A thread claims the next task, and waits only
+for the tasks that it depends on. So a thread that gets no core delays nothing unless it holds a task.
+"""
+
+import fcntl
+from collections.abc import Callable
+from pathlib import Path
+
+import numba
+from blake3 import blake3
+from numba.np.unsafe.ndarray import to_fixed_tuple
+
+from shardex.model.arrays import Array
+from shardex.model.kernels import program, simd
+from shardex.model.kernels.paged_attention import append_position, attend_tile
+from shardex.model.kernels.program import BATCH_LENGTH, OPERATION_LENGTH, PAGE_LENGTH, TILE_ROW_COUNT, Batch, Operation
+from shardex.model.kernels.rows import activate_row, finish_product, multiply_panels, normalize_row
+from shardex.model.kernels.simd import load_integer, register_kernel
+
+_TASKS_PER_THREAD = 4
+_SPIN_COUNT = 20_000
+_YIELD_COUNT = 200
+_SLEEP_DURATION_US = 50
+
+
+@register_kernel
+def _wait_for_tasks(counter: int, task_count: int) -> None:
+    attempt_count = 0
+    while simd.load_atomic(counter) < task_count:
+        attempt_count += 1
+        if attempt_count > _SPIN_COUNT + _YIELD_COUNT:
+            simd.sleep_microseconds(_SLEEP_DURATION_US)
+        elif attempt_count > _SPIN_COUNT:
+            simd.yield_core()
+
+
+@register_kernel
+def _read_segment(segments: int, index: int) -> tuple[int, int, int, int]:
+    address = segments + 8 * program.SEGMENT_LENGTH * index
+    return load_integer(address), load_integer(address + 8), load_integer(address + 16), load_integer(address + 24)
+
+
+@register_kernel
+def _select_outputs(batch: Batch, operation: Operation, segments: int) -> None:
+    """Move the output rows of all segments to the start of their buffer."""
+    source = target = batch.workspace + operation.source
+    for index in range(batch.segment_count):
+        _, _, row_count, output_count = _read_segment(segments, index)
+        source += 4 * (row_count - output_count) * operation.input_size
+        for _ in range(output_count * operation.input_size):
+            simd.store_float(target, simd.load_float(source))
+            source, target = source + 4, target + 4
+
+
+@register_kernel
+def _run_heads(batch: Batch, operation: Operation, segments: int, start: int, stop: int, scratch: int) -> None:
+    """Run APPEND or ATTEND for the (segment, KV head) pairs numbered `start` to `stop`."""
+    size, kv_head_count, group_size = batch.head_size, batch.kv_head_count, batch.head_count // batch.kv_head_count
+    rows, context = batch.workspace + operation.source, batch.workspace + operation.target
+    for index in range(-(-stop // kv_head_count)):
+        page_table, position, row_count, output_count = _read_segment(segments, index)
+        first_row = row_count - output_count if operation.is_output_only else 0
+        step = int(row_count - first_row > 1)
+        for kv_head in range(max(start - index * kv_head_count, 0), min(stop - index * kv_head_count, kv_head_count)):
+            offset = operation.page_offset + 4 * kv_head * PAGE_LENGTH * (size + batch.value_size)
+            if operation.kind == program.APPEND:
+                for row in range(row_count):
+                    keys = load_integer(page_table + 8 * ((position + row) // PAGE_LENGTH)) + offset
+                    append_position(batch, rows + row * batch.qkv_stride, kv_head, position + row, keys)
+                continue
+            stop_head = (kv_head + 1) * group_size
+            for head in range(kv_head * group_size, stop_head, 1 if step else TILE_ROW_COUNT):
+                for row in range(first_row, row_count, TILE_ROW_COUNT):
+                    query_count = min(TILE_ROW_COUNT, row_count - row if step else stop_head - head)
+                    queries = rows + row * batch.qkv_stride + 4 * head * size
+                    target = context + 4 * ((row - first_row) * batch.head_count + head) * size
+                    attend_tile(batch, page_table, offset, queries, target, position + row, query_count, step, scratch)
+        rows += row_count * batch.qkv_stride
+        context += 4 * (row_count - first_row) * batch.head_count * size
+
+
+@register_kernel
+def _count_items(batch: Batch, operation: Operation, row_count: int) -> int:
+    """Return the number of independent parts of `operation`."""
+    if not row_count:
+        return 0
+    if operation.kind == program.MULTIPLY:
+        return -(-operation.output_size // program.PANEL_WIDTH)
+    if program.APPEND <= operation.kind <= program.ATTEND:
+        return batch.segment_count * batch.kv_head_count
+    if operation.kind == program.SELECT_OUTPUTS:
+        return int(batch.output_row_count < batch.row_count)
+    return row_count
+
+
+def _compile_entry_point() -> Callable[[Array, Array, float, int], object]:
+    sources = b"".join(path.read_bytes() for path in sorted(Path(__file__).parent.glob("*.py")))
+    source_digest = int.from_bytes(blake3(sources).digest(7))
+
+    def run_tasks(operations: Array, header: Array, epsilon: float, thread_index: int) -> int:
+        batch = Batch(*to_fixed_tuple(header, BATCH_LENGTH))
+        claimed = numba.int64(header.ctypes.data)
+        finished, segments, workspace = claimed + 8, claimed + 8 * BATCH_LENGTH, batch.workspace
+        scratch = batch.scratch + thread_index * (program.SCORES_OFFSET + TILE_ROW_COUNT * batch.score_stride)
+        task, first_task, dependency_count = simd.increment_atomic(claimed), 0, 0
+        for index in range(len(operations)):
+            operation = Operation(*to_fixed_tuple(operations[index], OPERATION_LENGTH))
+            row_count = batch.output_row_count if operation.is_output_only else batch.row_count
+            item_count = _count_items(batch, operation, row_count)
+            task_count = min(item_count, _TASKS_PER_THREAD * batch.thread_count if batch.thread_count > 1 else 1)
+            if not operation.is_independent:
+                dependency_count = first_task
+            while task < first_task + task_count:
+                _wait_for_tasks(finished, dependency_count)
+                start = item_count * (task - first_task) // task_count
+                stop = item_count * (task - first_task + 1) // task_count
+                if operation.kind == program.MULTIPLY:
+                    multiply_panels(operation, workspace, row_count, start, stop, scratch)
+                    if operation.factors or operation.residual >= 0:
+                        finish_product(operation, workspace, row_count, start, stop)
+                elif operation.kind == program.NORMALIZE:
+                    for row in range(start, stop):
+                        normalize_row(operation, workspace, row, epsilon)
+                elif operation.kind == program.ACTIVATE:
+                    for row in range(start, stop):
+                        activate_row(operation, workspace, row)
+                elif operation.kind == program.SELECT_OUTPUTS:
+                    _select_outputs(batch, operation, segments)
+                else:
+                    _run_heads(batch, operation, segments, start, stop, scratch)
+                simd.increment_atomic(finished)
+                task = simd.increment_atomic(claimed)
+            first_task += task_count
+        if thread_index == 0:
+            _wait_for_tasks(finished, first_task)
+        # Numba's cache key covers this file and the closure, but not the files of the functions called here.
+        return source_digest
+
+    # Processes that start together wait for the first to compile, and then read its result.
+    with open(__file__) as lock:
+        fcntl.flock(lock, fcntl.LOCK_EX)
+        signature = "int64(int64[:, ::1], int64[::1], float64, int64)"
+        dispatcher = numba.njit(signature, nogil=True, cache=True, **simd.COMPILER_OPTIONS)(run_tasks)
+    entry_point: Callable[[Array, Array, float, int], object] = dispatcher
+    return entry_point
+
+
+run_tasks = _compile_entry_point()

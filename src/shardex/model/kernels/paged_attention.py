@@ -1,0 +1,105 @@
+"""Kernels for RoPE and causal grouped-query attention over pages of keys and values."""
+
+import numpy as np
+
+from shardex.model.kernels import simd
+from shardex.model.kernels.program import FLOAT32, NARROW_FLOAT32, PAGE_LENGTH, SCORES_OFFSET, Batch
+from shardex.model.kernels.simd import (
+    broadcast_float,
+    load_integer,
+    load_vector,
+    register_kernel,
+    store_lanes,
+    store_vector,
+)
+from shardex.model.kernels.tiles import multiply_page
+
+
+@register_kernel
+def append_position(batch: Batch, heads: int, kv_head: int, position: int, keys: int) -> None:
+    """Rotate the queries and the key of `kv_head` in the row at `heads`, and store its key and value.
+
+    `keys` is the head's part of a page: keys as (channel, position), then values as (panel, position, channel).
+    """
+    size, group_size = batch.head_size, batch.head_count // batch.kv_head_count
+    key, value = heads + batch.key_offset + 4 * kv_head * size, heads + batch.value_offset + 4 * kv_head * size
+    rotation = batch.rotations + 4 * position * size
+    for index in range(group_size + 1):
+        head = key if index == group_size else heads + 4 * (kv_head * group_size + index) * size
+        scale = broadcast_float(1.0 if index == group_size else 1 / np.sqrt(size))
+        for channel in range(0, size >> 1, 16):
+            low, high = 4 * channel, 4 * channel + 2 * size
+            cosine, sine = load_vector(rotation + low) * scale, load_vector(rotation + high) * scale
+            real, imaginary = load_vector(head + low), load_vector(head + high)
+            store_lanes(head + low, real * cosine - imaginary * sine, (size >> 1) - channel)
+            store_lanes(head + high, imaginary * cosine + real * sine, (size >> 1) - channel)
+    slot = position % PAGE_LENGTH
+    for channel in range(size):
+        simd.store_float(keys + 4 * (channel * PAGE_LENGTH + slot), simd.load_float(key + 4 * channel))
+    values = keys + 4 * (PAGE_LENGTH * size + slot * min(batch.value_size, 64))
+    for channel in range(0, size, 16):
+        address = values + 4 * ((channel & -64) * PAGE_LENGTH + (channel & 63))
+        store_lanes(address, load_vector(value + 4 * channel), size - channel)
+
+
+@register_kernel
+def _exponentiate_scores(scores: int, key_count: int) -> float:
+    """Replace `key_count` scores by exp(score - maximum), zero at least the next 16, and return the sum."""
+    tail, tail_count = scores + 64 * (key_count >> 4), key_count & 15
+    maxima = simd.mask_lanes(load_vector(tail), tail_count, -np.inf)
+    for address in range(scores, tail, 64):
+        maxima = simd.compute_max(maxima, load_vector(address))
+    maxima = broadcast_float(simd.reduce_max(maxima))
+    sums = simd.mask_lanes(simd.compute_exp(load_vector(tail) - maxima), tail_count, 0.0)
+    store_vector(tail, sums)
+    store_vector(tail + 64, broadcast_float(0.0))
+    for address in range(scores, tail, 64):
+        weights = simd.compute_exp(load_vector(address) - maxima)
+        store_vector(address, weights)
+        sums = sums + weights
+    return float(simd.reduce_sum(sums))
+
+
+@register_kernel
+def attend_tile(
+    batch: Batch,
+    page_table: int,
+    key_offset: int,
+    queries: int,
+    context: int,
+    position: int,
+    query_count: int,
+    position_step: int,
+    scratch: int,
+) -> None:
+    """Attend with up to 6 queries: consecutive positions if `position_step` is 1, or heads of one group if 0."""
+    size, scores, score_stride = batch.head_size, scratch + SCORES_OFFSET, batch.score_stride
+    query_stride = batch.qkv_stride if position_step else 4 * size
+    key_count = position + 1 + (query_count - 1) * position_step
+    page_count, value_offset = -(-key_count // PAGE_LENGTH), key_offset + 4 * PAGE_LENGTH * size
+    first_values = load_integer(page_table) + value_offset
+    panel, stride = load_integer(page_table) + key_offset, 0 if position_step else 256  # A prefill's pages are cached.
+    for page in range(page_count):
+        next_panel = first_values if page + 1 == page_count else load_integer(page_table + 8 * page + 8) + key_offset
+        arguments = (queries, query_stride, panel, size, scores + 256 * page, score_stride, 0, next_panel, stride)
+        multiply_page(FLOAT32, query_count, arguments)
+        panel = next_panel
+    for index in range(query_count):
+        total = _exponentiate_scores(scores + index * score_stride, position + 1 + index * position_step)
+        simd.store_float(scores + (index + 1) * score_stride - 4, 1 / total)
+    sum_stride = 4 * batch.value_size
+    stride = min(stride, sum_stride)
+    for page in range(page_count):
+        next_panel = panel if page + 1 == page_count else load_integer(page_table + 8 * page + 8) + value_offset
+        weights, depth = scores + 256 * page, min(PAGE_LENGTH, key_count - page * PAGE_LENGTH)
+        for offset in range(0, sum_stride, 256):
+            values, prefetch = panel + offset * PAGE_LENGTH, next_panel + offset * PAGE_LENGTH
+            operands = (weights, score_stride, values, depth, scratch + offset, sum_stride, page, prefetch, stride)
+            multiply_page(NARROW_FLOAT32 if batch.value_size == 32 else FLOAT32, query_count, operands)
+        panel = next_panel
+    for index in range(query_count):
+        factor = broadcast_float(simd.load_float(scores + (index + 1) * score_stride - 4))
+        target = context + 4 * index * size * (batch.head_count if position_step else 1)
+        for channel in range(0, size, 16):
+            value = load_vector(scratch + index * sum_stride + 4 * channel) * factor
+            store_lanes(target + 4 * channel, value, size - channel)

@@ -1,0 +1,63 @@
+"""The tables of int64 values that describe a pass to the compiled code."""
+
+from typing import NamedTuple
+
+PANEL_WIDTH = 64  # Columns of a matrix that are stored together, channel by channel.
+PAGE_LENGTH = PANEL_WIDTH  # Positions. The keys of one head in one page are a panel.
+TILE_ROW_COUNT = 6
+MAX_CHUNK_DEPTH = 256  # Channels per partial sum, which also bounds the accumulation error.
+# A thread's scratch memory starts with one widened chunk, or one tile of attention output. Its scores follow.
+SCORES_OFFSET = 4 * PANEL_WIDTH * MAX_CHUNK_DEPTH
+
+# Panel formats. NARROW_FLOAT32 has 32 columns, for the values of a small head.
+FLOAT32, FLOAT16, BFLOAT16, NARROW_FLOAT32 = range(4)
+CHANNEL_SIZES_BYTES = (256, 128, 128, 128)
+
+NORMALIZE, MULTIPLY, APPEND, ATTEND, SELECT_OUTPUTS, ACTIVATE = range(6)
+
+
+class Operation(NamedTuple):
+    """`source`, `target` and `residual` are byte offsets in the workspace; `weights` and `factors` are addresses."""
+
+    kind: int
+    source: int
+    target: int
+    input_size: int = 0
+    output_size: int = 0
+    output_stride: int = 0  # In bytes.
+    weights: int = 0
+    format_id: int = FLOAT32
+    factors: int = 0  # If not 0, one drift factor per column of a product.
+    residual: int = -1  # If not negative, the rows that a product is added to.
+    page_offset: int = 0  # Of the layer's keys and values.
+    is_output_only: int = False  # Whether it runs on the output rows rather than on all rows.
+    is_independent: int = False  # Whether it may start together with the previous operation.
+
+
+class Batch(NamedTuple):
+    """The header of a pass. Each segment follows as (page table address, position, row count, output row count)."""
+
+    claimed_task_count: int
+    finished_task_count: int
+    thread_count: int
+    workspace: int
+    scratch: int
+    score_stride: int
+    row_count: int
+    output_row_count: int
+    segment_count: int
+    rotations: int  # The address of `head_size / 2` cosines and as many sines per position.
+    head_count: int
+    kv_head_count: int
+    head_size: int
+    value_size: int  # `head_size`, padded to whole panels.
+    key_offset: int  # In bytes, in a row of queries, keys and values.
+    value_offset: int
+    qkv_stride: int
+
+
+OPERATION_LENGTH, BATCH_LENGTH, SEGMENT_LENGTH = len(Operation._fields), len(Batch._fields), 4
+
+
+def pad_to_panels(column_count: int) -> int:
+    return -(-column_count // PANEL_WIDTH) * PANEL_WIDTH

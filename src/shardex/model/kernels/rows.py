@@ -1,0 +1,100 @@
+"""Kernels that treat each row alike: RMSNorm, products with weights, and SwiGLU."""
+
+import numpy as np
+
+from shardex.model.kernels import simd
+from shardex.model.kernels.program import (
+    BFLOAT16,
+    CHANNEL_SIZES_BYTES,
+    FLOAT32,
+    MAX_CHUNK_DEPTH,
+    TILE_ROW_COUNT,
+    Operation,
+)
+from shardex.model.kernels.simd import broadcast_float, load_vector, register_kernel, store_lanes
+from shardex.model.kernels.tiles import HAS_AVX512, multiply_weights, widen_chunk
+
+_CHUNK_DEPTH = MAX_CHUNK_DEPTH if HAS_AVX512 else 96
+_PREFETCH_DISTANCE_BYTES = 4096
+_INPUT_BLOCK_SIZE_BYTES = 384 << 10  # The activations that stay in the L2 cache.
+
+
+@register_kernel
+def normalize_row(operation: Operation, workspace: int, row: int, epsilon: float) -> None:
+    size = operation.input_size
+    source, target = workspace + operation.source + 4 * row * size, workspace + operation.target + 4 * row * size
+    total = 0.0
+    for start in range(0, size, 256):  # Short float32 sums, because one channel may be far larger than the others.
+        squares = broadcast_float(0.0)
+        for channel in range(start, min(start + 256, size), 16):
+            value = simd.mask_lanes(load_vector(source + 4 * channel), size - channel, 0.0)
+            squares = simd.compute_fma(value, value, squares)
+        total += simd.reduce_sum(squares)
+    factor = broadcast_float(1 / np.sqrt(total / size + epsilon))
+    for channel in range(0, size, 16):
+        value = load_vector(source + 4 * channel) * factor * load_vector(operation.weights + 4 * channel)
+        store_lanes(target + 4 * channel, value, size - channel)
+
+
+@register_kernel
+def activate_row(operation: Operation, workspace: int, row: int) -> None:
+    """Write `silu(gate) * up`. A source row has `input_size` columns of the gate, then as many of the other."""
+    size, one, zero = operation.output_size, broadcast_float(1.0), broadcast_float(0.0)
+    for column in range(0, size, 16):
+        address = workspace + operation.source + 4 * (2 * row * operation.input_size + column)
+        gate, up = load_vector(address), load_vector(address + 4 * operation.input_size)
+        value = gate / (one + simd.compute_exp(zero - gate)) * up
+        store_lanes(workspace + operation.target + 4 * (row * size + column), value, size - column)
+
+
+@register_kernel
+def multiply_panels(
+    operation: Operation, workspace: int, row_count: int, start_panel: int, stop_panel: int, scratch: int
+) -> None:
+    """Write the product with panels `start_panel` to `stop_panel`. `scratch` holds one widened chunk."""
+    format_id, input_size, output_stride = operation.format_id, operation.input_size, operation.output_stride
+    channel_size_bytes = CHANNEL_SIZES_BYTES[format_id]
+    tile_count = -(-row_count // TILE_ROW_COUNT)
+    should_widen = format_id != FLOAT32 and tile_count > (6 if format_id == BFLOAT16 else 2)
+    block_depth = max(_INPUT_BLOCK_SIZE_BYTES // (4 * row_count * _CHUNK_DEPTH), 1) * _CHUNK_DEPTH
+    stride = -(-channel_size_bytes // tile_count)
+    for block_start in range(0, input_size, block_depth):
+        block_stop = min(block_start + block_depth, input_size)
+        for panel in range(start_panel, stop_panel):
+            for start in range(block_start, block_stop, _CHUNK_DEPTH):
+                depth = min(_CHUNK_DEPTH, block_stop - start)
+                chunk = operation.weights + (panel * input_size + start) * channel_size_bytes
+                if tile_count == 1:
+                    prefetch = chunk + _PREFETCH_DISTANCE_BYTES
+                elif start + depth < block_stop:
+                    prefetch = chunk + depth * channel_size_bytes
+                else:
+                    prefetch = operation.weights + ((panel + 1) * input_size + block_start) * channel_size_bytes
+                if should_widen:
+                    widen_chunk(format_id, (chunk, depth, scratch))
+                    chunk = scratch
+                row = 0
+                for tile in range(tile_count):
+                    tile_row_count = (row_count - row) // (tile_count - tile)
+                    inputs = workspace + operation.source + 4 * (row * input_size + start)
+                    outputs = workspace + operation.target + row * output_stride + 256 * panel
+                    arguments = (inputs, 4 * input_size, chunk, depth, outputs, output_stride, start, prefetch, stride)
+                    multiply_weights(FLOAT32 if should_widen else format_id, tile_row_count, arguments)
+                    row += tile_row_count
+                    prefetch += stride * depth
+
+
+@register_kernel
+def finish_product(operation: Operation, workspace: int, row_count: int, start_panel: int, stop_panel: int) -> None:
+    """Inject drift, and add the product to the residual. Adding each partial sum would multiply the rounding error."""
+    size = operation.output_size
+    for row in range(row_count):
+        for column in range(64 * start_panel, min(64 * stop_panel, size), 16):
+            address = workspace + operation.target + row * operation.output_stride + 4 * column
+            value = load_vector(address)
+            if operation.factors:
+                value = value * load_vector(operation.factors + 4 * column)
+            if operation.residual >= 0:
+                address = workspace + operation.residual + 4 * (row * size + column)
+                value = value + load_vector(address)
+            store_lanes(address, value, size - column)

@@ -1,0 +1,102 @@
+"""The compiled kernels agree with the float64 reference for any shape, format and thread count."""
+
+import os
+import subprocess
+import sys
+
+import numpy as np
+import pytest
+
+from shardex.errors import InvalidInputError
+from shardex.manifest.schema import Architecture, BlockEntry, FileEntry, Manifest, NumericContract
+from shardex.model.arrays import BFLOAT16_DTYPE, REFERENCE_DTYPE
+from shardex.model.block import Block, BlockStep
+from shardex.model.job import JobInput, Sampling
+from shardex.model.kernels import launch
+from shardex.model.layout import OUTPUT_HEAD_NAME, get_tensor_shapes
+from shardex.model.reference import encode_tokens
+from shardex.model.sampling import sample_token
+
+
+def create_model(generator, head_size=32, dtype=np.float32):
+    hidden_size, intermediate_size, kv_head_count, group_size = generator.integers(
+        [40, 1, 1, 1], [400, 400, 3, 9]
+    ).tolist()
+    architecture = Architecture(
+        hidden_size, intermediate_size, 2, kv_head_count * group_size, kv_head_count, head_size, 301, 512, 1e-5, 1e4
+    )
+    manifest = Manifest(
+        1, "random", "", architecture, NumericContract(), (BlockEntry(0, 2, FileEntry("", ())),), (), (), 1
+    )
+    tensors = {
+        name: (generator.standard_normal(shape) / np.sqrt(np.prod(shape[1:]))).astype(dtype)
+        for name, shape in get_tensor_shapes(architecture, range(2)).items()
+    }
+    return manifest, tensors
+
+
+@pytest.mark.parametrize("dtype", [np.float32, np.float16, BFLOAT16_DTYPE])
+@pytest.mark.parametrize(("head_size", "thread_count"), [(2, 1), (32, 3), (42, 1), (64, 2), (100, 8), (128, 1)])
+def test_kernels_equal_the_reference(monkeypatch, dtype, head_size, thread_count):
+    monkeypatch.setattr(launch, "_MIN_THREAD_MULTIPLICATION_COUNT", 1)
+    generator = np.random.default_rng(head_size)
+    manifest, tensors = create_model(generator, head_size, dtype)
+    lengths = [(1, 1), (3, 3), (1, 5), (7, 70), (259, 261), (9, 4)]
+    jobs = [
+        JobInput(encode_tokens(generator.integers(301, size=total)), prompt, Sampling()) for prompt, total in lengths
+    ]
+    widened_block = Block(manifest, 0, {name: tensor.astype(np.float32) for name, tensor in tensors.items()})
+    block = Block(manifest, 0, tensors, thread_count=thread_count)
+    for job, batched, expected in zip(
+        jobs, block.compute_states(jobs), widened_block.compute_states(jobs, REFERENCE_DTYPE), strict=True
+    ):
+        np.testing.assert_allclose(batched, expected, atol=3e-5)
+        np.testing.assert_allclose(block.compute_states([job])[0], expected, atol=3e-5)
+
+
+def test_kernels_are_correct_on_a_generic_target(tmp_path):
+    environment = os.environ | {"NUMBA_CPU_NAME": "generic", "NUMBA_CACHE_DIR": str(tmp_path)}
+    command = [sys.executable, "-m", "pytest", "-q", f"{__file__}::test_kernels_equal_the_reference"]
+    subprocess.run(command, env=environment, check=True)
+
+
+def test_foreign_repeated_or_rewound_cache_is_refused():
+    manifest, tensors = create_model(np.random.default_rng(0))
+    block, other_block = Block(manifest, 0, tensors), Block(manifest, 0, tensors)
+    cache, rewound_cache = block.create_cache(4), block.create_cache(4)
+    rewound_cache.token_count = -1
+    for caches in ([other_block.create_cache(4)], [cache, cache], [rewound_cache]):
+        with pytest.raises(InvalidInputError, match="cache"):
+            block.run_steps([BlockStep(item, encode_tokens([1])) for item in caches])
+
+
+def test_dropped_cache_returns_its_pages():
+    manifest, tensors = create_model(np.random.default_rng(0))
+    cache = Block(manifest, 0, tensors).create_cache(4)
+    pool = cache.pool
+    page = pool.acquire_page()
+    pool.release_page(page)
+    cache.reserve_pages(4)
+    assert pool.acquire_page() != page
+    del cache
+    assert pool.acquire_page() == page
+
+
+@pytest.mark.parametrize("sampling", [Sampling(), Sampling(1e-7, 1, 1), Sampling(1e-7, 0.5, 2), Sampling(0.8, 0.3, 3)])
+def test_token_of_a_near_tie_depends_only_on_the_state(sampling):
+    generator = np.random.default_rng(0)
+    manifest, tensors = create_model(generator)
+    weights = tensors[OUTPUT_HEAD_NAME]
+    weights[100:200] = weights[:100] * generator.normal(1, 1e-7, weights[:100].shape)
+    weights[200:300] = weights[:100]
+    head, drifting_head = (Block(manifest, 0, tensors, drift).get_head() for drift in (0, 1e-6))
+    states = generator.standard_normal((200, weights.shape[1]), np.float32)
+    expected = [
+        sample_token(head.compute_exact_logits(state, np.arange(301)), sampling, row)
+        for row, state in enumerate(states)
+    ]
+    job = JobInput(b"", 1, sampling)
+    assert drifting_head.find_wrong_token(job, states, expected) is None
+    assert sampling.temperature or not any(200 <= token_id < 300 for token_id in expected)
+    expected[7] = (expected[7] + 100) % 300
+    assert head.find_wrong_token(job, states, expected) == 7
