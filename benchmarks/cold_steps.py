@@ -53,7 +53,7 @@ def create_batch(block: Block, lengths: list[tuple[int, int]]) -> Callable[[], o
 
     def run_batch() -> None:
         for step, (cached_count, _) in zip(steps, lengths, strict=True):
-            step.cache.token_count = cached_count
+            step.cache.truncate(cached_count)
             is_admissible(block.manifest, block.block_index, step.payload)
         block.run_steps(steps)
 
@@ -106,7 +106,7 @@ def main() -> None:
             member_arguments = (Path(directory), pipes[index - 1][0], outbound, arguments.round_count, results)
             context.Process(target=run_member, args=member_arguments, daemon=True).start()
         pipes[-1][1].send_bytes(b"")
-        reports = [results.get(timeout=300) for _ in pipes]
+        reports = [results.get(timeout=120) for _ in pipes]
     medians = {name: statistics.median(value for report in reports for value in report[name]) for name in reports[0]}
     print(json.dumps({f"{name}_us": round(value) for name, value in medians.items()}))
 

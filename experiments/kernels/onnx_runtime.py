@@ -12,7 +12,6 @@ import numpy as np
 import onnxruntime
 from onnx import TensorProto, helper, numpy_helper
 
-from shardex.model.layer import normalize_rows
 
 HIDDEN_SIZE, INTERMEDIATE_SIZE, PROCESS_COUNT = 128, 352, 24
 
@@ -45,7 +44,7 @@ def create_session(output, gate_up, down):
 
 def compute_with_numpy(state, context, output, gate_up, down):
     state = state + context @ output
-    both = normalize_rows(state, 1e-5) @ gate_up
+    both = state / np.sqrt(np.vecdot(state, state)[:, None] / state.shape[1] + 1e-5) @ gate_up
     gate, up = both[:, :INTERMEDIATE_SIZE], both[:, INTERMEDIATE_SIZE:]
     return state + (gate / (1 + np.exp(gate)) * up) @ down
 

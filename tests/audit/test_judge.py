@@ -1,6 +1,7 @@
 """The judge and the screen comparison: one test per cheat, and per attempt to frame an honest member."""
 
 import math
+import tracemalloc
 
 import numpy as np
 import pytest
@@ -9,7 +10,7 @@ from msgspec.structs import replace
 
 from benchmarks.tolerance.cheats import CHEATS
 from benchmarks.tolerance.inputs import search_zero_update
-from shardex.audit.judge import judge_jobs
+from shardex.audit.judge import estimate_working_memory_bytes, judge_jobs
 from shardex.audit.probe import create_probe_input
 from shardex.audit.score import do_outputs_agree
 from shardex.model.admissibility import is_job_admissible
@@ -230,3 +231,17 @@ def test_first_token_with_zero_embedding_passes_every_block(model):
         case = Case((manifest, {**tensors, "model.embed_tokens.weight": embeddings}), block_index, job)
         verdict = case.judge(payload := case.output)
         assert (verdict.is_mismatch, verdict.has_unverified_token) == (False, False)
+
+
+@pytest.mark.parametrize(("block_index", "position_count"), [(MIDDLE, 8), (MIDDLE, 600), (LAST, 1)])
+def test_working_memory_estimate_is_an_upper_bound(model, block_index, position_count):
+    states = np.random.default_rng(0).standard_normal((position_count, 128), np.float32)
+    case = Case(model, block_index, JobInput(states.tobytes(), 1, Sampling(0.8, 0.9, 1)))
+    output = case.alter_state(-1, lambda state: state * 1.01)
+    tracemalloc.start()
+    try:
+        assert case.judge(output).is_mismatch
+        _, peak_bytes = tracemalloc.get_traced_memory()
+    finally:
+        tracemalloc.stop()
+    assert peak_bytes < estimate_working_memory_bytes(case.manifest, block_index, position_count)

@@ -160,3 +160,19 @@ def test_admissible_lengths_tokens_and_parameters(blocks):
     assert not is_job_admissible(manifest, FIRST, JobInput(payload, 0, SAMPLING))
     for sampling in (Sampling(-1), Sampling(np.nan), Sampling(1e308), Sampling(1, 0), Sampling(1, 1, 1 << 64)):
         assert not is_job_admissible(manifest, FIRST, JobInput(payload, 1, sampling))
+
+
+@pytest.mark.parametrize("block_index", [MIDDLE, LAST])
+@pytest.mark.parametrize("prompt_count", [1, 62, 64])
+def test_multi_row_step_after_truncation_equals_replay(blocks, block_index, prompt_count):
+    block = blocks[block_index]
+    job = JobInput(create_payload(block, prompt_count + 5), prompt_count, SAMPLING)
+    offset = prompt_count * block.layout.input_row_size_bytes
+    cache = block.create_cache(prompt_count + 70)
+    (output,) = block.run_steps([BlockStep(cache, job.payload[:offset], SAMPLING)])
+    block.run_steps([BlockStep(cache, create_payload(block, 70, seed=1), SAMPLING, 70)])
+    cache.truncate(prompt_count)
+    output += block.run_steps([BlockStep(cache, job.payload[offset:], SAMPLING, 5)])[0]
+    assert_outputs_close(block, output, block.replay([job])[0])
+    with pytest.raises(InvalidInputError, match="position_count"):
+        cache.truncate(prompt_count + 6)

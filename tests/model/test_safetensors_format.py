@@ -28,8 +28,8 @@ def create_file(entries, data_size_bytes):
 def test_file_written_by_the_safetensors_package_is_read():
     tensors = read_tensors(FILE)
     assert set(tensors) == {"single", "half"}
-    for tensor in tensors.values():
-        np.testing.assert_array_equal(tensor, VALUES, strict=True)
+    np.testing.assert_array_equal(tensors["single"], VALUES, strict=True)
+    np.testing.assert_array_equal(tensors["half"], VALUES.astype(np.float16), strict=True)
 
 
 def test_encoded_header_is_read_by_the_safetensors_package():

@@ -19,7 +19,13 @@ from shardex.model.admissibility import is_job_admissible
 from shardex.model.arrays import REFERENCE_DTYPE, Array
 from shardex.model.block import Block
 from shardex.model.drift import Drift, NoisyMatmul
-from shardex.model.job import JobInput
+from shardex.model.executor import MAX_PASS_ROW_COUNT
+from shardex.model.head import MAX_BATCH_ROW_COUNT
+from shardex.model.job import VALUE_SIZE_BYTES, JobInput
+from shardex.model.kernels.program import pad_to_panels
+from shardex.model.layer import MAX_MLP_ROW_COUNT
+from shardex.model.layout import compute_kv_size_bytes
+from shardex.model.matrix import MAX_SLICE_WEIGHT_COUNT
 
 TOLERANCE_FACTOR = 8
 MAX_TOLERANCE = 0.1  # Above this, a token's tolerance could admit skipped work.
@@ -63,13 +69,19 @@ def replay_job(block: Block, job: JobInput, noisy_run_index: int | None) -> byte
 def estimate_working_memory_bytes(manifest: Manifest, block_index: int, position_count: int) -> int:
     """Return the peak memory of `judge_jobs` beside the weights and the claims. The float64 run determines it."""
     architecture, entry = manifest.architecture, manifest.blocks[block_index]
-    hidden_size, intermediate_size = architecture.hidden_size, architecture.intermediate_size
-    kv_size = 2 * (entry.stop_layer - entry.start_layer) * architecture.kv_head_count * architecture.head_size
-    # Caches and outputs are copied as they grow. Attention has up to four arrays for 64 queries.
-    position_size = 2 * (kv_size + hidden_size) + 256 * architecture.head_count
-    pass_size = min(position_count, 256) * (10 * hidden_size + 4 * intermediate_size)
-    largest_matrix_size = 2 * hidden_size * intermediate_size
-    return REFERENCE_DTYPE.itemsize * (position_count * position_size + pass_size + largest_matrix_size)
+    state_size = pad_to_panels(max(architecture.hidden_size, architecture.head_count * architecture.head_size))
+    mlp_size = pad_to_panels(architecture.intermediate_size)
+    # One layer's temporary states, and up to four arrays of attention scores for 64 queries.
+    position_size = 10 * state_size + 256 * architecture.head_count
+    mlp_temporary_size = min(position_count, MAX_MLP_ROW_COUNT) * 5 * mlp_size
+    weight_slice_size = min(MAX_SLICE_WEIGHT_COUNT + 64 * mlp_size, state_size * mlp_size)
+    reference_size = position_count * position_size + mlp_temporary_size + 2 * weight_slice_size
+    kernel_size = min(position_count, MAX_PASS_ROW_COUNT) * (5 * state_size + 3 * mlp_size)
+    if block_index == len(manifest.blocks) - 1:
+        kernel_size += (2 * min(position_count, MAX_BATCH_ROW_COUNT) + 24) * architecture.vocabulary_size
+        reference_size += 3 * min(MAX_SLICE_WEIGHT_COUNT, architecture.vocabulary_size * state_size)
+    kv_size_bytes = compute_kv_size_bytes(architecture, entry.stop_layer - entry.start_layer, position_count)
+    return REFERENCE_DTYPE.itemsize * reference_size + VALUE_SIZE_BYTES * kernel_size + kv_size_bytes
 
 
 def _check_form(block: Block, job: JobInput, output: bytes) -> Verdict | None:

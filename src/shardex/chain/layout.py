@@ -2,6 +2,8 @@
 
 from shardex.manifest.schema import Manifest
 from shardex.model.job import VALUE_SIZE_BYTES, list_row_sizes_bytes
+from shardex.model.kernels.program import PAGE_LENGTH
+from shardex.model.layout import compute_kv_size_bytes
 
 MIN_MULTIPLICATIONS_PER_S = 5e8  # The slowest member for which timeouts allow.
 
@@ -21,7 +23,7 @@ class ChainLayout:
             1, min(MAX_PREFILL_STEP_TOKEN_COUNT, _MAX_STEP_SIZE_BYTES // hidden_size_bytes)
         )
         layer_counts = [block.stop_layer - block.start_layer for block in manifest.blocks]
-        kv_size_bytes = 2 * architecture.kv_head_count * architecture.head_size * VALUE_SIZE_BYTES
+        kv_size_bytes = compute_kv_size_bytes(architecture, 1, PAGE_LENGTH) // PAGE_LENGTH
         self._kv_sizes_bytes = [count * kv_size_bytes for count in layer_counts]
         # The memory that one position takes in each block's KV cache and as evidence.
         self.position_sizes_bytes = [count * kv_size_bytes + 2 * hidden_size_bytes for count in layer_counts]
@@ -31,7 +33,8 @@ class ChainLayout:
 
     def compute_job_memory_bytes(self, block_index: int, token_count: int, prompt_token_count: int) -> int:
         """Return the size of a job's full KV cache, and of its prompt, which may arrive before any of it has run."""
-        return token_count * self._kv_sizes_bytes[block_index] + prompt_token_count * self.row_sizes_bytes[block_index]
+        kv_size_bytes = -(-token_count // PAGE_LENGTH) * PAGE_LENGTH * self._kv_sizes_bytes[block_index]
+        return kv_size_bytes + prompt_token_count * self.row_sizes_bytes[block_index]
 
     def get_edge_size_bytes(self, edge_index: int, token_count: int, prompt_token_count: int) -> int:
         """Return the size of the first `token_count` positions on an edge. The last edge has sampled rows only."""

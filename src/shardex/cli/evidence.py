@@ -55,7 +55,8 @@ def run_verify(
         block = _read_block(resolve_model_directory(model), manifest.content, receipt.block_index)
     else:
         block = _find_local_block(manifest.content, receipt.block_index)
-    (verdict,) = judge_jobs(block, [(evidence.create_job_input(), evidence.output)])
+    claim = evidence.create_job_input(), evidence.output
+    (verdict,) = judge_jobs(block, [claim], has_exact_tokens=bool(receipt.salt))
     _print_result(manifest, evidence.signed_receipt, verdict, is_json)
     if not verdict.is_mismatch:
         raise VerificationError(f"{evidence_path} does not prove a wrong output: score={verdict.score:.3g}")

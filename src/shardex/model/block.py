@@ -1,5 +1,6 @@
 """A block: consecutive layers of a model, which one member runs."""
 
+import itertools
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 
 import numpy as np
@@ -23,11 +24,15 @@ _Extension = tuple[KvCache, bytes, int]
 
 
 class BlockStep(Struct, gc=False):
-    """The next positions of one request. The last block samples the final position if `sampling` is given."""
+    """The next positions of one request.
+
+    If `sampling` is given, the last block outputs a state and a token for each of the final `sampled_row_count` rows.
+    """
 
     cache: KvCache
     payload: bytes
     sampling: Sampling | None = None
+    sampled_row_count: int = 1
 
 
 class Block:
@@ -79,16 +84,20 @@ class Block:
                 extensions.append((step.cache, step.payload, 0))
             elif step.sampling is None:
                 extensions.append((step.cache, step.payload, row_count))
+            elif 0 < step.sampled_row_count <= row_count:
+                extensions.append((step.cache, step.payload, row_count - step.sampled_row_count))
+                stop = step.cache.token_count + row_count
+                samples += [(step.sampling, position) for position in range(stop - step.sampled_row_count, stop)]
             else:
-                extensions.append((step.cache, step.payload, row_count - 1))
-                samples.append((step.sampling, step.cache.token_count + row_count - 1))
+                raise InvalidInputError(f"sampled_row_count={step.sampled_row_count} is not in [1, {row_count}]")
         if len(steps) > 1 and len({step.cache for step in steps}) < len(steps):
             raise InvalidInputError("two steps of one batch have the same cache")
         outputs = self._extend_sequences(extensions, len(steps))
         if self._head is None or not samples:
             return outputs
         rows = iter(run_unchecked(self._head.sample_rows, self._view_states(b"".join(outputs)), samples))
-        return [output and next(rows) for output in outputs]
+        state_size_bytes = self.layout.hidden_size * VALUE_SIZE_BYTES
+        return [b"".join(itertools.islice(rows, len(output) // state_size_bytes)) for output in outputs]
 
     def replay(self, jobs: Sequence[JobInput]) -> list[bytes]:
         """Return the output of each whole job, in the layout of its concatenated steps."""

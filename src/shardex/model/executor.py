@@ -11,6 +11,7 @@ from shardex.model.kernels import program
 from shardex.model.kernels.launch import Program
 from shardex.model.kernels.program import PAGE_LENGTH, Operation, pad_to_panels
 from shardex.model.kv_cache import KvCache, PagePool
+from shardex.model.layout import compute_kv_size_bytes
 from shardex.model.matrix import Matrix
 from shardex.model.rope import get_rotation_table
 from shardex.model.weights import LayerWeights
@@ -46,14 +47,14 @@ class Executor:
         self._row_size_bytes = VALUE_SIZE_BYTES * architecture.hidden_size
         self._rotation_table = get_rotation_table(architecture, VALUE_DTYPE)
         head_size, kv_head_count = architecture.head_size, architecture.kv_head_count
-        value_size = 32 if head_size <= 32 else pad_to_panels(head_size)
+        value_size = program.pad_value_size(head_size)
         query_width, key_width = (
             pad_to_panels(architecture.head_count * head_size),
             pad_to_panels(kv_head_count * head_size),
         )
         qkv_offsets = [VALUE_SIZE_BYTES * (query_width + index * key_width) for index in range(3)]
         self._attention_fields = (architecture.head_count, kv_head_count, head_size, value_size, *qkv_offsets)
-        layer_page_size_bytes = VALUE_SIZE_BYTES * kv_head_count * PAGE_LENGTH * (head_size + value_size)
+        layer_page_size_bytes = compute_kv_size_bytes(architecture, 1, PAGE_LENGTH)
         self.pool = PagePool(len(layers) * layer_page_size_bytes)
 
         # Three buffers: the states, the input of a product, and its output.

@@ -17,7 +17,7 @@ from shardex.model.matrix import iterate_row_slices
 from shardex.model.sampling import is_token_plausible, sample_exact_token
 from shardex.model.weights import WeightLoader
 
-_MAX_BATCH_ROW_COUNT = 64  # Bounds the memory of the logits.
+MAX_BATCH_ROW_COUNT = 64  # Bounds the memory of the logits.
 _MARGIN_FACTOR = 8
 
 
@@ -35,13 +35,13 @@ class Head:
         rounding_count = min(self._hidden_size, 256) + self._hidden_size // 64 + 32
         self._relative_error = 1.01 * (drift + rounding_count * FLOAT32_ROUNDOFF)
         self._logit_width = pad_to_panels(architecture.vocabulary_size)
-        self._normalized_offset = VALUE_SIZE_BYTES * _MAX_BATCH_ROW_COUNT * self._hidden_size
+        self._normalized_offset = VALUE_SIZE_BYTES * MAX_BATCH_ROW_COUNT * self._hidden_size
         self._logit_offset = 2 * self._normalized_offset
         operations = [
             create_norm_operation(self._gains, self._normalized_offset),
             create_product_operation(self.matrix, self._normalized_offset, self._logit_offset, self._logit_width),
         ]
-        size_bytes = self._logit_offset + VALUE_SIZE_BYTES * _MAX_BATCH_ROW_COUNT * self._logit_width
+        size_bytes = self._logit_offset + VALUE_SIZE_BYTES * MAX_BATCH_ROW_COUNT * self._logit_width
         self._program = Program(operations, size_bytes, self._epsilon, thread_count)
 
     def iterate_logits(self, states: Array) -> Iterator[Array]:
@@ -99,8 +99,8 @@ class Head:
 
     def _estimate_logits(self, states: Array) -> Iterator[tuple[Array, float]]:
         """Yield the float32 logits of each row, and a bound on their error by the Cauchy-Schwarz inequality."""
-        for start in range(0, len(states), _MAX_BATCH_ROW_COUNT):
-            rows = states[start : start + _MAX_BATCH_ROW_COUNT].astype(VALUE_DTYPE, copy=False)
+        for start in range(0, len(states), MAX_BATCH_ROW_COUNT):
+            rows = states[start : start + MAX_BATCH_ROW_COUNT].astype(VALUE_DTYPE, copy=False)
             memory = self._program.run_pass(rows.tobytes(), len(rows), len(rows))
             normalized = np.ndarray(rows.shape, VALUE_DTYPE, memory, self._normalized_offset)
             logits = np.ndarray((len(rows), self._logit_width), VALUE_DTYPE, memory, self._logit_offset)

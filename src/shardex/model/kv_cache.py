@@ -5,6 +5,7 @@ from array import array
 
 import numpy as np
 
+from shardex.errors import InvalidInputError
 from shardex.model.kernels.program import PAGE_LENGTH
 
 _MIN_SLAB_SIZE_BYTES = 4 << 20
@@ -64,6 +65,14 @@ class KvCache:
         while len(self._pages) * PAGE_LENGTH < position_count:
             self._pages.append(self.pool.acquire_page())
         return self._pages.buffer_info()[0]
+
+    def truncate(self, position_count: int) -> None:
+        """Drop all positions from `position_count` on. No pass may be using this cache."""
+        if not 0 <= position_count <= self.token_count:
+            raise InvalidInputError(f"position_count={position_count} is not in [0, token_count={self.token_count}]")
+        self.token_count = position_count
+        while (len(self._pages) - 1) * PAGE_LENGTH >= position_count:
+            self.pool.release_page(self._pages.pop())
 
     def __del__(self) -> None:
         while self._pages:

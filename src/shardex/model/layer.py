@@ -11,7 +11,7 @@ from shardex.model.attention import attend
 from shardex.model.rope import get_rotation_table
 from shardex.model.weights import LayerWeights
 
-_MAX_MLP_ROW_COUNT = 512  # Bounds the temporary arrays.
+MAX_MLP_ROW_COUNT = 512  # Bounds the temporary arrays.
 
 
 def compute_layer(architecture: Architecture, weights: LayerWeights, states: Array, matmul: Matmul) -> Array:
@@ -19,8 +19,8 @@ def compute_layer(architecture: Architecture, weights: LayerWeights, states: Arr
     epsilon = architecture.rms_norm_epsilon
     normalized = _normalize_rows(states, weights.attention_gains, epsilon)
     states = states + weights.output.multiply_rows(_compute_context(architecture, weights, normalized, matmul), matmul)
-    for start in range(0, len(states), _MAX_MLP_ROW_COUNT):
-        rows = states[start : start + _MAX_MLP_ROW_COUNT]
+    for start in range(0, len(states), MAX_MLP_ROW_COUNT):
+        rows = states[start : start + MAX_MLP_ROW_COUNT]
         normalized = _normalize_rows(rows, weights.mlp_gains, epsilon)
         gate, up = weights.gate.multiply_rows(normalized, matmul), weights.up.multiply_rows(normalized, matmul)
         # An overflow to infinity gives the correct quotient, 0.

@@ -6,7 +6,7 @@ import math
 from shardex.errors import InvalidInputError
 from shardex.manifest.schema import Architecture, BlockEntry
 from shardex.model.job import VALUE_SIZE_BYTES
-from shardex.model.kernels.program import PANEL_WIDTH
+from shardex.model.kernels.program import PANEL_WIDTH, pad_to_panels, pad_value_size
 
 EMBEDDING_NAME = "model.embed_tokens.weight"
 OUTPUT_HEAD_NAME = "lm_head.weight"
@@ -65,3 +65,9 @@ def partition_layers(architecture: Architecture, block_count: int) -> list[range
         index = min(range(block_count), key=lambda index: layer_counts[index] * layer_cost + head_costs[index])
         layer_counts[index] += 1
     return [range(*bounds) for bounds in itertools.pairwise(itertools.accumulate(layer_counts, initial=0))]
+
+
+def compute_kv_size_bytes(architecture: Architecture, layer_count: int, position_count: int) -> int:
+    """Return the size of the pages that hold the keys and values of `position_count` positions."""
+    channel_count = architecture.kv_head_count * (architecture.head_size + pad_value_size(architecture.head_size))
+    return VALUE_SIZE_BYTES * layer_count * channel_count * pad_to_panels(position_count)

@@ -8,12 +8,12 @@ from shardex.model.arrays import BFLOAT16_DTYPE, VALUE_DTYPE, Array, Matmul, all
 from shardex.model.kernels.program import BFLOAT16, FLOAT16, FLOAT32, PANEL_WIDTH, pad_to_panels
 
 _FORMAT_IDS = {VALUE_DTYPE: FLOAT32, np.dtype(np.float16): FLOAT16, BFLOAT16_DTYPE: BFLOAT16}
-_MAX_SLICE_WEIGHT_COUNT = 1 << 20  # Bounds temporary copies.
+MAX_SLICE_WEIGHT_COUNT = 1 << 20  # Bounds temporary copies.
 
 
 def iterate_row_slices(row_count: int, input_size: int) -> Iterator[slice]:
     """Divide the rows of a checkpoint's matrix into slices of whole panels."""
-    step = pad_to_panels(_MAX_SLICE_WEIGHT_COUNT // input_size)
+    step = pad_to_panels(MAX_SLICE_WEIGHT_COUNT // input_size)
     return (slice(start, min(start + step, row_count)) for start in range(0, row_count, step))
 
 

@@ -61,3 +61,8 @@ OPERATION_LENGTH, BATCH_LENGTH, SEGMENT_LENGTH = len(Operation._fields), len(Bat
 
 def pad_to_panels(column_count: int) -> int:
     return -(-column_count // PANEL_WIDTH) * PANEL_WIDTH
+
+
+def pad_value_size(head_size: int) -> int:
+    """Return the number of channels that a page stores for one value."""
+    return 32 if head_size <= 32 else pad_to_panels(head_size)
