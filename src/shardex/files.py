@@ -1,9 +1,14 @@
-"""Durable file operations."""
+"""Durable file operations, and files that a user has saved."""
 
+import codecs
+import errno
+import fcntl
 import os
 import tempfile
 from collections.abc import Sequence
 from pathlib import Path
+
+from shardex.errors import InvalidInputError
 
 
 def skip_bytes(parts: Sequence[bytes | memoryview], size_bytes: int) -> list[bytes | memoryview]:
@@ -15,11 +20,33 @@ def skip_bytes(parts: Sequence[bytes | memoryview], size_bytes: int) -> list[byt
     return []
 
 
+def read_text_file(path: Path) -> str:
+    """Read UTF-8, with or without the byte order mark that some editors add."""
+    content = path.read_bytes()
+    if content.startswith((codecs.BOM_UTF16_LE, codecs.BOM_UTF16_BE)) or b"\0" in content[:2]:
+        raise InvalidInputError(f"{path} is encoded as UTF-16; save it as UTF-8")
+    try:
+        return content.decode("utf-8-sig")
+    except UnicodeDecodeError as error:
+        raise InvalidInputError(f"{path} is not UTF-8 at byte offset {error.start}; save it as UTF-8") from None
+
+
+def sync_descriptor(descriptor: int) -> None:
+    """Like `os.fsync`, but also on macOS, where that leaves the data in the drive's volatile cache."""
+    os.fsync(descriptor)
+    if command := getattr(fcntl, "F_FULLFSYNC", None):
+        try:
+            fcntl.fcntl(descriptor, command)
+        except OSError as error:
+            if error.errno not in (errno.ENOTSUP, errno.EINVAL, errno.ENOTTY):  # As on network file systems.
+                raise
+
+
 def sync_directory(directory: Path | str) -> None:
     """Make the creations, renames and deletions in `directory` durable."""
     descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
     try:
-        os.fsync(descriptor)
+        sync_descriptor(descriptor)
     finally:
         os.close(descriptor)
 
@@ -32,7 +59,7 @@ def write_atomically(path: Path | str, content: bytes) -> None:
         with open(descriptor, "wb") as file:
             file.write(content)
             file.flush()
-            os.fsync(descriptor)
+            sync_descriptor(descriptor)
         os.replace(temporary_path, path)
     except BaseException:
         os.unlink(temporary_path)

@@ -4,6 +4,7 @@ import ipaddress
 import socket
 import ssl
 from pathlib import Path
+from types import SimpleNamespace
 
 import aiohttp
 import pytest
@@ -13,6 +14,9 @@ from cryptography.hazmat.primitives.asymmetric import ec
 
 from shardex.cluster.api_client import ApiClient, ApiError
 from shardex.errors import InsufficientCreditError, InvalidInputError, UnavailableError
+from shardex.gateway.api.certificate import load_api_certificate
+from shardex.node.config import NodeConfig
+from shardex.node.directory import NodeDirectory
 from shardex.registry.records import BlockId, Capacity, MemberRecord, ServiceRecord
 from shardex.transport.messages import NodeAddress
 from shardex.trust.identity import Role
@@ -155,3 +159,14 @@ async def test_request_is_forwarded_after_its_cell_loses_the_chain(gateway, remo
     async with aiohttp.request("POST", gateway.url + PATH, json=body, headers=headers) as response:
         assert response.status == 200
         assert response.headers["X-Request-Id"] == remote.engine.requests[0].request_id
+
+
+@pytest.mark.parametrize("settings", [{}, {"api_url": "http://a.invalid"}])
+def test_gateway_off_loopback_needs_a_certificate_or_plain_http(tmp_path, settings):
+    def load_certificate(**overrides):
+        config = NodeConfig(role=Role.GATEWAY, api_host="0.0.0.0", **settings, **overrides)
+        return load_api_certificate(SimpleNamespace(config=config, directory=NodeDirectory(tmp_path)))
+
+    with pytest.raises(InvalidInputError, match="api_plain_http=true"):
+        load_certificate()
+    assert load_certificate(api_plain_http=True).server_context is None

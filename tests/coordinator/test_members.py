@@ -1,6 +1,8 @@
 """Publication, assignment and admission, with a scripted member and replica."""
 
 import asyncio
+import re
+import shutil
 
 import pytest
 from msgspec.structs import replace
@@ -125,3 +127,36 @@ async def test_deposed_placement_leader_cannot_write(plane, monkeypatch):
     assert (await members.get("member")).cell is None
     await second._commit_changes({"member": MemberRecord(CAPACITY, cell=2)})
     assert (await members.get("member")).cell == 2
+
+
+async def test_member_that_fits_no_block_is_told_the_size_needed(plane, create_manifest):
+    await publish_manifest(plane, create_manifest(Identity.generate()))
+    await plane.start_node("gateway", Role.GATEWAY)
+    member = await plane.start_node("member")
+
+    async def get_notice():
+        notice = (await member.call_coordinator(ReportMember(Capacity(8, 1 << 30), []))).notice
+        return notice.startswith("no block") and notice
+
+    assert re.search(r"smallest needs --memory \d+MiB", await wait_until(get_notice, 20))
+
+
+async def test_key_in_two_processes_warns_both_until_one_stops(plane):
+    nodes = [await plane.start_node("member")]
+    shutil.copytree(plane.directory / "member", plane.directory / "copy")
+    nodes.append(await plane.run_node("copy"))
+    for node in nodes:
+        node.endpoint.on_message(AssignmentChanged, lambda *_: None, Role.COORDINATOR)
+
+    async def count_warnings():
+        assignments = [await node.call_coordinator(ReportMember(CAPACITY, [])) for node in nodes]
+        return sum("also running at 127.0.0.1" in assignment.warning for assignment in assignments)
+
+    async def has_warning_count(expected_count):
+        return await count_warnings() == expected_count
+
+    assert await count_warnings() == 0  # So far it looks like a reconnection.
+    await wait_until(lambda: has_warning_count(2), 20)
+    await plane.stop_node("copy")
+    nodes.pop()
+    await wait_until(lambda: has_warning_count(0), 20)

@@ -4,10 +4,10 @@ import asyncio
 import re
 from pathlib import Path
 
-from shardex.cli.member_display import describe_state
 from shardex.cluster import processes
 from shardex.cluster.api_client import ApiClient
 from shardex.member import service
+from shardex.member.status import describe_member
 from shardex.node.config import MEMBER_DRAIN_TIMEOUT_S, load_config
 from shardex.node.runtime import open_node
 from shardex.trust.identity import Role
@@ -37,7 +37,7 @@ async def test_job_that_outlasts_the_drain_fails_over_and_is_paid(start_cluster,
 
     async def record_stopping_state(member):
         await member.is_stopping.wait()
-        states.append(describe_state(member, None))
+        states.append(describe_member(member).list_lines()["State"])
         await asyncio.Event().wait()
 
     data_directory = Path(leaving.data_dir)

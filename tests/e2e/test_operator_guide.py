@@ -6,6 +6,7 @@ import os
 import pty
 import select
 import signal
+import ssl
 import subprocess
 import time
 import urllib.request
@@ -22,8 +23,12 @@ from tests.support import COMMAND, run_shardex, start_shardex
 
 
 def read_url(url, api_key=""):
+    """HTTPS trusts TEST_AUTHORITY_FILE, with the strict checks of Python 3.13."""
+    context = ssl.create_default_context(cafile=os.environ.get("TEST_AUTHORITY_FILE"))
+    context.verify_flags |= ssl.VERIFY_X509_STRICT
+    handlers = (urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context))
     request = urllib.request.Request(url, headers={"Authorization": f"Bearer {api_key}"})
-    with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request, timeout=60) as response:
+    with urllib.request.build_opener(*handlers).open(request, timeout=60) as response:
         return response.read().decode()
 
 
@@ -73,7 +78,9 @@ def start_trusted_nodes(processes, directory, allocator):
     api_address = allocate_address()
     services = [("coordinator", "--address", address) for address in coordinators]
     services += [("replica", "--address", allocate_address(2))]
-    services += [("gateway", "--address", allocate_address(2), "--api-address", api_address)]
+    services += [
+        ("gateway", "--address", allocate_address(2), "--api-address", api_address.replace("127.0.0.1", "0.0.0.0"))
+    ]
     metrics_urls = []
     for index, (role, *arguments) in enumerate(services):
         run_shardex("provision", role, *cluster, *arguments, "--output-dir", directory / "staging")
@@ -81,12 +88,13 @@ def start_trusted_nodes(processes, directory, allocator):
         port = allocator.allocate_port()
         processes.enter_context(start_shardex(role, "--data-dir", data_directory, "--set", f"metrics_port={port}"))
         metrics_urls.append(f"http://127.0.0.1:{port}/metrics")
-    poll_until(lambda: read_url(f"http://{api_address}/healthz"))
+    poll_until(lambda: read_url(f"https://{api_address}/healthz"))
     poll_until(lambda: len(json.loads(run_shardex("service", "list", *cluster, "--json"))["data"]) == len(services))
-    return cluster, f"http://{api_address}", metrics_urls
+    return cluster, f"https://{api_address}", metrics_urls
 
 
-def test_cooperative_is_built_by_commands_alone(tmp_path):
+def test_cooperative_is_built_by_commands_alone(tmp_path, monkeypatch):
+    monkeypatch.setenv("TEST_AUTHORITY_FILE", str(tmp_path / "operator" / "api-authority.pem"))
     require_etcd()
     allocator = PortAllocator()
     with contextlib.ExitStack() as processes:
@@ -119,6 +127,13 @@ def test_cooperative_is_built_by_commands_alone(tmp_path):
 
         member_key = json.loads(run_shardex("api-key", "claim", *volunteer, "--json"))["api_key"]
         poll_until(lambda: json.loads(read_url(f"{api_url}/v1/balance", member_key))["pending_credit"] > 0)
+        member_cluster = ("--cluster", tmp_path / "volunteer" / "cluster.json")
+        assert json.loads(run_shardex("balance", *member_cluster, "--json"))["pending_credit"] > 0
+        run_shardex("fetch", "example", "--output-dir", tmp_path / "fetched", *member_cluster)
+        assert (tmp_path / "fetched" / "config.json").exists()
+        status = json.loads(run_shardex("status", *volunteer, "--json"))
+        assert (status["state"], status["job_count"], status["warning"]) == ("active", 1, "")
+        assert "of example" in status["block"]
         run_shardex("api-key", "delete", api_key, *cluster)
         assert "alice" not in run_shardex("api-key", "list", *cluster)
 
@@ -127,6 +142,7 @@ def test_cooperative_is_built_by_commands_alone(tmp_path):
         poll_until(lambda: "idle: the co-op has no published model" in read_display())
         volunteer_process.send_signal(signal.SIGINT)
         poll_until(lambda: read_display() == "" and volunteer_process.poll() == 0)
+        assert "stopped: start it with" in run_shardex("status", *volunteer)
 
 
 @pytest.mark.parametrize(

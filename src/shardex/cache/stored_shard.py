@@ -15,7 +15,7 @@ from pathlib import Path
 
 from shardex.cache.layout import CacheLayout, ShardKey
 from shardex.errors import OverloadedError, UnavailableError, VerificationError
-from shardex.files import skip_bytes, sync_directory
+from shardex.files import skip_bytes, sync_descriptor, sync_directory
 from shardex.manifest.merkle import DIGEST_SIZE_BYTES, compute_root, hash_leaf
 
 logger = logging.getLogger(__name__)
@@ -160,7 +160,7 @@ class StoredShard:
                 return
             try:
                 with open(self._staging_path, "rb") as file:
-                    os.fsync(file.fileno())
+                    sync_descriptor(file.fileno())
                 self._move_to_cache()
             except OSError:
                 # After a failed fsync the kernel may have dropped the data, and a second fsync would report success.

@@ -35,7 +35,9 @@ def run_chat(
     }
 
     async def send_message(content: str) -> None:
-        async with ApiClient(description.api_urls, api_key or description.api_key) as client:
+        async with ApiClient(
+            description.api_urls, api_key or description.api_key, description.api_authority_pem
+        ) as client:
             parameters["model"] = parameters["model"] or await _find_default_model(client)
             parameters["messages"].append({"role": "user", "content": content})
             parameters["messages"].append({"role": "assistant", "content": await _stream_reply(client, parameters)})

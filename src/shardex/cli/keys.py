@@ -6,9 +6,16 @@ from typing import Annotated
 
 import typer
 
-from shardex.cli.options import ClusterOption, DataDirectoryOption, JsonOption, print_json, print_rows, run_async
+from shardex.cli.options import (
+    DEFAULT_MEMBER_DIRECTORY,
+    ClusterOption,
+    DataDirectoryOption,
+    JsonOption,
+    print_json,
+    print_rows,
+    run_async,
+)
 from shardex.cli.registry_access import run_with_registry
-from shardex.cli.roles import DEFAULT_MEMBER_DIRECTORY
 from shardex.cluster.description import (
     CLUSTER_FILE_NAME,
     ClusterDescription,
@@ -94,13 +101,13 @@ def claim_member_api_key(
     directory = NodeDirectory(data_directory.expanduser())
     config, api_key = load_config(directory.path), generate_api_key()
     request = ReplaceMemberApiKey(compute_secret_digest(api_key))
-    api_urls = run_async(call_coordinator_once(directory, config, directory.load_credentials(), request))
+    api = run_async(call_coordinator_once(directory, config, directory.load_credentials(), request))
     cluster_path = directory.path / CLUSTER_FILE_NAME
-    write_cluster_file(cluster_path, ClusterDescription(api_urls, api_key))
+    write_cluster_file(cluster_path, ClusterDescription(api.urls, api_key, api_authority_pem=api.authority_pem))
     if is_json:
-        print_json({"api_urls": api_urls, "api_key": api_key})
+        print_json({"api_urls": api.urls, "api_key": api_key, "api_authority_pem": api.authority_pem})
     else:
-        print(f"API key: {api_key}\nAPI: {' '.join(api_urls)}\nTry: shardex balance --cluster {cluster_path}")
+        print(f"API key: {api_key}\nAPI: {' '.join(api.urls)}\nTry: shardex balance --cluster {cluster_path}")
 
 
 @publisher_key_app.command("enrol")

@@ -75,5 +75,5 @@ async def _call_api(cluster_path: Path, path: str, body: Mapping[str, Any] | Non
     description = read_cluster_file(cluster_path)
     if not description.admin_key:
         raise InvalidInputError(f"{cluster_path} has no admin_key; see `shardex api-key create --admin --save`")
-    async with ApiClient(description.api_urls, description.admin_key) as client:
+    async with ApiClient(description.api_urls, description.admin_key, description.api_authority_pem) as client:
         return await (client.get_json(path) if body is None else client.post_json(path, body))

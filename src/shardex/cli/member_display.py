@@ -11,6 +11,7 @@ from rich.text import Text
 
 from shardex.errors import UnavailableError
 from shardex.ledger.views import MemberView
+from shardex.member.status import describe_member
 from shardex.node.messages import GetMemberCredit
 from shardex.tasks import run_together
 
@@ -45,13 +46,8 @@ async def show_member(member: "Member") -> None:
 
 def list_status_lines(member: "Member", credit: MemberView | None) -> dict[str, str]:
     node, follower = member.node, member.follower
-    assignment, counters = follower.assignment, node.swarm.counters
-    lines = {"Member": node.node_id, "State": describe_state(member, credit)}
-    if assignment.block and (manifest := follower.manifests.get(assignment.block)):
-        block_count, name = len(manifest.content.blocks), manifest.content.name
-        lines["Block"] = f"{assignment.block.block_index} of {name}, which has blocks 0 to {block_count - 1}"
-        if assignment.screen_blocks:
-            lines["Block"] += f", and {len(assignment.screen_blocks)} more as a screener or standby"
+    counters = node.swarm.counters
+    lines = {"Member": node.node_id, **describe_member(member).list_lines()}
     if progress := follower.progress:
         remaining = "waiting for a source" if progress.remaining_s is None else f"{progress.remaining_s:.0f} s left"
         amount = f"{decimal(progress.verified_bytes)} of {decimal(progress.total_bytes)}"
@@ -62,19 +58,3 @@ def list_status_lines(member: "Member", credit: MemberView | None) -> dict[str, 
         lines["Jobs"] += f", {credit.job_count:,} in total"
         lines["Credit"] = f"{credit.pending_credit:,} pending, {credit.settled_credit:,} settled"
     return lines
-
-
-def describe_state(member: "Member", credit: MemberView | None) -> str:
-    follower = member.follower
-    assignment = follower.assignment
-    if member.is_stopping.is_set():
-        return f"stopping: waiting for jobs ({member.worker.count_unreleased_jobs()}); another Ctrl-C abandons them"
-    if not member.node.trust.has_lease:
-        return f"idle: no trust lease ({member.node.link.last_error})"
-    if assignment.block is None:
-        return f"idle: {assignment.notice or 'waiting for an assignment'}"
-    if assignment.block not in follower.loaded_blocks:
-        return f"idle: {follower.load_error}" if follower.load_error else "fetching the block"
-    if assignment.block not in assignment.admitted_blocks:
-        return f"idle: {assignment.notice or 'waiting for the admission probe'}"
-    return "active"

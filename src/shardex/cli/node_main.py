@@ -47,9 +47,10 @@ def run_node(
 ) -> None:
     """Call this before NumPy is imported."""
     set_thread_count(1)  # Members and replicas run `max_cores` threads of their own.
-    if config.role == Role.MEMBER and sys.platform == "linux":
+    if config.role == Role.MEMBER and sys.platform == "linux" and os.sched_getscheduler(0) == os.SCHED_OTHER:
         # A member that wakes up then preempts neither the volunteer's programs nor another member's batch.
-        os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
+        with contextlib.suppress(OSError):  # A sandbox may forbid it.
+            os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
     if config.role != Role.MEMBER:  # A member has few threads, and they transfer shards in parallel.
         limit_heap_arenas()
     node_id = NodeDirectory(data_directory).load_or_create_identity().node_id

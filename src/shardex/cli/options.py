@@ -10,9 +10,9 @@ import uvloop
 
 ResultT = TypeVar("ResultT")
 
-ClusterOption = Annotated[
-    Path, typer.Option("--cluster", envvar="SHARDEX_CLUSTER", metavar="FILE", help="The co-op's cluster.json.")
-]
+DEFAULT_MEMBER_DIRECTORY = Path("~/.shardex")
+CLUSTER_OPTION = typer.Option("--cluster", envvar="SHARDEX_CLUSTER", metavar="FILE", help="The co-op's cluster.json.")
+ClusterOption = Annotated[Path, CLUSTER_OPTION]
 DataDirectoryOption = Annotated[
     Path, typer.Option("--data-dir", envvar="SHARDEX_DATA_DIR", metavar="DIR", help="The data directory.")
 ]

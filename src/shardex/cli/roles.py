@@ -7,14 +7,21 @@ from typing import Annotated, Any
 import typer
 
 from shardex.cli.node_main import run_node
-from shardex.cli.options import DataDirectoryOption, SetOption
+from shardex.cli.options import DEFAULT_MEMBER_DIRECTORY, DataDirectoryOption, SetOption
 from shardex.errors import InvalidInputError
-from shardex.node.config import CONFIG_FILE_NAME, load_config, parse_assignments, read_config_file, update_config
+from shardex.files import read_text_file
+from shardex.node.config import (
+    CONFIG_FILE_NAME,
+    load_config,
+    parse_assignments,
+    parse_size,
+    read_config_file,
+    update_config,
+)
 from shardex.node.directory import NodeDirectory
 from shardex.node.enrolment import accept_invitation
 from shardex.trust.identity import Role
 
-DEFAULT_MEMBER_DIRECTORY = Path("~/.shardex")
 DEFAULT_MEMBER_PORT = 8410
 
 
@@ -37,11 +44,11 @@ def join_cooperative(
     """Enrol with an invitation and serve as a member. The options are saved; run it without any to resume."""
     data_directory = data_directory.expanduser()
     limits = {
-        "max_memory_bytes": memory,
+        "max_memory_bytes": _parse_limit("--memory", memory, "32MiB", "8GiB"),
         "max_cores": cores,
-        "max_disk_bytes": disk,
-        "max_upload_bytes_per_s": upload,
-        "max_download_bytes_per_s": download,
+        "max_disk_bytes": _parse_limit("--disk", disk, "1MB", "50GB"),
+        "max_upload_bytes_per_s": _parse_limit("--upload", upload, "10KB", "2MB"),
+        "max_download_bytes_per_s": _parse_limit("--download", download, "10KB", "10MB"),
     }
     settings: dict[str, Any] = {key: value for key, value in limits.items() if value is not None}
     # A directory that holds only a restored identity.key is new too.
@@ -56,7 +63,7 @@ def join_cooperative(
         settings |= {"listen_port": port, "swarm_port": port + 1}
     settings |= parse_assignments(assignments or [])
     if invitation:
-        text = Path(invitation[1:]).read_text() if invitation.startswith("@") else invitation
+        text = read_text_file(Path(invitation[1:]).expanduser()) if invitation.startswith("@") else invitation
         accept_invitation(data_directory, Role.MEMBER, text, settings)
     elif is_new:
         raise InvalidInputError(f"{data_directory} holds no member; give the INVITATION from the co-op's operator")
@@ -83,6 +90,17 @@ def run_gateway(data_directory: DataDirectoryOption, assignments: SetOption = No
 def run_replica(data_directory: DataDirectoryOption, assignments: SetOption = None) -> None:
     """Run a replica: it seeds shards, recomputes jobs and judges them."""
     _run_role(Role.REPLICA, data_directory, assignments)
+
+
+def _parse_limit(option: str, text: str | None, minimum: str, example: str) -> int | None:
+    if text is None:
+        return None
+    if (size_bytes := parse_size(text, option)) < parse_size(minimum):
+        raise InvalidInputError(
+            f"{option} {text} is {size_bytes:,} bytes, and a member needs at least {minimum}; "
+            f"give a unit, as in {option} {example}"
+        )
+    return size_bytes
 
 
 def _run_role(role: Role, data_directory: Path, assignments: list[str] | None) -> None:

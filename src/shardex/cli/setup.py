@@ -17,9 +17,12 @@ from shardex.cluster.description import (
 )
 from shardex.cluster.operator import Operator
 from shardex.errors import InvalidInputError
+from shardex.files import write_atomically
 from shardex.node.config import CONFIG_FILE_NAME, create_config, parse_address, parse_assignments, read_config_file
 from shardex.store.server.provisioning import load_store_cluster
 from shardex.trust.identity import Role
+
+API_AUTHORITY_FILE_NAME = "api-authority.pem"
 
 
 class ServiceRole(enum.StrEnum):
@@ -60,7 +63,7 @@ def provision_service(
     listen_host: Annotated[str, typer.Option(help="The address to bind. Default: HOST.")] = "",
     cell: Annotated[int | None, typer.Option(min=0, help="A gateway's cell. Default: 0.")] = None,
     api_address: Annotated[
-        str, typer.Option(metavar="HOST:PORT", help="Where a gateway serves HTTP. Default: 127.0.0.1:8400.")
+        str, typer.Option(metavar="HOST:PORT", help="Serves HTTPS unless on loopback. Default: 127.0.0.1:8400.")
     ] = "",
     assignments: SetOption = None,
 ) -> None:
@@ -80,12 +83,18 @@ def provision_service(
     settings |= parse_assignments(assignments or [])
     was_provisioned = (output_directory / CONFIG_FILE_NAME).exists()
     previous_api_url = create_config(read_config_file(output_directory)).get_api_url() if was_provisioned else None
-    node_id, config = Operator.from_cluster_file(cluster_path).provision_node(output_directory, Role(role), settings)
+    operator = Operator.from_cluster_file(cluster_path)
+    node_id, config = operator.provision_node(output_directory, Role(role), settings)
     if role == ServiceRole.GATEWAY:
         description, api_url = read_cluster_file(cluster_path), config.get_api_url()
         # Commands would otherwise send their key to the previous URL first, possibly without TLS.
         kept_urls = [url for url in description.api_urls if url == api_url or url != previous_api_url]
         description.api_urls = list(dict.fromkeys([*kept_urls, api_url]))
+        if config.uses_api_tls and not config.api_certificate_file:
+            description.api_authority_pem = operator.api_authority.create_root_pem()
+            authority_path = operator.path.resolve() / API_AUTHORITY_FILE_NAME
+            write_atomically(authority_path, description.api_authority_pem.encode())
+            print(f"Clients of {api_url} must trust {authority_path}, as with SSL_CERT_FILE")
         write_cluster_file(locate_cluster_file(cluster_path), description)
     print(f"Provisioned {role} {node_id}")
     print(f"Copy {output_directory} to {host} and run: shardex {role} --data-dir DIR")

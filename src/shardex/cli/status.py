@@ -1,5 +1,6 @@
 """`shardex status` and `shardex balance`."""
 
+import os
 from pathlib import Path
 from typing import Annotated, Any
 from urllib.parse import urlencode
@@ -8,7 +9,15 @@ import typer
 from rich.console import Console
 from rich.table import Column, Table
 
-from shardex.cli.options import ApiKeyOption, ClusterOption, JsonOption, print_json, run_async
+from shardex.cli.options import (
+    CLUSTER_OPTION,
+    DEFAULT_MEMBER_DIRECTORY,
+    ApiKeyOption,
+    ClusterOption,
+    JsonOption,
+    print_json,
+    run_async,
+)
 from shardex.cluster.api_client import ApiClient
 from shardex.cluster.description import read_cluster_file
 
@@ -26,8 +35,21 @@ _MAX_PRINTED_COUNT = 10
 _console = Console(markup=False, highlight=False, emoji=False, width=400)
 
 
-def show_status(cluster_path: ClusterOption, is_json: JsonOption = False) -> None:
-    """Show the models, members, audits, convictions and revocations of a co-op."""
+def show_status(
+    cluster_path: Annotated[Path | None, CLUSTER_OPTION] = None,
+    data_directory: Annotated[
+        Path | None,
+        typer.Option("--data-dir", metavar="DIR", help="A member's. Default, without --cluster: ~/.shardex."),
+    ] = None,
+    is_json: JsonOption = False,
+) -> None:
+    """Show a co-op's models, members, audits and sanctions, or the state and earnings of your own member."""
+    if data_directory or not cluster_path:
+        from shardex.cli.member_status import show_member_status
+
+        default_directory = Path(os.environ.get("SHARDEX_DATA_DIR", DEFAULT_MEMBER_DIRECTORY))
+        show_member_status((data_directory or default_directory).expanduser(), is_json)
+        return
     status = run_async(_fetch_report(cluster_path, "/v1/status"))
     del status["history"]
     if is_json:
@@ -95,5 +117,5 @@ def show_balance(
 async def _fetch_report(cluster_path: Path, path: str, api_key: str | None = None, is_admin: bool = False) -> Any:
     description = read_cluster_file(cluster_path)
     default_key = (description.admin_key if is_admin else "") or description.api_key
-    async with ApiClient(description.api_urls, api_key or default_key) as client:
+    async with ApiClient(description.api_urls, api_key or default_key, description.api_authority_pem) as client:
         return await client.get_json(path)

@@ -16,6 +16,7 @@ from shardex.cluster.members import BehaviorCounts, list_member_settings, parse_
 from shardex.cluster.options import LocalClusterOptions, merge_saved_options
 from shardex.cluster.processes import open_node_group
 from shardex.errors import InvalidInputError
+from shardex.files import read_text_file
 from shardex.node.config import parse_assignments
 from shardex.trust.identity import Role
 
@@ -109,7 +110,7 @@ def run_member_group(
     assignments: SetOption = None,
 ) -> None:
     """Run one member process per invitation until SIGINT or SIGTERM. DIR/cluster.json lists them."""
-    invitations = invitations_path.read_text().split()
+    invitations = read_text_file(invitations_path).split()
     if not invitations:
         raise InvalidInputError(f"{invitations_path} holds no invitation")
     settings = list_member_settings(

@@ -1,5 +1,6 @@
 """A client of a co-op's HTTP API, for commands and tests."""
 
+import ssl
 from collections.abc import AsyncIterator, Mapping, Sequence
 from contextlib import asynccontextmanager
 from typing import Any, Self
@@ -22,14 +23,27 @@ class ApiError(ShardexError):
         super().__init__(f"{body['error']['message']} (HTTP {status}, {self.code})")
 
 
+def create_tls_context(authority_pem: str) -> ssl.SSLContext:
+    """Trust `authority_pem` and the system's authorities."""
+    context = ssl.create_default_context()
+    try:
+        context.load_verify_locations(cadata=authority_pem)
+    except (ssl.SSLError, TypeError):
+        raise InvalidInputError("api_authority_pem in the cluster file is not a certificate in PEM") from None
+    return context
+
+
 class ApiClient:
     """Sends each request to the first of `api_urls` that accepts a connection. An async context manager."""
 
-    def __init__(self, api_urls: Sequence[str], api_key: str) -> None:
+    def __init__(self, api_urls: Sequence[str], api_key: str, authority_pem: str = "") -> None:
         if not api_urls:
             raise InvalidInputError("the cluster file has no api_urls")
         self._api_urls = api_urls
+        if not (api_key.isascii() and api_key.isprintable()):
+            raise InvalidInputError("the API key has a character that is not printable ASCII, such as a curly quote")
         self._session = aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(ssl=create_tls_context(authority_pem)) if authority_pem else None,
             headers={"Authorization": f"Bearer {api_key}"},
             timeout=aiohttp.ClientTimeout(connect=CONNECT_TIMEOUT_S, sock_read=READ_TIMEOUT_S),
         )

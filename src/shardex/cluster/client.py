@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import shutil
 import tempfile
 import time
 from collections.abc import AsyncIterator
@@ -11,6 +12,7 @@ from shardex.cluster.description import locate_cluster_file, read_cluster_file
 from shardex.cluster.operator import Operator
 from shardex.errors import InvalidInputError, UnavailableError
 from shardex.node.config import NodeConfig, load_config
+from shardex.node.directory import NodeDirectory
 from shardex.node.runtime import Node, open_node
 from shardex.registry.records import PublisherRecord
 from shardex.registry.registry import Registry
@@ -51,16 +53,34 @@ async def open_publisher_node(cluster_path: Path) -> AsyncIterator[Node]:
 
 @contextlib.asynccontextmanager
 async def open_client_node(cluster_path: Path) -> AsyncIterator[Node]:
-    """Run a node that can download. An operator's has a temporary identity and cache."""
-    if not read_cluster_file(cluster_path).operator_dir:
+    """Run a node that can download. An operator's has a temporary identity; a member's shares that of the member."""
+    description = read_cluster_file(cluster_path)
+    if description.publisher_dir and not description.operator_dir:
         async with open_publisher_node(cluster_path) as node:
             yield node
         return
-    operator = Operator.from_cluster_file(cluster_path)
     with tempfile.TemporaryDirectory(prefix="shardex-") as directory:
-        _, config = operator.provision_node(Path(directory), Role.MEMBER, {"outbound_only": True})
+        if description.operator_dir:
+            operator = Operator.from_cluster_file(cluster_path)
+            _, config = operator.provision_node(Path(directory), Role.MEMBER, {"outbound_only": True})
+        else:
+            config = _copy_member_credentials(locate_cluster_file(cluster_path).parent, Path(directory))
         async with connect_node(config, Path(directory)) as node:
             yield node
+
+
+def _copy_member_credentials(member_directory: Path, directory: Path) -> NodeConfig:
+    """The member may be running, so its own directory and ports cannot be used."""
+    source = NodeDirectory(member_directory)
+    if not source.certificate_path.exists():
+        raise InvalidInputError(
+            f"only enrolled nodes can download, and {member_directory} holds none; use the cluster file in the "
+            "directory of an operator, a publisher or a member, which `shardex api-key claim` writes"
+        )
+    for path in (*source.credential_paths, source.trust_path):
+        with contextlib.suppress(FileNotFoundError):
+            shutil.copy(path, directory)
+    return NodeConfig(role=Role.MEMBER, coordinators=load_config(member_directory).coordinators, outbound_only=True)
 
 
 @contextlib.asynccontextmanager

@@ -6,7 +6,7 @@ import msgspec
 from msgspec import Struct
 
 from shardex.errors import InvalidInputError
-from shardex.files import write_atomically
+from shardex.files import read_text_file, write_atomically
 from shardex.trust.identity import Role
 
 CLUSTER_FILE_NAME = "cluster.json"
@@ -33,6 +33,7 @@ class ClusterDescription(Struct):
     api_urls: list[str] = []
     api_key: str = ""
     admin_key: str = ""
+    api_authority_pem: str = ""  # Trusted for `api_urls`, besides the system's authorities.
     models: list[ModelDescription] = []  # Local co-ops only.
     nodes: list[NodeDescription] = []  # Local co-ops only.
     operator_dir: str = ""  # The authority's keys, relative to the file. Administrative commands need it.
@@ -46,7 +47,7 @@ def locate_cluster_file(path: Path) -> Path:
 
 def read_cluster_file(path: Path) -> ClusterDescription:
     try:
-        return msgspec.json.decode(locate_cluster_file(path).read_bytes(), type=ClusterDescription)
+        return msgspec.json.decode(read_text_file(locate_cluster_file(path)), type=ClusterDescription)
     except (OSError, msgspec.DecodeError) as error:
         raise InvalidInputError(f"cannot read cluster file {path}: {error}") from None
 

@@ -111,6 +111,8 @@ class LocalCluster:
         for directory, service in services.items():
             self._group.start_node(service.address.node_id, service.role, directory)
         self.description.api_urls = [service.api_url for service in services.values() if service.api_url]
+        if any(url.startswith("https:") for url in self.description.api_urls):
+            self.description.api_authority_pem = self.operator.api_authority.create_root_pem()
         await self._publish_models(model_directories)
         options, member_count = self.options, self._count_members()
         logger.info("Starting %d members", member_count)

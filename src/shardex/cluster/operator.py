@@ -5,6 +5,7 @@ import ssl
 from collections.abc import AsyncIterator, Mapping, Sequence
 from pathlib import Path
 from typing import Any, Self
+from urllib.parse import urlsplit
 
 from shardex.cluster.description import locate_cluster_file, read_cluster_file
 from shardex.errors import InvalidInputError
@@ -16,6 +17,7 @@ from shardex.registry.access import create_invitation_secrets
 from shardex.registry.registry import Registry
 from shardex.store.backup import require_complete_restore
 from shardex.store.credentials import CREDENTIALS_FILE_NAME
+from shardex.trust.api_certificates import ApiAuthority
 from shardex.trust.certificates import Authority
 from shardex.trust.identity import SERVICE_ROLES, Role
 from shardex.trust.invitation import Invitation, encode_invitation
@@ -27,6 +29,7 @@ class Operator:
         self.config = create_config(read_config_file(path))
         self._directory = NodeDirectory(path)
         self._authority = Authority(load_key(self._directory.authority_key_path))
+        self.api_authority = ApiAuthority(self._authority.identity)
 
     @classmethod
     def create(cls, path: Path, coordinators: Sequence[str], store_url: str) -> Self:
@@ -74,6 +77,9 @@ class Operator:
             save_key(directory.authority_key_path, self._authority.identity)
         if role in SERVICE_ROLES and (self.path / CREDENTIALS_FILE_NAME).exists():
             write_atomically(path / CREDENTIALS_FILE_NAME, (self.path / CREDENTIALS_FILE_NAME).read_bytes())
+        if role == Role.GATEWAY and config.uses_api_tls and not config.api_certificate_file:
+            hosts = {urlsplit(config.get_api_url()).hostname or "", config.get_advertised_host()}
+            write_atomically(directory.api_certificate_path, self.api_authority.issue_certificate(hosts).encode())
         return identity.node_id, config
 
     async def create_invitations(self, registry: Registry, role: Role, count: int, validity_s: float) -> list[str]:

@@ -8,7 +8,7 @@ from shardex.accounting.reader import LedgerReader
 from shardex.clock import get_monotonic_s
 from shardex.errors import OverloadedError, UnauthorizedError
 from shardex.ledger.views import MemberView
-from shardex.node.messages import GetMemberCredit, ReplaceMemberApiKey
+from shardex.node.messages import ApiLocation, GetMemberCredit, ReplaceMemberApiKey
 from shardex.registry.records import ApiKeyRecord
 from shardex.registry.registry import Registry
 from shardex.transport.connection import Connection
@@ -20,7 +20,8 @@ MIN_KEY_REPLACEMENT_INTERVAL_S = 60.0
 
 
 class AccountService:
-    def __init__(self, endpoint: Endpoint, registry: Registry, reader: LedgerReader) -> None:
+    def __init__(self, endpoint: Endpoint, registry: Registry, reader: LedgerReader, api_authority_pem: str) -> None:
+        self._api_authority_pem = api_authority_pem
         self._registry = registry
         self._reader = reader
         self._views: dict[str, MemberView] = {}  # One ledger read serves every member.
@@ -37,7 +38,7 @@ class AccountService:
                 self._read_at_s = get_monotonic_s()
         return self._views.get(connection.peer_id) or MemberView()
 
-    async def _replace_api_key(self, connection: Connection, request: ReplaceMemberApiKey) -> list[str]:
+    async def _replace_api_key(self, connection: Connection, request: ReplaceMemberApiKey) -> ApiLocation:
         member_id, api_keys = connection.peer_id, self._registry.api_keys
         if get_monotonic_s() - self._key_replaced_at_s.get(member_id, -math.inf) < MIN_KEY_REPLACEMENT_INTERVAL_S:
             raise OverloadedError(f"a member may replace its API key once in {MIN_KEY_REPLACEMENT_INTERVAL_S:g} s")
@@ -48,4 +49,5 @@ class AccountService:
         if request.key_digest not in own_digests:
             raise UnauthorizedError("key_digest belongs to another account")
         await api_keys.write({}, own_digests - {request.key_digest})
-        return [service.api_url for service in self._registry.list_services(Role.GATEWAY)]
+        urls = [service.api_url for service in self._registry.list_services(Role.GATEWAY)]
+        return ApiLocation(urls, self._api_authority_pem if any(url.startswith("https:") for url in urls) else "")

@@ -2,12 +2,15 @@
 
 import collections
 import functools
+import logging
+import math
 
 from msgspec.structs import replace
 
 from shardex.clock import get_monotonic_s
 from shardex.coordinator.admission import AdmissionService
 from shardex.coordinator.member_rows import MemberRowWriter
+from shardex.coordinator.placement.model import estimate_block_costs
 from shardex.node.messages import Assignment, AssignmentChanged, ReportMember
 from shardex.registry.records import Capacity, MemberRecord, ServiceRecord
 from shardex.registry.registry import Registry
@@ -15,6 +18,8 @@ from shardex.transport.connection import Connection
 from shardex.transport.endpoint import Endpoint
 from shardex.transport.messages import NodeAddress
 from shardex.trust.identity import Role
+
+logger = logging.getLogger(__name__)
 
 # Otherwise a member could change its row often enough to fail every placement batch that includes it.
 MIN_CAPACITY_CHANGE_INTERVAL_S = 10.0
@@ -24,7 +29,8 @@ class MemberService:
     def __init__(
         self, endpoint: Endpoint, registry: Registry, writer: MemberRowWriter, admission: AdmissionService
     ) -> None:
-        self._connections: dict[str, Connection] = {}  # The connection on which each member last reported.
+        self._connections: dict[str, list[Connection]] = {}  # Those on which each member has reported, oldest first.
+        self._duplicated_ids: set[str] = set()
         self._registry = registry
         self._admission = admission
         self._writer = writer
@@ -33,19 +39,41 @@ class MemberService:
         endpoint.on_request(ReportMember, self._handle_report, Role.MEMBER)
         registry.members.add_listener(self._notify_member)
         registry.convictions.add_listener(self._notify_member)
+        registry.suspensions.add_listener(self._notify_member)
         registry.services.add_listener(self._handle_service_change)
 
-    def _add_connection(self, connection: Connection) -> None:
-        if self._connections.get(connection.peer_id) is not connection and not connection.is_closed:
-            self._connections[connection.peer_id] = connection
+    def _record_report(self, connection: Connection) -> None:
+        """A second connection may replace a dead one. If the older one reports again, two processes have the key."""
+        member_id = connection.peer_id
+        if connection.is_closed:
+            return
+        connections = self._connections.setdefault(member_id, [])
+        if connection not in connections:
+            self._notify_member(member_id)
+            connections.append(connection)
             connection.on_close(self._remove_connection)
+        elif connection is not connections[-1] and member_id not in self._duplicated_ids:
+            logger.warning("member_id=%s is running in %d processes", member_id, len(connections))
+            self._duplicated_ids.add(member_id)
+            self._notify_member(member_id)
 
     def _remove_connection(self, connection: Connection) -> None:
-        if self._connections.get(connection.peer_id) is connection:
-            del self._connections[connection.peer_id]
+        member_id = connection.peer_id
+        self._connections[member_id].remove(connection)
+        if not self._connections[member_id]:
+            del self._connections[member_id]
+        elif member_id in self._duplicated_ids:
+            self._duplicated_ids.remove(member_id)
+            self._notify_member(member_id)
+
+    def _describe_duplicate(self, connection: Connection) -> str:
+        if connection.peer_id not in self._duplicated_ids:
+            return ""
+        hosts = ", ".join(each.peer_host for each in self._connections[connection.peer_id] if each is not connection)
+        return f"this identity.key is also running at {hosts}; stop one copy, since each process needs an invitation"
 
     def _notify_member(self, member_id: str, _: object = None) -> None:
-        if connection := self._connections.get(member_id):
+        for connection in list(self._connections.get(member_id, ())):
             connection.send(AssignmentChanged())
 
     def _group_gateways(self) -> dict[int | None, tuple[NodeAddress, ...]]:
@@ -62,7 +90,7 @@ class MemberService:
 
     async def _handle_report(self, connection: Connection, report: ReportMember) -> Assignment:
         member_id, members = connection.peer_id, self._registry.members
-        self._add_connection(connection)
+        self._record_report(connection)
         if conviction := self._registry.convictions.rows.get(member_id):
             return Assignment(notice=f"convicted: {conviction.reason}")
         record = members.rows.get(member_id)
@@ -81,7 +109,9 @@ class MemberService:
             record.screen_blocks,
             record.admitted_blocks,
             self._gateways_by_cell[record.cell],
-            self._admission.notices.get(member_id, "") if record.block else self._explain_idleness(),
+            self._admission.notices.get(member_id, "") if record.block else self._explain_idleness(report.capacity),
+            member_id in self._registry.suspensions.rows,
+            self._describe_duplicate(connection),
         )
 
     def _save_capacity(self, member_id: str, capacity: Capacity) -> None:
@@ -89,12 +119,16 @@ class MemberService:
             self._next_save_at_s[member_id] = get_monotonic_s() + MIN_CAPACITY_CHANGE_INTERVAL_S
             self._writer.submit_update(member_id, "capacity", functools.partial(_set_capacity, capacity))
 
-    def _explain_idleness(self) -> str:
-        if not self._registry.list_current_manifests():
+    def _explain_idleness(self, capacity: Capacity) -> str:
+        if not (manifests := self._registry.list_current_manifests()):
             return "the co-op has no published model"
         if not self._registry.list_services(Role.GATEWAY):
             return "the co-op has no gateway"
-        return "no block is assigned; if this lasts, none fits max_memory_bytes and max_disk_bytes"
+        costs = [cost for manifest in manifests for cost in estimate_block_costs(manifest)]
+        if any(cost.memory_bytes <= capacity.memory_bytes and cost.disk_bytes <= capacity.disk_bytes for cost in costs):
+            return "no block is assigned yet; if this lasts, the blocks that need members exceed --memory or --disk"
+        memory_mib, disk_mib = (math.ceil(size_bytes / 2**20) for size_bytes in min(costs)[:2])
+        return f"no block fits; the smallest needs --memory {memory_mib}MiB and --disk {disk_mib}MiB"
 
 
 def _set_capacity(capacity: Capacity, record: MemberRecord | None) -> MemberRecord:

@@ -15,6 +15,7 @@ from shardex.node.runtime import Node
 from shardex.swarm.tracker import Tracker
 from shardex.tasks import run_together
 from shardex.transport.pool import ConnectionPool
+from shardex.trust.api_certificates import ApiAuthority
 from shardex.trust.certificates import Authority
 from shardex.trust.identity import Role
 
@@ -32,7 +33,8 @@ async def run_coordinator(node: Node) -> None:
     dial_replicas()
     Tracker(endpoint, node.trust)
     catalog = CatalogService(endpoint, registry)
-    AccountService(endpoint, registry, create_reader(node.store, registry, endpoint))
+    api_authority_pem = ApiAuthority(authority.identity).create_root_pem()
+    AccountService(endpoint, registry, create_reader(node.store, registry, endpoint), api_authority_pem)
     enrolment = EnrolmentService(endpoint, registry, authority)
     leases = LeaseService(endpoint, registry, authority.identity)
     writer = MemberRowWriter(registry.members)

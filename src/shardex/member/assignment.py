@@ -79,6 +79,8 @@ class AssignmentFollower:
         blocks = [block for block in (assignment.block, *assignment.screen_blocks) if block]
         if (assignment.block, assignment.notice) != (previous.block, previous.notice):
             logger.info("assignment: block=%s notice=%r", assignment.block, assignment.notice)
+        if assignment.warning and assignment.warning != previous.warning:
+            logger.warning("%s", assignment.warning)
         for block in self._load_tasks.keys() - set(blocks):
             self._load_tasks.pop(block).cancel()
             self._unload_block(block)
@@ -93,7 +95,7 @@ class AssignmentFollower:
             self._leave_task = start_task(self._leave_former_gateways())
 
     async def _leave_former_gateways(self) -> None:
-        """Leaving before the jobs are released would forfeit their credit, and get the member supervised."""
+        """Leaving before the jobs are released would withhold their evidence from the gateways."""
         former_gateways = self._dialled_gateways.difference(self.assignment.gateways)
         await asyncio.sleep(CELL_CHANGE_DELAY_S)
         current_ids = {address.node_id for address in self.assignment.gateways}

@@ -8,6 +8,7 @@ from typing import Any, NamedTuple
 
 from shardex.member.assignment import AssignmentFollower
 from shardex.member.behavior import Behavior
+from shardex.member.status import keep_status_saved
 from shardex.member.worker import Worker
 from shardex.node.config import MEMBER_DRAIN_TIMEOUT_S
 from shardex.node.runtime import Node
@@ -40,7 +41,7 @@ async def run_member(node: Node, behavior: Behavior | None = None, observer: Mem
     node.metrics.add("admitted_blocks", "Blocks whose probe passed.", lambda: len(follower.assignment.admitted_blocks))
     member = Member(node, worker, follower, asyncio.Event())
     observers = [observer(member)] if observer else []
-    serving = asyncio.create_task(run_together(worker.run(), follower.run(), *observers))
+    serving = asyncio.create_task(run_together(worker.run(), follower.run(), keep_status_saved(member), *observers))
     try:
         await asyncio.shield(serving)
     except asyncio.CancelledError:

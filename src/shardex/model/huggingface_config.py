@@ -7,6 +7,7 @@ from typing import Any, TypeVar
 import msgspec
 
 from shardex.errors import InvalidInputError, TooLargeError
+from shardex.files import read_text_file
 from shardex.manifest.limits import MAX_METADATA_FILE_SIZE_BYTES, check_architecture, check_eos_token_ids
 from shardex.manifest.schema import Architecture, RopeScaling
 
@@ -106,7 +107,7 @@ def read_json(path: Path, value_type: type[ValueT]) -> ValueT:
     try:
         if (size_bytes := path.stat().st_size) > MAX_METADATA_FILE_SIZE_BYTES:
             raise TooLargeError(f"{path}: size_bytes={size_bytes} exceeds {MAX_METADATA_FILE_SIZE_BYTES}")
-        return msgspec.json.decode(path.read_bytes(), type=value_type)
+        return msgspec.json.decode(read_text_file(path), type=value_type)
     except OSError as error:
         raise InvalidInputError(f"{path}: {error.strerror}") from None
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:

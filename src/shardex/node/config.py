@@ -1,6 +1,7 @@
 """A node's configuration. Flags override SHARDEX_NODE_* variables, which override config.toml."""
 
 import difflib
+import ipaddress
 import json
 import os
 import re
@@ -14,7 +15,7 @@ import msgspec
 from msgspec import Meta, Struct
 
 from shardex.errors import InvalidInputError
-from shardex.files import write_atomically
+from shardex.files import read_text_file, write_atomically
 from shardex.node.resources import measure_core_count, measure_memory_bytes
 from shardex.transport.messages import NodeAddress
 from shardex.trust.identity import Role
@@ -61,7 +62,8 @@ class NodeConfig(Struct, frozen=True, kw_only=True, omit_defaults=True):
     api_port: Port = 8400
     api_max_open_requests_per_account: PositiveInt = 2048
     api_max_keyless_connections_per_address: PositiveInt = 256
-    api_certificate_file: str = ""  # A certificate chain and its private key in PEM; enables HTTPS.
+    api_certificate_file: str = ""  # A certificate chain and its private key in PEM; see `uses_api_tls`.
+    api_plain_http: bool = False  # Exposes keys and prompts, so set it only behind a proxy that terminates TLS.
     api_url: str = ""  # The URL that clients and other gateways use; see `get_api_url`.
     # Relaying every edge hides members' addresses from one another, but costs the gateway every activation.
     # Turn it on only where members cannot reach one another. See journal/direct-or-relayed.md.
@@ -105,15 +107,20 @@ class NodeConfig(Struct, frozen=True, kw_only=True, omit_defaults=True):
     def get_advertised_host(self) -> str:
         return self.advertised_host or self.listen_host
 
+    @property
+    def uses_api_tls(self) -> bool:
+        """Without `api_certificate_file`, the certificate is the one that `shardex provision` issued."""
+        return bool(self.api_certificate_file) or not (self.api_plain_http or _is_loopback(self.api_host))
+
     def get_api_url(self) -> str:
-        scheme = "https" if self.api_certificate_file else "http"
+        scheme = "https" if self.uses_api_tls else "http"
         host = self.get_advertised_host() if self.api_host in _WILDCARD_HOSTS else self.api_host
         return self.api_url.rstrip("/") or f"{scheme}://{format_address(host, self.api_port)}"
 
 
 def parse_address(text: str, name: str = "address") -> NodeAddress:
     """Parse HOST:PORT into an address with an empty node ID."""
-    host, _, port = text.rpartition(":")
+    host, _, port = text.strip().rpartition(":")
     if not host or not port.isdecimal() or not 0 < int(port) <= 65535:
         raise InvalidInputError(f"{name}={text!r} is not HOST:PORT")
     return NodeAddress("", host.strip("[]"), int(port))
@@ -154,10 +161,10 @@ def load_config(data_directory: Path, overrides: Mapping[str, Any] | None = None
 def read_config_file(data_directory: Path) -> dict[str, Any]:
     path = data_directory / CONFIG_FILE_NAME
     try:
-        return tomllib.loads(path.read_text(encoding="utf-8-sig"))
+        return tomllib.loads(read_text_file(path))
     except FileNotFoundError:
         raise InvalidInputError(f"{path} does not exist; `shardex join` or `shardex provision` creates it") from None
-    except (tomllib.TOMLDecodeError, UnicodeDecodeError) as error:
+    except tomllib.TOMLDecodeError as error:
         raise InvalidInputError(f"{path} is not valid TOML: {error}") from None
 
 
@@ -187,13 +194,20 @@ def parse_assignments(assignments: list[str]) -> dict[str, str]:
     return dict(assignment.split("=", 1) for assignment in assignments)
 
 
+def _is_loopback(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
+
+
 def _parse_value(key: str, value: Any) -> Any:
     if key not in NodeConfig.__struct_fields__:
         suggestions = difflib.get_close_matches(key, NodeConfig.__struct_fields__, n=1)
         hint = f"; did you mean {suggestions[0]!r}?" if suggestions else ""
         raise InvalidInputError(f"unknown configuration key {key!r}{hint}")
     if isinstance(value, str) and key == "coordinators":
-        return value.split(",")
+        return [address.strip() for address in value.split(",")]
     if isinstance(value, str) and "_bytes" in key:
         return parse_size(value, key)
     return value

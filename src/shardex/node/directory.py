@@ -32,6 +32,18 @@ class SavedTrust(Struct):
     coordinators: list[NodeAddress] = []
 
 
+class MemberStatus(Struct):
+    state: str
+    reason: str = ""  # Why the member earns nothing, and what would help.
+    block: str = ""
+    warning: str = ""
+
+    def list_lines(self) -> dict[str, str]:
+        state = f"{self.state}: {self.reason}" if self.reason else self.state
+        lines = {"State": state, "Block": self.block, "Warning": self.warning}
+        return {label: text for label, text in lines.items() if text}
+
+
 class NodeDirectory:
     def __init__(self, path: Path) -> None:
         self.path = path
@@ -39,6 +51,8 @@ class NodeDirectory:
         self.certificate_path = path / "certificate.pem"
         self.authority_path = path / "authority.pem"
         self.authority_key_path = path / "authority.key"  # Coordinators and operators only.
+        self.api_certificate_path = path / "api-certificate.pem"  # See NodeConfig.uses_api_tls.
+        self.status_path = path / "status.json"  # The MemberStatus of the running member.
         self.invitation_path = path / "invitation.txt"  # Kept, to enrol again if the certificate expires.
         self.trust_path = path / "trust.msgpack"
         self.log_path = path / "node.log"  # Used when standard error is not available for logs.
@@ -54,6 +68,7 @@ class NodeDirectory:
             self.certificate_path,
             self.authority_path,
             self.authority_key_path,
+            self.api_certificate_path,
         ]
 
     def create(self) -> None:

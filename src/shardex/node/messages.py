@@ -92,6 +92,8 @@ class Assignment(Struct, array_like=True, frozen=True):
     admitted_blocks: tuple[BlockId, ...] = ()
     gateways: tuple[NodeAddress, ...] = ()
     notice: str = ""  # Why the member is not assigned or not admitted; for the volunteer.
+    is_suspended: bool = False
+    warning: str = ""  # For the volunteer.
 
 
 class ReportMember(Request[Assignment]):
@@ -109,7 +111,12 @@ class GetMemberCredit(Request[MemberView]):
     """Member to coordinator: the caller's own jobs and credit, a few seconds old."""
 
 
-class ReplaceMemberApiKey(Request[list[str]]):
-    """Member to coordinator: make this the only API key of the caller's account. Return the API's URLs."""
+class ApiLocation(Struct, array_like=True):
+    urls: list[str]
+    authority_pem: str  # Empty if no URL is HTTPS.
+
+
+class ReplaceMemberApiKey(Request[ApiLocation]):
+    """Member to coordinator: make this the only API key of the caller's account."""
 
     key_digest: NodeId  # Digests have the same form as node IDs.

@@ -205,6 +205,7 @@ async def open_node(config: NodeConfig, data_directory: Path) -> AsyncIterator[N
     directory = NodeDirectory(data_directory)
     async with contextlib.AsyncExitStack() as resources:
         resources.enter_context(hold_lock(directory.lock_path))
+        directory.status_path.unlink(missing_ok=True)
         await ensure_certificate(directory, config)
         node = Node(config, directory)
         await node._start(resources)

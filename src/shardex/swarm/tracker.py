@@ -92,7 +92,7 @@ class Tracker:
         self._trust = trust
         self._files: dict[FileId, _FileHolders] = {}
         self._clients: dict[Connection, _Client] = {}
-        self._member_clients: dict[str, _Client] = {}  # The latest connection of each member.
+        self._member_clients: dict[str, list[_Client]] = {}  # `shardex fetch` shares its member's identity.
         self._replica_connections: list[Connection] = []
         self._audited_ids: set[str] = set()
         self._audit_slots = asyncio.Semaphore(MAX_CONCURRENT_AUDIT_COUNT)
@@ -106,7 +106,9 @@ class Tracker:
         endpoint.on_request(FindPeers, self._find_peers, *ENROLLED_ROLES)
 
     def _add_connection(self, connection: Connection) -> None:
-        self._clients[connection] = _Client(connection.peer_role)
+        self._clients[connection] = client = _Client(connection.peer_role)
+        if connection.peer_role == Role.MEMBER:
+            self._member_clients.setdefault(connection.peer_id, []).append(client)
         if connection.peer_role == Role.REPLICA:
             self._replica_connections.append(connection)
         connection.on_close(self._remove_connection)
@@ -115,8 +117,10 @@ class Tracker:
         client = self._clients.pop(connection)
         for file_id, holder in client.holders.items():
             self._remove_holder(file_id, holder)
-        if self._member_clients.get(connection.peer_id) is client:
-            del self._member_clients[connection.peer_id]
+        if connection.peer_role == Role.MEMBER:
+            self._member_clients[connection.peer_id].remove(client)
+            if not self._member_clients[connection.peer_id]:
+                del self._member_clients[connection.peer_id]
         if connection.peer_role == Role.REPLICA:
             self._replica_connections.remove(connection)
 
@@ -125,10 +129,8 @@ class Tracker:
         if address and (address.node_id != connection.peer_id or len(address.host) > MAX_HOST_LENGTH):
             raise InvalidInputError(f"the announced address is not a valid address of node_id={connection.peer_id}")
         if message.file_id not in client.holders:
-            if connection.peer_role == Role.MEMBER:
-                if len(client.holders) >= MAX_FILES_PER_MEMBER:
-                    raise OverloadedError(f"a member may announce at most {MAX_FILES_PER_MEMBER} files")
-                self._member_clients[connection.peer_id] = client
+            if connection.peer_role == Role.MEMBER and len(client.holders) >= MAX_FILES_PER_MEMBER:
+                raise OverloadedError(f"a member may announce at most {MAX_FILES_PER_MEMBER} files")
             client.holders[message.file_id] = holder = _Holder(connection)
             self._files.setdefault(message.file_id, _FileHolders()).get_list(connection).add(holder)
         holder = client.holders[message.file_id]
@@ -176,8 +178,8 @@ class Tracker:
         return origins + members
 
     def _get_member_holder(self, member_id: str, file_id: FileId) -> _Holder | None:
-        client = self._member_clients.get(member_id)
-        return client.holders.get(file_id) if client else None
+        clients = reversed(self._member_clients.get(member_id, []))
+        return next((client.holders[file_id] for client in clients if file_id in client.holders), None)
 
     def _handle_report(self, connection: Connection, report: ReportTampering) -> None:
         limiter = self._clients[connection].report_limiter

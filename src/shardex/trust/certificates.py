@@ -15,13 +15,17 @@ CERTIFICATE_VALIDITY = datetime.timedelta(days=90)
 MAX_CLOCK_SKEW = datetime.timedelta(days=7)
 
 
+def create_name(common_name: str) -> x509.Name:
+    return x509.Name([x509.NameAttribute(x509.NameOID.COMMON_NAME, common_name)])
+
+
 class Authority:
     """Signs certificates, and revocations as `identity`."""
 
     def __init__(self, identity: Identity) -> None:
         self.identity = identity
         self._private_key = Ed25519PrivateKey.from_private_bytes(identity.seed)
-        self._name = x509.Name([x509.NameAttribute(x509.NameOID.COMMON_NAME, f"shardex {identity.node_id[:16]}")])
+        self._name = create_name(f"shardex {identity.node_id[:16]}")
 
     @classmethod
     def generate(cls) -> Self:

@@ -15,7 +15,7 @@ from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 from shardex.accounting.reader import LedgerReader
 from shardex.errors import NotFoundError, UnauthorizedError, UnavailableError
 from shardex.gateway.api.access import AccountLimiter, authenticate_request, get_max_body_size_bytes
-from shardex.gateway.api.certificate import ApiCertificate
+from shardex.gateway.api.certificate import load_api_certificate
 from shardex.gateway.api.completions import CompletionRoutes
 from shardex.gateway.api.connections import ConnectionLimiter, LimitedListener
 from shardex.gateway.api.errors import create_error_response
@@ -66,7 +66,7 @@ _KeyedHandler = Callable[[web.Request, ApiKeyRecord], Awaitable[web.StreamRespon
 
 class Api:
     def __init__(self, node: Node, engine: Engine, ledger_reader: LedgerReader) -> None:
-        self.certificate = ApiCertificate(node.config.api_certificate_file)
+        self.certificate = load_api_certificate(node)
         self.connections = connections = ConnectionLimiter(node.config)
         self._node = node
         self._engine = engine
@@ -83,6 +83,7 @@ class Api:
         node.metrics.add("api_open_requests", "Open authenticated requests.", lambda: self._limiter.open_count)
         node.metrics.add("api_forwarded_total", "Requests forwarded to other cells.", lambda: forwarder.forwarded_count)
         node.metrics.add("api_evicted_connections_total", "Closed by a limit.", lambda: connections.evicted_count)
+        node.metrics.add("api_certificate_expiry_seconds", "Unix time.", lambda: self.certificate.expires_at_s)
         metrics.registry.register(node.metrics)
 
     def create_application(self) -> web.Application:

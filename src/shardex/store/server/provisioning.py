@@ -1,7 +1,6 @@
 """Creates the certificates and configuration of a store cluster."""
 
 import datetime
-import ipaddress
 from collections.abc import Sequence
 from pathlib import Path
 from typing import NamedTuple
@@ -17,6 +16,7 @@ from shardex.files import write_atomically
 from shardex.store.credentials import CREDENTIALS_FILE_NAME, StoreCredentials, load_store_credentials
 from shardex.store.server import config
 from shardex.store.server.config import CLUSTER_SIZE, StoreNodeAddress, StoreNodeConfig
+from shardex.trust.api_certificates import create_host_name, encode_private_key
 from shardex.trust.identity import Role
 
 CERTIFICATE_LIFETIME = datetime.timedelta(days=3650)
@@ -79,10 +79,7 @@ class _Authority:
                 x509.NameAttribute(NameOID.ORGANIZATIONAL_UNIT_NAME, role),
             ]
         )
-        key_pem = key.private_bytes(
-            serialization.Encoding.PEM, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
-        )
-        return self._sign(subject, key, x509.SubjectAlternativeName([_parse_host(host)])) + key_pem.decode()
+        return self._sign(subject, key, x509.SubjectAlternativeName([create_host_name(host)])) + encode_private_key(key)
 
     def _sign(self, subject: x509.Name, key: ec.EllipticCurvePrivateKey, extension: x509.ExtensionType) -> str:
         now = datetime.datetime.now(datetime.UTC)
@@ -96,10 +93,3 @@ class _Authority:
         )
         certificate = builder.add_extension(extension, critical=True).sign(self._key, hashes.SHA256())
         return certificate.public_bytes(serialization.Encoding.PEM).decode()
-
-
-def _parse_host(host: str) -> x509.GeneralName:
-    try:
-        return x509.IPAddress(ipaddress.ip_address(host))
-    except ValueError:
-        return x509.DNSName(host)

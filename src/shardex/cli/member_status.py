@@ -1,0 +1,58 @@
+"""`shardex status --data-dir`: a volunteer's own member."""
+
+import asyncio
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from shardex.cli.options import print_json, run_async
+from shardex.errors import InvalidInputError, ShardexError
+from shardex.node.config import NodeConfig, load_config
+from shardex.node.directory import MemberStatus, NodeDirectory, get_lock_holder_pid, load_key
+from shardex.node.enrolment import call_coordinator_once
+from shardex.node.messages import GetMemberCredit
+from shardex.trust.identity import Role
+
+CREDIT_TIMEOUT_S = 8.0
+
+
+def show_member_status(data_directory: Path, is_json: bool) -> None:
+    directory, config = NodeDirectory(data_directory), load_config(data_directory)
+    if config.role != Role.MEMBER:
+        raise InvalidInputError(f"{data_directory} belongs to role={config.role}; for the co-op, give --cluster")
+    status, credit = _read_status(directory), run_async(_fetch_credit(directory, config))
+    if status.state == "active" and credit.get("job_count") == 0:
+        status.reason = "no request has needed this block yet; stay online, since jobs follow demand"
+    member_id = load_key(directory.identity_path).node_id
+    if is_json:
+        print_json({"id": member_id, **msgspec.structs.asdict(status), **credit})
+        return
+    lines = {"Member": member_id, **status.list_lines()}
+    if "credit_error" in credit:
+        lines["Credit"] = f"unknown: {credit['credit_error']}"
+    else:
+        lines["Jobs"] = f"{credit['job_count']:,}"
+        lines["Credit"] = "{pending_credit:,} pending, {settled_credit:,} settled".format(**credit)
+    for label, text in lines.items():
+        print(f"{label:<9}{text}")
+
+
+def _read_status(directory: NodeDirectory) -> MemberStatus:
+    if get_lock_holder_pid(directory.lock_path) is None:
+        return MemberStatus("stopped", f"start it with `shardex join --data-dir {directory.path}`")
+    try:
+        return msgspec.json.decode(directory.status_path.read_bytes(), type=MemberStatus)
+    except FileNotFoundError:
+        return MemberStatus("connecting", "no coordinator has granted a lease yet; check this machine's network")
+
+
+async def _fetch_credit(directory: NodeDirectory, config: NodeConfig) -> dict[str, Any]:
+    if not directory.certificate_path.exists():
+        return {"credit_error": "the member has not enrolled"}
+    try:
+        async with asyncio.timeout(CREDIT_TIMEOUT_S):
+            view = await call_coordinator_once(directory, config, directory.load_credentials(), GetMemberCredit())
+    except (ShardexError, TimeoutError) as error:
+        return {"credit_error": str(error) or f"no coordinator answered within {CREDIT_TIMEOUT_S:g} s"}
+    return msgspec.structs.asdict(view)

@@ -1,0 +1,60 @@
+"""A member's description of its own state, for its display and for `shardex status --data-dir`."""
+
+import asyncio
+import contextlib
+from typing import TYPE_CHECKING, NoReturn
+
+import msgspec
+
+from shardex.node.directory import MemberStatus
+
+if TYPE_CHECKING:  # Importing the member would import NumPy before its thread count is set.
+    from shardex.member.service import Member
+
+SAVE_INTERVAL_S = 2.0
+
+
+def describe_member(member: "Member") -> MemberStatus:
+    assignment = member.follower.assignment
+    status = MemberStatus(*_describe_state(member), warning=assignment.warning)
+    if assignment.block and (manifest := member.follower.manifests.get(assignment.block)):
+        block_count, name = len(manifest.content.blocks), manifest.content.name
+        status.block = f"{assignment.block.block_index} of {name}, which has blocks 0 to {block_count - 1}"
+        if assignment.screen_blocks:
+            status.block += f", and {len(assignment.screen_blocks)} more as a screener or standby"
+    return status
+
+
+async def keep_status_saved(member: "Member") -> NoReturn:
+    """Write the status whenever it changes. It is read only while this process runs, so it needs no fsync."""
+    path, saved = member.node.directory.status_path, None
+    while True:
+        if (status := describe_member(member)) != saved:
+            with contextlib.suppress(OSError):
+                path.with_suffix(".partial").write_bytes(msgspec.json.encode(status))
+                path.with_suffix(".partial").replace(path)
+                saved = status
+        await asyncio.sleep(SAVE_INTERVAL_S)
+
+
+def _describe_state(member: "Member") -> tuple[str, str]:
+    follower = member.follower
+    assignment = follower.assignment
+    if member.is_stopping.is_set():
+        return "stopping", f"waiting for jobs ({member.worker.count_unreleased_jobs()}); another Ctrl-C abandons them"
+    if member.node.trust.is_convicted(member.node.node_id):
+        return "convicted", assignment.notice.removeprefix("convicted: ")
+    if not member.node.trust.has_lease:
+        return "idle", f"no trust lease ({member.node.link.last_error}); check this machine's network"
+    if assignment.is_suspended:
+        return "suspended", "a check awaits this member's tensors; stay online, and ask the operator if it lasts"
+    if assignment.block is None:
+        return "idle", assignment.notice or "waiting for an assignment"
+    if assignment.block not in follower.loaded_blocks:
+        if follower.load_error:
+            return "idle", follower.load_error
+        progress = follower.progress
+        return "fetching", f"{progress.verified_bytes / max(progress.total_bytes, 1):.0%}" if progress else ""
+    if assignment.block not in assignment.admitted_blocks:
+        return "idle", assignment.notice or "waiting for the admission probe"
+    return "active", ""
