@@ -8,6 +8,7 @@ from blake3 import blake3
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.x509.oid import ExtendedKeyUsageOID
 
 from shardex.trust.certificates import AUTHORITY_VALIDITY, MAX_CLOCK_SKEW, create_name
 from shardex.trust.identity import Identity
@@ -37,7 +38,7 @@ class ApiAuthority:
         builder = (
             self._create_builder(create_name("shardex gateway"), key, API_CERTIFICATE_VALIDITY)
             .add_extension(x509.SubjectAlternativeName(map(create_host_name, hosts)), critical=False)
-            .add_extension(x509.ExtendedKeyUsage([x509.ExtendedKeyUsageOID.SERVER_AUTH]), critical=False)
+            .add_extension(x509.ExtendedKeyUsage([ExtendedKeyUsageOID.SERVER_AUTH]), critical=False)
         )
         return self._sign_certificate(builder) + self.create_root_pem() + encode_private_key(key)
 
