@@ -133,6 +133,7 @@ async def test_member_that_fits_no_block_is_told_the_size_needed(plane, create_m
     await publish_manifest(plane, create_manifest(Identity.generate()))
     await plane.start_node("gateway", Role.GATEWAY)
     member = await plane.start_node("member")
+    member.endpoint.on_message(AssignmentChanged, lambda *_: None, Role.COORDINATOR)
 
     async def get_notice():
         notice = (await member.call_coordinator(ReportMember(Capacity(8, 1 << 30), []))).notice
