@@ -31,9 +31,12 @@ SKIPPING_STRATEGIES = (
     *("skip", "evade", "relayed-only", "sleeper=1,300", "long-jobs", "one-token", "decode-only", "one-layer"),
     *("one-mlp", "int8", "int8=1", "cached", "wrong-token", "frame", "withhold-evidence", "withhold-receipt"),
     *("forge-evidence", "forge-receipt", "break-link", "abort", "stall", "restart", "vouch", "collude", "collude-nan"),
+    *("burst", "one-channel", "float16", "truncate-evidence", "reconnect"),
+    *("collude-token", "collude-int8", "collude-burst"),
 )
 # The accomplices of these replace the honest members, which is the best case for a coalition.
 COALITION_STRATEGIES = ("repeat", "repeat=1", "repeat-unsigned", "repeat-withhold", "repeat-quit=1")
+LAST_BLOCK_STRATEGIES = ("wrong-token", "collude-token")
 STRATEGIES = (*SKIPPING_STRATEGIES, *COALITION_STRATEGIES)
 
 
@@ -57,7 +60,9 @@ async def run_strategy(strategy: str, mode: str, arguments: argparse.Namespace) 
             behaviors=behaviors,
         )
         async with start_local_cluster(options) as cluster:
-            indexes = (3,) if strategy == "wrong-token" else (0,) if strategy in COALITION_STRATEGIES else range(4)
+            indexes = (
+                (3,) if strategy in LAST_BLOCK_STRATEGIES else (0,) if strategy in COALITION_STRATEGIES else range(4)
+            )
 
             def can_cheat(member: MemberOutcome) -> bool:
                 block = cluster.registry.members.rows[member.member_id].block

@@ -15,18 +15,29 @@ from shardex.model.job import Sampling
 from shardex.model.reference import ReferenceModel
 from shardex.registry.access import add_api_key
 from shardex.testing.behaviors import BUILT_IN_BEHAVIORS
+from shardex.testing.behaviors.outputs import ALTERED_TOKENS_FILE_NAME
 from shardex.testing.cheater_trial import CONTROL_BEHAVIOR, list_violations, run_trial
 from shardex.trust.identity import Role
 from tests.support import run_up_command, wait_until
 
 CONVICTED = (
     *("skip", "evade", "sleeper", "long-jobs", "one-token", "decode-only", "one-layer", "one-mlp", "int8", "cached"),
-    *("frame", "forge-receipt", "vouch", "lazy-screen", "lying-screen"),
+    *("frame", "forge-receipt", "one-channel", "float16", "vouch", "lazy-screen", "lying-screen"),
 )
 # These are only suspended if a neighbour withholds the same edge.
-WITHHOLDING = ("withhold-evidence", "withhold-receipt", "forge-evidence", "restart")
+WITHHOLDING = (
+    "withhold-evidence",
+    "withhold-receipt",
+    "forge-evidence",
+    "truncate-evidence",
+    "reconnect",
+    "burst",
+    "restart",
+)
 # Gateways avoid these if they can, so each gets a co-op without other holders.
 ABORTING = ("abort", "stall", "break-link")
+# Both ends of an edge withhold it.
+SUSPENDED = ("collude", "collude-token", "collude-int8", "collude-burst")
 # These never commit to a wrong output.
 NOT_CONVICTED = (
     *("silent-screen", "accuse", "misquote", "misquote-direct", "equivocate", "equivocate-direct", "nan", "perturb"),
@@ -66,8 +77,8 @@ def get_member(result, name):
 
 def test_every_built_in_behavior_has_an_expected_outcome():
     # `tamper` alters chunks, not jobs; the swarm's tests cover it.
-    others = ("wrong-token", "relayed-only", "collude", "collude-nan", "flood", "withhold-all", "second-token", "steer")
-    assert {*MIXED_STRATEGIES, *ABORTING, *COALITIONS, *others, "tamper"} == BUILT_IN_BEHAVIORS.keys()
+    others = ("wrong-token", "relayed-only", "collude-nan", "flood", "withhold-all", "second-token", "steer")
+    assert {*MIXED_STRATEGIES, *ABORTING, *SUSPENDED, *COALITIONS, *others, "tamper"} == BUILT_IN_BEHAVIORS.keys()
 
 
 @pytest.mark.parametrize("name", [*CONVICTED, *WITHHOLDING])
@@ -94,7 +105,7 @@ def test_no_strategy_harms_an_honest_member_or_the_requester(mixed_trial):
         ("wrong-token", {"convicted"}),
         ("repeat-unsigned", {"convicted"}),
         ("collude-nan", {"convicted"}),
-        ("collude", {"suspended"}),
+        *((name, {"suspended"}) for name in SUSPENDED),
         ("break-link", {"convicted", "suspended"}),
         *(
             pytest.param(name, {"convicted", "suspended"}, marks=pytest.mark.slow)
@@ -134,10 +145,26 @@ async def test_full_verification_undoes_the_choice_of_a_near_tie(start_cluster, 
     cluster = await start_cluster(member_count=8, behaviors=((4, f"{name}=1"),))
     reference = ReferenceModel(Path(cluster.description.models[0].directory))
     body = {"model": "standin-0", "max_tokens": 100, "temperature": 0, "ignore_eos": True, "return_token_ids": True}
+    paths = [Path(node.data_dir, ALTERED_TOKENS_FILE_NAME) for node in cluster.list_nodes(Role.MEMBER)]
     async with ApiClient(cluster.description.api_urls, cluster.description.api_key) as client:
-        for token_id in range(6):
+        for token_id in range(400):
             response = await client.post_json("/v1/completions", body | {"prompt": [token_id], "verification": "full"})
-            assert reference.check_tokens([token_id], response["choices"][0]["token_ids"], Sampling(), 1e-4)
+            assert reference.check_tokens([token_id], response["choices"][0]["token_ids"], Sampling(), 1e-5)
+            if any(path.exists() for path in paths):
+                return
+    pytest.fail("the cheater altered no token")
+
+
+@pytest.mark.parametrize(("specification", "max_wrong_count"), [("int8=1", 64), ("sleeper=1,100", 400)])
+async def test_member_that_always_cheats_is_convicted_within_its_window(start_cluster, specification, max_wrong_count):
+    cluster = await start_cluster(member_count=8, behaviors=((1, specification),))
+    result = await run_trial(
+        cluster.description, lambda members: any(member.is_excluded for member in members), TIMEOUT_S, concurrency=4
+    )
+    (cheater,) = (member for member in result.members if member.behavior)
+    assert cheater.state == "convicted"
+    assert 0 < cheater.skipped_count <= max_wrong_count
+    assert list_violations(result) == []
 
 
 CRASHER_SOURCE = """

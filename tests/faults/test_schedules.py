@@ -74,6 +74,16 @@ async def test_short_schedule_breaks_no_promise(tmp_path):
     assert all(check.observation_count for check in report.checks)
 
 
+async def test_outages_of_chain_neighbours_cost_no_credit(tmp_path):
+    schedule = [PlannedFault(FaultKind.SHARED_OUTAGE, Role.MEMBER, 5.0, seed) for seed in range(4)]
+    schedule += [PlannedFault(FaultKind.POWER_CUT, Role.MEMBER, 1.0, seed) for seed in range(2)]
+    require_etcd()
+    options = RunOptions(rate_per_s=20, concurrency=2, member_count=27, behaviors=())
+    history = read_history([await run_schedule(tmp_path, schedule, options)])
+    assert len(history.list_events(Fault)) > len(schedule)
+    assert list_failed_checks(create_report(history)) == set()
+
+
 async def test_p1_checker_fails_if_reads_are_not_verified(break_build, start_cluster):
     break_build("skip_verification_on_read")
     cluster = await start_cluster(member_count=4)

@@ -34,7 +34,7 @@ DurationOption = Annotated[float, typer.Option(min=1, max=86_400)]
 @app.command("run")
 def run_faults(
     output_directory: Annotated[Path, typer.Option("--output-dir", metavar="DIR", help="For the history and logs.")],
-    fault_count: Annotated[int, typer.Option(min=1, max=100_000)] = 41,
+    fault_count: Annotated[int, typer.Option(min=1, max=100_000)] = 45,
     seed: int = _DEFAULTS.seed,
     kinds: Annotated[list[FaultKind] | None, typer.Option("--kind", help="Default: all.")] = None,
     roles: Annotated[list[Role] | None, typer.Option("--role", help="Default: all.")] = None,
@@ -43,15 +43,17 @@ def run_faults(
     member_count: Annotated[int, typer.Option("--members", min=9)] = _DEFAULTS.member_count,
     replica_budget: float = _DEFAULTS.replica_budget,
     is_honest: Annotated[bool, typer.Option("--honest", help="Omit the cheater and the tamperer.")] = False,
+    behaviors: Annotated[
+        list[str] | None, typer.Option("--behavior", metavar="SPEC", help="One member each, in place of those two.")
+    ] = None,
     is_json: JsonOption = False,
 ) -> None:
     """Start a co-op on this machine, inject a seeded schedule of faults under load, and check the history."""
     logging.basicConfig(level=logging.ERROR, format="%(asctime)s %(message)s")
     logging.getLogger("shardex.testing").setLevel(logging.INFO)
     schedule = create_schedule(seed, fault_count, kinds or list(FaultKind), roles or NODE_ROLES)
-    options = RunOptions(
-        seed, rate, concurrency, member_count, replica_budget, () if is_honest else _DEFAULTS.behaviors
-    )
+    cheaters = tuple((1, behavior) for behavior in behaviors or ()) or (() if is_honest else _DEFAULTS.behaviors)
+    options = RunOptions(seed, rate, concurrency, member_count, replica_budget, cheaters)
     check_histories([run_async(run_schedule(output_directory.absolute(), schedule, options))], is_json)
 
 

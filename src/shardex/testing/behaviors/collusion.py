@@ -9,6 +9,7 @@ from shardex.ledger.receipt import compute_digest
 from shardex.member.job import Job, LoadedBlock
 from shardex.node.runtime import Node
 from shardex.testing.behaviors.cheater import Cheater, copy_output
+from shardex.testing.behaviors.outputs import Quantizer, TokenSwapper
 
 
 class Colluder(Cheater):
@@ -41,6 +42,27 @@ class AdjacentColluder(Colluder):
     def get_edge_path(self, ticket_id: bytes, edge_index: int) -> Path:
         """Return the file that exists if the colluders conceal this edge."""
         return self.shared_directory / f"{ticket_id.hex()}-{edge_index}"
+
+
+class TokenColluder(AdjacentColluder, TokenSwapper):
+    """Hides a wrong token with a right state behind a withheld edge, in case a span check compares only states."""
+
+    def should_skip(self, job: Job) -> bool:
+        return job.loaded.is_last and super().should_skip(job)
+
+
+class QuantizingColluder(AdjacentColluder, Quantizer):
+    """Hides int8 weights behind a withheld edge, because a span's tolerance is looser than a block's."""
+
+
+class BurstColluder(AdjacentColluder):
+    """Skips all that it can once a withheld edge is fetched, until the span check suspends it."""
+
+    def alter_evidence(self, request: FetchEdge, tensor: bytes) -> bytes | None:
+        result = super().alter_evidence(request, tensor)
+        if result is None:
+            self.share = 1.0
+        return result
 
 
 class NanColluder(AdjacentColluder):

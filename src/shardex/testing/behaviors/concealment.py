@@ -10,7 +10,9 @@ from shardex.chain.messages import FailureCause
 from shardex.cluster.description import read_cluster_file
 from shardex.ledger.receipt import Receipt
 from shardex.member.job import Job
+from shardex.model.block import Block
 from shardex.testing.behaviors.cheater import Cheater
+from shardex.transport.connection import Connection
 
 _RESTART_DELAY_S = 0.02  # Lets the last step leave first.
 
@@ -55,6 +57,30 @@ class EvidenceForger(Cheater):
 
     def alter_evidence(self, request: FetchEdge, tensor: bytes) -> bytes:
         return tensor[4:] + tensor[:4]
+
+
+class EvidenceTruncator(Cheater):
+    """Supplies only the first half of a skipped job's edges, as if a power cut had lost the rest."""
+
+    def alter_evidence(self, request: FetchEdge, tensor: bytes) -> bytes:
+        return tensor[: len(tensor) // 2] if request.ticket_id in self.skipped_ticket_ids else tensor
+
+
+class Reconnector(Cheater):
+    """Closes its gateway connection when a skipped job is fetched, in case a new session forgets the check."""
+
+    def __init__(self, argument: str, data_directory: Path) -> None:
+        super().__init__(argument, data_directory)
+        self._gateways: dict[bytes, Connection] = {}  # By the ticket ID of a skipped job.
+
+    def select_block(self, job: Job) -> Block:
+        self._gateways[job.ticket.ticket_id] = job.gateway
+        return job.block
+
+    def alter_evidence(self, request: FetchEdge, tensor: bytes) -> bytes | None:
+        if gateway := self._gateways.get(request.ticket_id):
+            gateway.close("the member reconnects")
+        return None if gateway else tensor
 
 
 class ReceiptWithholder(EvidenceWithholder):

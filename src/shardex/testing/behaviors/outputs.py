@@ -11,6 +11,7 @@ from shardex.model.block import Block
 from shardex.model.safetensors_format import read_tensors
 from shardex.testing.behaviors.cheater import Cheater, compute_row_rms, copy_output
 
+ALTERED_TOKENS_FILE_NAME = "altered-tokens.log"  # One ticket ID per line, for each near tie that was decided otherwise.
 _QUANTIZATION_GROUP_SIZE = 32
 _NEAR_TIE_LOGIT_GAP = 0.05
 
@@ -104,6 +105,27 @@ class Quantizer(WeightCheater):
         return quantized
 
 
+class HalfPrecisionCheater(WeightCheater):
+    """Rounds the layers' matrices to float16, which changes nothing unless they are stored as float32."""
+
+    saved_share = 1 / 2
+
+    def alter_tensor(self, name: str, tensor: Array, layer_prefix: str) -> Array:
+        return tensor.astype(np.float16).astype(np.float32) if name.endswith("_proj.weight") else tensor
+
+
+class ChannelChanger(Cheater):
+    """Negates the largest value of one row in each step, in case a score averages over channels or positions."""
+
+    saved_share = 0.0
+
+    def fake_output(self, job: Job, step_input: bytes, step_output: bytes) -> bytes:
+        output, states, _ = copy_output(job.loaded, step_output)
+        row = states[self.generator.integers(len(states))]
+        row[np.abs(row).argmax()] *= -1
+        return bytes(output)
+
+
 class OutputReuser(Cheater):
     """Answers a skipped job with the rows of its latest honest prefill."""
 
@@ -149,7 +171,12 @@ class SecondTokenChooser(TokenSwapper):
         output, states, token_ids = copy_output(job.loaded, step_output)
         if tied_ids := _find_near_tie(job.block, states):
             token_ids[:] = tied_ids[1]
+            self.log_altered_token(job)
         return bytes(output)
+
+    def log_altered_token(self, job: Job) -> None:
+        with (self.data_directory / ALTERED_TOKENS_FILE_NAME).open("a") as file:
+            print(job.ticket.ticket_id.hex(), file=file)
 
 
 class NanSender(Cheater):
@@ -203,7 +230,10 @@ class Steerer(SecondTokenChooser):
         gradient = compute_gaps(states + offsets) - compute_gaps(states)
         states += _compute_tolerated_errors(job, step_input, states) * np.sign(gradient)
         (logits,) = job.block.get_head().iterate_logits(states)
-        token_ids[:] = logits.argmax()
+        if logits.argmax() != second_id:
+            return step_output
+        token_ids[:] = second_id
+        self.log_altered_token(job)
         return bytes(output)
 
 

@@ -60,3 +60,16 @@ class LongJobSkipper(Cheater):
         self._lengths.append(length)
         longer_count = sum(other > length for other in self._lengths)
         return self.is_below_share and longer_count <= 2 * self.share * len(self._lengths)
+
+
+class BurstSkipper(Cheater):
+    """Skips every job once a skipped one is fetched, so its wrong answers measure the delay until its conviction."""
+
+    _is_discovered = False
+
+    def should_skip(self, job: Job) -> bool:
+        return self._is_discovered or super().should_skip(job)
+
+    def alter_evidence(self, request: FetchEdge, tensor: bytes) -> bytes | None:
+        self._is_discovered |= request.ticket_id in self.skipped_ticket_ids
+        return None if self._is_discovered else tensor

@@ -1,6 +1,7 @@
 """Damage to the data directory of a node."""
 
 import contextlib
+import os
 import random
 import shutil
 from pathlib import Path
@@ -48,6 +49,12 @@ def corrupt_shard(directory: Path, generator: random.Random) -> str:
         file.write(bytes([value ^ 0x08]))
         return path.name
     return ""
+
+
+def truncate_spool(directory: Path, generator: random.Random) -> None:
+    """Lose a tail, or all, of each of a stopped member's spool segments, which are never synced."""
+    for path in directory.glob("spool/*"):
+        os.truncate(path, max(0, int(path.stat().st_size * generator.uniform(-0.5, 1))))
 
 
 def has_shard_files(directory: Path) -> bool:

@@ -26,6 +26,10 @@ class FaultKind(enum.StrEnum):
     BIT_ROT = "bit-rot"
     FULL_DISK = "full-disk"
     KILL_IN_DOWNLOAD = "kill-in-download"
+    POWER_CUT = "power-cut"
+    SHARED_OUTAGE = "shared-outage"
+    SLOW_CPU = "slow-cpu"
+    SLOW_UPLINK = "slow-uplink"
     REVOKE = "revoke"
     REVOKE_IN_PARTITION = "revoke-in-partition"
 

@@ -22,13 +22,17 @@ from shardex.store.etcd import REQUIRE_LEADER, open_channel
 from shardex.testing.faults import disks
 from shardex.testing.faults.history import Fault, FaultKind, Incident, RecordEvent
 from shardex.testing.faults.observer import list_listening_addresses
-from shardex.testing.faults.partition import partition_node
+from shardex.testing.faults.partition import limit_uplink, partition_node
 from shardex.testing.faults.schedule import PlannedFault
 from shardex.trust.identity import Role
 
 RECOVERY_TIMEOUT_S = 120.0
 DOWNLOAD_START_TIMEOUT_S = 20.0
 FULL_DISK_FILE_SIZE_BYTES = 100_000
+SLOW_CPU_FACTOR = 10
+# The limit is per connection. A member sends on two at once: to its neighbour and to a gateway.
+SLOW_UPLINK_BYTES_PER_S = 5_000_000 // 8 // 2
+_TIME_SLICE_S = 0.002
 _POLL_INTERVAL_S = 0.1
 
 
@@ -77,6 +81,16 @@ class Injector:
             case FaultKind.PARTITION | FaultKind.REVOKE_IN_PARTITION:
                 await self._partition_node(node, fault.api_url, planned.duration_s)
                 return
+            case FaultKind.SLOW_CPU:
+                await asyncio.to_thread(_throttle_process, psutil.Process(node.pid), planned.duration_s)
+                return
+            case FaultKind.SLOW_UPLINK:
+                await asyncio.to_thread(limit_uplink, [node.pid], SLOW_UPLINK_BYTES_PER_S, planned.duration_s)
+                return
+            case FaultKind.POWER_CUT:
+                await self._kill_node(node)
+                disks.truncate_spool(directory, generator)
+                await asyncio.sleep(planned.duration_s)
             case FaultKind.RESTART:
                 await self._cluster.stop_node(node)
                 await asyncio.to_thread(disks.save_old_disk, directory)
@@ -165,6 +179,17 @@ def _send_signal(node: NodeDescription, signal_number: int) -> None:
     for process in _list_processes(node):
         with contextlib.suppress(psutil.NoSuchProcess):
             process.send_signal(signal_number)
+
+
+def _throttle_process(process: psutil.Process, duration_s: float) -> None:
+    """Block for `duration_s`, while `process` runs for one time slice in SLOW_CPU_FACTOR."""
+    end_s = time.monotonic() + duration_s
+    with contextlib.suppress(psutil.NoSuchProcess):
+        while time.monotonic() < end_s:
+            process.suspend()
+            time.sleep(_TIME_SLICE_S * (SLOW_CPU_FACTOR - 1))
+            process.resume()
+            time.sleep(_TIME_SLICE_S)
 
 
 async def _limit_file_size(node: NodeDescription, duration_s: float) -> None:

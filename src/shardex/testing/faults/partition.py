@@ -1,4 +1,4 @@
-"""Cuts one local node off from the others, on Linux, without privileges.
+"""Cuts one local node off from the others, or slows its connections, on Linux, without privileges.
 
 A socket filter that drops every packet is attached to the node's sockets and to their other ends. As in a real
 partition, nothing is reset, and TCP retransmits once the filters are removed. Sockets that the node opens later are
@@ -19,7 +19,7 @@ from shardex.errors import UnavailableError
 
 POLL_INTERVAL_S = 0.002
 _PIDFD_GETFD_SYSCALL = 438
-_SO_ATTACH_FILTER, _SO_DETACH_FILTER = 26, 27
+_SO_ATTACH_FILTER, _SO_DETACH_FILTER, _SO_MAX_PACING_RATE = 26, 27, 47
 _DROP_PROGRAM = ctypes.create_string_buffer(struct.pack("HBBI", 0x06, 0, 0, 0))  # BPF: return 0.
 
 
@@ -51,6 +51,20 @@ def partition_node(node_pids: list[int], other_pids: list[int], exempt_port: int
         for duplicate in _iterate_sockets(other_pids, set()):
             if _get_endpoints(duplicate)[::-1] in filtered_endpoints:
                 _detach_filter(duplicate)
+
+
+def limit_uplink(pids: list[int], bytes_per_s: int, duration_s: float) -> None:
+    """Block for `duration_s`, while the kernel paces each connection of `pids` at `bytes_per_s`."""
+    handled_inodes: set[str] = set()
+    end_s = time.monotonic() + duration_s
+    try:
+        while time.monotonic() < end_s:
+            for duplicate in _iterate_sockets(pids, handled_inodes):
+                duplicate.setsockopt(socket.SOL_SOCKET, _SO_MAX_PACING_RATE, bytes_per_s)
+            time.sleep(10 * POLL_INTERVAL_S)
+    finally:
+        for duplicate in _iterate_sockets(pids, set()):
+            duplicate.setsockopt(socket.SOL_SOCKET, _SO_MAX_PACING_RATE, -1)
 
 
 def _attach_filter(duplicate: socket.socket) -> None:

@@ -37,6 +37,7 @@ class Recorder:
     def __init__(self, description: ClusterDescription, record_event: RecordEvent) -> None:
         self.models: list[Model] = []
         self.revoked_models: list[Model] = []
+        self.latest_route: list[str] = []  # The member IDs of the latest completed request, by block.
         self._record_event = record_event
         self._api_urls = description.api_urls
         self._user_client = ApiClient(description.api_urls, description.api_key)
@@ -137,6 +138,8 @@ class Recorder:
         except (aiohttp.ClientError, TimeoutError, UnavailableError) as error:
             request.error = repr(error)
         request.ended_at_s = time.time()
+        if request.jobs:
+            self.latest_route = list({job.block_index: job.member_id for job in request.jobs}.values())
         if request.request_id:
             self._request_ids.append(request.request_id)
         self._record_event(request)

@@ -44,13 +44,15 @@ ARCHIVE_REPAIR_TIME_S = 35.0
 _ARCHIVE_ROLES = (Role.COORDINATOR, Role.REPLICA)
 _DISK_LOSSES = (FaultKind.EMPTY_DISK, FaultKind.OLD_DISK, FaultKind.FULL_DISK, FaultKind.KILL_IN_DOWNLOAD)
 _REVOCATIONS = (FaultKind.REVOKE, FaultKind.REVOKE_IN_PARTITION)
+_OUTAGES = (FaultKind.PAUSE, FaultKind.KILL, FaultKind.POWER_CUT)
+_VOLUNTEER_FAULTS = (*_OUTAGES, FaultKind.SHARED_OUTAGE, FaultKind.SLOW_CPU, FaultKind.SLOW_UPLINK)
 _STORE_LEADER_SHARE = 0.67
 
 
 class RunOptions(NamedTuple):
     seed: int = 0
     rate_per_s: float = 20.0
-    concurrency: int = 3  # Faults at once; never two on one role.
+    concurrency: int = 3  # Faults at once. Only members have several, on different nodes.
     member_count: int = 20  # The two models have 9 blocks.
     replica_budget: float = 0.08
     behaviors: tuple[tuple[int, str], ...] = ((1, "skip=0.05"), (1, "tamper=0.2"))
@@ -91,6 +93,7 @@ class _Run:
         self._fault_slots = asyncio.Semaphore(options.concurrency)
         self._role_locks: dict[Role | None, asyncio.Lock] = collections.defaultdict(asyncio.Lock)
         self._archive_lock, self._revocation_lock = asyncio.Lock(), asyncio.Lock()
+        self._selected_ids: set[str] = set()
         self._unprobed_ids = {node.id for node in cluster.list_nodes(Role.MEMBER)}
         self._archive_repaired_at_s = self._observed_until_s = 0.0
 
@@ -132,7 +135,8 @@ class _Run:
 
     async def _apply_fault(self, number: int, planned: PlannedFault) -> None:
         async with contextlib.AsyncExitStack() as resources:
-            await resources.enter_async_context(self._role_locks[planned.role])
+            if planned.role != Role.MEMBER or planned.kind not in _VOLUNTEER_FAULTS:
+                await resources.enter_async_context(self._role_locks[planned.role])
             if planned.kind in _REVOCATIONS:
                 await resources.enter_async_context(self._revocation_lock)
             if planned.role in _ARCHIVE_ROLES and planned.kind in _DISK_LOSSES:
@@ -140,13 +144,17 @@ class _Run:
                 await asyncio.sleep(self._archive_repaired_at_s - time.monotonic())
                 resources.callback(self._start_archive_repair_time)
             await resources.enter_async_context(self._fault_slots)
-            node = await self._select_node(planned)
-            logger.info("Fault %d: %s %s", number, planned.kind, Path(node.data_dir).name if node else "")
+            nodes = await self._select_nodes(planned)
+            self._selected_ids.update(node.id for node in nodes)
+            resources.callback(self._selected_ids.difference_update, [node.id for node in nodes])
+            logger.info("Fault %d: %s %s", number, planned.kind, " ".join(Path(node.data_dir).name for node in nodes))
+            if planned.kind == FaultKind.SHARED_OUTAGE:
+                planned = planned._replace(kind=random.Random(planned.seed).choice(_OUTAGES))
             async with asyncio.TaskGroup() as tasks:
-                if node:
+                for node in nodes:
                     tasks.create_task(self._injector.apply_fault(planned, node))
                 if planned.kind in _REVOCATIONS:
-                    tasks.create_task(self._revoke_model(is_sole_fault=node is None))
+                    tasks.create_task(self._revoke_model(is_sole_fault=not nodes))
             await asyncio.sleep(AFTERMATH_S)
             if planned.kind in _REVOCATIONS:
                 await self._wait_for_recovery(retry_until_available(self._publish_successor), "publishing")
@@ -156,18 +164,24 @@ class _Run:
     def _start_archive_repair_time(self) -> None:
         self._archive_repaired_at_s = time.monotonic() + ARCHIVE_REPAIR_TIME_S
 
-    async def _select_node(self, planned: PlannedFault) -> NodeDescription | None:
+    async def _select_nodes(self, planned: PlannedFault) -> list[NodeDescription]:
         if planned.role is None:
-            return None
-        generator, nodes = random.Random(planned.seed), self._cluster.list_nodes(planned.role)
-        preferred_nodes = []
-        if planned.role == Role.STORE and generator.random() < _STORE_LEADER_SHARE:
-            preferred_nodes = [node for node in nodes if await self._injector.is_store_leader(node)]
-        elif planned.role == Role.MEMBER:
+            return []
+        if planned.role == Role.MEMBER:
             await retry_until_available(self._cluster.registry.members.refresh)
+        generator, preferred_nodes = random.Random(planned.seed), []
+        nodes = {node.id: node for node in self._cluster.list_nodes(planned.role) if node.id not in self._selected_ids}
+        if planned.role == Role.STORE and generator.random() < _STORE_LEADER_SHARE:
+            preferred_nodes = [node for node in nodes.values() if await self._injector.is_store_leader(node)]
+        elif planned.role == Role.MEMBER and planned.kind in _VOLUNTEER_FAULTS:  # These members have open jobs.
+            preferred_nodes = [nodes[member_id] for member_id in self._recorder.latest_route if member_id in nodes]
+            if planned.kind == FaultKind.SHARED_OUTAGE and len(preferred_nodes) > 1:
+                start = generator.randrange(len(preferred_nodes) - 1)
+                return preferred_nodes[start : start + generator.choice((2, 3))]
+        elif planned.role == Role.MEMBER:
             models = self._recorder.models[1:] if planned.kind in _REVOCATIONS else self._recorder.models
-            preferred_nodes = [node for node in nodes if self._holds_block(node, models)]
-        return generator.choice(preferred_nodes or nodes)
+            preferred_nodes = [node for node in nodes.values() if self._holds_block(node, models)]
+        return [generator.choice(preferred_nodes or list(nodes.values()))] if nodes else []
 
     def _holds_block(self, node: NodeDescription, models: list[Model]) -> bool:
         record = self._cluster.registry.members.rows.get(node.id)

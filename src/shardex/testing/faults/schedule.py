@@ -11,6 +11,7 @@ from shardex.trust.identity import Role
 
 # Covers P3's 30 s, so that the cut-off node is asked again after the deadline.
 REVOCATION_PARTITION_S = 36.0
+SLOWDOWN_DURATION_S = 15.0
 # The first is below every timeout; the others exceed the ledger's adoption timeout and the trust lease.
 _DURATION_RANGES_S = ((0.2, 3.0), (5.0, 9.0), (21.0, 26.0))
 _DURATION_WEIGHTS = (6, 3, 1)
@@ -27,6 +28,10 @@ ROLES_BY_KIND: dict[FaultKind, tuple[Role | None, ...]] = {
     FaultKind.BIT_ROT: (*_CACHE_ROLES, Role.GATEWAY),
     FaultKind.FULL_DISK: _CACHE_ROLES,
     FaultKind.KILL_IN_DOWNLOAD: _CACHE_ROLES,
+    FaultKind.POWER_CUT: (Role.MEMBER,),
+    FaultKind.SHARED_OUTAGE: (Role.MEMBER,),
+    FaultKind.SLOW_CPU: (Role.MEMBER,),
+    FaultKind.SLOW_UPLINK: (Role.MEMBER,),
     FaultKind.REVOKE: (None,),
     FaultKind.REVOKE_IN_PARTITION: (Role.MEMBER, Role.GATEWAY, Role.COORDINATOR),
 }
@@ -62,5 +67,7 @@ def create_schedule(
 def _draw_duration_s(generator: random.Random, kind: FaultKind) -> float:
     if kind == FaultKind.REVOKE_IN_PARTITION:
         return REVOCATION_PARTITION_S
+    if kind in (FaultKind.SLOW_CPU, FaultKind.SLOW_UPLINK):
+        return SLOWDOWN_DURATION_S
     (duration_range_s,) = generator.choices(_DURATION_RANGES_S, _DURATION_WEIGHTS)
     return generator.uniform(*duration_range_s)
