@@ -43,9 +43,9 @@ def verify_evidence(evidence: Evidence) -> None:
 def verify_digests(evidence: Evidence) -> None:
     """Raise VerificationError unless the receipt's digests are those of the tensors."""
     receipt = evidence.signed_receipt.receipt
-    if compute_digest(evidence.input) != receipt.input_digest:
+    if compute_digest(evidence.input, receipt.salt) != receipt.input_digest:
         raise VerificationError(f"the input does not match input_digest={receipt.input_digest[:32].hex()}")
-    if compute_digest(evidence.output) != receipt.output_digest:
+    if compute_digest(evidence.output, receipt.salt) != receipt.output_digest:
         raise VerificationError(f"the output does not match output_digest={receipt.output_digest[:32].hex()}")
 
 
