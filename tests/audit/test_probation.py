@@ -2,9 +2,8 @@ import random
 
 import pytest
 
-from shardex.audit.probation import STAKE_WINDOW_S, StakeWindow, compute_check_weight, compute_probation_rate
-from shardex.audit.rates import MAX_COLLUDING_SHARE, REPLICA_MODE_RATE, SCREEN_MODE_RATE
-from shardex.ledger.accounts import FINE_FACTOR
+from shardex.audit.probation import STAKE_WINDOW_S, StakeWindow, compute_probation_rate
+from shardex.audit.rates import REPLICA_MODE_RATE
 
 
 @pytest.mark.parametrize("seed", range(20))
@@ -25,16 +24,10 @@ def test_probation_ends_after_eighteen_equal_jobs():
     assert compute_probation_rate(27, 18 * 27) < REPLICA_MODE_RATE < compute_probation_rate(27, 17 * 27)
 
 
-@pytest.mark.parametrize("rate", [SCREEN_MODE_RATE, 0.11, 0.5, 1.0])
-def test_expected_liability_is_about_the_same_at_every_rate(rate):
-    assert 1.5 <= compute_check_weight(rate) * rate * (1 - MAX_COLLUDING_SHARE) <= 2.01
-    assert compute_check_weight(REPLICA_MODE_RATE) == FINE_FACTOR
-
-
 def test_stake_is_forgotten_before_it_can_settle():
     window = StakeWindow()
     window.add_job(100, 0)
     window.add_job(1, STAKE_WINDOW_S - 1)
-    assert (window.get_token_count(STAKE_WINDOW_S - 1), window.get_token_count(STAKE_WINDOW_S)) == (101, 0)
+    assert (window.get_credit(STAKE_WINDOW_S - 1), window.get_credit(STAKE_WINDOW_S)) == (101, 0)
     window.add_job(1, STAKE_WINDOW_S)
-    assert window.get_token_count(STAKE_WINDOW_S) == 1
+    assert window.get_credit(STAKE_WINDOW_S) == 1

@@ -1,14 +1,10 @@
 import collections
 
 import pytest
-from hypothesis import given, settings
-from hypothesis import strategies as st
 
 from shardex.audit.draw import compute_draw, select_check
-from shardex.audit.lag import LagWindow, compute_lag_share
 from shardex.audit.rates import (
-    MAX_LAG_JOB_COUNT,
-    SUPERVISION_RATE_FACTOR,
+    MAX_BUDGETED_SCREEN_RATE,
     AuditRates,
     compute_conviction_probability,
     derive_rates,
@@ -22,7 +18,7 @@ def test_derived_rates_keep_the_promise_and_the_budget(replica_budget):
     rates = derive_rates(replica_budget)
     min_probability = 0.995 if rates.uses_screens else 0.998
     assert compute_conviction_probability(rates.replica_rate, rates.total_rate) > min_probability
-    max_screen_rate = SUPERVISION_RATE_FACTOR * rates.total_rate if rates.uses_screens else 0
+    max_screen_rate = MAX_BUDGETED_SCREEN_RATE if rates.uses_screens else 0
     assert rates.replica_rate * (1 + max_screen_rate) <= replica_budget
 
 
@@ -38,18 +34,18 @@ def test_invalid_budget_is_refused(replica_budget):
         derive_rates(replica_budget)
 
 
-@pytest.mark.parametrize(("is_supervised", "factor"), [(False, 1), (True, 4)])
-def test_draws_select_checks_at_the_stated_rates(is_supervised, factor):
+@pytest.mark.parametrize(("min_rate", "factor"), [(0.0, 1), (0.4, 4)])
+def test_draws_select_checks_at_the_stated_rates(min_rate, factor):
     rates, job_count = derive_rates(0.005), 100_000
     draws = (compute_draw(b"s" * 32, index.to_bytes(16), 1, "member") for index in range(job_count))
-    counts = collections.Counter(select_check(draw, rates, is_supervised) for draw in draws)
+    counts = collections.Counter(select_check(draw, rates, min_rate) for draw in draws)
     assert counts[Disposition.REPLICA] / job_count == pytest.approx(rates.replica_rate, rel=0.15)
     assert 1 - counts[Disposition.UNDRAWN] / job_count == pytest.approx(factor * rates.total_rate, rel=0.03)
     assert counts[Disposition.ESCALATION] == 0
 
 
-def test_extra_draws_of_a_supervised_member_are_escalations_in_replica_mode():
-    checks = [select_check(draw, derive_rates(0.08), is_supervised=True) for draw in (0.07, 0.31, 0.33)]
+def test_extra_draws_of_probation_are_escalations_in_replica_mode():
+    checks = [select_check(draw, derive_rates(0.08), min_rate=0.32) for draw in (0.07, 0.31, 0.33)]
     assert checks == [Disposition.REPLICA, Disposition.ESCALATION, Disposition.UNDRAWN]
 
 
@@ -58,34 +54,3 @@ def test_draw_depends_on_every_argument():
     others = (b"S" * 32, b"T" * 16, 2, "other")
     draws = {compute_draw(*arguments[:index], others[index], *arguments[index + 1 :]) for index in range(4)}
     assert len(draws | {compute_draw(*arguments)}) == 5
-
-
-@settings(derandomize=True)
-@given(st.lists(st.tuples(st.sampled_from(["start", "end", "draw", "resolve"]), st.integers(0, 9))))
-def test_lag_counts_running_jobs_and_jobs_since_the_oldest_open_check(operations):
-    window, running_count, is_open = LagWindow(), 0, []
-    for operation, index in operations:
-        if operation == "start":
-            window.start_job()
-            running_count += 1
-        elif operation == "resolve" and index < len(is_open):
-            window.resolve_check(index)
-            is_open[index] = False
-        elif operation != "resolve" and running_count:
-            window.end_job(len(is_open) if operation == "draw" else None)
-            is_open.append(operation == "draw")
-            running_count -= 1
-        assert window.get_lag() == running_count + len(is_open) - [*is_open, True].index(True)
-
-
-def test_adopted_check_fills_the_window_until_it_is_resolved():
-    window = LagWindow()
-    window.adopt_check("check")
-    assert window.get_lag() >= MAX_LAG_JOB_COUNT
-    window.resolve_check("check")
-    assert window.get_lag() == 0
-
-
-@pytest.mark.parametrize("gateway_count", [1, 2, 8, 32])
-def test_shares_of_all_gateways_fit_the_bound(gateway_count):
-    assert 0 < compute_lag_share(gateway_count) * (gateway_count + 1) <= MAX_LAG_JOB_COUNT

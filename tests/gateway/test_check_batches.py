@@ -2,10 +2,7 @@ import asyncio
 
 import pytest
 
-from shardex.audit.lag import LagWindow
 from shardex.gateway.auditing.check_batches import MAX_CHECK_DELAY_S, CheckBatches
-
-LAG_SHARE = 100
 
 
 @pytest.fixture
@@ -16,14 +13,8 @@ async def timers(monkeypatch):
     return timers
 
 
-def create_window(lag):
-    window = LagWindow()
-    window.running_count = lag
-    return window
-
-
-async def start_check(batches, manifest_id, lag=1):
-    check = asyncio.create_task(batches.wait_for_batch(manifest_id, create_window(lag)))
+async def start_check(batches, manifest_id):
+    check = asyncio.create_task(batches.wait_for_batch(manifest_id, 0.01))
     await asyncio.sleep(0)
     return check
 
@@ -35,7 +26,7 @@ async def run_timer(timer):
 
 
 async def test_checks_of_one_model_start_together(timers):
-    batches = CheckBatches(lambda: LAG_SHARE)
+    batches = CheckBatches()
     checks = [await start_check(batches, manifest_id) for manifest_id in "aab"]
     assert [timer[0] < MAX_CHECK_DELAY_S for timer in timers] == [True, True]
     await run_timer(timers[0])
@@ -45,10 +36,10 @@ async def test_checks_of_one_model_start_together(timers):
 
 
 async def test_growing_lag_starts_the_batch_earlier_and_only_once(timers):
-    batches = CheckBatches(lambda: LAG_SHARE)
+    batches = CheckBatches()
     check = await start_check(batches, "a")
-    for lag in (10, LAG_SHARE * 9 // 10, LAG_SHARE):
-        batches.observe_lags("a", [create_window(0), create_window(lag)])
+    for utilization in (0.1, 0.9, 1.0):
+        batches.observe_lags("a", [0.0, utilization])
     late_timer, early_timer = timers
     assert early_timer[0] < MAX_CHECK_DELAY_S / 64
     await run_timer(early_timer)
@@ -60,7 +51,7 @@ async def test_growing_lag_starts_the_batch_earlier_and_only_once(timers):
 
 
 async def test_shutdown_starts_every_batch_without_its_timer(timers):
-    batches = CheckBatches(lambda: LAG_SHARE)
+    batches = CheckBatches()
     checks = [await start_check(batches, manifest_id) for manifest_id in "ab"]
     batches.start_all()
     await asyncio.sleep(0)
@@ -69,7 +60,7 @@ async def test_shutdown_starts_every_batch_without_its_timer(timers):
 
 
 async def test_waiting_request_starts_only_the_batch_of_its_model(timers):
-    batches = CheckBatches(lambda: LAG_SHARE)
+    batches = CheckBatches()
     checks = [await start_check(batches, manifest_id) for manifest_id in "ab"]
     for manifest_id in "aac":
         batches.start_now(manifest_id)

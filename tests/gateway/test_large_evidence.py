@@ -6,20 +6,30 @@ from types import SimpleNamespace
 from unittest import mock
 
 import pytest
-from msgspec.structs import replace
 
+from shardex.audit.evidence import Evidence
 from shardex.audit.verdict import Verdict
-from shardex.chain.checks import FetchTensors, JobTensors, JudgeJobs
+from shardex.chain.checks import FetchEdge, JudgeJobs
+from shardex.chain.spool import Spool
+from shardex.errors import RevokedError, UnauthorizedError
 from shardex.gateway.auditing.judges import Judges
-from shardex.member.runner import JobRunner
+from shardex.ledger.receipt import Receipt, compute_digest, sign_receipt
+from shardex.member.behavior import Behavior
+from shardex.member.evidence import EvidenceServer
+from shardex.model.job import Sampling
 from shardex.transport.endpoint import Endpoint
 from shardex.transport.messages import NodeAddress
-from shardex.trust.identity import Role
-from tests.gateway.test_checks import create_witnessed_evidence
+from shardex.trust.identity import Identity, Role
 
 TENSOR = bytes(2 << 20)
 BURST_COUNT = 16
 TIMEOUT_S = 60
+
+
+def create_witnessed_evidence(model):
+    digests = [compute_digest(TENSOR)] * 2
+    receipt = Receipt(b"t" * 16, model.manifest.manifest_id, 1, "member", 1, 1, Sampling(), *digests)
+    return Evidence(sign_receipt(receipt, Identity.generate()), TENSOR, TENSOR)
 
 
 @pytest.fixture
@@ -45,15 +55,27 @@ async def test_burst_of_large_checks_gets_verdicts(model, connect_gateway):
         "shardex.gateway.auditing.judges.ConnectionPool", return_value=mock.Mock(connections={"replica": connection})
     ):
         judges = Judges(None, registry, SimpleNamespace(is_revoked=lambda _: connection.is_closed))
-    evidence = replace(create_witnessed_evidence(model, 1.0), input=TENSOR, output=TENSOR)
+    evidence = create_witnessed_evidence(model)
     verdicts = await asyncio.gather(*(judges.judge_job(model, evidence) for _ in range(BURST_COUNT)))
     assert verdicts == [verdict] * BURST_COUNT
 
 
-async def test_member_answers_a_burst_of_large_fetches(connect_gateway):
+async def test_receipt_of_a_removed_witness_is_not_retried(model):
+    registry, pool = mock.MagicMock(), mock.Mock()
+    registry.list_services.return_value = [SimpleNamespace(address=NodeAddress("replica", "127.0.0.1", 1))]
+    pool.connections = {"replica": SimpleNamespace(call=mock.AsyncMock(side_effect=UnauthorizedError("removed")))}
+    with mock.patch("shardex.gateway.auditing.judges.ConnectionPool", return_value=pool):
+        judges = Judges(mock.Mock(), registry, SimpleNamespace(is_revoked=lambda _: False))
+    with pytest.raises(RevokedError, match="witness"):
+        await asyncio.wait_for(judges.judge_job(model, create_witnessed_evidence(model)), 30)
+
+
+async def test_member_answers_a_burst_of_large_fetches(connect_gateway, tmp_path):
     member, connection = await connect_gateway(Role.MEMBER)
-    behavior = SimpleNamespace(alter_evidence=lambda _, tensors: tensors)
-    runner = JobRunner(SimpleNamespace(endpoint=member), behavior, {}, {}, None)
-    runner.jobs[b"ticket"] = SimpleNamespace(get_tensors=lambda _: JobTensors(TENSOR, TENSOR))
-    calls = [connection.call(FetchTensors(b"ticket", 1), TIMEOUT_S, 2 * len(TENSOR)) for _ in range(BURST_COUNT)]
-    assert await asyncio.gather(*calls) == [JobTensors(TENSOR, TENSOR)] * BURST_COUNT
+    spool = Spool(tmp_path / "spool", 4 * len(TENSOR))
+    spool.reserve(b"ticket", len(TENSOR))
+    spool.append_parts([(b"ticket", 1, TENSOR)])
+    spool.close_segment()
+    EvidenceServer(SimpleNamespace(endpoint=member), Behavior(), spool)
+    calls = [connection.call(FetchEdge(b"ticket", 1, len(TENSOR)), TIMEOUT_S, len(TENSOR)) for _ in range(BURST_COUNT)]
+    assert await asyncio.gather(*calls) == [TENSOR] * BURST_COUNT

@@ -1,12 +1,13 @@
-"""The window: the work that a member may do past its oldest unresolved check, in jobs and in credit."""
+"""The window: the work that a member may do past its oldest unresolved check. journal/audit-window.md derives it."""
 
 from collections.abc import Hashable
 from typing import NamedTuple
 
 from shardex.audit.rates import MAX_LAG_JOB_COUNT
 
-INITIAL_WINDOW_JOB_COUNT = 64
-WINDOW_JOB_COUNT_PER_PASSED_CHECK = 8
+MIN_WINDOW_JOB_COUNT = 64
+# A skipped job pays at most 7 colluding followers, so the forfeited stake exceeds what this share of it can gain.
+WINDOW_STAKE_SHARE = 1 / 8
 
 
 def compute_lag_share(gateway_count: int) -> int:
@@ -20,7 +21,11 @@ class _CheckOffset(NamedTuple):
 
 
 class LagWindow:
-    """One member's jobs at one gateway."""
+    """One member's jobs at one gateway.
+
+    Ended jobs may reach MIN_WINDOW_JOB_COUNT, or WINDOW_STAKE_SHARE of the stake if that is more. Ended and running
+    jobs together never exceed MAX_LAG_JOB_COUNT. The gateways divide each limit equally.
+    """
 
     def __init__(self) -> None:
         self.running_count = 0
@@ -30,6 +35,7 @@ class LagWindow:
         self._stake_credit = 0
         self._gateway_count = 1
         self._open_checks: dict[Hashable, _CheckOffset] = {}  # Oldest first.
+        self._blocking_check_ids: set[Hashable] = set()
 
     def update_limits(self, gateway_count: int, stake_credit: int, passed_check_count: int) -> None:
         self._gateway_count = gateway_count
@@ -42,17 +48,20 @@ class LagWindow:
             return self.running_count
         return self.running_count + self._ended_count - next(iter(self._open_checks.values())).ended_count
 
-    def get_utilization(self, credit: int) -> float:
-        """Return the used fraction of the tighter limit, for a next job of `credit`."""
-        job_fraction = self.get_lag() / compute_lag_share(self._gateway_count)
+    def get_utilization(self) -> float:
+        """Return the used fraction of the window."""
+        if self._blocking_check_ids:
+            return 1.0
+        lag_fraction = self.get_lag() / compute_lag_share(self._gateway_count)
         if not self._open_checks:
-            return job_fraction
-        lag_credit = self._ended_credit - next(iter(self._open_checks.values())).ended_credit
-        job_count = INITIAL_WINDOW_JOB_COUNT + WINDOW_JOB_COUNT_PER_PASSED_CHECK * self.passed_check_count
-        return max(job_fraction, lag_credit * self._gateway_count / (self._stake_credit + job_count * max(1, credit)))
+            return lag_fraction
+        oldest = next(iter(self._open_checks.values()))
+        job_fraction = (self._ended_count - oldest.ended_count - 1) / MIN_WINDOW_JOB_COUNT
+        credit_fraction = (self._ended_credit - oldest.ended_credit) / (WINDOW_STAKE_SHARE * self._stake_credit or 1)
+        return max(lag_fraction, self._gateway_count * min(job_fraction, credit_fraction))
 
-    def has_room(self, credit: int) -> bool:
-        return self.get_utilization(credit) < 1
+    def has_room(self) -> bool:
+        return self.get_utilization() < 1
 
     def start_job(self) -> None:
         self.running_count += 1
@@ -65,9 +74,10 @@ class LagWindow:
             self._open_checks[check_id] = _CheckOffset(self._ended_count, self._ended_credit)
         self._ended_count += 1
 
-    def adopt_check(self, check_id: Hashable) -> None:
-        """Take over another gateway's check. Its lag is unknown, so the window is full until it is resolved."""
-        self._open_checks = {check_id: _CheckOffset(-MAX_LAG_JOB_COUNT, 0), **self._open_checks}
+    def block_until_resolved(self, check_id: Hashable) -> None:
+        """Keep the window full until `resolve_check(check_id)`."""
+        self._blocking_check_ids.add(check_id)
 
     def resolve_check(self, check_id: Hashable) -> None:
         self._open_checks.pop(check_id, None)
+        self._blocking_check_ids.discard(check_id)

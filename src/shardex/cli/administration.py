@@ -1,4 +1,4 @@
-"""Operator commands that write to the registry: `invite`, `revoke`, `configure` and `service`."""
+"""Operator commands that write to the registry: `invite`, `revoke`, `lift-suspension` and others."""
 
 import enum
 import re
@@ -17,6 +17,7 @@ from shardex.errors import InvalidInputError, NotFoundError
 from shardex.node.config import format_address
 from shardex.registry.records import ServiceRecord, Settings
 from shardex.registry.registry import Registry
+from shardex.registry.suspensions import lift_suspension
 from shardex.trust.identity import SERVICE_ROLES, Role
 from shardex.trust.revocation import Revocation, RevocationKind
 
@@ -110,6 +111,13 @@ async def _delete_service(registry: Registry, cluster_path: Path, service: Servi
     if service.api_url in description.api_urls and service.api_url not in remaining_urls:
         description.api_urls.remove(service.api_url)
         write_cluster_file(locate_cluster_file(cluster_path), description)
+
+
+def lift_member_suspension(member_id: str, cluster_path: ClusterOption) -> None:
+    """End a member's suspension without a verdict: it gets jobs again, and its held credit settles."""
+    parse_id("MEMBER_ID", member_id)
+    run_with_registry(cluster_path, lambda registry: lift_suspension(registry, member_id))
+    print(f"Lifted the suspension of {member_id}")
 
 
 def configure_cooperative(

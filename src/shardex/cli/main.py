@@ -32,6 +32,7 @@ COMMANDS = {
     "selftest": "selftest:run_selftest",
     "invite": "administration:create_invitations",
     "revoke": "administration:revoke_subject",
+    "lift-suspension": "administration:lift_member_suspension",
     "configure": "administration:configure_cooperative",
     "service": "administration:service_app",
     "api-key": "keys:api_key_app",

@@ -1,7 +1,8 @@
-"""Updates of members' suspensions and witness periods. Each is atomic and idempotent."""
+"""Updates of members' suspensions and witness periods. Each is atomic."""
 
 import time
 
+from shardex.errors import NotFoundError
 from shardex.registry.records import SuspensionRecord, WitnessRecord
 from shardex.registry.registry import Registry
 
@@ -22,6 +23,13 @@ async def set_suspension(registry: Registry, member_id: str, check_key: str, is_
         puts, deletes = ({member_id: row}, []) if row.check_keys else ({}, [member_id])
         if await table.write(puts, deletes, {table.get_store_key(member_id): revision}):
             return
+
+
+async def lift_suspension(registry: Registry, member_id: str) -> None:
+    """Remove every cause of the member's suspension. Each check that caused it then excuses the member."""
+    if await registry.suspensions.get(member_id) is None:
+        raise NotFoundError(f"member_id={member_id} is not suspended")
+    await registry.suspensions.delete(member_id)
 
 
 def compute_witness_period(previous: WitnessRecord | None, now_s: float) -> WitnessRecord | None:

@@ -96,9 +96,11 @@ class Auditor:
         """Return a new ticket ID. `credit` is the most that one job can earn."""
         ticket_id, epoch = self._epochs.open_ticket()
         self._attempts[ticket_id] = _OpenAttempt(members, epoch, credit)
+        now_s = get_monotonic_s()
         for member in members:
             standing = self._writer.get_standing(member.member_id)
-            member.lag.update_limits(self._get_gateway_count(), standing.stake_credit, standing.passed_check_count)
+            stake_credit = max(standing.stake_credit, member.stake.get_credit(now_s))
+            member.lag.update_limits(self._get_gateway_count(), stake_credit, standing.passed_check_count)
         return ticket_id
 
     def draw_jobs(self, attempt: CommittedAttempt, is_running: bool, is_forced: bool = False) -> list[Disposition]:
@@ -133,7 +135,7 @@ class Auditor:
         receipts = [job.signed_receipt.receipt for job in jobs]
         route = RouteEvidence(self._directory, attempt.model, receipts, attempt.read_edge)
         self._check_route(route, [job for job in jobs if job.disposition.opens_check], is_adopted=False)
-        utilizations = (member.lag.get_utilization(state.max_job_credit) for member in state.members)
+        utilizations = (member.lag.get_utilization() for member in state.members)
         self._batches.observe_lags(attempt.ticket.manifest_id, utilizations)
 
     def discard_attempt(self, ticket_id: bytes) -> None:
@@ -194,8 +196,8 @@ class Auditor:
         receipt = job.signed_receipt.receipt
         check_id = get_check_id(receipt)
         if check_id not in self._checks:
-            if is_adopted:
-                route.members[receipt.block_index].lag.adopt_check(check_id)
+            if is_adopted:  # The member's lag at the previous gateway is unknown.
+                route.members[receipt.block_index].lag.block_until_resolved(check_id)
             self._checks[check_id] = start_task(self._run_check(route, job, is_adopted))
         return self._checks[check_id]
 
@@ -205,8 +207,7 @@ class Auditor:
         # An adopted check blocks its member, and a new member may be corrupting every request.
         is_urgent = is_adopted or window.passed_check_count < MIN_PASSED_CHECK_COUNT_FOR_BATCHING
         if not is_urgent and job.disposition != Disposition.ESCALATION:
-            credit = receipt.token_count * route.model.manifest.content.credit_per_token
-            await self._batches.wait_for_batch(receipt.manifest_id, window.get_utilization(credit))
+            await self._batches.wait_for_batch(receipt.manifest_id, window.get_utilization())
         outcome = await CheckDriver(self._node, self._checker, self._budget, route, job).run_check(is_adopted)
         self._finish_check(receipt, outcome)
         return outcome

@@ -35,7 +35,6 @@ class Route(NamedTuple):
 class Router:
     def __init__(self, directory: Directory) -> None:
         self._directory = directory
-        self._credit = 0  # Of each job of the route that is being selected.
         self._now_s = 0.0
         self.set_gateways(0, 1)
 
@@ -48,7 +47,7 @@ class Router:
         return all(self._directory.loaders.get((manifest_id, index)) for index in range(block_count))
 
     def has_alternative(self, key: BlockKey, route_members: Sequence[MemberState]) -> bool:
-        loaders, self._credit = self._directory.loaders[key], 0
+        loaders = self._directory.loaders[key]
         return any(self._is_available(member) and member not in route_members for member in loaders)
 
     def select_route(
@@ -58,14 +57,13 @@ class Router:
         previous_members: Sequence[MemberState],
         is_relayed: bool,
         turn_duration_s: float | None,
-        job_credit: int = 0,
     ) -> Route:
         """Return a route that keeps the healthy `previous_members`. `is_relayed` forces every edge to be relayed.
 
         Without `turn_duration_s`, start at a random fraction of the rings, as suits a gateway with nothing to batch.
         Raise OverloadedError if a block's members are all at their lag bound, and UnavailableError if it has none.
         """
-        self._now_s, self._credit = get_monotonic_s(), job_credit
+        self._now_s = get_monotonic_s()
         batch_job_count = min(MAX_BATCH_JOB_COUNT, MAX_BATCH_MULTIPLICATION_COUNT // max(layout.parameter_counts) or 1)
         job_limit = math.ceil(batch_job_count / self._gateway_count)
         ring_fraction = self._compute_ring_fraction(manifest_id, batch_job_count, turn_duration_s)
@@ -123,7 +121,7 @@ class Router:
         return [member for member in available if self._is_preferred(member)] or available
 
     def _is_available(self, member: MemberState) -> bool:
-        return not member.is_unresponsive and member.lag.has_room(self._credit)
+        return not member.is_unresponsive and member.lag.has_room()
 
     def _is_preferred(self, member: MemberState) -> bool:
         return self._now_s >= member.backoff_until_s and self._is_available(member)

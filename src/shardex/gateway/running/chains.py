@@ -117,7 +117,6 @@ class Chains:
             () if should_reroute else previous_members,
             request.is_fully_verified or self._node.config.relay_all_edges,
             None if should_reroute else self._select_turn_duration_s(),
-            request.max_job_credit,
         )
 
     def _start_attempt(
