@@ -29,6 +29,12 @@ def test_stored_evidence_verifies():
     assert evidence.create_job_input() == JobInput(b"in", 1, Sampling())
 
 
+def test_salted_receipt_of_a_chain_job_verifies():
+    input_digest, output_digest = (compute_digest(tensor, b"ticket") for tensor in (b"in", b"out"))
+    receipt = replace(RECEIPT, input_digest=input_digest, output_digest=output_digest, salt=b"ticket")
+    verify_evidence(Evidence(sign_receipt(receipt, MEMBER), b"in", b"out"))
+
+
 @pytest.mark.parametrize("field", ["input", "output"])
 def test_framing_by_substituted_tensor(field):
     with pytest.raises(VerificationError, match=f"{field}_digest"):
