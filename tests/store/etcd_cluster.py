@@ -41,7 +41,8 @@ def require_etcd():
 
 
 class EtcdCluster:
-    def __init__(self, directory: Path):
+    def __init__(self, directory: Path, arguments=()):
+        self.arguments = arguments
         require_etcd()
         ports = find_free_ports(9)
         self.directory = directory
@@ -65,7 +66,7 @@ class EtcdCluster:
     def start_nodes(self, *indexes, arguments=()):
         for index in indexes:
             command = [*COMMAND, "store", "run", "--config-dir", self.cluster.config_directories[index]]
-            command += ["--data-dir", self.get_data_directory(index), *arguments]
+            command += ["--data-dir", self.get_data_directory(index), *self.arguments, *arguments]
             with open(self.directory / f"node-{index}.log", "w") as log_file:
                 self.processes[index] = subprocess.Popen(command, stdout=log_file, stderr=log_file)
 
@@ -80,9 +81,9 @@ class EtcdCluster:
         for index in indexes:
             self.processes.pop(index).wait()
 
-    def open_store(self, *indexes, timeout_s=5.0):
+    def open_store(self, *indexes, timeout_s=5.0, is_quota_exempt=False):
         addresses = [self.addresses[index].client_address for index in indexes or range(3)]
-        return open_store("etcd://" + ",".join(addresses), self.cluster.credentials, timeout_s)
+        return open_store("etcd://" + ",".join(addresses), self.cluster.credentials, timeout_s, is_quota_exempt)
 
     async def wait_until_serving(self, *indexes):
         for index in indexes or range(3):

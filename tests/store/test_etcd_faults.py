@@ -185,7 +185,7 @@ async def test_client_without_the_store_certificate_is_refused(shared_etcd_clust
             await rpc.KVStub(channel).Range(rpc.RangeRequest(key=b"key"), timeout=1)
 
 
-async def test_log_position_follows_writes_and_ignores_a_torn_record(cluster):
+async def test_log_position_follows_writes_and_stops_at_a_corrupt_or_torn_record(cluster):
     store = cluster.open_store(0)
     await store.transact({}, {"intact zeros": bytes(2000)})
     await store.close()
@@ -195,11 +195,31 @@ async def test_log_position_follows_writes_and_ignores_a_torn_record(cluster):
     etcd_directory = cluster.get_data_directory(0) / "etcd"
     position = read_log_position(etcd_directory)
     (path,) = etcd_directory.glob("member/wal/*.wal")
-    with path.open("r+b") as file:
-        file.seek(file.read(1 << 20).index(b"x" * 1000))
-        file.write(bytes(1 << 20))
+    offset = path.read_bytes().index(b"x" * 1000)
     assert position.term >= 2
-    assert read_log_position(etcd_directory).entry_index <= position.entry_index - 2
+    for damage in (b"y", bytes(1 << 20)):
+        with path.open("r+b") as file:
+            file.seek(offset)
+            file.write(damage)
+        assert 0 < read_log_position(etcd_directory).entry_index <= position.entry_index - 2
+
+
+async def test_quota_refuses_writes_until_an_exempt_client_frees_space(tmp_path):
+    with EtcdCluster(tmp_path, ["--quota", "4MiB"]) as cluster:
+        await cluster.wait_until_serving()
+        store, exempt_store = cluster.open_store(), cluster.open_store(timeout_s=60, is_quota_exempt=True)
+        keys = []
+        with pytest.raises(UnavailableError, match="space exceeded"):
+            for index in range(200):
+                keys.append(f"key-{index}")
+                await store.transact({}, {keys[-1]: bytes(256 << 10)})
+                await asyncio.sleep(0.05)  # etcd measures its size once per second.
+        assert len((await store.read(Selector("key-", is_prefix=True, keys_only=True))).entries) >= len(keys) - 1
+        assert await exempt_store.transact({}, {"cursor": b"1"}, keys)
+        await write_key(cluster, "after recovery")
+        await store.close()
+        await exempt_store.close()
+    shutil.rmtree(tmp_path)
 
 
 async def test_burst_of_calls_is_queued_instead_of_sent_at_once(etcd_store, monkeypatch):

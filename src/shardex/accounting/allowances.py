@@ -115,6 +115,12 @@ class Allowances:
         request.fee = min(request.fee, allowance.free_credit)
         allowance.free_credit -= request.fee
 
+    def refund_request(self, request: RequestRecord) -> None:
+        """Undo `charge_request`."""
+        if request.account_id != TREASURY_ACCOUNT_ID:
+            paid_jobs = request.jobs[: len(request.jobs) - request.subsidized_job_count]
+            self._allowances[request.account_id].free_credit += request.fee + sum(job.added_credit for job in paid_jobs)
+
     def list_starved_account_ids(self) -> tuple[str, ...]:
         """Return the accounts whose waiters need credit that is in other writers' allowances."""
         account_ids = (each for each in self._low_account_ids if self._allowances[each].is_starved)

@@ -57,6 +57,7 @@ class LogAppender:
         self._store = store
         self._revision_offset = 0
         self._write_error: UnavailableError | None = None  # Set while an append has failed for too long.
+        self._started_at_s = 0.0  # Of the latest append.
         self._unfinished_append: _Append | None = None  # Remains set if its caller is cancelled.
         self._writer_id = writer_id
         self._head_key = layout.HEAD_PREFIX + writer_id
@@ -64,6 +65,10 @@ class LogAppender:
     def require_writable(self) -> None:
         if self._write_error is not None:
             raise UnavailableError(f"ledger writes have failed for {WRITE_FAILURE_TIMEOUT_S:g} s: {self._write_error}")
+
+    def get_failure_duration_s(self) -> float:
+        """Return for how long the current append has been retried, or 0 before WRITE_FAILURE_TIMEOUT_S."""
+        return get_monotonic_s() - self._started_at_s if self._write_error else 0.0
 
     async def claim_log(self) -> None:
         """Fence the previous incarnation, return its allowances and take over its open checks."""
@@ -136,7 +141,8 @@ class LogAppender:
 
         A revision never recurs, so once the conditions have failed, no delayed attempt can be applied.
         """
-        deadline_s = get_monotonic_s() + WRITE_FAILURE_TIMEOUT_S
+        self._started_at_s = get_monotonic_s()
+        deadline_s = self._started_at_s + WRITE_FAILURE_TIMEOUT_S
         while True:
             try:
                 if revision := await self._store.transact(conditions, puts):

@@ -6,7 +6,7 @@ import itertools
 import logging
 import math
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from dataclasses import dataclass
 
 from blake3 import blake3
@@ -194,6 +194,19 @@ class LedgerWriter:
         else:
             self._unfunded_queue.append(_QueuedRequest(record, future))
         await future
+
+    def get_failure_duration_s(self) -> float:
+        return self._appender.get_failure_duration_s()
+
+    def withdraw_requests(self, request_ids: Collection[str], error: Exception) -> None:
+        """Fail the commits of these requests with `error`, except those whose batch may already be in the store."""
+        sent_count = len(self._unfinished_commit[0].requests) if self._unfinished_commit else 0
+        for queued in reversed([self._queue.pop() for _ in range(len(self._queue) - sent_count)]):
+            if queued.record.request_id in request_ids:
+                self._allowances.refund_request(queued.record)
+                queued.complete_commit(error)
+            else:
+                self._queue.append(queued)
 
     def defer_screen(self, record: RequestRecord) -> None:
         """Count a screen that opens no check, and write its record with the next batch. Nobody waits for it."""

@@ -12,7 +12,7 @@ from shardex.accounting.revisions import pin_revisions
 from shardex.cli.node_main import run_until_signal
 from shardex.cli.options import DataDirectoryOption, run_async
 from shardex.errors import InvalidInputError, NotFoundError
-from shardex.node.config import load_config, parse_address
+from shardex.node.config import load_config, parse_address, parse_size
 from shardex.node.logs import configure_logging
 from shardex.store.backup import BackupSummary, create_backup, restore_backup
 from shardex.store.connect import load_store_credentials, open_store
@@ -63,12 +63,15 @@ def run_store_node(
     override_guard: Annotated[
         GuardOverride | None, typer.Option(help="Start from this disk without asking the peers. May lose writes.")
     ] = None,
+    quota: Annotated[str, typer.Option(metavar="SIZE", help="etcd's size at which requests get 503.")] = "8GiB",
 ) -> None:
     """Run one store node: etcd with TLS, compaction and the start-up guard."""
     configure_logging("info", Role.STORE, config_directory.name, None)
 
     async def serve() -> None:
-        node = StoreNode(config_directory.absolute(), data_directory.absolute(), listen_host)
+        node = StoreNode(
+            config_directory.absolute(), data_directory.absolute(), listen_host, parse_size(quota, "--quota")
+        )
         await node.run(Action[override_guard.name] if override_guard else None)
 
     run_until_signal(serve())

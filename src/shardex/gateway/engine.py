@@ -27,6 +27,7 @@ from shardex.tasks import ConcurrencyLimiter, run_periodically, run_together, st
 from shardex.trust.identity import Role
 
 DEMAND_REPORT_INTERVAL_S = 5.0
+LEDGER_TIMEOUT_S = 20.0  # As long as a trust lease, so no outage that the co-op survives fails a request.
 MAX_FULLY_VERIFIED_REQUEST_COUNT = 32  # Per gateway.
 _CANCELLATION_MESSAGE = "the client disconnected, or the gateway is stopping"
 
@@ -43,6 +44,8 @@ class Engine:
         self.chains = Chains(node, self.directory, self._router, self.auditor, self.admission)
         count = MAX_FULLY_VERIFIED_REQUEST_COUNT
         self._full_verifications = ConcurrencyLimiter(count, count, "requests with verification='full'")
+        self._waiters: dict[Generation, asyncio.Future[RequestRecord | ShardexError]] = {}
+        self._buffered_request_ids: set[str] = set()  # Their clients have received no token.
         self._models: dict[str, Model] = {}
         self._demand: collections.Counter[str] = collections.Counter()  # Tokens since the last report.
         node.registry.services.add_listener(lambda *_: self._update_gateways())
@@ -54,6 +57,7 @@ class Engine:
             self.admission.run(),
             self.auditor.run(),
             Watchdog(self.directory, self._router, self.admission, self.chains.attempts.values()).run(),
+            run_periodically(self._fail_stalled_requests, LEDGER_TIMEOUT_S / 20),
             run_periodically(self._report_demand, DEMAND_REPORT_INTERVAL_S),
         )
 
@@ -77,19 +81,25 @@ class Engine:
         self._node.trust.require(request.manifest)
         generation = Generation(request, self._get_model(request.manifest), self.chains, on_token, discard_output)
         if not request.is_fully_verified:
-            return await self._await_generation(generation)
+            return await self._await_generation(generation, discard_output is not None)
         async with self._full_verifications.hold_slot():
-            return await self._await_generation(generation)
+            return await self._await_generation(generation, discard_output is not None)
 
-    async def _await_generation(self, generation: Generation) -> RequestRecord:
+    async def _await_generation(self, generation: Generation, is_buffered: bool) -> RequestRecord:
         request = generation.request
         self._demand[request.manifest.manifest_id] += len(request.prompt_token_ids)
         self.admission.enter(request)
+        self._waiters[generation] = waiter = asyncio.shield(start_task(self._run_generation(generation)))
+        if is_buffered:
+            self._buffered_request_ids.add(request.request_id)
         try:
-            result = await asyncio.shield(start_task(self._run_generation(generation)))
+            result = await waiter
         except asyncio.CancelledError:
             generation.abort(UnavailableError(_CANCELLATION_MESSAGE))
             raise
+        finally:
+            del self._waiters[generation]
+            self._buffered_request_ids.discard(request.request_id)
         if isinstance(result, ShardexError):
             raise result
         return result
@@ -105,6 +115,17 @@ class Engine:
         finally:
             self.admission.leave(request)
             self._demand[request.manifest.manifest_id] += len(generation.token_ids)
+
+    async def _fail_stalled_requests(self) -> None:
+        """Answer 503 instead of waiting for a full or absent store. Tokens that were sent are paid when it recovers."""
+        if self.writer.get_failure_duration_s() < LEDGER_TIMEOUT_S:
+            return
+        error = UnavailableError(f"the store has accepted no ledger write for {LEDGER_TIMEOUT_S:g} s")
+        self.writer.withdraw_requests(self._buffered_request_ids, error)
+        for generation, waiter in self._waiters.items():
+            generation.abort(error)
+            if not waiter.done():
+                waiter.set_result(error)
 
     def _get_model(self, manifest: VerifiedManifest) -> Model:
         if manifest.manifest_id not in self._models:

@@ -12,7 +12,12 @@ __all__ = ["StoreCredentials", "load_store_credentials", "open_store"]
 DEFAULT_TIMEOUT_S = 5.0
 
 
-def open_store(url: str, credentials: StoreCredentials | None = None, timeout_s: float = DEFAULT_TIMEOUT_S) -> Store:
+def open_store(
+    url: str,
+    credentials: StoreCredentials | None = None,
+    timeout_s: float = DEFAULT_TIMEOUT_S,
+    is_quota_exempt: bool = False,
+) -> Store:
     """Return the store at `sqlite:///PATH` or `etcd://HOST:PORT,HOST:PORT,...`. It connects on first use."""
     scheme, _, location = url.partition("://")
     if scheme == "sqlite" and location.startswith("/"):
@@ -22,5 +27,5 @@ def open_store(url: str, credentials: StoreCredentials | None = None, timeout_s:
             raise InvalidInputError(f"store url={url} requires {CREDENTIALS_FILE_NAME} in the node's data directory")
         from shardex.store.etcd import EtcdStore  # gRPC adds about 20 MiB to a process.
 
-        return EtcdStore(location.split(","), credentials, timeout_s)
+        return EtcdStore(location.split(","), credentials, timeout_s, is_quota_exempt)
     raise InvalidInputError(f"store url={url!r} must be sqlite:///PATH or etcd://HOST:PORT,HOST:PORT,...")

@@ -27,6 +27,8 @@ MAX_CONCURRENT_TRANSACTION_COUNT = 16
 MAX_ATTEMPT_COUNT = 12
 # Sorts before every printable key, so no selector covers it.
 SEQUENCE_KEY_PREFIX = b"\x01sequence/"
+# etcd's quota ignores the puts of a nested transaction, so an outer put of this key subjects a call to it.
+QUOTA_KEY = b"\x01quota"
 _APPLIED, _REFUSED = b"+", b"-"
 _ERROR_DELAY_S = 0.05
 _WATCH_RETRY_DELAY_S = 0.25
@@ -59,9 +61,12 @@ class _Sequence:
 
 
 class EtcdStore:
-    """Implements Store."""
+    """Implements Store. A client that `is_quota_exempt` can still write to a full store, as freeing space requires."""
 
-    def __init__(self, addresses: Sequence[str], credentials: StoreCredentials, timeout_s: float) -> None:
+    def __init__(
+        self, addresses: Sequence[str], credentials: StoreCredentials, timeout_s: float, is_quota_exempt: bool = False
+    ) -> None:
+        self._quota_operations = [] if is_quota_exempt else [_create_put_operation(QUOTA_KEY, b"")]
         self._addresses = addresses
         self._timeout_s = timeout_s
         self._channels = [open_channel(address, credentials) for address in addresses]
@@ -141,11 +146,11 @@ class EtcdStore:
         while True:
             request = rpc.TxnRequest(
                 compare=[_create_comparison(sequence.key, sequence.revision)],
-                success=[rpc.RequestOp(request_txn=transaction)],
+                success=[rpc.RequestOp(request_txn=transaction), *self._quota_operations],
                 failure=[rpc.RequestOp(request_range={"key": sequence.key})],
             )
             response = await self._send(request, deadline_s)
-            (result,) = response.responses
+            result = response.responses[0]
             if response.succeeded:
                 sequence.revision = response.header.revision
                 return sequence.revision if result.response_txn.succeeded else None

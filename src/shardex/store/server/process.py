@@ -1,12 +1,13 @@
 """Starts the etcd process."""
 
 import os
+import re
 import shutil
 import subprocess
 import sys
 from pathlib import Path
 
-from shardex.errors import NotFoundError
+from shardex.errors import InvalidInputError, NotFoundError
 from shardex.store.interface import MAX_TRANSACTION_OPERATION_COUNT, MAX_TRANSACTION_SIZE_BYTES
 from shardex.store.server import config
 from shardex.store.server.config import StoreNodeConfig, join_host_port
@@ -29,13 +30,28 @@ def find_etcd() -> str:
     raise NotFoundError("etcd is not on PATH or in .tools/; install etcd 3.4 or later, or run `make etcd`")
 
 
+def read_etcd_version() -> tuple[int, int]:
+    """Return the major and minor version of the etcd that `start_etcd` runs."""
+    path = find_etcd()
+    output = subprocess.run(
+        [path, "--version"], env=_create_environment(), capture_output=True, text=True, check=False
+    ).stdout
+    match = re.search(r"etcd Version: (\d+)\.(\d+)", output)
+    if not match or (version := (int(match[1]), int(match[2]))) < (3, 4):
+        raise InvalidInputError(f"{path} is not etcd 3.4 or later: --version printed {output[:80]!r}")
+    return version
+
+
 def get_member_name(index: int) -> str:
     return f"store-{index}"
 
 
-def create_flags(node_config: StoreNodeConfig, config_directory: Path, listen_host: str) -> dict[str, object]:
+def create_flags(
+    node_config: StoreNodeConfig, config_directory: Path, listen_host: str, quota_bytes: int
+) -> dict[str, object]:
     """Return the flags that do not depend on how the node starts."""
     address = node_config.address
+    graduated_prefix = "experimental-" if read_etcd_version() < (3, 6) else ""
     flags: dict[str, object] = {
         "name": get_member_name(node_config.index),
         "listen-client-urls": f"https://{join_host_port(listen_host, address.client_port)}",
@@ -43,7 +59,7 @@ def create_flags(node_config: StoreNodeConfig, config_directory: Path, listen_ho
         "advertise-client-urls": f"https://{address.client_address}",
         "initial-advertise-peer-urls": address.peer_url,
         "peer-cert-allowed-cn": config.NODE_COMMON_NAME,
-        "experimental-peer-skip-client-san-verification": "true",  # A peer's source address may not be its host.
+        f"{graduated_prefix}peer-skip-client-san-verification": "true",  # A peer's source address may not be its host.
         "enable-grpc-gateway": "false",
         "pre-vote": "true",
         "strict-reconfig-check": "false",  # The guard's check is stricter, and does not wait 5 s.
@@ -51,7 +67,7 @@ def create_flags(node_config: StoreNodeConfig, config_directory: Path, listen_ho
         "auto-compaction-retention": "5s",
         "backend-batch-interval": "1s",  # Only the WAL makes a write durable; each batch costs two more fsyncs.
         "snapshot-count": 5000,
-        "quota-backend-bytes": 8 << 30,
+        "quota-backend-bytes": quota_bytes,
         "max-txn-ops": 2 * MAX_TRANSACTION_OPERATION_COUNT,
         "max-request-bytes": MAX_TRANSACTION_SIZE_BYTES + (1 << 20),
         "logger": "zap",
@@ -67,8 +83,13 @@ def create_flags(node_config: StoreNodeConfig, config_directory: Path, listen_ho
 def start_etcd(flags: dict[str, object]) -> subprocess.Popen[bytes]:
     """Start etcd, which is killed when the calling thread ends."""
     command = [find_etcd(), *(f"--{name}={value}" for name, value in flags.items())]
+    launcher = [sys.executable, "-IS", "-c", _LAUNCHER, str(os.getpid())]
+    return subprocess.Popen([*launcher, *command], env=_create_environment())
+
+
+def _create_environment() -> dict[str, str]:
     environment = {name: value for name, value in os.environ.items() if not name.startswith("ETCD_")}
     environment.setdefault("GOMAXPROCS", "4")  # On a large machine, Go's idle threads otherwise spin for work.
     if os.uname().machine == "aarch64":
         environment["ETCD_UNSUPPORTED_ARCH"] = "arm64"  # Required by etcd 3.4.
-    return subprocess.Popen([sys.executable, "-IS", "-c", _LAUNCHER, str(os.getpid()), *command], env=environment)
+    return environment

@@ -20,6 +20,7 @@ from shardex.store.etcd import REQUIRE_LEADER, open_channel
 from shardex.store.server import config
 from shardex.store.server.guard import Action, NodeReport, choose_action
 from shardex.store.server.process import create_flags, find_etcd, get_member_name, start_etcd
+from shardex.store.server.quota import DEFAULT_QUOTA_BYTES, recover_from_quota_alarm
 from shardex.store.server.wal import EMPTY_LOG, read_log_position
 from shardex.transport.connection import Connection
 from shardex.transport.endpoint import Credentials, Endpoint
@@ -27,6 +28,7 @@ from shardex.transport.messages import Request
 from shardex.trust.identity import Role
 
 POLL_INTERVAL_S = 0.2
+QUOTA_INTERVAL_S = 0.5
 ETCD_CALL_TIMEOUT_S = 2.0
 REPORT_TIMEOUT_S = 10.0
 STOP_TIMEOUT_S = 2.0
@@ -40,13 +42,20 @@ class GetStoreNodeReport(Request[NodeReport]):
 
 
 class StoreNode:
-    def __init__(self, config_directory: Path, data_directory: Path, listen_host: str = "") -> None:
+    def __init__(
+        self,
+        config_directory: Path,
+        data_directory: Path,
+        listen_host: str = "",
+        quota_bytes: int = DEFAULT_QUOTA_BYTES,
+    ) -> None:
+        self._quota_bytes = quota_bytes
         self._config = config.load_store_node_config(config_directory)
         self._data_directory = data_directory
         self._etcd_directory = data_directory / "etcd"
         # etcd listens only on IP addresses.
         self._listen_host = str(socket.getaddrinfo(listen_host or self._config.address.host, None)[0][4][0])
-        self._flags = create_flags(self._config, config_directory, self._listen_host)
+        self._flags = create_flags(self._config, config_directory, self._listen_host, quota_bytes)
         certificate_path = config_directory / config.CERTIFICATE_FILE_NAME
         authority_pem = (config_directory / config.AUTHORITY_FILE_NAME).read_text()
         credentials = StoreCredentials(authority_pem, certificate_path.read_text())
@@ -77,9 +86,11 @@ class StoreNode:
         self._process = start_etcd({**self._flags, "data-dir": self._etcd_directory, **start_flags})
         has_served = False
         while self._process.poll() is None:
-            await asyncio.sleep(POLL_INTERVAL_S)
-            if not has_served:
-                with contextlib.suppress(grpc.aio.AioRpcError):
+            await asyncio.sleep(QUOTA_INTERVAL_S if has_served else POLL_INTERVAL_S)
+            with contextlib.suppress(grpc.aio.AioRpcError):
+                if has_served:
+                    await recover_from_quota_alarm(self._channels[self._config.index], self._quota_bytes)
+                else:
                     await self._read_linearizably(self._config.index)
                     has_served = True
                     logger.info("store node is serving")  # A rolling restart waits for this line.
