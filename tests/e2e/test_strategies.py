@@ -78,7 +78,15 @@ def get_member(result, name):
 def test_every_built_in_behavior_has_an_expected_outcome():
     # `tamper` alters chunks, not jobs; the swarm's tests cover it.
     others = ("wrong-token", "relayed-only", "collude-nan", "flood", "withhold-all", "second-token", "steer")
-    assert {*MIXED_STRATEGIES, *ABORTING, *SUSPENDED, *COALITIONS, *others, "tamper"} == BUILT_IN_BEHAVIORS.keys()
+    assert {
+        *MIXED_STRATEGIES,
+        *ABORTING,
+        *SUSPENDED,
+        *COALITIONS,
+        *others,
+        "tamper",
+        "accept-drafts",
+    } == BUILT_IN_BEHAVIORS.keys()
 
 
 @pytest.mark.parametrize("name", [*CONVICTED, *WITHHOLDING])

@@ -58,7 +58,7 @@ class Chain:
                 output = output[:512] + TOKEN_ID.to_bytes(4, "little")
             tensors = step.payload, output
             self.edges[index] += step.payload
-            step = job.complete_step(
+            (step,) = job.complete_step(
                 output, *(alter_tensors(*tensors) if alter_tensors and index == faulty_index else tensors)
             )
             if alter_step and index == faulty_index:

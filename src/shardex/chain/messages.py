@@ -20,7 +20,7 @@ HexId = Annotated[str, Meta(max_length=64)]
 _Digests = Annotated[bytes, Meta(max_length=MAX_BLOCK_COUNT * DIGEST_SIZE_BYTES)]
 
 
-class Step(Struct, array_like=True, gc=False):
+class Step(Struct, array_like=True, omit_defaults=True, gc=False):
     """Consecutive positions of one request on one edge. The step on the last edge holds one sampled row."""
 
     ticket_id: TicketId
@@ -30,6 +30,10 @@ class Step(Struct, array_like=True, gc=False):
     digests: _Digests = b""
     tags: _Digests = b""
     ticket: SealedTicket | None = None  # With position 0.
+    # Speculative jobs only; see chain.branches.
+    branch: Count = 0
+    rollback_tags: _Digests = b""  # With the first step of a branch.
+    job_count: Count = 0  # The most running jobs at any earlier block's member, as they report it.
 
 
 class Steps(Message, gc=False):
@@ -75,9 +79,10 @@ class JobProgress(Struct, frozen=True, array_like=True, gc=False):
 
 
 class QueryProgress(Request[JobProgress]):
-    """Gateway to member."""
+    """Gateway to member. The positions of another branch do not count."""
 
     ticket_id: bytes
+    branch: int = 0
 
 
 class Ping(Request[None]):

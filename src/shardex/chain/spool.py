@@ -1,8 +1,10 @@
 """The bytes of chain edges, kept on disk as evidence until their tickets are released.
 
 A segment file is FORMAT_HEADER, then one record per batch: a 4-byte size, the MessagePack list of its extents, and
-their bytes. Nothing is synced, so most segments are deleted before they reach the disk. A killed process loses
-nothing. A power cut may lose or corrupt the tail, which the reader's digest check reveals.
+their bytes. An extent with a negative size discards that many of its edge's last bytes.
+
+Nothing is synced, so most segments are deleted before they reach the disk. A killed process loses nothing. A power cut
+may lose or corrupt the tail, which the reader's digest check reveals.
 """
 
 import asyncio
@@ -13,7 +15,7 @@ import itertools
 import operator
 import os
 import time
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 import msgspec
@@ -78,8 +80,18 @@ class Spool:
 
     def append_parts(self, parts: Sequence[EdgePart]) -> None:
         """Write parts of reserved tickets. Raise UnavailableError, and record none, if the disk fails."""
-        header = _encoder.encode([(ticket_id, edge_index, len(payload)) for ticket_id, edge_index, payload in parts])
-        record = b"".join([len(header).to_bytes(_SIZE_FIELD_BYTES), header, *[part[2] for part in parts]])
+        extents = [(ticket_id, edge_index, len(payload)) for ticket_id, edge_index, payload in parts]
+        self._append_record(extents, [part[2] for part in parts])
+
+    def discard_tail(self, ticket_id: bytes, edge_index: int, size_bytes: int) -> None:
+        """Remove an edge's last `size_bytes`, which still count against its reservation. Raise like `append_parts`."""
+        self._append_record([(ticket_id, edge_index, -size_bytes)], [])
+        self._entries[ticket_id].reserved_bytes -= size_bytes
+        self.used_bytes -= size_bytes
+
+    def _append_record(self, extents: list[tuple[bytes, int, int]], payloads: list[bytes]) -> None:
+        header = _encoder.encode(extents)
+        record = b"".join([len(header).to_bytes(_SIZE_FIELD_BYTES), header, *payloads])
         try:
             segment = self._segment or self._open_segment()
             offset = segment.size_bytes + _SIZE_FIELD_BYTES + len(header)
@@ -87,8 +99,8 @@ class Spool:
         except OSError as error:
             self.close_segment()
             raise UnavailableError(f"cannot write to the spool: {error.strerror}") from None
-        for ticket_id, edge_index, payload in parts:
-            entry, size_bytes = self._entries[ticket_id], len(payload)
+        for ticket_id, edge_index, size_bytes in extents:
+            entry = self._entries[ticket_id]
             entry.extents.append((edge_index, segment, offset, size_bytes))
             entry.reserved_bytes -= size_bytes
             self.used_bytes -= size_bytes
@@ -123,7 +135,7 @@ class Spool:
     async def read_edge(self, ticket_id: bytes, edge_index: int, size_bytes: int) -> bytes:
         """Return the first `size_bytes` of an edge, not yet verified. Raise NotFoundError if they are not held."""
         entry = self._entries.get(ticket_id)
-        extents = [extent[1:] for extent in entry.extents if extent[0] == edge_index] if entry else []
+        extents = _apply_discards(extent[1:] for extent in entry.extents if extent[0] == edge_index) if entry else []
         with contextlib.suppress(OSError):  # The ticket may be released during the read.
             if size_bytes <= _MAX_INLINE_READ_SIZE_BYTES:
                 tensor = _read_extents(extents, size_bytes)
@@ -185,6 +197,17 @@ class Spool:
                         entry.segments.append(segment)
                         segment.ticket_count += 1
         self._delete_if_unused(segment)
+
+
+def _apply_discards(extents: Iterable[tuple[_Segment, int, int]]) -> list[tuple[_Segment, int, int]]:
+    kept: list[tuple[_Segment, int, int]] = []
+    for segment, offset, size_bytes in extents:
+        while size_bytes < 0 and kept:
+            segment, offset, previous_size_bytes = kept.pop()
+            size_bytes += previous_size_bytes
+        if size_bytes > 0:
+            kept.append((segment, offset, size_bytes))
+    return kept
 
 
 def _read_extents(extents: list[tuple[_Segment, int, int]], size_bytes: int) -> bytes:

@@ -38,6 +38,8 @@ class Ticket(Struct, frozen=True, array_like=True):
     sequences: list[int]  # By block index; each counts the tickets of one session.
     relayed_edges: list[bool]  # By edge index. The first and last edges end at the gateway, so they are True.
     batch_interval_s: float = 0.0  # How long the first member may wait between batches, to make them larger.
+    # Draft positions that the gateway may roll back in all. If not 0, the job is speculative and only EndJob ends it.
+    max_rejected_count: int = 0
 
     def create_receipt(self, block_index: int, token_count: int, input_digest: bytes, output_digest: bytes) -> Receipt:
         return Receipt(

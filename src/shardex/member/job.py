@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 from blake3 import blake3
 
+from shardex.chain.branches import Hasher
 from shardex.chain.commitments import compute_tag
 from shardex.chain.layout import ChainLayout
 from shardex.chain.messages import FailureCause, JobFailed, Step
@@ -53,11 +54,12 @@ class Job:
         self.source = self.destination = gateway  # The connections of the input and output edges.
         self.cache: KvCache | None = None  # None once the job has ended.
         self.pending_steps: collections.deque[PendingStep] = collections.deque()
+        self.branch = 0
         self.received_count = 0
         self.computed_count = 0
         self.active_at_s = get_monotonic_s()
-        self._input_hasher = blake3(ticket.ticket_id)
-        self._output_hasher = blake3(ticket.ticket_id)
+        self._input_hasher: Hasher = blake3(ticket.ticket_id)
+        self._output_hasher: Hasher = blake3(ticket.ticket_id)
         self._handle_end = handle_end
 
     @property
@@ -90,9 +92,14 @@ class Job:
         is_sampled = step.position + token_count >= self.ticket.prompt_token_count
         return BlockStep(cache, step.payload, self.ticket.sampling if is_sampled else None)
 
-    def complete_step(self, output: bytes, committed_input: bytes, committed_output: bytes) -> Step:
-        """Add the oldest pending step to the digests, and return the step for the next edge."""
+    def complete_step(self, output: bytes, committed_input: bytes, committed_output: bytes) -> list[Step]:
+        """Add the oldest pending step to the digests, and return the steps for the next edge."""
         step, token_count = self.pending_steps.popleft()
+        return [self._commit_step(step, token_count, output, committed_input, committed_output)]
+
+    def _commit_step(
+        self, step: Step, token_count: int, output: bytes, committed_input: bytes, committed_output: bytes
+    ) -> Step:
         self.computed_count += token_count
         self._input_hasher.update(committed_input)
         self._output_hasher.update(committed_output)
@@ -100,7 +107,9 @@ class Job:
         if self.computed_count >= self.ticket.prompt_token_count:
             # The sizes are fixed here, so that an upstream member cannot make this member's message malformed.
             block_index, output_digest = self.loaded.block_index, self._output_hasher.digest()
-            tag = compute_tag(self.job_key, self.computed_count, self._input_hasher.digest() + output_digest)
+            tag = compute_tag(
+                self.job_key, self.computed_count, self._input_hasher.digest() + output_digest, self.branch
+            )
             result.digests = step.digests[: block_index * len(output_digest)] + output_digest
             result.tags = step.tags[: block_index * len(tag)] + tag
         if self.destination is not self.gateway:

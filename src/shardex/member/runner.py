@@ -14,6 +14,7 @@ from shardex.member.batcher import Batcher
 from shardex.member.behavior import Behavior
 from shardex.member.job import Job, LoadedBlock
 from shardex.member.links import Links
+from shardex.member.speculative_job import SpeculativeJob
 from shardex.node.runtime import Node
 from shardex.transport.connection import Connection
 from shardex.trust.identity import Role
@@ -113,7 +114,8 @@ class JobRunner:
         if loaded is None:
             session.connection.send(JobFailed(ticket_id, FailureCause.BUSY, "the block is not loaded"))
             return None
-        job = Job(ticket, job_key, loaded, session.connection, self._remove_job)
+        arguments = ticket, job_key, loaded, session.connection, self._remove_job
+        job = SpeculativeJob(*arguments, self._spool, self.jobs) if ticket.max_rejected_count else Job(*arguments)
         job.source = source
         if not ticket.relayed_edges[block_index + 1]:
             destination = self._links.connections.get(ticket.member_ids[block_index + 1])
@@ -147,7 +149,7 @@ class JobRunner:
                 f"the job needs {size_bytes} bytes for {ticket.max_token_count} positions, "
                 f"and {self.reserved_bytes} of max_job_memory_bytes={limit_bytes} are reserved"
             )
-        counts = ticket.max_token_count, ticket.prompt_token_count
+        counts = ticket.max_token_count + ticket.max_rejected_count, ticket.prompt_token_count
         input_size_bytes = layout.get_edge_size_bytes(block_index, *counts)
         self._spool.reserve(ticket.ticket_id, input_size_bytes + layout.get_edge_size_bytes(block_index + 1, *counts))
         self.reserved_bytes += size_bytes
@@ -174,10 +176,9 @@ class JobRunner:
                 job.end()
                 continue
             committed_input, committed_output = behavior.alter_committed_tensors(job, step_input, output)
-            step = job.complete_step(output, committed_input, committed_output)
-            index = job.loaded.block_index
-            parts += (step.ticket_id, index, committed_input), (step.ticket_id, index + 1, committed_output)
-            results.append((job, step))
+            results.append((job, job.complete_step(output, committed_input, committed_output)))
+            ticket_id, index = job.ticket.ticket_id, job.loaded.block_index
+            parts += (ticket_id, index, committed_input), (ticket_id, index + 1, committed_output)
         try:
             self._spool.append_parts(parts)
         except UnavailableError as error:
@@ -185,11 +186,12 @@ class JobRunner:
             for job, _ in results:
                 job.fail(FailureCause.BUSY, str(error))
             return
-        for job, step in results:
+        for job, steps in results:
             is_prefill = job.computed_count <= job.ticket.prompt_token_count
-            for altered in behavior.alter_steps(job, step) if step.payload else ():
-                self._outbox.add_step(job.destination, job.loaded.block_index + 1, altered, is_prefill)
-            if job.computed_count == job.ticket.max_token_count:
+            for step in steps:
+                for altered in behavior.alter_steps(job, step) if step.payload else ():
+                    self._outbox.add_step(job.destination, job.loaded.block_index + 1, altered, is_prefill)
+            if job.computed_count == job.ticket.max_token_count and not job.ticket.max_rejected_count:
                 job.end()
         self._outbox.flush()
 
@@ -215,7 +217,8 @@ class JobRunner:
 
     async def _report_progress(self, _: Connection, request: QueryProgress) -> JobProgress:
         if job := self.jobs.get(request.ticket_id):
-            return JobProgress(job.received_count, job.computed_count)
+            counts = job.received_count, min(job.computed_count, job.received_count)
+            return JobProgress(*counts) if job.branch == request.branch else JobProgress()
         return JobProgress(has_ended=any(request.ticket_id in each.unreleased_ids for each in self._sessions.values()))
 
 

@@ -68,6 +68,7 @@ class NodeConfig(Struct, frozen=True, kw_only=True, omit_defaults=True):
     # Relaying every edge hides members' addresses from one another, but costs the gateway every activation.
     # Turn it on only where members cannot reach one another. See journal/direct-or-relayed.md.
     relay_all_edges: bool = False
+    drafting: Literal["off", "lookup", "all"] = "all"  # "all" also runs the draft models that publishers name.
 
     # Coordinators only. Refunds need the receipts of pending credit, which settles within about a day.
     receipt_retention_days: Annotated[float, Meta(ge=2)] = 7.0

@@ -10,6 +10,7 @@ from collections.abc import Callable
 
 from blake3 import blake3
 
+from shardex.chain.branches import Hasher
 from shardex.chain.commitments import DIGEST_SIZE_BYTES, find_invalid_tag, split_digests
 from shardex.chain.messages import FailureCause, JobFailed, Step
 from shardex.chain.outbox import StepOutbox
@@ -22,6 +23,8 @@ from shardex.gateway.routing.directory import MemberState
 from shardex.model.admissibility import is_admissible
 from shardex.model.job import TOKEN_SIZE_BYTES
 
+TokenHandler = Callable[["Attempt", int], bool]
+
 
 class EdgeCopies:
     """The gateway's evidence: the outer edges in memory, and witnessed edges in the spool until this is dropped."""
@@ -31,7 +34,8 @@ class EdgeCopies:
         self._witnessed_indices = witnessed_indices
         self._buffers = {0: bytearray(), model.layout.block_count: bytearray()}
         if witnessed_indices:
-            sizes_bytes = (self._get_size_bytes(index, ticket.max_token_count) for index in witnessed_indices)
+            token_count = ticket.max_token_count + ticket.max_rejected_count
+            sizes_bytes = (self._get_size_bytes(index, token_count) for index in witnessed_indices)
             spool.reserve(ticket.ticket_id, sum(sizes_bytes))
             loop = asyncio.get_running_loop()
             weakref.finalize(self, _release_ticket, loop, spool, ticket.ticket_id)
@@ -41,6 +45,13 @@ class EdgeCopies:
             self._buffers[edge_index] += payload
         elif edge_index in self._witnessed_indices:
             self._spool.append_parts([(self._ticket.ticket_id, edge_index, payload)])
+
+    def discard_rows(self, edge_index: int, row_count: int) -> None:
+        size_bytes = row_count * self._layout.row_sizes_bytes[edge_index]
+        if buffer := self._buffers.get(edge_index):
+            del buffer[len(buffer) - size_bytes :]
+        elif edge_index in self._witnessed_indices:
+            self._spool.discard_tail(self._ticket.ticket_id, edge_index, size_bytes)
 
     async def read_edge(self, token_count: int, edge_index: int) -> bytes | None:
         size_bytes = self._get_size_bytes(edge_index, token_count)
@@ -68,7 +79,7 @@ class Attempt:
         ticket: Ticket,
         members: list[MemberState],
         outbox: StepOutbox,
-        handle_token: Callable[["Attempt", int], bool],
+        handle_token: TokenHandler,
     ) -> None:
         self.model = model
         self.ticket = ticket
@@ -77,11 +88,14 @@ class Attempt:
         self.issued_count = 0  # Positions sent to the first block.
         self.committed_count = 0  # Positions that every member's commitment covers.
         self.relayed_counts = [0] * len(members)  # Positions relayed, by inner edge index.
-        self.issued_at_s = 0.0
+        self.issued_at_s = 0.0  # When the step that leads to the next token was sent.
+        self.branch = 0
         self._outbox = outbox
         self._handle_token = handle_token
         self._edge_digests = b""  # Of the committed positions.
-        self._hashers = {index: blake3(ticket.ticket_id) for index, flag in enumerate(ticket.relayed_edges) if flag}
+        self._hashers: dict[int, Hasher] = {
+            index: blake3(ticket.ticket_id) for index, is_relayed in enumerate(ticket.relayed_edges) if is_relayed
+        }
 
     def start(self, gateway_id: str, token_ids: list[int], spool: Spool) -> None:
         """Send the prompt, in steps that follow one another through the chain."""
@@ -124,10 +138,7 @@ class Attempt:
         try:
             if edge_index != block_index + 1 or edge_index not in self._hashers:
                 raise ProtocolError(f"edge_index={edge_index} is not a relayed edge of this member")
-            if edge_index == len(self.members):
-                self._accept_token(step)
-            else:
-                self._relay_step(edge_index, step)
+            self._accept_step(edge_index, step)
         except ProtocolError as error:
             self.avoid_suspects(block_index)
             self.fail_block(block_index, str(error))
@@ -164,6 +175,19 @@ class Attempt:
         member_id = self.ticket.member_ids[block_index]
         self.end(UnavailableError(f"member_id={member_id} failed at block_index={block_index}: {reason}"))
 
+    def _accept_step(self, edge_index: int, step: Step) -> None:
+        if edge_index == len(self.members):
+            self._accept_token(step)
+        else:
+            self._relay_step(edge_index, step)
+
+    def _get_digest(self, edge_index: int, token_count: int) -> bytes:
+        """Return the digest of a relayed edge's first `token_count` positions. Without drafts, it has no others."""
+        return self._hashers[edge_index].digest()
+
+    def _continue_after(self, token_bytes: bytes) -> None:
+        self._issue_tokens(token_bytes)
+
     def _issue_tokens(self, payload: bytes) -> None:
         self._hashers[0].update(payload)
         self._send_step(0, Step(self.ticket.ticket_id, self.issued_count, payload))
@@ -179,42 +203,45 @@ class Attempt:
     def _relay_step(self, edge_index: int, step: Step) -> None:
         layout, position = self.model.layout, self.relayed_counts[edge_index]
         token_count, remainder = divmod(len(step.payload), layout.row_sizes_bytes[edge_index])
-        limit = min(self.issued_count - position, layout.prefill_step_token_count)
+        prompt_count = self.ticket.prompt_token_count
+        limit = min(self.issued_count - position, max(1, prompt_count - position), layout.prefill_step_token_count)
         if remainder or step.position != position or not 0 < token_count <= limit:
             raise ProtocolError(f"unexpected step with position={step.position} and {len(step.payload)} bytes")
         if not is_admissible(self.model.manifest.content, edge_index, step.payload):
             raise ProtocolError(f"the output at position={position} is outside the manifest's range")
         self._hashers[edge_index].update(step.payload)
         self.relayed_counts[edge_index] += token_count
-        if position + token_count == self.issued_count:
-            self._verify_commitments(edge_index, step)
+        if position + token_count >= prompt_count:
+            self._verify_commitments(edge_index, step, position + token_count)
         self._send_step(edge_index, step)
 
-    def _verify_commitments(self, edge_index: int, step: Step) -> bytes:
-        """Return the digests of the edges up to `edge_index`, for the issued positions, or raise ProtocolError."""
-        digests = self._hashers[0].digest() + step.digests
+    def _verify_commitments(self, edge_index: int, step: Step, token_count: int) -> bytes:
+        """Return the digests of the edges up to `edge_index`, for `token_count` positions, or raise ProtocolError."""
+        digests = self._get_digest(0, token_count) + step.digests
         if len(step.digests) != edge_index * DIGEST_SIZE_BYTES:
             raise ProtocolError(f"the step on edge_index={edge_index} has {len(step.digests)} bytes of digests")
-        for index, hasher in self._hashers.items():
-            if 0 < index <= edge_index and not digests.startswith(hasher.digest(), index * DIGEST_SIZE_BYTES):
+        for index in self._hashers:
+            offset = index * DIGEST_SIZE_BYTES
+            if 0 < index <= edge_index and not digests.startswith(self._get_digest(index, token_count), offset):
                 raise ProtocolError(f"the digest of edge_index={index} is not that of the bytes received")
-        invalid_index = find_invalid_tag(self._job_keys[:edge_index], self.issued_count, digests, step.tags)
+        invalid_index = find_invalid_tag(self._job_keys[:edge_index], token_count, digests, step.tags, self.branch)
         if invalid_index is not None:
             raise ProtocolError(f"the step lacks a valid commitment of block_index={invalid_index}")
         return digests
 
     def _accept_token(self, step: Step) -> None:
-        if step.position != self.issued_count - 1 or len(step.payload) != self.model.layout.row_sizes_bytes[-1]:
+        token_count = max(self.committed_count + 1, self.ticket.prompt_token_count)
+        if step.position != token_count - 1 or len(step.payload) != self.model.layout.row_sizes_bytes[-1]:
             raise ProtocolError(f"unexpected token with position={step.position} and {len(step.payload)} bytes")
         token_bytes, edge_index = step.payload[-TOKEN_SIZE_BYTES:], len(self.members)
         token_id = int.from_bytes(token_bytes, "little")
         if token_id >= self.model.manifest.content.architecture.vocabulary_size:
             raise ProtocolError(f"token_id={token_id} is outside the vocabulary")
         self._hashers[edge_index].update(step.payload)
-        self._edge_digests = self._verify_commitments(edge_index, step)
+        self._edge_digests = self._verify_commitments(edge_index, step, token_count)
         self._copies.append_payload(edge_index, step.payload)
-        self.committed_count = self.issued_count
+        self.committed_count = token_count
         if self._handle_token(self, token_id) and self.committed_count < self.ticket.max_token_count:
-            self._issue_tokens(token_bytes)
+            self._continue_after(token_bytes)
         else:
             self.end(None)

@@ -13,11 +13,13 @@ from shardex.errors import OverloadedError, ShardexError, UnavailableError
 from shardex.gateway.admission import LONG_STREAM_TOKEN_COUNT, AdmissionControl
 from shardex.gateway.auditing.auditor import Auditor
 from shardex.gateway.committed import Model
+from shardex.gateway.drafting.speculation import Speculation
 from shardex.gateway.request import GenerationRequest
 from shardex.gateway.routing.directory import Directory, MemberState
 from shardex.gateway.routing.route_queue import RouteQueue
 from shardex.gateway.routing.router import PACED_TURN_DURATION_S, TURN_DURATION_S, Route, Router
 from shardex.gateway.running.attempt import Attempt
+from shardex.gateway.running.speculative_attempt import SpeculativeAttempt
 from shardex.node.runtime import Node
 from shardex.transport.connection import Connection
 from shardex.trust.identity import Role
@@ -48,6 +50,7 @@ class Chains:
         self._route_queues = collections.defaultdict[tuple[str, bool], RouteQueue[Attempt]](RouteQueue)
         self.failover_count = 0
         self.trust = node.trust
+        self.speculation = Speculation(node)
         self._outbox = StepOutbox()
         # Only the process that relayed an edge reads its copy.
         shutil.rmtree(node.data_directory / "spool", ignore_errors=True)
@@ -99,7 +102,7 @@ class Chains:
         self._attempt_counts[ticket.manifest_id] -= 1
         if not self._attempt_counts[ticket.manifest_id]:
             del self._attempt_counts[ticket.manifest_id]
-        if attempt.committed_count < ticket.max_token_count:
+        if attempt.committed_count < ticket.max_token_count or ticket.max_rejected_count:
             for member in attempt.members:
                 member.send(EndJob(ticket.ticket_id))
         self.auditor.end_attempt(ticket.ticket_id)
@@ -133,6 +136,7 @@ class Chains:
         token_ids = request.prompt_token_ids + generated_ids
         manifest_id = model.manifest.manifest_id
         self._attempt_counts[manifest_id] += 1
+        member_job_count = max([member.lag.running_count for member in route.members])
         ticket = Ticket(
             ticket_id,
             manifest_id,
@@ -143,8 +147,16 @@ class Chains:
             [member.last_sequence for member in route.members],
             route.relayed_edges,
             self._compute_batch_interval_s(request),
+            self.speculation.compute_max_rejected_count(
+                request, len(generated_ids), len(self.attempts), member_job_count
+            ),
         )
-        self.attempts[ticket_id] = attempt = Attempt(model, ticket, route.members, self._outbox, handle_token)
+        arguments = model, ticket, route.members, self._outbox, handle_token
+        if ticket.max_rejected_count:
+            attempt: Attempt = SpeculativeAttempt(*arguments, self.speculation.create_drafter(request, token_ids))
+        else:
+            attempt = Attempt(*arguments)
+        self.attempts[ticket_id] = attempt
         attempt.start(self._node.node_id, token_ids, self._spool)
         return attempt
 

@@ -131,7 +131,7 @@ class Watchdog:
     async def _diagnose_attempt(self, attempt: Attempt, should_fail: bool) -> None:
         """Avoid the first member that is behind. An attempt that still makes progress does not fail."""
         issued_count = attempt.issued_count
-        request = QueryProgress(attempt.ticket.ticket_id)
+        request = QueryProgress(attempt.ticket.ticket_id, attempt.branch)
         # An upload extends a call's own timeout, and must not delay the diagnosis.
         calls = [
             asyncio.wait_for(member.call(request, _PROGRESS_TIMEOUT_S), _PROGRESS_TIMEOUT_S)
@@ -140,7 +140,7 @@ class Watchdog:
         results = await asyncio.gather(*calls, return_exceptions=True)
         self._diagnosed_attempts.remove(attempt)
         self._slow_attempts.add(attempt)
-        if attempt.issued_count != issued_count or attempt.ended.done():
+        if (attempt.issued_count, attempt.branch) != (issued_count, request.branch) or attempt.ended.done():
             return
         reports = [result if isinstance(result, JobProgress) else JobProgress() for result in results]
         if issued_count == attempt.ticket.max_token_count:

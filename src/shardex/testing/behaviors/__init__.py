@@ -25,6 +25,7 @@ BUILT_IN_BEHAVIORS = {
     "wrong-token": "outputs:TokenSwapper",
     "second-token": "outputs:SecondTokenChooser",
     "steer": "outputs:Steerer",
+    "accept-drafts": "drafts:DraftAccepter",
     "nan": "outputs:NanSender",
     "frame": "outputs:Framer",
     "perturb": "outputs:Perturber",

@@ -1,0 +1,84 @@
+"""Chooses one attempt's drafts, and decides how many are worth sending. It does no I/O."""
+
+import collections
+import dataclasses
+import math
+from collections.abc import Callable, Hashable
+from typing import NamedTuple
+
+from shardex.gateway.drafting.lookup import MATCH_PROBABILITIES, encode_sequence, find_match
+
+# A draft is sent if it and all the drafts before it are accepted with this probability, times the number of jobs on the
+# busiest member. Rejected positions are not paid, so they should only fill idle time.
+MIN_ACCEPTANCE_PROBABILITY = 0.12
+_PRIOR_WEIGHT = 6  # The number of outcomes that a prior probability counts as.
+_MIN_OUTCOME_WEIGHT = 0.03
+
+
+@dataclasses.dataclass(slots=True)
+class DraftCounts:
+    sent_count: int = 0
+    accepted_count: int = 0
+
+
+@dataclasses.dataclass(slots=True)
+class _Estimate:
+    """The acceptance rate of one kind of draft in this request."""
+
+    probability: float
+    outcome_count: int = _PRIOR_WEIGHT
+
+    def record_outcome(self, is_accepted: bool) -> None:
+        self.outcome_count += 1
+        self.probability += max(1 / self.outcome_count, _MIN_OUTCOME_WEIGHT) * (is_accepted - self.probability)
+
+
+class _Draft(NamedTuple):
+    token_id: int
+    estimate: _Estimate
+
+
+class Drafter:
+    def __init__(self, token_ids: list[int], counts: DraftCounts) -> None:
+        self._sequence = encode_sequence(token_ids)  # The confirmed tokens, then the sent drafts.
+        self._counts = counts
+        self._sent_drafts: collections.deque[_Draft] = collections.deque()
+        self._next_draft: _Draft | None = None  # Its outcome counts even if it is never sent, so drafting can resume.
+        self._estimates: dict[Hashable, _Estimate] = {}
+
+    def confirm_token(self, token_id: int) -> bool:
+        """Take the chain's next token. Return whether it was the oldest sent draft; if not, forget them all."""
+        drafts = self._sent_drafts
+        if draft := drafts[0] if drafts else self._next_draft:
+            draft.estimate.record_outcome(draft.token_id == token_id)
+        if drafts and drafts[0].token_id == token_id:
+            drafts.popleft()
+            self._counts.accepted_count += 1
+            return True
+        self._sequence = self._sequence[: len(self._sequence) - len(drafts)] + chr(token_id)
+        self._next_draft = None
+        drafts.clear()
+        return False
+
+    def take_draft(self, job_count: int, on_ready: Callable[[], None]) -> int | None:
+        """Return the next token to send, if one is worth it. If one is being computed, call `on_ready` later."""
+        reach_probability = math.prod([draft.estimate.probability for draft in self._sent_drafts])
+        min_probability = MIN_ACCEPTANCE_PROBABILITY * job_count
+        if reach_probability <= min_probability:
+            return None
+        self._next_draft = draft = self._next_draft or self._create_draft()
+        if draft is None or reach_probability * draft.estimate.probability <= min_probability:
+            return None
+        self._sent_drafts.append(draft)
+        self._sequence += chr(draft.token_id)
+        self._next_draft = None
+        self._counts.sent_count += 1
+        return draft.token_id
+
+    def _create_draft(self) -> _Draft | None:
+        if match := find_match(self._sequence):
+            return _Draft(match.token_id, self._get_estimate(match.length, MATCH_PROBABILITIES[match.length]))
+        return None
+
+    def _get_estimate(self, kind: Hashable, prior_probability: float) -> _Estimate:
+        return self._estimates.setdefault(kind, _Estimate(prior_probability))

@@ -1,0 +1,36 @@
+"""Decides which attempts speculate, and creates their drafters."""
+
+from shardex.gateway.drafting.drafter import DraftCounts, Drafter
+from shardex.gateway.request import GenerationRequest
+from shardex.node.runtime import Node
+
+# Beyond these loads the gateway or a member has no idle time, and the attempt takes the plain path.
+MAX_ATTEMPT_COUNT = 64
+MAX_MEMBER_JOB_COUNT = 8
+_MIN_REMAINING_TOKEN_COUNT = 6
+# These bound a member's unpaid work, and the spool space that a job reserves for it.
+_MAX_REJECTED_COUNT_PER_TOKEN = 4
+_MAX_REJECTED_COUNT = 4096
+
+
+class Speculation:
+    def __init__(self, node: Node) -> None:
+        self.counts = DraftCounts()
+        self._node = node
+
+    def compute_max_rejected_count(
+        self, request: GenerationRequest, generated_count: int, attempt_count: int, member_job_count: int
+    ) -> int:
+        """Return a new ticket's `max_rejected_count`, given the load on this gateway and on the busiest member."""
+        remaining_count = request.max_tokens - generated_count
+        if (
+            attempt_count > MAX_ATTEMPT_COUNT
+            or member_job_count > MAX_MEMBER_JOB_COUNT
+            or remaining_count < _MIN_REMAINING_TOKEN_COUNT
+            or self._node.config.drafting == "off"
+        ):
+            return 0
+        return min(_MAX_REJECTED_COUNT, _MAX_REJECTED_COUNT_PER_TOKEN * remaining_count)
+
+    def create_drafter(self, request: GenerationRequest, token_ids: list[int]) -> Drafter:
+        return Drafter(token_ids, self.counts)

@@ -1,0 +1,122 @@
+"""A job whose gateway sends draft tokens ahead of the committed ones, and rolls the rejected ones back."""
+
+import collections
+from collections.abc import Callable, Sized
+
+from shardex.chain.branches import MAX_UNCOMMITTED_COUNT, RollbackHasher, is_rollback_authentic
+from shardex.chain.messages import Step
+from shardex.chain.spool import Spool
+from shardex.chain.ticket import Ticket
+from shardex.errors import InvalidInputError
+from shardex.member.job import Job, LoadedBlock, PendingStep
+from shardex.model.block import BlockStep, KvCache
+from shardex.transport.connection import Connection
+
+
+class SpeculativeJob(Job):
+    """Decode steps arrive and leave as single rows. Those that wait together are merged, and computed in one pass.
+
+    `running_jobs` is the member's, and its size tells the gateway how much idle time there is for drafts.
+    """
+
+    def __init__(
+        self,
+        ticket: Ticket,
+        job_key: bytes,
+        loaded: LoadedBlock,
+        gateway: Connection,
+        handle_end: Callable[[Job], None],
+        spool: Spool,
+        running_jobs: Sized,
+    ) -> None:
+        super().__init__(ticket, job_key, loaded, gateway, handle_end)
+        self._spool = spool
+        self._running_jobs = running_jobs
+        self._rows: collections.deque[Step] = collections.deque()  # The decode steps behind `pending_steps`.
+        self._rollback_hashers: list[RollbackHasher] = []  # Once the prompt is computed.
+        self._is_computing = False  # A thread may be computing the oldest pending step.
+        self._rejected_count = 0
+        self._discarded_count = 0  # Positions that have left the cache, but not yet the digests and the spool.
+
+    def accept_step(self, step: Step) -> None:
+        if self.received_count < self.ticket.prompt_token_count:
+            super().accept_step(step)
+            return
+        if step.branch != self.branch:
+            self._start_branch(step)
+        stale_count = sum(row.branch != self.branch for row in self._rows)
+        if len(self._rows) - stale_count >= MAX_UNCOMMITTED_COUNT:
+            raise InvalidInputError(f"more than {MAX_UNCOMMITTED_COUNT} decode steps are waiting")
+        super().accept_step(step)
+        self._rows.append(step)
+        pending = self.pending_steps
+        if len(pending) > 1 + self._is_computing and pending[-2].step.position >= self.ticket.prompt_token_count:
+            pending.pop()
+            previous, token_count = pending[-1]
+            merged = Step(step.ticket_id, previous.position, previous.payload + step.payload)
+            pending[-1] = PendingStep(merged, token_count + 1)
+
+    def create_block_step(self, cache: KvCache) -> BlockStep:
+        step, token_count = self.pending_steps[0]
+        self._is_computing = True
+        if step.position < self.ticket.prompt_token_count:
+            return super().create_block_step(cache)
+        if step.position < self.computed_count:
+            cache.truncate(step.position)
+            self._discarded_count, self.computed_count = self.computed_count - step.position, step.position
+        return BlockStep(cache, step.payload, self.ticket.sampling, token_count)
+
+    def complete_step(self, output: bytes, committed_input: bytes, committed_output: bytes) -> list[Step]:
+        """Return no steps if a rollback has arrived meanwhile."""
+        self._is_computing = False
+        step, token_count = self.pending_steps.popleft()
+        if step.position < self.ticket.prompt_token_count:
+            rows, results = [step], [self._commit_step(step, token_count, output, committed_input, committed_output)]
+            if self.computed_count == self.ticket.prompt_token_count:
+                hashers = self._input_hasher, self._output_hasher
+                self._rollback_hashers = [RollbackHasher(hasher, self.computed_count) for hasher in hashers]
+                self._input_hasher, self._output_hasher = self._rollback_hashers
+        else:
+            if self._discarded_count:
+                self._discard_evidence()
+            rows = [self._rows.popleft() for _ in range(token_count)]
+            tensors = [_split_rows(tensor, token_count) for tensor in (output, committed_input, committed_output)]
+            results = [self._commit_step(row, 1, *parts) for row, *parts in zip(rows, *tensors, strict=True)]
+            if rows[0].branch != self.branch:
+                return []
+        for row, result in zip(rows, results, strict=True):
+            result.branch, result.job_count = self.branch, max(row.job_count, len(self._running_jobs))
+            if self.destination is not self.gateway:
+                result.rollback_tags = row.rollback_tags
+        return results
+
+    def _start_branch(self, step: Step) -> None:
+        """Drop the waiting steps. The computed positions are discarded later, when no thread uses the cache."""
+        position, rejected_count = step.position, self.received_count - step.position
+        if not (
+            step.branch == position > self.branch
+            and position <= self.computed_count
+            and rejected_count <= min(MAX_UNCOMMITTED_COUNT, self.ticket.max_rejected_count - self._rejected_count)
+            and is_rollback_authentic(self.job_key, self.loaded.block_index, position, step.rollback_tags)
+        ):
+            raise InvalidInputError(
+                f"invalid rollback to position={position} and branch={step.branch}, "
+                f"after {self.received_count} positions of branch={self.branch}"
+            )
+        while len(self.pending_steps) > self._is_computing:
+            for _ in range(self.pending_steps.pop().token_count):
+                self._rows.pop()
+        self._rejected_count += rejected_count
+        self.branch = self.received_count = position
+
+    def _discard_evidence(self) -> None:
+        for edge_index, hasher in enumerate(self._rollback_hashers, self.loaded.block_index):
+            hasher.truncate(self.computed_count)
+            size_bytes = self._discarded_count * self.loaded.layout.row_sizes_bytes[edge_index]
+            self._spool.discard_tail(self.ticket.ticket_id, edge_index, size_bytes)
+        self._discarded_count = 0
+
+
+def _split_rows(tensor: bytes, row_count: int) -> list[bytes]:
+    size_bytes = len(tensor) // row_count
+    return [tensor[index * size_bytes : (index + 1) * size_bytes] for index in range(row_count)]

@@ -1,0 +1,60 @@
+"""Speculative decoding on a running co-op changes neither tokens, nor prices, nor verdicts."""
+
+import contextlib
+
+import aiohttp
+import pytest
+
+from shardex.cluster.api_client import ApiClient, ApiError
+from tests.support import wait_until
+
+BODY = {"model": "standin-0", "prompt": [5, 6, 7] * 4, "max_tokens": 150, "ignore_eos": True, "return_token_ids": True}
+
+
+async def fetch_draft_counts(cluster):
+    headers = {"Authorization": f"Bearer {cluster.description.admin_key}"}
+    async with (
+        aiohttp.ClientSession(headers=headers) as session,
+        session.get(f"{cluster.description.api_urls[0]}/metrics") as response,
+    ):
+        lines = [line.split() for line in (await response.text()).splitlines() if line.startswith("shardex_")]
+    return [float(value) for kind in ("sent", "accepted") for name, value in lines if f"drafts_{kind}_total" in name]
+
+
+@pytest.mark.parametrize("relay_all_edges", [False, True])
+async def test_drafts_change_neither_tokens_nor_prices_and_pass_their_checks(start_cluster, relay_all_edges):
+    cluster = await start_cluster(member_count=4, drift=0.0, node_settings={"relay_all_edges": relay_all_edges})
+    async with ApiClient(cluster.description.api_urls, cluster.description.admin_key) as client:
+        for seed, temperature in enumerate((0, 0.1, 0.7)):
+            body = {**BODY, "temperature": temperature, "seed": seed}
+            response = await client.post_json("/v1/completions", body)
+            # Every job of this request is judged, and its tokens are those of the replica's own plain replay.
+            verified = await client.post_json("/v1/completions", {**body, "verification": "full"})
+            assert response["choices"][0]["token_ids"] == verified["choices"][0]["token_ids"]
+            for jobs in (response["shardex"]["jobs"], verified["shardex"]["jobs"]):
+                assert [job["credit"] for job in jobs] == [12 + 150 - 1] * 4
+        sent_count, accepted_count = await fetch_draft_counts(cluster)
+        assert sent_count > accepted_count > 0
+
+        async def are_checks_resolved():
+            audits = await client.get_json("/v1/audits")
+            return not audits["oldest_unresolved_s"]
+
+        await wait_until(are_checks_resolved)
+        assert [member["state"] for member in (await client.get_json("/v1/members"))["data"]] == ["active"] * 4
+
+
+async def test_member_that_accepts_unchecked_drafts_is_convicted(start_cluster):
+    cluster = await start_cluster(member_count=4, behaviors=((4, "accept-drafts=1"),))
+    async with ApiClient(cluster.description.api_urls, cluster.description.admin_key) as client:
+        response = await client.post_json("/v1/completions", {**BODY, "temperature": 1, "seed": 0})
+        cheater_id = response["shardex"]["jobs"][-1]["member_id"]
+        assert (await fetch_draft_counts(cluster))[1] > 0
+
+        async def send_request_and_find_convictions():
+            with contextlib.suppress(ApiError):
+                await client.post_json("/v1/completions", {**BODY, "temperature": 1})
+            members = (await client.get_json("/v1/members"))["data"]
+            return [member["id"] for member in members if member["state"] == "convicted"]
+
+        assert await wait_until(send_request_and_find_convictions) == [cheater_id]
