@@ -144,7 +144,7 @@ async def test_member_that_fits_no_block_is_told_the_size_needed(plane, create_m
 
 async def test_key_in_two_processes_warns_both_until_one_stops(plane):
     nodes = [await plane.start_node("member")]
-    shutil.copytree(plane.directory / "member", plane.directory / "copy")
+    shutil.copytree(plane.directory / "member", plane.directory / "copy", ignore=shutil.ignore_patterns(".*"))
     nodes.append(await plane.run_node("copy"))
     for node in nodes:
         node.endpoint.on_message(AssignmentChanged, lambda *_: None, Role.COORDINATOR)

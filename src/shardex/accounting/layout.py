@@ -14,9 +14,10 @@ ValueT = TypeVar("ValueT")
 
 HEAD_PREFIX = "ledger/head/"  # + writer ID: Head. Never deleted, so a sequence is never reused.
 BATCH_PREFIX = "ledger/batch/"  # + writer ID and sequence: Batch, until it is archived.
-GRANTED_PREFIX = "ledger/granted/"  # + account ID: the sum of its grants.
+GRANTED_PREFIX = "ledger/granted/"  # + account ID: the sum of its grants and net transfers.
 WITHDRAWALS_PREFIX = "ledger/lane/"  # + account ID and partition index: the sum of the partition's withdrawals.
 GRANT_PREFIX = "ledger/grant/"  # + grant ID: Grant.
+TRANSFERS_PREFIX = "ledger/transfers/"  # + source account ID: its latest transfers.
 UNVERIFIABLE_PREFIX = "ledger/unverifiable/"  # + member, ticket and block: a job that format version 1 refunded.
 REVISION_OFFSET_KEY = "ledger/revision-offset"  # Written only by a restore; see `revisions`.
 MIGRATED_KEY = "ledger/migrated"  # Present once the ledger has the current format; see `migration`.

@@ -17,8 +17,8 @@ _ID_PATTERN = re.compile(r"[A-Za-z0-9_.:@-]{1,128}")
 async def grant_credit(store: Store, account_id: str, credit: int, grant_id: str | None = None) -> None:
     """Transfer `credit` from the treasury. After an UnavailableError, repeat the call with the same `grant_id`."""
     grant_id = secrets.token_hex(16) if grant_id is None else grant_id
-    _validate_id("account_id", account_id)
-    _validate_id("grant_id", grant_id)
+    validate_id("account_id", account_id)
+    validate_id("grant_id", grant_id)
     if credit <= 0:
         raise InvalidInputError(f"credit={credit} must be positive")
     if account_id == TREASURY_ACCOUNT_ID:
@@ -43,6 +43,6 @@ async def grant_credit(store: Store, account_id: str, credit: int, grant_id: str
     raise UnavailableError(f"account_id={account_id} had {MAX_GRANT_ATTEMPT_COUNT} conflicting updates")
 
 
-def _validate_id(name: str, value: str) -> None:
+def validate_id(name: str, value: str) -> None:
     if not _ID_PATTERN.fullmatch(value):
         raise InvalidInputError(f"{name}={value[:200]!r} does not match {_ID_PATTERN.pattern}")

@@ -1,6 +1,5 @@
-"""Operator commands that write to the registry: `invite`, `revoke`, `lift-suspension` and others."""
+"""Operator commands that write to the registry: `revoke`, `lift-suspension`, `configure` and `service`."""
 
-import enum
 import re
 from pathlib import Path
 from typing import Annotated
@@ -12,44 +11,15 @@ from shardex.audit.rates import derive_rates
 from shardex.cli.options import ClusterOption, JsonOption, print_json, print_rows
 from shardex.cli.registry_access import run_with_registry
 from shardex.cluster.description import locate_cluster_file, read_cluster_file, write_cluster_file
-from shardex.cluster.operator import Operator
 from shardex.errors import InvalidInputError, NotFoundError
 from shardex.node.config import format_address
 from shardex.registry.records import ServiceRecord, Settings
 from shardex.registry.registry import Registry
 from shardex.registry.suspensions import lift_suspension
-from shardex.trust.identity import SERVICE_ROLES, Role
+from shardex.trust.identity import SERVICE_ROLES, SHORT_ID_LENGTH, Role, expand_id, resolve_id
 from shardex.trust.revocation import Revocation, RevocationKind
 
-MAX_INVITATION_COUNT = 100_000
-_DAY_S = 86400
-
 service_app = typer.Typer(no_args_is_help=True, help="List and remove gateways, coordinators and replicas.")
-
-
-class InvitedRole(enum.StrEnum):
-    MEMBER = "member"
-    PUBLISHER = "publisher"
-
-
-def parse_id(option: str, text: str) -> str:
-    if not re.fullmatch("[0-9a-f]{64}", text):
-        raise InvalidInputError(f"{option} {text!r} is not an ID of 64 lowercase hexadecimal digits")
-    return text
-
-
-def create_invitations(
-    cluster_path: ClusterOption,
-    count: Annotated[int, typer.Option(min=1, max=MAX_INVITATION_COUNT)] = 1,
-    role: InvitedRole = InvitedRole.MEMBER,
-    valid_days: Annotated[float, typer.Option(min=0, help="Until an unused invitation expires.")] = 7,
-) -> None:
-    """Print single-use invitations, one per line. Each is a secret."""
-    operator = Operator.from_cluster_file(cluster_path)
-    invitations = run_with_registry(
-        cluster_path, lambda registry: operator.create_invitations(registry, Role(role), count, valid_days * _DAY_S)
-    )
-    print("\n".join(invitations))
 
 
 def revoke_subject(
@@ -71,35 +41,45 @@ def revoke_subject(
         RevocationKind.MEMBER: member_id,
         RevocationKind.SERVICE: service_id,
     }
-    revocations = [Revocation(kind, parse_id(f"--{kind}", text)) for kind, text in given.items() if text is not None]
-    if len(revocations) != 1:
+    subjects = [(kind, text) for kind, text in given.items() if text is not None]
+    if len(subjects) != 1:
         raise InvalidInputError("give exactly one of --manifest, --signer, --member and --service")
-    (revocation,) = revocations
-    run_with_registry(cluster_path, lambda registry: _write_revocation(registry, cluster_path, revocation, force))
-    print(f"Revoked {revocation.kind} {revocation.subject_id}")
+    ((kind, text),) = subjects
+    if not re.fullmatch(f"[0-9a-f]{{{SHORT_ID_LENGTH},64}}", text):
+        raise InvalidInputError(
+            f"--{kind} {text!r} is not an ID of {SHORT_ID_LENGTH} to 64 lowercase hexadecimal digits"
+        )
+    subject_id = run_with_registry(cluster_path, lambda each: _write_revocation(each, cluster_path, kind, text, force))
+    print(f"Revoked {kind} {subject_id}")
     if service_id:
-        print("Its store credentials stay valid: block its machine at the store's firewall.")
+        print("Its store credentials stay valid until `shardex rotate store-credentials`.")
 
 
-async def _write_revocation(registry: Registry, cluster_path: Path, revocation: Revocation, force: bool) -> None:
-    kind, subject_id = revocation.kind, revocation.subject_id
+async def _write_revocation(
+    registry: Registry, cluster_path: Path, kind: RevocationKind, text: str, force: bool
+) -> str:
     known_ids = {
         RevocationKind.MANIFEST: registry.manifests.rows.keys(),
         RevocationKind.SIGNER: registry.publishers.rows.keys(),
         RevocationKind.MEMBER: registry.members.rows.keys(),
         RevocationKind.SERVICE: registry.services.rows.keys(),
     }
+    subject_id = expand_id(text, known_ids[kind])
+    revocation = Revocation(kind, subject_id)
     # A mistyped ID would otherwise succeed, and leave the intended subject trusted.
-    if subject_id not in known_ids[kind] and not (force or registry.has_revocation(revocation)):
-        raise NotFoundError(f"the co-op knows no {kind} with ID {subject_id}; --force revokes it regardless")
+    if subject_id not in known_ids[kind] and not (
+        (force and len(subject_id) == 64) or registry.has_revocation(revocation)
+    ):
+        raise NotFoundError(f"the co-op knows no {kind} with ID {subject_id}; --force revokes a full ID regardless")
     service = registry.services.rows.get(subject_id) if kind == RevocationKind.SERVICE else None
     if service and service.role == Role.COORDINATOR:
         raise InvalidInputError(
-            f"{subject_id} is a coordinator, whose authority key can issue new certificates; create a new co-op"
+            f"{subject_id} is a coordinator, whose authority key can issue new certificates; run `shardex rotate authority`"
         )
     await registry.revoke(revocation, "revoked by the operator")
     if service:
         await _delete_service(registry, cluster_path, service)
+    return subject_id
 
 
 async def _delete_service(registry: Registry, cluster_path: Path, service: ServiceRecord) -> None:
@@ -115,8 +95,9 @@ async def _delete_service(registry: Registry, cluster_path: Path, service: Servi
 
 def lift_member_suspension(member_id: str, cluster_path: ClusterOption) -> None:
     """End a member's suspension without a verdict: it gets jobs again, and its held credit settles."""
-    parse_id("MEMBER_ID", member_id)
-    run_with_registry(cluster_path, lambda registry: lift_suspension(registry, member_id))
+    run_with_registry(
+        cluster_path, lambda registry: lift_suspension(registry, expand_id(member_id, registry.suspensions.rows))
+    )
     print(f"Lifted the suspension of {member_id}")
 
 
@@ -168,9 +149,8 @@ def remove_service(node_id: str, cluster_path: ClusterOption) -> None:
     """Forget a stopped service, so that nodes stop dialling it and other replicas take over its blocks."""
 
     async def delete_service(registry: Registry) -> None:
-        if node_id not in registry.services.rows:
-            raise NotFoundError(f"node_id={node_id} is not a service; see `shardex service list`")
-        await _delete_service(registry, cluster_path, registry.services.rows[node_id])
+        services = registry.services.rows
+        await _delete_service(registry, cluster_path, services[resolve_id("service", node_id, services)])
 
     run_with_registry(cluster_path, delete_service)
     print(f"Removed {node_id}")

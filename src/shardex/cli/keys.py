@@ -1,16 +1,21 @@
 """`shardex api-key` and `shardex publisher-key`."""
 
 import re
+import time
 from pathlib import Path
 from typing import Annotated
 
 import typer
+from msgspec.structs import replace
 
+from shardex.accounting.transfers import transfer_credit
 from shardex.cli.options import (
+    DAY_S,
     DEFAULT_MEMBER_DIRECTORY,
     ClusterOption,
     DataDirectoryOption,
     JsonOption,
+    format_time,
     print_json,
     print_rows,
     run_async,
@@ -23,15 +28,16 @@ from shardex.cluster.description import (
     read_cluster_file,
     write_cluster_file,
 )
-from shardex.errors import InvalidInputError, NotFoundError
+from shardex.errors import InsufficientCreditError, InvalidInputError
 from shardex.ledger.records import TREASURY_ACCOUNT_ID
 from shardex.node.config import load_config
 from shardex.node.directory import NodeDirectory
 from shardex.node.enrolment import accept_invitation, call_coordinator_once, enrol_node
 from shardex.node.messages import ReplaceMemberApiKey
-from shardex.registry.access import add_api_key, compute_secret_digest, generate_api_key
+from shardex.registry.access import compute_secret_digest, generate_api_key, list_account_ids
+from shardex.registry.records import ApiKeyRecord
 from shardex.registry.registry import Registry
-from shardex.trust.identity import Role
+from shardex.trust.identity import Role, expand_id, resolve_id
 from shardex.trust.revocation import Revocation, RevocationKind
 
 KEY_ID_LENGTH = 16  # A key's ID is this prefix of its digest.
@@ -50,14 +56,38 @@ def create_api_key(
     should_save: Annotated[
         bool, typer.Option("--save", help="Also make it the cluster file's api_key or admin_key.")
     ] = False,
+    valid_days: Annotated[float | None, typer.Option(min=0, max=36500, help="Default: no expiry.")] = None,
+    max_credit: Annotated[
+        int | None, typer.Option(min=1, help="A spending cap, which is set aside from the account's credit now.")
+    ] = None,
 ) -> None:
     """Print a new API key. The co-op stores only its digest."""
     if not re.fullmatch(r"[\w.@-]{1,64}", account_id, re.ASCII) or account_id == TREASURY_ACCOUNT_ID:
         raise InvalidInputError(
             f"account={account_id!r} must be 1 to 64 letters, digits or _.@- and not {TREASURY_ACCOUNT_ID!r}"
         )
-    api_key = generate_api_key()
-    run_with_registry(cluster_path, lambda registry: add_api_key(registry, api_key, account_id, is_admin))
+    if is_admin and max_credit:
+        raise InvalidInputError("--max-credit cannot limit an admin key, which can grant credit")
+    api_key, now_s = generate_api_key(), time.time()
+    digest = compute_secret_digest(api_key)
+    record = ApiKeyRecord(account_id, is_admin, now_s, None if valid_days is None else now_s + valid_days * DAY_S)
+
+    async def add_key(registry: Registry) -> None:
+        owner_id = expand_id(account_id, await list_account_ids(registry))
+        if not max_credit:
+            await registry.api_keys.insert(digest, replace(record, account_id=owner_id))
+            return
+        # The key comes first: after an interruption, deleting it returns the credit.
+        capped_id = f"{owner_id}:{digest[:KEY_ID_LENGTH]}"
+        capped = replace(record, account_id=capped_id, owner_id=owner_id, max_credit=max_credit)
+        await registry.api_keys.insert(digest, capped)
+        try:
+            await transfer_credit(registry.store, owner_id, capped_id, max_credit)
+        except InsufficientCreditError:
+            await registry.api_keys.delete(digest)
+            raise
+
+    run_with_registry(cluster_path, add_key)
     if should_save:
         description = read_cluster_file(cluster_path)
         setattr(description, "admin_key" if is_admin else "api_key", api_key)
@@ -71,7 +101,13 @@ def list_api_keys(cluster_path: ClusterOption, is_json: JsonOption = False) -> N
 
     async def read_keys(registry: Registry) -> list[dict[str, object]]:
         return [
-            {"id": digest[:KEY_ID_LENGTH], "account_id": key.account_id, "is_admin": key.is_admin}
+            {
+                "id": digest[:KEY_ID_LENGTH],
+                "account_id": key.account_id,
+                "is_admin": key.is_admin,
+                "expires_at": key.expires_at_s and format_time(key.expires_at_s),
+                "max_credit": key.max_credit,
+            }
             for digest, key in sorted(registry.api_keys.rows.items(), key=lambda item: item[1].created_at_s)
         ]
 
@@ -80,17 +116,20 @@ def list_api_keys(cluster_path: ClusterOption, is_json: JsonOption = False) -> N
 
 @api_key_app.command("delete")
 def delete_api_key(key_id: Annotated[str, typer.Argument(metavar="ID_OR_KEY")], cluster_path: ClusterOption) -> None:
-    """Make every gateway refuse a key. Its account keeps its credit."""
-    prefix = key_id if len(key_id) == KEY_ID_LENGTH else compute_secret_digest(key_id)
+    """Make every gateway refuse a key. Its account keeps its credit, and regains what a capped key has left."""
+    prefix = key_id if re.fullmatch("[0-9a-f]{12,64}", key_id) else compute_secret_digest(key_id)
 
     async def delete_key(registry: Registry) -> None:
-        digests = [digest for digest in registry.api_keys.rows if digest.startswith(prefix)]
-        if not digests:
-            raise NotFoundError("no such API key; see `shardex api-key list`")
-        await registry.api_keys.write({}, digests)
+        digest = resolve_id("API key", prefix, registry.api_keys.rows)
+        key = registry.api_keys.rows[digest]
+        await registry.api_keys.delete(digest)
+        print(f"Deleted API key {digest[:KEY_ID_LENGTH]}")
+        if key.owner_id:
+            print(f"To return what is left in a minute: shardex transfer --from {key.account_id} {key.owner_id} all")
+            credit = await transfer_credit(registry.store, key.account_id, key.owner_id, None)
+            print(f"Returned {credit:,} to {key.owner_id}; a gateway holds some for 30 s after the key's last request")
 
     run_with_registry(cluster_path, delete_key)
-    print(f"Deleted API key {prefix[:KEY_ID_LENGTH]}")
 
 
 @api_key_app.command("claim")

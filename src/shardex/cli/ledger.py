@@ -1,6 +1,5 @@
-"""Operator commands on the ledger: `grant`, `tainted` and `check-ledger`."""
+"""Operator commands on the ledger: `grant`, `transfer`, `tainted` and `check-ledger`."""
 
-import datetime
 import secrets
 from collections.abc import Mapping
 from pathlib import Path
@@ -9,7 +8,7 @@ from urllib.parse import quote
 
 import typer
 
-from shardex.cli.options import ClusterOption, JsonOption, print_json, run_async
+from shardex.cli.options import ApiKeyOption, ClusterOption, JsonOption, format_time, print_json, run_async
 from shardex.cluster.api_client import ApiClient, ApiError
 from shardex.cluster.description import read_cluster_file
 from shardex.errors import InvalidInputError, NotFoundError, UnavailableError, VerificationError
@@ -27,11 +26,46 @@ def grant_credit(
 ) -> None:
     """Transfer credit from the treasury to an account. It cannot be undone."""
     body = {"account_id": account_id, "credit": credit, "grant_id": grant_id or secrets.token_hex(8)}
-    balance = _post_grant(cluster_path, {**body, "require_known_account": not force})
+    try:
+        balance = _post_once(cluster_path, "grant", {**body, "require_known_account": not force})
+    except ApiError as error:
+        if error.code == "not_found":
+            raise NotFoundError(f"{error}; create its key first, or --force grants the credit regardless") from None
+        raise
     if is_json:
         print_json(balance)
     else:
-        print(f"Granted {credit:,} to {account_id}; its balance is {balance['balance']:,}")
+        print(f"Granted {credit:,} to {balance['account_id']}; its balance is {balance['balance']:,}")
+
+
+def transfer_credit(
+    account_id: Annotated[str, typer.Argument(metavar="ACCOUNT", help="The recipient: an account or a member's ID.")],
+    credit: Annotated[str, typer.Argument(metavar="CREDIT", help="A number, or `all`.")],
+    cluster_path: ClusterOption,
+    source_id: Annotated[
+        str | None, typer.Option("--from", metavar="ACCOUNT", help="As for a lost key; needs the admin key.")
+    ] = None,
+    transfer_id: Annotated[str | None, typer.Option(help="A repeated transfer with the same ID has no effect.")] = None,
+    api_key: ApiKeyOption = None,
+    is_json: JsonOption = False,
+) -> None:
+    """Move spendable credit from the API key's account to another. It cannot be undone."""
+    if credit != "all" and not credit.isdecimal():
+        raise InvalidInputError(f"CREDIT={credit!r} must be a whole number or `all`")
+    body = {
+        "to_account_id": account_id,
+        "credit": credit if credit == "all" else int(credit),
+        "from_account_id": source_id,
+        "transfer_id": transfer_id or secrets.token_hex(8),
+    }
+    if not (api_key or source_id):
+        api_key = read_cluster_file(cluster_path).api_key
+    result = _post_once(cluster_path, "transfer", body, api_key)
+    if is_json:
+        print_json(result)
+        return
+    print("Transferred {credit:,} to {to_account_id}".format(**result))
+    print("{account_id} has {balance:,} left, and {pending_credit:,} pending".format(**result["from_account"]))
 
 
 def list_tainted_requests(member_id: MemberArgument, cluster_path: ClusterOption, is_json: JsonOption = False) -> None:
@@ -41,8 +75,7 @@ def list_tainted_requests(member_id: MemberArgument, cluster_path: ClusterOption
         print_json(report)
         return
     for request in report["data"]:
-        ended_at = datetime.datetime.fromtimestamp(request["ended_at_s"], datetime.UTC)
-        print(ended_at.isoformat(timespec="seconds"), request["request_id"], request["account_id"])
+        print(format_time(request["ended_at_s"]), request["request_id"], request["account_id"])
     typer.echo(f"{'More than ' * report['has_more']}{len(report['data']):,} tainted requests", err=True)
 
 
@@ -58,22 +91,23 @@ def check_ledger(cluster_path: ClusterOption, is_json: JsonOption = False) -> No
         raise VerificationError(f"credit is not conserved: {'; '.join(report['violations'])}")
 
 
-def _post_grant(cluster_path: Path, body: Mapping[str, Any]) -> Any:
+def _post_once(cluster_path: Path, kind: str, body: Mapping[str, Any], api_key: str | None = None) -> Any:
     try:
-        return run_async(_call_api(cluster_path, "/v1/grants", body))
+        return run_async(_call_api(cluster_path, f"/v1/{kind}s", body, api_key))
     except (ApiError, UnavailableError) as error:
-        if isinstance(error, ApiError) and error.code == "not_found":
-            raise NotFoundError(f"{error}; create its key first, or --force grants the credit regardless") from None
         if isinstance(error, ApiError) and error.status < 500:
             raise
         raise UnavailableError(
-            f"{error}; the grant may have been made, so repeat it with --grant-id {body['grant_id']}"
+            f"{error}; the {kind} may have been made, so repeat it with --{kind}-id {body[f'{kind}_id']}"
         ) from None
 
 
-async def _call_api(cluster_path: Path, path: str, body: Mapping[str, Any] | None = None) -> Any:
+async def _call_api(
+    cluster_path: Path, path: str, body: Mapping[str, Any] | None = None, api_key: str | None = None
+) -> Any:
     description = read_cluster_file(cluster_path)
-    if not description.admin_key:
+    api_key = description.admin_key if api_key is None else api_key
+    if not api_key:
         raise InvalidInputError(f"{cluster_path} has no admin_key; see `shardex api-key create --admin --save`")
-    async with ApiClient(description.api_urls, description.admin_key, description.api_authority_pem) as client:
+    async with ApiClient(description.api_urls, api_key, description.api_authority_pem) as client:
         return await (client.get_json(path) if body is None else client.post_json(path, body))

@@ -1,5 +1,6 @@
 """Options and output functions that several commands share."""
 
+import datetime
 from collections.abc import Coroutine
 from pathlib import Path
 from typing import Annotated, Any, TypeVar
@@ -10,6 +11,7 @@ import uvloop
 
 ResultT = TypeVar("ResultT")
 
+DAY_S = 86400
 DEFAULT_MEMBER_DIRECTORY = Path("~/.shardex")
 CLUSTER_OPTION = typer.Option("--cluster", envvar="SHARDEX_CLUSTER", metavar="FILE", help="The co-op's cluster.json.")
 ClusterOption = Annotated[Path, CLUSTER_OPTION]
@@ -29,6 +31,10 @@ def run_async(coroutine: Coroutine[Any, Any, ResultT]) -> ResultT:
     return uvloop.run(coroutine)
 
 
+def format_time(time_s: float) -> str:
+    return datetime.datetime.fromtimestamp(time_s, datetime.UTC).isoformat(timespec="seconds")
+
+
 def print_json(value: object) -> None:
     print(msgspec.json.format(msgspec.json.encode(value)).decode())
 
@@ -38,4 +44,4 @@ def print_rows(rows: list[dict[str, object]], is_json: bool) -> None:
         print_json({"data": rows})
     else:
         for row in rows:
-            print("  ".join(f"{key}={value}" for key, value in row.items()))
+            print("  ".join(f"{key}={value}" for key, value in row.items() if value not in (None, "")))

@@ -82,9 +82,11 @@ class Operator:
             write_atomically(directory.api_certificate_path, self.api_authority.issue_certificate(hosts).encode())
         return identity.node_id, config
 
-    async def create_invitations(self, registry: Registry, role: Role, count: int, validity_s: float) -> list[str]:
+    async def create_invitations(
+        self, registry: Registry, role: Role, count: int, validity_s: float, label: str = ""
+    ) -> list[str]:
         authority_der = ssl.PEM_cert_to_DER_cert(self._directory.authority_path.read_text())
         return [
             encode_invitation(Invitation(role, secret, self.config.coordinators, authority_der))
-            for secret in await create_invitation_secrets(registry, role, count, validity_s)
+            for secret in await create_invitation_secrets(registry, role, count, validity_s, label)
         ]

@@ -16,7 +16,7 @@ from shardex.tasks import run_periodically
 from shardex.transport.connection import Connection
 from shardex.transport.endpoint import Endpoint
 from shardex.transport.messages import NodeAddress
-from shardex.trust.identity import ENROLLED_ROLES, Role
+from shardex.trust.identity import ENROLLED_ROLES, Role, expand_id
 
 RETIREMENT_POLL_INTERVAL_S = 1.0
 RETIREMENT_DELAY_S = 10.0  # For every gateway to learn of the new chain, and to load its tokenizer.
@@ -65,8 +65,9 @@ class CatalogService:
 
     async def _resolve_model(self, connection: Connection, request: ResolveModel) -> str:
         await asyncio.gather(self._registry.models.refresh(), self._registry.manifests.refresh())
-        if request.name in self._registry.manifests.rows:
-            return request.name
+        # An ID comes first, so that a model's name cannot impersonate it.
+        if (manifest_id := expand_id(request.name, self._registry.manifests.rows)) in self._registry.manifests.rows:
+            return manifest_id
         if model := self._registry.models.rows.get(request.name):
             return model.manifest_id
         raise NotFoundError(f"model={request.name!r} is not published")

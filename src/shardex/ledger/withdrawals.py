@@ -2,6 +2,7 @@
 
 Each partition may withdraw its share of the account's deposits. Deposits only grow, so a compare-and-swap of the
 partitions that a withdrawal uses, against any earlier value of the deposits, cannot overdraw the account.
+The exception is a transfer, which rewrites every partition; see `accounting.transfers`.
 """
 
 from collections.abc import Sequence

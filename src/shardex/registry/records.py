@@ -69,6 +69,10 @@ class ApiKeyRecord(Struct, frozen=True):
     account_id: str
     is_admin: bool = False
     created_at_s: float = 0.0
+    expires_at_s: float | None = None
+    # A key with a spending cap has an account of its own, which holds that much of `owner_id`'s credit.
+    owner_id: str | None = None
+    max_credit: int | None = None
 
 
 class PublisherRecord(Struct, frozen=True):
@@ -79,6 +83,7 @@ class InvitationRecord(Struct, frozen=True):
     role: Role
     expires_at_s: float
     node_id: str | None = None  # The identity that used the invitation.
+    label: str = ""
 
 
 class RevocationRecord(Struct, frozen=True):

@@ -190,6 +190,11 @@ class Registry:
             raise NotFoundError(f"member_id={member_id} has no conviction with evidence")
         return await get_blob(self.store, conviction.evidence_blob_id)
 
+    async def read_member_labels(self) -> dict[str, str]:
+        """Return the label of each used invitation that has one, by node ID."""
+        await self.invitations.refresh()
+        return {each.node_id: each.label for each in self.invitations.rows.values() if each.node_id and each.label}
+
     async def report_demand(self, gateway_id: str, tokens_per_s: dict[str, float]) -> None:
         """Record a gateway's recent demand by manifest ID. Gateways call this about every 5 s."""
         await self.demand.put(gateway_id, DemandRecord(time.time(), tokens_per_s))

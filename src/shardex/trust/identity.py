@@ -2,15 +2,18 @@
 
 import enum
 import os
+import re
+from collections.abc import Collection
 from typing import Annotated, Self
 
 import msgspec
 from nacl import bindings
 from nacl.exceptions import BadSignatureError
 
-from shardex.errors import VerificationError
+from shardex.errors import InvalidInputError, NotFoundError, VerificationError
 
 NodeId = Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]{64}\Z")]
+SHORT_ID_LENGTH = 12
 
 
 class Role(enum.StrEnum):
@@ -57,3 +60,20 @@ def verify_signature(signer_id: str, domain: bytes, payload: bytes, signature: b
         bindings.crypto_sign_open(signature + domain + b"\0" + payload, public_key)
     except (BadSignatureError, ValueError):
         raise VerificationError(f"invalid {domain.decode()} signature for signer_id={signer_id[:64]}") from None
+
+
+def expand_id(text: str, known_ids: Collection[str]) -> str:
+    """Return the one known ID that `text` abbreviates to SHORT_ID_LENGTH digits or more, or else `text`."""
+    if text in known_ids or not re.fullmatch(f"[0-9a-f]{{{SHORT_ID_LENGTH},63}}", text):
+        return text
+    matches = sorted(each for each in known_ids if len(each) == 64 and each.startswith(text))
+    if len(matches) > 1:
+        raise InvalidInputError(f"ID {text} is ambiguous: it begins both {matches[0]} and {matches[1]}")
+    return matches[0] if matches else text
+
+
+def resolve_id(kind: str, text: str, known_ids: Collection[str]) -> str:
+    """Like `expand_id`, but raise NotFoundError for an unknown ID."""
+    if (full_id := expand_id(text, known_ids)) not in known_ids:
+        raise NotFoundError(f"the co-op knows no {kind} with ID {text[:64]!r}")
+    return full_id

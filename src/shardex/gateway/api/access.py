@@ -1,6 +1,7 @@
 """Authentication, request bodies, and the limits that keep one account from exhausting a gateway."""
 
 import asyncio
+import time
 from collections import Counter, defaultdict
 
 from aiohttp import web
@@ -25,6 +26,8 @@ def authenticate_request(registry: Registry, request: web.Request) -> ApiKeyReco
         raise UnauthorizedError("the request needs the header `Authorization: Bearer KEY`")
     if (caller := find_api_key(registry, api_key.strip())) is None:
         raise UnauthorizedError("the API key is unknown to this co-op")
+    if caller.expires_at_s is not None and time.time() >= caller.expires_at_s:
+        raise UnauthorizedError("the API key has expired")
     return caller
 
 

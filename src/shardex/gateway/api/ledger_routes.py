@@ -1,13 +1,14 @@
 """The routes that report on requests, members, audits and credit, and those that administer the ledger."""
 
 import contextlib
-from typing import Annotated, Any
+from typing import Annotated, Any, Literal
 
 from aiohttp import web
 from msgspec import Meta, Struct
 
 from shardex.accounting.operations import grant_credit
 from shardex.accounting.reader import LedgerReader
+from shardex.accounting.transfers import transfer_credit
 from shardex.audit.draw import AuditEpoch
 from shardex.errors import NotFoundError, ShardexError
 from shardex.gateway.api.access import read_body, require_admin
@@ -18,19 +19,30 @@ from shardex.gateway.auditing.epochs import list_epochs
 from shardex.ledger.views import MemberView
 from shardex.node.evidence import stream_evidence
 from shardex.node.runtime import Node
+from shardex.registry.access import list_account_ids
 from shardex.registry.records import ApiKeyRecord, MemberRecord
 from shardex.registry.registry import Registry
-from shardex.trust.identity import Role
+from shardex.trust.identity import Role, expand_id, resolve_id
 
 MAX_TAINTED_REQUEST_COUNT = 100_000
 MAX_EPOCH_COUNT = 256
+MIN_TRANSFER_INTERVAL_S = 5.0  # Each transfer can make a gateway repeat a ledger write.
+
+_Id = Annotated[str, Meta(min_length=1, max_length=128)]
 
 
 class _Grant(Struct, forbid_unknown_fields=True):
-    account_id: Annotated[str, Meta(min_length=1, max_length=128)]
+    account_id: _Id
     credit: Annotated[int, Meta(ge=1)]
-    grant_id: Annotated[str, Meta(min_length=1, max_length=128)] | None = None
+    grant_id: _Id | None = None
     require_known_account: bool = False
+
+
+class _Transfer(Struct, forbid_unknown_fields=True):
+    to_account_id: _Id
+    credit: Annotated[int, Meta(ge=1)] | Literal["all"]
+    from_account_id: _Id | None = None
+    transfer_id: _Id | None = None
 
 
 class LedgerRoutes:
@@ -40,6 +52,7 @@ class LedgerRoutes:
         self._registry = node.registry
         self._reader = reader
         self.members_query = SharedQuery(self._describe_members)
+        self._labels_query = SharedQuery(node.registry.read_member_labels)
         self.audits_query = SharedQuery(reader.get_audit_totals)
 
     async def get_request(self, request: web.Request, caller: ApiKeyRecord) -> web.Response:
@@ -54,7 +67,17 @@ class LedgerRoutes:
         return create_json_response({"id": request_id, "jobs": view.jobs, "tainted": view.tainted, "fee": view.fee})
 
     async def list_members(self, request: web.Request, caller: ApiKeyRecord) -> web.Response:
-        return create_json_response({"data": await self.members_query.get_result()})
+        """A label names a person, so only an admin and the member itself see it."""
+        members = await self.members_query.get_result()
+        if caller.is_admin or caller.account_id in self._registry.members.rows:
+            labels = await self._labels_query.get_result()
+            members = [
+                {**each, "label": labels.get(each["id"], "")}
+                if caller.is_admin or each["id"] == caller.account_id
+                else each
+                for each in members
+            ]
+        return create_json_response({"data": members})
 
     async def get_audits(self, request: web.Request, caller: ApiKeyRecord) -> web.Response:
         return create_json_response(await self.audits_query.get_result())
@@ -73,6 +96,7 @@ class LedgerRoutes:
         account_id = request.query.get("account_id", caller.account_id)
         if account_id != caller.account_id:
             require_admin(caller)
+            account_id = await self._resolve_account(account_id)
         return create_json_response(await self._reader.get_balance(account_id))
 
     async def list_balances(self, request: web.Request, caller: ApiKeyRecord) -> web.Response:
@@ -87,7 +111,7 @@ class LedgerRoutes:
 
     async def get_evidence(self, request: web.Request, caller: ApiKeyRecord) -> web.StreamResponse:
         """Evidence holds a requester's tokens or activations, so only admins and the convicted member get it."""
-        if request.match_info["id"] != caller.account_id:
+        if expand_id(request.match_info["id"], [caller.account_id]) != caller.account_id:
             require_admin(caller)
         member_id = self._get_member_id(request)
         response = web.StreamResponse(headers={"Content-Disposition": f'attachment; filename="{member_id}.evidence"'})
@@ -111,23 +135,36 @@ class LedgerRoutes:
     async def create_grant(self, request: web.Request, caller: ApiKeyRecord) -> web.Response:
         require_admin(caller)
         grant = parse_body(await read_body(request), _Grant)
-        if grant.require_known_account:
-            await self._require_known_account(grant.account_id)
-        await grant_credit(self._registry.store, grant.account_id, grant.credit, grant.grant_id)
-        return create_json_response(await self._reader.get_balance(grant.account_id))
+        account_id = await self._resolve_account(grant.account_id, grant.require_known_account)
+        await grant_credit(self._registry.store, account_id, grant.credit, grant.grant_id)
+        return create_json_response(await self._reader.get_balance(account_id))
 
-    async def _require_known_account(self, account_id: str) -> None:
-        registry = self._registry
-        await registry.api_keys.refresh()  # The key may have been created a moment ago.
-        account_ids = {key.account_id for key in registry.api_keys.rows.values()}
-        if account_id not in account_ids and account_id not in registry.members.rows:
+    async def create_transfer(self, request: web.Request, caller: ApiKeyRecord) -> web.Response:
+        transfer = parse_body(await read_body(request), _Transfer)
+        source_id = await self._resolve_account(transfer.from_account_id or caller.account_id)
+        if source_id != caller.account_id or caller.owner_id or caller.expires_at_s is not None:
+            require_admin(caller)  # Otherwise the holder of a limited key could move credit beyond its limits.
+        destination_id = await self._resolve_account(transfer.to_account_id, must_exist=True)
+        credit = await transfer_credit(
+            self._registry.store,
+            source_id,
+            destination_id,
+            None if transfer.credit == "all" else transfer.credit,
+            transfer.transfer_id,
+            0 if caller.is_admin else MIN_TRANSFER_INTERVAL_S,
+        )
+        source = await self._reader.get_balance(source_id)
+        return create_json_response({"credit": credit, "to_account_id": destination_id, "from_account": source})
+
+    async def _resolve_account(self, text: str, must_exist: bool = False) -> str:
+        account_ids = await list_account_ids(self._registry)
+        if (account_id := expand_id(text, account_ids)) not in account_ids and must_exist:
             raise NotFoundError(f"account_id={account_id!r} has no API key and is not a member")
+        return account_id
 
     def _get_member_id(self, request: web.Request) -> str:
-        member_id = request.match_info["id"]
-        if member_id not in self._registry.members.rows and member_id not in self._registry.convictions.rows:
-            raise NotFoundError(f"member_id={member_id!r} is not a member of this co-op")
-        return member_id
+        member_ids = self._registry.members.rows.keys() | self._registry.convictions.rows.keys()
+        return resolve_id("member", request.match_info["id"], member_ids)
 
     async def _describe_members(self) -> list[dict[str, Any]]:
         views = await self._reader.list_members()

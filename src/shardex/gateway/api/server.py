@@ -102,6 +102,7 @@ class Api:
             ("GET", "/v1/balance", ledger.get_balance),
             ("GET", "/v1/balances", ledger.list_balances),
             ("POST", "/v1/grants", ledger.create_grant),
+            ("POST", "/v1/transfers", ledger.create_transfer),
             ("GET", "/v1/ledger", ledger.check_ledger),
         ]
         public_routes: list[tuple[str, str, Handler]] = [
