@@ -201,12 +201,13 @@ class Spool:
 
 def _apply_discards(extents: Iterable[tuple[_Segment, int, int]]) -> list[tuple[_Segment, int, int]]:
     kept: list[tuple[_Segment, int, int]] = []
-    for segment, offset, size_bytes in extents:
-        while size_bytes < 0 and kept:
-            segment, offset, previous_size_bytes = kept.pop()
-            size_bytes += previous_size_bytes
-        if size_bytes > 0:
-            kept.append((segment, offset, size_bytes))
+    for extent in extents:
+        kept.append(extent)
+        while kept and kept[-1][2] < 0:
+            _, _, negative_size_bytes = kept.pop()
+            if kept:
+                segment, offset, size_bytes = kept[-1]
+                kept[-1] = segment, offset, size_bytes + negative_size_bytes
     return kept
 
 
