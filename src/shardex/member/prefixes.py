@@ -1,0 +1,96 @@
+"""The KV caches of ended jobs, kept so that a later job can extend them.
+
+A job that extends a prefix copies the prefix's edges into its own evidence and commits to them again. Its receipt is
+therefore that of a job that computed every position, and a check judges the whole prefix.
+"""
+
+import asyncio
+import collections
+import dataclasses
+
+from shardex.chain.spool import Spool
+from shardex.clock import get_monotonic_s
+from shardex.errors import NotFoundError
+from shardex.member.job import Job, LoadedBlock
+from shardex.model.block import KvCache
+
+RETENTION_S = 1800.0
+_COPY_SIZE_BYTES = 1 << 20
+
+
+@dataclasses.dataclass(slots=True)
+class _Prefix:
+    cache: KvCache
+    loaded: LoadedBlock
+    prompt_token_count: int
+    size_bytes: int
+    expires_at_s: float
+    is_released: bool = False  # Its gateway no longer needs the edges.
+
+
+class Prefixes:
+    def __init__(self, spool: Spool) -> None:
+        self.size_bytes = 0  # Pages that several caches share count once for each.
+        self._spool = spool
+        self._prefixes = collections.OrderedDict[bytes, _Prefix]()  # By ticket ID, least recently used first.
+
+    def retain_job(self, job: Job, cache: KvCache) -> None:
+        """Keep an ended job's `cache`, in place of the previous turn of its conversation."""
+        ticket, loaded = job.ticket, job.loaded
+        previous = self._prefixes.get(ticket.prefix_ticket_id)
+        if previous and ticket.cached_token_count > previous.prompt_token_count:
+            self._evict_prefix(ticket.prefix_ticket_id)
+        size_bytes = loaded.layout.compute_job_memory_bytes(loaded.block_index, job.received_count, 0)
+        expires_at_s = get_monotonic_s() + RETENTION_S
+        self._prefixes[ticket.ticket_id] = _Prefix(cache, loaded, ticket.prompt_token_count, size_bytes, expires_at_s)
+        self.size_bytes += size_bytes
+
+    def get_cache(self, job: Job) -> KvCache | None:
+        """Return the cache that `job` extends."""
+        prefix = self._prefixes.get(job.ticket.prefix_ticket_id)
+        if prefix and prefix.loaded is job.loaded and prefix.cache.token_count >= job.ticket.cached_token_count:
+            self._prefixes.move_to_end(job.ticket.prefix_ticket_id)
+            return prefix.cache
+        return None
+
+    async def copy_edges(self, job: Job) -> None:
+        """Add the cached positions to a running job's evidence and digests, or raise a ShardexError."""
+        ticket, (_, block_index, _, layout) = job.ticket, job.loaded
+        for edge_index in range(block_index, min(block_index + 2, layout.block_count)):  # The last edge has no prefix.
+            size_bytes = ticket.cached_token_count * layout.row_sizes_bytes[edge_index]
+            edge = await self._spool.read_edge(ticket.prefix_ticket_id, edge_index, size_bytes)
+            for start in range(0, size_bytes, _COPY_SIZE_BYTES):
+                if not job.is_running:
+                    raise NotFoundError(f"the job with ticket_id={ticket.ticket_id.hex()} has ended")
+                part = edge[start : start + _COPY_SIZE_BYTES]
+                self._spool.append_parts([(ticket.ticket_id, edge_index, part)])
+                job.commit_prefix(edge_index, part)
+                await asyncio.sleep(0)
+
+    def release_ticket(self, ticket_id: bytes) -> None:
+        """Discard a ticket's edges, or else when its prefix is evicted."""
+        if prefix := self._prefixes.get(ticket_id):
+            prefix.is_released = True
+        else:
+            self._spool.release_ticket(ticket_id)
+
+    def make_room(self, max_size_bytes: int, spool_size_bytes: int, kept_ticket_id: bytes) -> None:
+        """Evict until the caches take at most `max_size_bytes` and the spool can reserve `spool_size_bytes`."""
+        for ticket_id in list(self._prefixes):
+            if self.size_bytes <= max_size_bytes and self._spool.has_room(spool_size_bytes):
+                return
+            if ticket_id != kept_ticket_id:
+                self._evict_prefix(ticket_id)
+
+    def discard_unusable(self, blocks: list[LoadedBlock]) -> None:
+        """Evict the prefixes that have expired, or whose block is not among `blocks`."""
+        now_s = get_monotonic_s()
+        for ticket_id, prefix in list(self._prefixes.items()):
+            if prefix.expires_at_s < now_s or not any(prefix.loaded is loaded for loaded in blocks):
+                self._evict_prefix(ticket_id)
+
+    def _evict_prefix(self, ticket_id: bytes) -> None:
+        prefix = self._prefixes.pop(ticket_id)
+        self.size_bytes -= prefix.size_bytes
+        if prefix.is_released:
+            self._spool.release_ticket(ticket_id)
