@@ -29,7 +29,7 @@ class Step(Struct, array_like=True, omit_defaults=True, gc=False):
     # The output digest and the tag of each earlier block, if the step leads to a token; see chain.commitments.
     digests: _Digests = b""
     tags: _Digests = b""
-    ticket: SealedTicket | None = None  # With position 0.
+    ticket: SealedTicket | None = None  # With the job's first step.
     # Speculative jobs only; see chain.branches.
     branch: Count = 0
     rollback_tags: _Digests = b""  # With the first step of a branch.
@@ -48,6 +48,7 @@ class FailureCause(enum.IntEnum):
     LINK = 1  # A direct edge of the job broke.
     INPUT = 2  # The member refused its input.
     FULL = 3  # The member cannot reserve the memory or the spool space for a new job.
+    NO_PREFIX = 4  # The member no longer holds the prefix that the job extends.
 
 
 class JobFailed(Message):

@@ -66,11 +66,14 @@ class Spool:
             self._segment_number = int(path.name)
             self._load_segment(path)
 
+    def has_room(self, size_bytes: int) -> bool:
+        return self.used_bytes + size_bytes <= self._quota_bytes
+
     def reserve(self, ticket_id: bytes, size_bytes: int) -> None:
         """Set space aside for a ticket's edges. Raise OverloadedError if the quota does not allow it."""
-        if self.used_bytes + size_bytes > self._quota_bytes:
+        if not self.has_room(size_bytes):
             self._evict_entries(self._quota_bytes - size_bytes)
-        if self.used_bytes + size_bytes > self._quota_bytes:
+        if not self.has_room(size_bytes):
             raise OverloadedError(
                 f"the job needs {size_bytes} bytes, and {self.used_bytes} of max_spool_bytes={self._quota_bytes} "
                 "are in use"

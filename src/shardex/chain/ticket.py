@@ -40,6 +40,10 @@ class Ticket(Struct, frozen=True, array_like=True):
     batch_interval_s: float = 0.0  # How long the first member may wait between batches, to make them larger.
     # Draft positions that the gateway may roll back in all. If not 0, the job is speculative and only EndJob ends it.
     max_rejected_count: int = 0
+    is_retained: bool = False  # The members keep their KV caches after the job, for a later one to extend.
+    # The job starts after this many positions, which the members retained under `prefix_ticket_id`.
+    cached_token_count: int = 0
+    prefix_ticket_id: bytes = b""
 
     def create_receipt(self, block_index: int, token_count: int, input_digest: bytes, output_digest: bytes) -> Receipt:
         return Receipt(

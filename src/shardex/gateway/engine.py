@@ -141,9 +141,9 @@ class Engine:
     def _update_gateways(self) -> None:
         node = self._node
         gateways = node.registry.list_services(Role.GATEWAY)
-        ids = sorted(
-            {node.node_id, *(gateway.address.node_id for gateway in gateways if gateway.cell == node.config.cell)}
-        )
+        addresses = [gateway.address for gateway in gateways if gateway.cell == node.config.cell]
+        self.chains.prefixes.set_gateways(address for address in addresses if address.node_id != node.node_id)
+        ids = sorted({node.node_id, *(address.node_id for address in addresses)})
         self._gateway_count = len(ids)
         self._router.set_gateways(ids.index(node.node_id), len(ids))
 

@@ -62,6 +62,7 @@ class RequestRecord(Struct, array_like=True):
     # Set by the writer: the treasury pays for this many final jobs, which the account's allowance did not cover.
     subsidized_job_count: int = 0
     is_interim: bool = False  # The request still runs, and a later record replaces this one.
+    cached_token_count: int = 0  # Prompt positions that were reused from an earlier request.
 
     @property
     def added_credit(self) -> int:

@@ -44,7 +44,7 @@ class Job:
         job_key: bytes,
         loaded: LoadedBlock,
         gateway: Connection,
-        handle_end: Callable[["Job"], None],
+        handle_end: Callable[["Job", KvCache], None],
     ) -> None:
         self.ticket = ticket
         self.job_key = job_key
@@ -55,8 +55,8 @@ class Job:
         self.cache: KvCache | None = None  # None once the job has ended.
         self.pending_steps: collections.deque[PendingStep] = collections.deque()
         self.branch = 0
-        self.received_count = 0
-        self.computed_count = 0
+        self.received_count = self.computed_count = ticket.cached_token_count
+        self.is_restoring = ticket.cached_token_count > 0  # No step runs until the digests cover the cached positions.
         self.active_at_s = get_monotonic_s()
         self._input_hasher: Hasher = blake3(ticket.ticket_id)
         self._output_hasher: Hasher = blake3(ticket.ticket_id)
@@ -86,6 +86,10 @@ class Job:
         self.pending_steps.append(PendingStep(step, token_count))
         self.active_at_s = get_monotonic_s()
 
+    def commit_prefix(self, edge_index: int, part: bytes) -> None:
+        """Add the next bytes of the cached positions to an edge's digest."""
+        (self._input_hasher if edge_index == self.loaded.block_index else self._output_hasher).update(part)
+
     def create_block_step(self, cache: KvCache) -> BlockStep:
         """Describe the oldest pending step to the block."""
         step, token_count = self.pending_steps[0]
@@ -113,7 +117,7 @@ class Job:
             result.digests = step.digests[: block_index * len(output_digest)] + output_digest
             result.tags = step.tags[: block_index * len(tag)] + tag
         if self.destination is not self.gateway:
-            result.ticket = None if step.position else step.ticket
+            result.ticket = step.ticket if step.position == self.ticket.cached_token_count else None
         elif self.loaded.is_last:
             result.position = self.computed_count - 1
         return result
@@ -123,7 +127,7 @@ class Job:
         self.gateway.send(JobFailed(self.ticket.ticket_id, cause, reason))
 
     def end(self) -> None:
-        if self.cache is not None:
+        if (cache := self.cache) is not None:
             self.cache = None
             self.pending_steps.clear()
-            self._handle_end(self)
+            self._handle_end(self, cache)

@@ -74,7 +74,7 @@ class Prefixes:
         else:
             self._spool.release_ticket(ticket_id)
 
-    def make_room(self, max_size_bytes: int, spool_size_bytes: int, kept_ticket_id: bytes) -> None:
+    def make_room(self, max_size_bytes: int, spool_size_bytes: int, kept_ticket_id: bytes = b"") -> None:
         """Evict until the caches take at most `max_size_bytes` and the spool can reserve `spool_size_bytes`."""
         for ticket_id in list(self._prefixes):
             if self.size_bytes <= max_size_bytes and self._spool.has_room(spool_size_bytes):

@@ -14,8 +14,11 @@ from shardex.member.batcher import Batcher
 from shardex.member.behavior import Behavior
 from shardex.member.job import Job, LoadedBlock
 from shardex.member.links import Links
+from shardex.member.prefixes import Prefixes
 from shardex.member.speculative_job import SpeculativeJob
+from shardex.model.block import KvCache
 from shardex.node.runtime import Node
+from shardex.tasks import start_task
 from shardex.transport.connection import Connection
 from shardex.trust.identity import Role
 
@@ -44,6 +47,7 @@ class JobRunner:
         self.jobs: dict[bytes, Job] = {}  # The running ones, by ticket ID.
         self.job_count = 0
         self.reserved_bytes = 0  # The memory of the running jobs at their last positions.
+        self.prefixes = Prefixes(spool)
         self._node = node
         self._behavior = behavior
         self._blocks = blocks
@@ -94,7 +98,7 @@ class JobRunner:
             return
         if reason := self._behavior.alter_refusal(job, reason):
             job.fail(FailureCause.INPUT, reason)
-        elif job.pending_steps:
+        elif job.pending_steps and not job.is_restoring:
             self._batcher.add_job(job)
 
     def _start_job(self, source: Connection, block_index: int, ticket_id: bytes, sealed: SealedTicket) -> Job | None:
@@ -123,6 +127,10 @@ class JobRunner:
                 job.fail(FailureCause.LINK, "there is no link to the next member")
                 return None
             job.destination = destination
+        prefix_cache = self.prefixes.get_cache(job) if job.is_restoring else None
+        if job.is_restoring and prefix_cache is None:
+            job.fail(FailureCause.NO_PREFIX, "the prefix was evicted")
+            return None
         try:
             self._reserve_resources(job)
         except OverloadedError as error:
@@ -131,8 +139,22 @@ class JobRunner:
         self.jobs[ticket_id] = job
         job.block = self._behavior.start_job(job)
         job.cache = job.block.create_cache(ticket.max_token_count)
+        if prefix_cache is not None:
+            job.cache.share_prefix(prefix_cache, ticket.cached_token_count)
+            start_task(self._restore_evidence(job))
         self.job_count += 1
         return job
+
+    async def _restore_evidence(self, job: Job) -> None:
+        try:
+            await self.prefixes.copy_edges(job)
+        except ShardexError as error:
+            if job.is_running:
+                job.fail(FailureCause.NO_PREFIX, str(error))
+        job.is_restoring = False
+        self.prefixes.make_room(self._node.config.get_job_memory_limit_bytes() - self.reserved_bytes, 0)
+        if job.pending_steps:
+            self._batcher.add_job(job)
 
     def _check_route(self, ticket: Ticket, gateway_id: str, sender_id: str, index: int) -> None:
         if ticket.member_ids[index : index + 1] != [self._node.identity.node_id]:
@@ -150,15 +172,20 @@ class JobRunner:
                 f"and {self.reserved_bytes} of max_job_memory_bytes={limit_bytes} are reserved"
             )
         counts = ticket.max_token_count + ticket.max_rejected_count, ticket.prompt_token_count
-        input_size_bytes = layout.get_edge_size_bytes(block_index, *counts)
-        self._spool.reserve(ticket.ticket_id, input_size_bytes + layout.get_edge_size_bytes(block_index + 1, *counts))
+        spool_size_bytes = sum(layout.get_edge_size_bytes(block_index + offset, *counts) for offset in (0, 1))
+        if self.prefixes.size_bytes:
+            free_bytes = limit_bytes - self.reserved_bytes - size_bytes
+            self.prefixes.make_room(free_bytes, spool_size_bytes, ticket.prefix_ticket_id)
+        self._spool.reserve(ticket.ticket_id, spool_size_bytes)
         self.reserved_bytes += size_bytes
 
-    def _remove_job(self, job: Job) -> None:
+    def _remove_job(self, job: Job, cache: KvCache) -> None:
         ticket_id = job.ticket.ticket_id
         del self.jobs[ticket_id]
         self.reserved_bytes -= _compute_memory_bytes(job)
         self._spool.end_ticket(ticket_id)
+        if job.ticket.is_retained and job.computed_count >= job.ticket.prompt_token_count:
+            self.prefixes.retain_job(job, cache)
         if session := self._sessions.get(job.gateway.peer_id):
             session.unreleased_ids.add(ticket_id)
 
@@ -211,7 +238,7 @@ class JobRunner:
         for ticket_id in message.ticket_ids:
             if job := self.jobs.get(ticket_id):
                 job.end()
-            self._spool.release_ticket(ticket_id)
+            self.prefixes.release_ticket(ticket_id)
         for session in self._sessions.values():
             session.unreleased_ids.difference_update(message.ticket_ids)
 

@@ -25,7 +25,7 @@ class SpeculativeJob(Job):
         job_key: bytes,
         loaded: LoadedBlock,
         gateway: Connection,
-        handle_end: Callable[[Job], None],
+        handle_end: Callable[[Job, KvCache], None],
         spool: Spool,
         running_jobs: Sized,
     ) -> None:

@@ -70,6 +70,7 @@ class Worker:
     def remove_block(self, manifest_id: str, block_index: int) -> None:
         """Take no new job for a block. Its running jobs finish."""
         self._blocks.pop((manifest_id, block_index), None)
+        self._runner.prefixes.discard_unusable(list(self._blocks.values()))
         self._send_status()
 
     def set_gateways(self, addresses: Iterable[NodeAddress]) -> None:
@@ -112,6 +113,7 @@ class Worker:
         try:
             while True:
                 await asyncio.sleep(_CLEANUP_INTERVAL_S)
+                self._runner.prefixes.discard_unusable(list(self._blocks.values()))
                 self._spool.discard_expired()
                 jobs = self._runner.jobs.values()
                 self._links.close_unused({edge for job in jobs for edge in (job.source, job.destination)})

@@ -1,5 +1,6 @@
 """The keys and values of a block's sequences, in pages that are reused."""
 
+import ctypes
 import mmap
 from array import array
 
@@ -40,6 +41,9 @@ class PagePool:
         slab.madvise(mmap.MADV_DONTNEED, offset, self._page_size_bytes)
         self._unbacked_pages.append(address)
 
+    def copy_page(self, source_address: int, target_address: int) -> None:
+        ctypes.memmove(target_address, source_address, self._page_size_bytes)
+
     def _add_slab(self) -> None:
         offsets = range(0, _MIN_SLAB_SIZE_BYTES, self._page_size_bytes)
         slab = mmap.mmap(-1, len(offsets) * self._page_size_bytes, flags=mmap.MAP_PRIVATE)
@@ -49,13 +53,27 @@ class PagePool:
             self._unbacked_pages.append(address + offset)
 
 
+class _PageLease:
+    """Returns a page to its pool once no cache refers to it."""
+
+    __slots__ = ("_pool", "address")
+
+    def __init__(self, pool: PagePool) -> None:
+        self._pool = pool
+        self.address = pool.acquire_page()
+
+    def __del__(self) -> None:
+        self._pool.release_page(self.address)
+
+
 class KvCache:
     """Up to `capacity` positions of one sequence. Its pages return to `pool` when it is dropped."""
 
-    __slots__ = ("_pages", "capacity", "pool", "token_count")
+    __slots__ = ("_leases", "_pages", "capacity", "pool", "token_count")
 
     def __init__(self, pool: PagePool, capacity: int) -> None:
         self._pages = array("q")
+        self._leases: list[_PageLease] = []
         self.pool = pool
         self.capacity = capacity
         self.token_count = 0
@@ -63,17 +81,23 @@ class KvCache:
     def reserve_pages(self, position_count: int) -> int:
         """Cover `position_count` positions, and return the address of the page table, valid until the next call."""
         while len(self._pages) * PAGE_LENGTH < position_count:
-            self._pages.append(self.pool.acquire_page())
+            self._leases.append(_PageLease(self.pool))
+            self._pages.append(self._leases[-1].address)
         return self._pages.buffer_info()[0]
+
+    def share_prefix(self, source: "KvCache", position_count: int) -> None:
+        """Start this empty cache with `position_count` positions of `source`. Neither may be truncated below that."""
+        page_count, remainder = divmod(position_count, PAGE_LENGTH)
+        self._leases, self._pages = source._leases[:page_count], source._pages[:page_count]
+        self.token_count = position_count
+        if remainder:
+            self.reserve_pages(position_count)
+            self.pool.copy_page(source._pages[page_count], self._pages[page_count])
 
     def truncate(self, position_count: int) -> None:
         """Drop all positions from `position_count` on. No pass may be using this cache."""
         if not 0 <= position_count <= self.token_count:
             raise InvalidInputError(f"position_count={position_count} is not in [0, token_count={self.token_count}]")
         self.token_count = position_count
-        while (len(self._pages) - 1) * PAGE_LENGTH >= position_count:
-            self.pool.release_page(self._pages.pop())
-
-    def __del__(self) -> None:
-        while self._pages:
-            self.pool.release_page(self._pages.pop())
+        page_count = -(-position_count // PAGE_LENGTH)
+        del self._pages[page_count:], self._leases[page_count:]

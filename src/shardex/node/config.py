@@ -68,6 +68,7 @@ class NodeConfig(Struct, frozen=True, kw_only=True, omit_defaults=True):
     # Relaying every edge hides members' addresses from one another, but costs the gateway every activation.
     # Turn it on only where members cannot reach one another. See journal/direct-or-relayed.md.
     relay_all_edges: bool = False
+    min_prefix_multiplication_count: PositiveInt = 10**10  # A cheaper prefix is computed again.
     drafting: Literal["off", "lookup", "all"] = "all"  # "all" also runs the draft models that publishers name.
 
     # Coordinators only. Refunds need the receipts of pending credit, which settles within about a day.

@@ -42,6 +42,7 @@ class ResponseEncoder:
         self.choice_count = choice_count
         self._parameters = parameters
         self._prompt_token_count = prompt_token_count
+        self._cached_token_count = 0
         self._output_token_count = 0
         self._is_chat = isinstance(parameters, ChatParameters)
         self._started_indexes: set[int] = set()
@@ -90,6 +91,8 @@ class ResponseEncoder:
     ) -> bytes:
         """Return the choice's last events. Without streaming, return the body after the last choice."""
         self._output_token_count += token_count
+        if choice["index"] % (self._parameters.n or 1) == 0:  # Each prompt counts once.
+            self._cached_token_count += record.cached_token_count
         provenance = self._provenances[choice["index"]] = self._create_provenance(request, record)
         if self.choice_count > 1:
             provenance["request_id"] = request.request_id
@@ -110,6 +113,7 @@ class ResponseEncoder:
             "prompt_tokens": self._prompt_token_count,
             "completion_tokens": self._output_token_count,
             "total_tokens": self._prompt_token_count + self._output_token_count,
+            "prompt_tokens_details": {"cached_tokens": self._cached_token_count},
         }
         indexes = range(self.choice_count)
         provenances = list(map(self._provenances.get, indexes))

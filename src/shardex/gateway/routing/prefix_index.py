@@ -19,7 +19,7 @@ _HASH_SIZE_BYTES = 16
 _ENTRY_OVERHEAD_CHUNK_COUNT = 128  # An entry's objects take as much memory as this many hashes.
 
 
-class RetainedPrefix(Message, frozen=True):
+class RetainedPrefix(Message):
     """Gateway to gateway: the members of an ended attempt were asked to keep its KV caches."""
 
     ticket_id: TicketId

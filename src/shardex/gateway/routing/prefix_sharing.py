@@ -38,8 +38,9 @@ class PrefixSharing:
     def is_worth_retaining(self, model: Model, token_count: int) -> bool:
         return token_count * sum(model.layout.parameter_counts) >= self._min_multiplication_count
 
-    def find_prefix(self, model: Model, request: GenerationRequest, token_ids: Sequence[int]) -> Prefix | None:
-        """Return a prefix of `token_ids` that omits at least the last one, from which a token is sampled."""
+    def find_prefix(self, model: Model, request: GenerationRequest) -> Prefix | None:
+        """Return a prefix of the prompt that omits at least its last position, from which a token is sampled."""
+        token_ids = request.prompt_token_ids
         if request.is_fully_verified or not self.is_worth_retaining(model, len(token_ids)):
             return None
         hashes = compute_prefix_hashes(request.account_id, model.manifest.manifest_id, token_ids[:-1])

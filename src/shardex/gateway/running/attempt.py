@@ -85,9 +85,9 @@ class Attempt:
         self.ticket = ticket
         self.members = members
         self.ended: asyncio.Future[ShardexError | None] = asyncio.get_running_loop().create_future()
-        self.issued_count = 0  # Positions sent to the first block.
+        self.issued_count = ticket.cached_token_count  # Positions that the first block was sent, or has cached.
         self.committed_count = 0  # Positions that every member's commitment covers.
-        self.relayed_counts = [0] * len(members)  # Positions relayed, by inner edge index.
+        self.relayed_counts = [ticket.cached_token_count] * len(members)  # Positions relayed, by inner edge index.
         self.issued_at_s = 0.0  # When the step that leads to the next token was sent.
         self.branch = 0
         self._outbox = outbox
@@ -96,6 +96,8 @@ class Attempt:
         self._hashers: dict[int, Hasher] = {
             index: blake3(ticket.ticket_id) for index, is_relayed in enumerate(ticket.relayed_edges) if is_relayed
         }
+        # The edges whose every byte passes through the gateway. Only the members hold a cached prefix.
+        self._complete_edge_indices = [len(members)] if ticket.cached_token_count else list(self._hashers)[1:]
 
     def start(self, gateway_id: str, token_ids: list[int], spool: Spool) -> None:
         """Send the prompt, in steps that follow one another through the chain."""
@@ -113,7 +115,10 @@ class Attempt:
             self.ticket, gateway_id, [each.session_key for each in members]
         )
         step_token_count = self.model.layout.prefill_step_token_count
-        for start in range(0, len(token_ids), step_token_count):
+        cached_payload = array.array("I", token_ids[: self.issued_count]).tobytes()
+        self._hashers[0].update(cached_payload)
+        self._copies.append_payload(0, cached_payload)
+        for start in range(self.issued_count, len(token_ids), step_token_count):
             self._issue_tokens(array.array("I", token_ids[start : start + step_token_count]).tobytes())
 
     @property
@@ -155,7 +160,7 @@ class Attempt:
             self.avoid_suspects(block_index)
         elif failure.cause == FailureCause.LINK and not all(self.ticket.relayed_edges[block_index : block_index + 2]):
             member.relay_edges(1)
-        else:
+        elif not (failure.cause == FailureCause.NO_PREFIX and self.ticket.cached_token_count):
             member.back_off()
         if failure.cause == FailureCause.FULL:
             self.end(OverloadedError(f"the member with block_index={block_index} is full: {failure.reason}"))
@@ -195,7 +200,7 @@ class Attempt:
         self.issued_at_s = get_monotonic_s()
 
     def _send_step(self, edge_index: int, step: Step) -> None:
-        step.ticket = self._sealed_ticket if step.position == 0 else None
+        step.ticket = self._sealed_ticket if step.position == self.ticket.cached_token_count else None
         self._copies.append_payload(edge_index, step.payload)
         if connection := self.members[edge_index].connection:
             self._outbox.add_step(connection, edge_index, step, step.position < self.ticket.prompt_token_count)
@@ -220,9 +225,9 @@ class Attempt:
         digests = self._get_digest(0, token_count) + step.digests
         if len(step.digests) != edge_index * DIGEST_SIZE_BYTES:
             raise ProtocolError(f"the step on edge_index={edge_index} has {len(step.digests)} bytes of digests")
-        for index in self._hashers:
+        for index in self._complete_edge_indices:
             offset = index * DIGEST_SIZE_BYTES
-            if 0 < index <= edge_index and not digests.startswith(self._get_digest(index, token_count), offset):
+            if index <= edge_index and not digests.startswith(self._get_digest(index, token_count), offset):
                 raise ProtocolError(f"the digest of edge_index={index} is not that of the bytes received")
         invalid_index = find_invalid_tag(self._job_keys[:edge_index], token_count, digests, step.tags, self.branch)
         if invalid_index is not None:

@@ -69,6 +69,7 @@ class Billing:
                 request.request_id, request.account_id, time.time(), jobs, fee=fee, is_interim=is_interim
             )
             if jobs:
+                record.cached_token_count = snapshots[0][1].ticket.cached_token_count
                 await self._writer.commit(record, self._reservation)
             for (entry, attempt, is_running), credit, job_list in zip(snapshots, credits, job_lists, strict=True):
                 entry.recorded_credit, entry.recorded_attempt = credit, attempt

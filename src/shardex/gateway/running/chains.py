@@ -16,6 +16,7 @@ from shardex.gateway.committed import Model
 from shardex.gateway.drafting.speculation import Speculation
 from shardex.gateway.request import GenerationRequest
 from shardex.gateway.routing.directory import Directory, MemberState
+from shardex.gateway.routing.prefix_sharing import Prefix, PrefixSharing
 from shardex.gateway.routing.route_queue import RouteQueue
 from shardex.gateway.routing.router import PACED_TURN_DURATION_S, TURN_DURATION_S, Route, Router
 from shardex.gateway.running.attempt import Attempt
@@ -27,6 +28,7 @@ from shardex.trust.identity import Role
 NEW_REQUEST_ROUTE_TIMEOUT_S = 0.5
 FAILOVER_ROUTE_TIMEOUT_S = 10.0
 _MAX_FAILURE_COUNT_PER_ROUTE = 3
+_MAX_PREFIX_MISS_COUNT = 1  # A shorter prefix, such as the system prompt, may still be held.
 # A few busy chains form batches by queueing. Load that is spread over many models does not, and costs one process
 # wake-up per step, so there the first members wait for steps. See journal/batching.md.
 MAX_BATCH_INTERVAL_S = 0.06
@@ -51,6 +53,7 @@ class Chains:
         self.failover_count = 0
         self.trust = node.trust
         self.speculation = Speculation(node)
+        self.prefixes = PrefixSharing(node, directory)
         self._outbox = StepOutbox()
         # Only the process that relayed an edge reads its copy.
         shutil.rmtree(node.data_directory / "spool", ignore_errors=True)
@@ -83,8 +86,10 @@ class Chains:
 
         def start_if_routed() -> Attempt | None:
             self._node.trust.require(model.manifest)
+            can_reuse = not generated_ids and failure_count <= _MAX_PREFIX_MISS_COUNT
+            prefix = self.prefixes.find_prefix(model, request) if can_reuse else None
             try:
-                route = self._select_route(model, request, previous_members, failure_count)
+                route = self._select_route(model, request, prefix.members if prefix else previous_members, failure_count)
             except UnavailableError as error:
                 is_lag_bound = isinstance(error, OverloadedError)
                 if not (is_failover or is_lag_bound) or get_monotonic_s() > deadline_s:
@@ -92,12 +97,19 @@ class Chains:
                 if is_lag_bound:
                     self.auditor.expedite_checks(manifest_id)
                 return None
-            return self._start_attempt(model, request, generated_ids, route, handle_token)
+            if prefix and prefix.members != route.members:
+                prefix = None
+            return self._start_attempt(model, request, generated_ids, route, prefix, handle_token)
 
         return await self._route_queues[manifest_id, is_failover].start_in_order(start_if_routed)
 
-    def close_attempt(self, attempt: Attempt) -> None:
+    def close_attempt(self, attempt: Attempt, request: GenerationRequest, generated_ids: list[int]) -> None:
         ticket = attempt.ticket
+        if not attempt.committed_count:
+            self.prefixes.forget_prefix(ticket.prefix_ticket_id)
+        elif ticket.is_retained and attempt.ended.done() and attempt.ended.result() is None:
+            token_ids = request.prompt_token_ids + generated_ids
+            self.prefixes.announce_prefix(request, ticket, token_ids[: attempt.committed_count])
         del self.attempts[ticket.ticket_id]
         self._attempt_counts[ticket.manifest_id] -= 1
         if not self._attempt_counts[ticket.manifest_id]:
@@ -128,6 +140,7 @@ class Chains:
         request: GenerationRequest,
         generated_ids: list[int],
         route: Route,
+        prefix: Prefix | None,
         handle_token: Callable[[Attempt, int], bool],
     ) -> Attempt:
         ticket_id = self.auditor.open_attempt(route.members, request.max_job_credit)
@@ -150,6 +163,9 @@ class Chains:
             self.speculation.compute_max_rejected_count(
                 request, len(generated_ids), len(self.attempts), member_job_count
             ),
+            is_retained=self.prefixes.is_worth_retaining(model, request.max_position_count),
+            cached_token_count=prefix.token_count if prefix else 0,
+            prefix_ticket_id=prefix.ticket_id if prefix else b"",
         )
         arguments = model, ticket, route.members, self._outbox, handle_token
         if ticket.max_rejected_count:

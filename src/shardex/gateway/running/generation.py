@@ -96,7 +96,7 @@ class Generation:
             finally:
                 if attempt.committed_count:
                     billing.update_attempt(attempt.get_committed(), False, self.request.is_fully_verified)
-                self._chains.close_attempt(attempt)
+                self._chains.close_attempt(attempt, self.request, self.token_ids)
             if error is None and self.request.is_fully_verified:
                 error = await self._verify_tokens(attempt)
             if error is None and not (self._abort_error and self._discard_output):

@@ -8,6 +8,7 @@ from shardex.gateway.request import GenerationRequest
 
 # A fully verified request is computed twice, once on the scarce replicas.
 FULL_VERIFICATION_PRICE_FACTOR = 4
+CACHED_POSITIONS_PER_PRICE = 10  # This many cached positions cost as much as a computed one.
 
 
 def compute_max_credit(request: GenerationRequest) -> int:
@@ -27,7 +28,16 @@ def price_attempts(request: GenerationRequest, attempts: Sequence[CommittedAttem
         kept_counts.append(min(attempt.token_count, delivered_position_count))
         delivered_position_count = min(delivered_position_count, attempt.ticket.prompt_token_count - 1)
     credit_per_token = request.manifest.content.credit_per_token
-    return [(stop - start) * credit_per_token for start, stop in itertools.pairwise([0, *reversed(kept_counts)])]
+    ranges = itertools.pairwise([0, *reversed(kept_counts)])
+    return [
+        count_billed_positions(stop - start, attempt.ticket.cached_token_count) * credit_per_token
+        for attempt, (start, stop) in zip(attempts, ranges, strict=True)
+    ]
+
+
+def count_billed_positions(position_count: int, cached_count: int) -> int:
+    """Only an attempt that starts its request has a `cached_count`, and is paid for all of those positions or none."""
+    return position_count and position_count - cached_count + cached_count // CACHED_POSITIONS_PER_PRICE
 
 
 def compute_fee(request: GenerationRequest, block_credit: int) -> int:

@@ -26,6 +26,7 @@ BUILT_IN_BEHAVIORS = {
     "second-token": "outputs:SecondTokenChooser",
     "steer": "outputs:Steerer",
     "accept-drafts": "drafts:DraftAccepter",
+    "stale-prefix": "prefixes:StalePrefixUser",
     "nan": "outputs:NanSender",
     "frame": "outputs:Framer",
     "perturb": "outputs:Perturber",
