@@ -24,7 +24,8 @@ async def test_stream_and_body_agree(gateway, client):
     assert "".join(choice["text"] for choice in choices) == body["choices"][0]["text"] != ""
     assert [choice["token_ids"] for choice in choices] == [[400], [401], [402], []]
     assert [choice["finish_reason"] for choice in choices] == [None, None, None, "length"]
-    assert events[-1]["usage"] == body["usage"] == {"prompt_tokens": 3, "completion_tokens": 3, "total_tokens": 6}
+    counts = {"prompt_tokens": 3, "completion_tokens": 3, "total_tokens": 6}
+    assert events[-1]["usage"] == body["usage"] == {**counts, "prompt_tokens_details": {"cached_tokens": 0}}
     assert events[-1]["shardex"] == body["shardex"]
     assert body["shardex"]["jobs"] == [{"member_id": MEMBER_ID, "block_index": 0, "credit": 7}]
 

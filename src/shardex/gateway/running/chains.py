@@ -89,7 +89,9 @@ class Chains:
             can_reuse = not generated_ids and failure_count <= _MAX_PREFIX_MISS_COUNT
             prefix = self.prefixes.find_prefix(model, request) if can_reuse else None
             try:
-                route = self._select_route(model, request, prefix.members if prefix else previous_members, failure_count)
+                route = self._select_route(
+                    model, request, prefix.members if prefix else previous_members, failure_count
+                )
             except UnavailableError as error:
                 is_lag_bound = isinstance(error, OverloadedError)
                 if not (is_failover or is_lag_bound) or get_monotonic_s() > deadline_s:
