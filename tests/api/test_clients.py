@@ -17,7 +17,8 @@ async def test_batch_retries_a_refused_choice_and_reports_a_failed_one(gateway, 
     gateway.engine.scripts = [[400, 9, 401], [OverloadedError("full")], [UnavailableError("lost")]]
     body = await client.post_json(PATH, {**BODY, "prompt": [[5], [6, 7]], "n": 2, "stop_token_ids": [9], "seed": 1})
     assert [choice["finish_reason"] for choice in body["choices"]] == ["stop", "length", "error", "length"]
-    assert body["usage"] == {"prompt_tokens": 3, "completion_tokens": 8, "total_tokens": 11}
+    counts = {"prompt_tokens": 3, "completion_tokens": 8, "total_tokens": 11}
+    assert body["usage"] == {**counts, "prompt_tokens_details": {"cached_tokens": 0}}
     assert [request.sampling.seed for request in gateway.engine.requests] == [1, 2, 1, 2, 2]
 
 

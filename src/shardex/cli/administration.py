@@ -74,7 +74,7 @@ async def _write_revocation(
     service = registry.services.rows.get(subject_id) if kind == RevocationKind.SERVICE else None
     if service and service.role == Role.COORDINATOR:
         raise InvalidInputError(
-            f"{subject_id} is a coordinator, whose authority key can issue new certificates; run `shardex rotate authority`"
+            f"{subject_id} is a coordinator, whose authority key issues certificates; run `shardex rotate authority`"
         )
     await registry.revoke(revocation, "revoked by the operator")
     if service:
