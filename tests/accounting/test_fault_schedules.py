@@ -127,8 +127,10 @@ class Scenario:
                     if outcome is Outcome.CONVICTED:
                         await self.cooperative.convictions.insert(MEMBER_IDS[0], "skipped work")
                     if job in gateway.open_jobs:
-                        gateway.open_jobs.remove(job)
-                        gateway.writer.resolve(create_resolution(job, outcome))
+                        has_remainder = outcome is Outcome.SUSPENDED and self.generator.random() < 0.7
+                        if not has_remainder:
+                            gateway.open_jobs.remove(job)
+                        gateway.writer.resolve(create_resolution(job, outcome), has_remainder)
 
     def record_outcome(self, job, outcome):
         """Return the first outcome that was recorded for the job's check."""
@@ -136,7 +138,7 @@ class Scenario:
 
     def draw_outcome(self, job):
         is_cheating = job.signed_receipt.receipt.member_id == MEMBER_IDS[0] and len(self.outcomes) > 400
-        weights = [90, 30 * is_cheating, 2, 5]
+        weights = [90, 30 * is_cheating, 2, 3, 2]
         return self.generator.choices(list(Outcome), weights)[0]
 
     async def kill_gateway(self, duration_s):

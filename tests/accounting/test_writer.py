@@ -286,7 +286,7 @@ async def test_commits_across_a_fence_are_recorded_exactly_once(cooperative):
 @simulate
 async def test_continuations_pay_the_difference_and_update_the_open_check(cooperative):
     gateway, adopter = await start_gateways(cooperative, 2, credit=100)
-    jobs = create_chain_jobs({"first": 10, "second": 10})
+    jobs = [replace(job, is_running=True) for job in create_chain_jobs({"first": 10, "second": 10})]
     record = RequestRecord(gateway.writer.create_request_id(), "requester", time.time(), jobs, is_interim=True)
     reservation = await gateway.writer.reserve("requester", 100)
     await gateway.writer.commit(record, reservation)
@@ -294,13 +294,16 @@ async def test_continuations_pay_the_difference_and_update_the_open_check(cooper
         await asyncio.sleep(60)
         with pytest.raises(InsufficientCreditError):
             await gateway.writer.reserve("requester", 1)
-        jobs = [replace(job, credit=credit, prior_credit=job.credit) for job in jobs]
+        jobs = [
+            replace(job, credit=credit, prior_credit=job.credit, is_running=is_interim, was_running=True)
+            for job in jobs
+        ]
         record = replace(record, jobs=jobs, ended_at_s=time.time(), is_interim=is_interim)
         await gateway.writer.commit(record, reservation)
         assert [job.credit for job in (await cooperative.reader.get_request(record.request_id)).jobs] == [credit] * 2
         totals = await cooperative.reader.get_audit_totals()
         assert (totals.job_count, await cooperative.get_balance()) == (2, 100 - 2 * credit)
-        assert 0 < totals.oldest_unresolved_s < 1
+        assert (0 < totals.oldest_unresolved_s < 1) != is_interim
     gateway.task.cancel()
     await asyncio.sleep(ADOPTION_TIMEOUT_S + 3)
     (check,) = adopter.adopted_checks

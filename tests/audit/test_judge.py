@@ -129,10 +129,18 @@ def test_job_aborted_before_its_first_token_passes(model):
 
 
 @pytest.mark.parametrize("value", [1e-42, 1e9, np.nan])
-def test_framing_by_inadmissible_input(model, value):
+def test_commitment_to_an_inadmissible_input_convicts_and_implicates_the_producer(model, value):
     case = Case(model, MIDDLE, JobInput(np.full((2, 128), value, np.float32).tobytes(), 2, Sampling()))
     verdict = case.judge(b"any output")
-    assert (verdict.is_mismatch, verdict.has_unverified_token) == (False, True)
+    assert (verdict.is_mismatch, verdict.has_unverified_token) == (True, True)
+
+
+def test_framing_by_an_input_that_only_rounding_puts_outside_the_range(model):
+    contract = model[0].contract
+    for rms in (contract.max_input_rms * 1.00001, contract.min_input_rms / 1.00001):
+        case = Case(model, MIDDLE, JobInput(np.full((2, 128), rms, np.float32).tobytes(), 2, Sampling()))
+        verdict = case.judge(b"any output")
+        assert (verdict.is_mismatch, verdict.has_unverified_token) == (False, True)
 
 
 @pytest.fixture(scope="module")

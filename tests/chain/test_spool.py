@@ -104,3 +104,20 @@ async def test_full_disk_fails_one_batch_only(tmp_path, monkeypatch):
     write_ticket(spool, b"3" * 16, b"later")
     assert (await spool.read_edge(FIRST, 1, 4), await spool.read_edge(b"3" * 16, 1, 5)) == (b"kept", b"later")
     spool.close_segment()
+
+
+async def test_expiry_and_eviction_spare_retained_and_running_tickets(tmp_path, monkeypatch):
+    spool = Spool(tmp_path, QUOTA_BYTES)
+    for ticket_id in (FIRST, SECOND):
+        write_ticket(spool, ticket_id, bytes(QUOTA_BYTES // 4))
+    spool.reserve(b"running", 1)
+    spool.append_parts([(b"running", 1, b"x")])
+    spool.release_older(1000, {FIRST})
+    assert await spool.read_edge(SECOND, 1, 1) == b"\0"
+    spool.release_older(0, {FIRST})
+    with pytest.raises(NotFoundError):
+        await spool.read_edge(SECOND, 1, 1)
+    monkeypatch.setattr(spool_module, "MIN_RETENTION_S", 0)
+    with pytest.raises(OverloadedError):
+        spool.reserve(b"large", QUOTA_BYTES - 1000)
+    assert [await spool.read_edge(ticket_id, 1, 1) for ticket_id in (FIRST, b"running")] == [b"\0", b"x"]

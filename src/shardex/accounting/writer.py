@@ -105,6 +105,7 @@ class LedgerWriter:
         self._standings = Standings(store)
         self._deferred_records: list[RequestRecord] = []
         self._resolutions: dict[CheckId, Resolution] = {}
+        self._retained_ids: set[CheckId] = set()  # Checks whose remainder stays open after their resolution.
         self._check_counts = CheckCounts()
         self._committed_at_s = self._committed_at_unix_s = self._marked_at_s = 0.0
         self._carry_sequence = self._marked_sequence = 0
@@ -147,6 +148,12 @@ class LedgerWriter:
     def get_standing(self, member_id: str) -> Standing:
         """Return the member's standing in the whole co-op, a few seconds old."""
         return self._standings.get_standing(member_id)
+
+    async def read_oldest_check_time_s(self) -> float:
+        """Return the Unix time before which no check of the co-op was opened that still awaits its verdict."""
+        now_s = time.time()
+        heads = decode_heads(await self._store.read(HEADS_SELECTOR)).values()
+        return min([now_s, *(head.oldest_check_opened_at_s or now_s for head in heads)])
 
     def create_request_id(self) -> str:
         return create_request_id(self.writer_id, self._appender.head.sequence, time.time())
@@ -214,11 +221,15 @@ class LedgerWriter:
         self._deferred_records.append(record)
         self.count_checks(screen_count=1)
 
-    def resolve(self, resolution: Resolution) -> None:
-        """End an open check, in a later batch. Any other check, and a second resolution, are ignored."""
+    def resolve(self, resolution: Resolution, has_remainder: bool = False) -> None:
+        """End an open check, in a later batch. Any other check, and a second outcome, are ignored.
+
+        If `has_remainder`, the job's credit may settle, but the check can be adopted until the next call.
+        """
         check_id = get_check_id(resolution)
         if check_id in self._appender.open_checks.entries:
             self._resolutions.setdefault(check_id, resolution)
+            (self._retained_ids.add if has_remainder else self._retained_ids.discard)(check_id)
 
     def count_checks(self, replica_check_count: int = 0, escalation_count: int = 0, screen_count: int = 0) -> None:
         self._check_counts.add_counts(CheckCounts(replica_check_count, escalation_count, screen_count))
@@ -299,7 +310,10 @@ class LedgerWriter:
         self._record_commit()
         self._allowances.add_withdrawals(batch.withdrawals)
         for closed in batch.closed_checks:
-            del self._resolutions[get_check_id(closed.resolution)]
+            check_id = get_check_id(closed.resolution)
+            # A remainder that ended during the commit needs the resolution once more.
+            if check_id in self._retained_ids or check_id not in self._appender.open_checks.entries:
+                del self._resolutions[check_id]
         for _ in batch.requests:
             self._queue.popleft().complete_commit()
 
@@ -351,10 +365,12 @@ class LedgerWriter:
                 break
             batch.requests.append(queued.record)
         entries = self._appender.open_checks.entries
+        batch.carried_checks = self._select_carried_checks()
         for check_id, resolution in itertools.islice(self._resolutions.items(), MAX_RESOLUTION_COUNT):
             _, check = entries[check_id]
             batch.closed_checks.append(check.create_closed_check(resolution))
-        batch.carried_checks = self._select_carried_checks()
+            if check_id in self._retained_ids:
+                batch.carried_checks.append(check.create_remainder())
         batch.returns, self._allowances.returns = self._allowances.returns, {}
         return batch
 
@@ -423,6 +439,7 @@ class LedgerWriter:
         self._allowances = Allowances(self._store, self._wakeup.set)
         self._appender.open_checks.entries.clear()
         self._resolutions.clear()
+        self._retained_ids.clear()
         self._on_fenced()
 
     def _fail_unsent_requests(self, error: Exception) -> None:

@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from shardex.audit.score import compute_token_scores
 from shardex.audit.verdict import Verdict
 from shardex.manifest.schema import Manifest
-from shardex.model.admissibility import is_job_admissible
+from shardex.model.admissibility import is_job_admissible, is_refused_by_every_member
 from shardex.model.arrays import REFERENCE_DTYPE, Array
 from shardex.model.block import Block
 from shardex.model.drift import Drift, NoisyMatmul
@@ -86,7 +86,8 @@ def estimate_working_memory_bytes(manifest: Manifest, block_index: int, position
 
 def _check_form(block: Block, job: JobInput, output: bytes) -> Verdict | None:
     if not is_job_admissible(block.manifest, block.block_index, job):
-        return Verdict(False, True, 0.0, "the input is inadmissible")
+        is_mismatch = is_refused_by_every_member(block.manifest, block.block_index, job.payload)
+        return Verdict(is_mismatch, True, math.inf if is_mismatch else 0.0, "the input is inadmissible")
     if not block.layout.has_output_size(job, output):
         expected_size_bytes = block.layout.count_output_rows(job) * block.layout.output_row_size_bytes
         return Verdict(True, False, math.inf, f"the output has {len(output)} bytes; expected {expected_size_bytes}")

@@ -16,6 +16,7 @@ MAX_RETRY_DELAY_S = 600.0
 # These count the delays between rounds, not elapsed time, so a pause of the gateway does not consume them.
 INNER_EDGE_TIMEOUT_S = 3.0
 OUTER_EDGE_TIMEOUT_S = 15.0  # Members must have time to redial a restarted gateway.
+SUSPENDED_TIMEOUT_FACTOR = 16  # A suspended member runs no jobs, so the check can wait for a slow uplink.
 
 
 @dataclasses.dataclass(frozen=True)
@@ -23,11 +24,19 @@ class LoadEdge:
     """Result: whether any holder supplied the committed bytes. The driver keeps the last two loaded edges."""
 
     edge_index: int
+    timeout_factor: int = 1
 
 
 @dataclasses.dataclass(frozen=True)
 class JudgeBlocks:
     """Result: the Verdict on the last two loaded edges. A mismatch convicts only if there is one block."""
+
+    block_indices: range
+
+
+@dataclasses.dataclass(frozen=True)
+class PauseMembers:
+    """Each failed to supply an edge. This gateway gives them no job until `ResolveJob`."""
 
     block_indices: range
 
@@ -49,8 +58,11 @@ class ReadStatus:
 
 
 @dataclasses.dataclass(frozen=True)
-class ReleaseWindow:
-    """The drawn job has its outcome, so this check no longer limits its member's window."""
+class ResolveJob:
+    """The check no longer limits a window or holds credit. If `has_remainder`, it continues for its suspensions."""
+
+    outcome: Outcome
+    has_remainder: bool
 
 
 @dataclasses.dataclass(frozen=True)
@@ -60,7 +72,9 @@ class WaitForChange:
     timeout_s: float
 
 
-Action = LoadEdge | JudgeBlocks | WitnessMembers | SetSuspension | ReadStatus | ReleaseWindow | WaitForChange
+Action = (
+    LoadEdge | JudgeBlocks | PauseMembers | WitnessMembers | SetSuspension | ReadStatus | ResolveJob | WaitForChange
+)
 
 
 class RouteStatus(NamedTuple):
@@ -69,41 +83,55 @@ class RouteStatus(NamedTuple):
 
 
 class CheckPolicy:
-    def __init__(self, block_index: int, block_count: int, suspended_indices: Set[int] = frozenset()) -> None:
-        """`suspended_indices` are the blocks whose members this check suspended before it was adopted."""
-        self._block_index = block_index
+    def __init__(self, block_index: int | None, block_count: int, suspended_indices: Set[int] = frozenset()) -> None:
+        """`suspended_indices` are those of an adopted check. `block_index` is None if its job is already resolved."""
+        self._drawn_index = block_index  # Until `ResolveJob`.
         self._block_count = block_count
         self._suspended_indices = set(suspended_indices)
-        self._pending_indices = {block_index, *suspended_indices}
+        self._pending_indices = set(suspended_indices)
         self._outcomes: dict[int, Outcome] = {}
+        if block_index is None:  # The other members were cleared, perhaps by an operator.
+            self._outcomes = dict.fromkeys(set(range(block_count)) - suspended_indices, Outcome.EXCUSED)
+        else:
+            self._pending_indices.add(block_index)
         self._mismatched_spans: set[range] = set()
         self._total_delay_s = 0.0
 
-    def run(self) -> Generator[Action, Any, Outcome]:
-        """Return the drawn job's outcome, once this check suspends no member."""
+    def run(self) -> Generator[Action, Any, None]:
+        """End once the drawn job is resolved and this check suspends no member."""
         while self._pending_indices:
             first_index = min(self._pending_indices)
             yield from self._judge_pending_blocks()
             yield from self._lift_suspensions()
+            if self._drawn_index is not None and self._pending_indices <= self._suspended_indices:
+                outcome, self._drawn_index = self._outcomes.get(self._drawn_index, Outcome.SUSPENDED), None
+                yield ResolveJob(outcome, bool(self._pending_indices))
             if self._pending_indices and min(self._pending_indices) >= first_index:
                 delay_s = min(MAX_RETRY_DELAY_S, self._total_delay_s + MIN_RETRY_DELAY_S)
                 yield WaitForChange(delay_s)
                 self._total_delay_s += delay_s
-        return self._outcomes[self._block_index]
 
     def _judge_pending_blocks(self) -> Generator[Action, Any, None]:
         """Split the pending blocks at each available edge, and judge each part."""
         index = min(self._pending_indices)
-        start = yield from _load_first_edge(range(index, -1, -1))
+        start = yield from self._load_first_edge(range(index, -1, -1))
         while index <= max(self._pending_indices, default=-1):
-            stop = yield from _load_first_edge(range(index + 1, self._block_count + 1))
+            stop = yield from self._load_first_edge(range(index + 1, self._block_count + 1))
             span = range(start or 0, stop or self._block_count)
+            if len(span) > 1 and self._drawn_index is not None:
+                yield PauseMembers(span)
             if start is None or stop is None:  # An outer edge was lost with a gateway.
                 if self._total_delay_s >= OUTER_EDGE_TIMEOUT_S:
-                    yield from self._set_outcome(set(span) - self._suspended_indices, Outcome.EXCUSED)
+                    self._set_outcome(set(span) - self._suspended_indices, Outcome.EXCUSED)
             elif self._should_judge(span):
                 yield from self._judge_span(span)
             start, index = stop, span.stop
+
+    def _load_first_edge(self, edge_indices: range) -> Generator[Action, Any, int | None]:
+        for edge_index in edge_indices:
+            if (yield LoadEdge(edge_index, SUSPENDED_TIMEOUT_FACTOR if self._suspended_indices else 1)):
+                return edge_index
+        return None
 
     def _should_judge(self, span: range) -> bool:
         if self._pending_indices.isdisjoint(span) or span in self._mismatched_spans:
@@ -113,13 +141,13 @@ class CheckPolicy:
     def _judge_span(self, span: range) -> Generator[Action, Any, None]:
         verdict: Verdict = yield JudgeBlocks(span)
         if len(span) == 1:
-            yield from self._set_outcome(span, Outcome.CONVICTED if verdict.is_mismatch else Outcome.PASSED)
+            self._set_outcome(span, Outcome.CONVICTED if verdict.is_mismatch else Outcome.PASSED)
         else:
             yield WitnessMembers(span)
             if verdict.is_mismatch:
                 yield from self._suspend_members(span)
             else:
-                yield from self._set_outcome(span, Outcome.SPAN_PASSED)
+                self._set_outcome(span, Outcome.SPAN_PASSED)
         if verdict.has_unverified_token and span.start and span.start - 1 not in self._outcomes:
             self._pending_indices.add(span.start - 1)
 
@@ -127,7 +155,7 @@ class CheckPolicy:
         self._mismatched_spans.add(span)
         status: RouteStatus = yield ReadStatus()
         if not status.convicted_indices.isdisjoint(span):  # The conviction explains the mismatch.
-            yield from self._set_outcome(span, Outcome.EXCUSED)
+            self._set_outcome(span, Outcome.EXCUSED)
         elif indices := set(span) - self._outcomes.keys() - self._suspended_indices:
             self._pending_indices |= indices
             self._suspended_indices |= indices
@@ -140,21 +168,12 @@ class CheckPolicy:
         status: RouteStatus = yield ReadStatus()
         is_explained = not status.convicted_indices.isdisjoint(self._suspended_indices)
         remaining_indices = frozenset() if is_explained else status.suspended_indices
-        yield from self._set_outcome(self._suspended_indices - remaining_indices, Outcome.EXCUSED)
+        self._set_outcome(self._suspended_indices - remaining_indices, Outcome.EXCUSED)
         if indices := self._suspended_indices - self._pending_indices:
             self._suspended_indices -= indices
             yield SetSuspension(indices, False)
 
-    def _set_outcome(self, block_indices: Iterable[int], outcome: Outcome) -> Generator[Action, Any, None]:
+    def _set_outcome(self, block_indices: Iterable[int], outcome: Outcome) -> None:
         for index in self._pending_indices.intersection(block_indices):
             self._pending_indices.remove(index)
             self._outcomes[index] = outcome
-            if index == self._block_index:
-                yield ReleaseWindow()
-
-
-def _load_first_edge(edge_indices: range) -> Generator[Action, Any, int | None]:
-    for edge_index in edge_indices:
-        if (yield LoadEdge(edge_index)):
-            return edge_index
-    return None

@@ -11,6 +11,7 @@ from shardex.audit.judge import MAX_TOLERANCE, TOLERANCE_FACTOR, create_verdict,
 from shardex.audit.score import compute_token_scores
 from shardex.audit.verdict import Verdict
 from shardex.manifest.schema import Manifest
+from shardex.model.admissibility import is_refused_by_every_member
 from shardex.model.arrays import Array
 from shardex.model.job import JobInput
 from shardex.model.job_layout import BlockLayout
@@ -38,7 +39,8 @@ async def judge_span_states(
     layout = BlockLayout(manifest, block_indices[-1])
     last_job, replayed = await replay_span(replay, block_indices, job)
     if not last_job.payload or not layout.has_output_size(last_job, replayed):
-        return Verdict(False, True, 0.0, "an input in the span is inadmissible")
+        is_mismatch = is_refused_by_every_member(manifest, block_indices.start, job.payload)
+        return Verdict(is_mismatch, True, 0.0, "an input in the span is inadmissible")
     if len(output) != len(replayed):
         return Verdict(True, False, math.inf, f"the output has {len(output)} bytes; expected {len(replayed)}")
     reference = layout.view_output_states(replayed)

@@ -71,6 +71,13 @@ class ReleaseJobs(Message):
     ticket_ids: list[bytes]
 
 
+class ExpireJobs(Message):
+    """Gateway to member: discard the tensors of every job that ended over `max_age_s` ago, except `retained_ids`."""
+
+    max_age_s: float
+    retained_ids: list[bytes]  # Tickets with a suspension, which may last indefinitely.
+
+
 class JobProgress(Struct, frozen=True, array_like=True, gc=False):
     """Position counts, as a member reports them."""
 

@@ -15,7 +15,7 @@ import itertools
 import operator
 import os
 import time
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Sequence, Set
 from pathlib import Path
 
 import msgspec
@@ -24,7 +24,7 @@ from shardex.errors import NotFoundError, OverloadedError, UnavailableError
 
 FORMAT_HEADER = b"shardex spool 1\n"
 SEGMENT_SIZE_BYTES = 8 << 20
-RETENTION_S = 30 * 86400.0  # Nobody releases the tickets of a gateway that crashed.
+RETENTION_S = 30 * 86400.0  # Also for the tickets of a suspension.
 MIN_RETENTION_S = 600.0  # When the quota is full. Time asleep does not count.
 _SIZE_FIELD_BYTES = 4
 _MAX_INLINE_READ_SIZE_BYTES = 4 << 20
@@ -61,6 +61,7 @@ class Spool:
         self._segment: _Segment | None = None  # The one that `_descriptor` appends to.
         self._descriptor = -1
         self._segment_number = 0
+        self._retained_ids: Set[bytes] = frozenset()
         directory.mkdir(mode=0o700, exist_ok=True)
         for path in sorted(directory.glob("[0-9]" * 16)):
             self._segment_number = int(path.name)
@@ -127,6 +128,12 @@ class Spool:
                 segment.ticket_count -= 1
                 self._delete_if_unused(segment)
 
+    def release_older(self, max_age_s: float, retained_ids: Set[bytes]) -> None:
+        """Release the tickets that ended over `max_age_s` ago. Exempt `retained_ids` from that and from eviction."""
+        self._retained_ids = retained_ids
+        for ticket_id in self._list_ended_ids(max_age_s):
+            self.release_ticket(ticket_id)
+
     def discard_expired(self) -> None:
         """Release the tickets that are older than RETENTION_S, and delete released bytes from an idle spool."""
         expired_at_s = time.time() - RETENTION_S
@@ -176,12 +183,20 @@ class Spool:
             segment.path.unlink(missing_ok=True)
 
     def _evict_entries(self, max_used_bytes: int) -> None:
-        ended_before_s = time.monotonic() - MIN_RETENTION_S
-        for ticket_id, entry in list(self._entries.items()):
+        for ticket_id in self._list_ended_ids(MIN_RETENTION_S):
             if not 0 <= max_used_bytes < self.used_bytes:
                 return
-            if entry.ended_at_s is not None and entry.ended_at_s < ended_before_s:
-                self.release_ticket(ticket_id)
+            self.release_ticket(ticket_id)
+
+    def _list_ended_ids(self, min_age_s: float) -> list[bytes]:
+        ended_before_s = time.monotonic() - min_age_s
+        return [
+            ticket_id
+            for ticket_id, entry in self._entries.items()
+            if entry.ended_at_s is not None
+            and entry.ended_at_s < ended_before_s
+            and ticket_id not in self._retained_ids
+        ]
 
     def _load_segment(self, path: Path) -> None:
         """Index the records of a segment, up to the first that is malformed."""

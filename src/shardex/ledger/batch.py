@@ -1,13 +1,15 @@
 """Batches: the entries of a gateway's log. The store revision that wrote a batch orders it among all logs."""
 
+import math
 from typing import NamedTuple
 
 from msgspec import Struct, field
+from msgspec.structs import replace
 
 from shardex.ledger import version1
 from shardex.ledger.encoding import PREVIOUS_FORMAT_VERSION, decode_value, set_current_version
 from shardex.ledger.receipt import Receipt
-from shardex.ledger.records import JobRecord, RequestRecord, Resolution
+from shardex.ledger.records import Disposition, JobRecord, RequestRecord, Resolution
 
 CheckId = tuple[bytes, int, str]  # Ticket ID, block index, member ID.
 
@@ -25,12 +27,16 @@ class CheckCounts(Struct, array_like=True, gc=False):
 
 class OpenCheck(Struct, array_like=True, gc=False):
     job: JobRecord
-    opened_at_s: float
-    job_revision: int  # The revision of the batch with the job's first record.
+    opened_at_s: float  # Infinite if no verdict is due.
+    job_revision: int  # The revision of the batch with the job's final draw; 0 if the check holds no credit.
     route: list[Receipt]  # Of every block of the job's attempt, in order.
 
     def create_closed_check(self, resolution: Resolution) -> "ClosedCheck":
         return ClosedCheck(resolution, self.job_revision)
+
+    def create_remainder(self) -> "OpenCheck":
+        """Return what stays open after the job's resolution, so that an adopter can end the check's suspensions."""
+        return OpenCheck(replace(self.job, disposition=Disposition.UNDRAWN), math.inf, 0, self.route)
 
 
 class ClosedCheck(Struct, frozen=True, array_like=True, gc=False):
@@ -87,6 +93,8 @@ def get_job_check_id(job: JobRecord) -> CheckId:
 def _create_open_check(request: RequestRecord, job: JobRecord, job_revision: int) -> OpenCheck:
     receipts = (each.signed_receipt.receipt for each in request.jobs)
     route = [receipt for receipt in receipts if receipt.ticket_id == job.signed_receipt.receipt.ticket_id]
+    if job.is_running:
+        return OpenCheck(job, math.inf, 0, route)
     return OpenCheck(job, request.ended_at_s, job_revision, route)
 
 
@@ -104,14 +112,10 @@ class OpenChecks:
             self._append_check(check, sequence)
         for request in batch.requests:
             for job in request.jobs:
-                if not (job.disposition and job.disposition.opens_check):
-                    continue
-                if job.prior_credit is None:
+                if job.was_running:
+                    self.entries.pop(get_job_check_id(job), None)
+                if job.disposition and job.disposition.opens_check and job.has_new_draw:
                     self._append_check(_create_open_check(request, job, revision), sequence)
-                elif (check_id := get_job_check_id(job)) in self.entries:
-                    # A replay must still start at the batch that opened the check, so the sequence stays.
-                    opening_sequence, check = self.entries[check_id]
-                    self.entries[check_id] = (opening_sequence, _create_open_check(request, job, check.job_revision))
 
     def summarize_after(self, batch: Batch, sequence: int) -> tuple[int, float | None]:
         """Return the first sequence to replay, and when the oldest check was opened, once `batch` is applied."""
@@ -125,5 +129,6 @@ class OpenChecks:
 
     def _append_check(self, check: OpenCheck, sequence: int) -> None:
         check_id = get_job_check_id(check.job)
-        self.entries.pop(check_id, None)
-        self.entries[check_id] = (sequence, check)
+        _, previous = self.entries.pop(check_id, (0, check))
+        # An adoption may bring the provisional check of a job whose final check is already here.
+        self.entries[check_id] = (sequence, previous if previous.job_revision > check.job_revision else check)

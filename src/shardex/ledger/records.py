@@ -10,7 +10,7 @@ TREASURY_ACCOUNT_ID = "treasury"
 
 
 class Disposition(enum.IntEnum):
-    """What the gateway decided about a job before its first record. It never changes."""
+    """The result of a job's draw. It is final once the job has ended."""
 
     UNDRAWN = 0  # Paid; no check.
     REPLICA = 1  # Paid; a random draw sent it to a replica. A Resolution follows.
@@ -34,6 +34,7 @@ class Outcome(enum.IntEnum):
     CONVICTED = 1  # The job is wrong, and its member's conviction is already durable in the registry.
     EXCUSED = 3  # No verdict and no blame: the job is paid, unless a conviction voids it.
     SPAN_PASSED = 4  # A replay of several blocks matched. The job is paid, but does not count as a passed check.
+    SUSPENDED = 5  # A replay of several blocks did not match. The member's suspension now holds the credit.
 
 
 class JobRecord(Struct, array_like=True, gc=False):
@@ -42,6 +43,13 @@ class JobRecord(Struct, array_like=True, gc=False):
     disposition: Disposition
     # None in the job's first record. Otherwise this is a continuation, and earlier records paid this much of `credit`.
     prior_credit: int | None = None
+    # The draw of a running job is provisional: only an adopter acts on it, and the job's next record replaces it.
+    is_running: bool = False
+    was_running: bool = False  # In its previous record.
+
+    @property
+    def has_new_draw(self) -> bool:
+        return self.prior_credit is None or self.was_running
 
     @property
     def added_credit(self) -> int:

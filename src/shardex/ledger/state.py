@@ -105,7 +105,7 @@ class LedgerState:
             batch.credit += credit
             if self._is_recording_payments:
                 self.record_payment(member_id, self.revision, payer_id, credit)
-            if disposition and is_first_record:
+            if disposition and job.has_new_draw and not job.is_running:
                 batch.open_check_count += 1
         if request.fee:
             requester.spent_credit += request.fee
@@ -122,6 +122,6 @@ class LedgerState:
 
     def _close_check(self, closed: ClosedCheck) -> None:
         member = self.members[closed.resolution.member_id]
-        if member.voided_revision is None:
+        if member.voided_revision is None and closed.job_revision:
             member.find_settlement_batch(closed.job_revision).open_check_count -= 1
             member.passed_check_count += closed.resolution.outcome is Outcome.PASSED

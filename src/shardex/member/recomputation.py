@@ -5,11 +5,12 @@ import asyncio
 from shardex.audit.probe import create_probe_input
 from shardex.chain.checks import RunProbe, RunScreen, ScreenResult
 from shardex.chain.layout import BlockKey
-from shardex.errors import NotFoundError, UnavailableError
+from shardex.errors import InvalidInputError, NotFoundError, UnavailableError
 from shardex.ledger.receipt import compute_digest, sign_receipt
 from shardex.member.batcher import MAX_INLINE_MULTIPLICATION_COUNT
 from shardex.member.behavior import Behavior
 from shardex.member.job import LoadedBlock
+from shardex.model.admissibility import is_job_admissible
 from shardex.model.job import JobInput
 from shardex.node.runtime import Node
 from shardex.tasks import ConcurrencyLimiter
@@ -30,6 +31,8 @@ class Recomputer:
 
     async def _run_screen(self, _: Connection, request: RunScreen) -> ScreenResult:
         loaded = self._get_block(request.manifest_id, request.block_index)
+        if not is_job_admissible(loaded.manifest.content, loaded.block_index, request.job):  # Signing it would convict.
+            raise InvalidInputError(f"the screen's input is inadmissible for block_index={loaded.block_index}")
         output = self._behavior.alter_screen(loaded, request, await self._replay_job(loaded, request.job))
         if output is None:
             raise UnavailableError("the screen was withheld")

@@ -6,7 +6,7 @@ from collections.abc import Container, Iterable
 from typing import NamedTuple, NoReturn
 
 from shardex.chain.layout import BlockKey, ChainLayout
-from shardex.chain.messages import MemberStatus, OpenSession, Ping, RequestSession
+from shardex.chain.messages import ExpireJobs, MemberStatus, OpenSession, Ping, RequestSession
 from shardex.chain.spool import Spool
 from shardex.chain.ticket import TicketVerifier
 from shardex.clock import get_monotonic_s
@@ -54,6 +54,7 @@ class Worker:
         EvidenceServer(node, behavior, self._spool)
         Recomputer(node, behavior, self._blocks)
         node.endpoint.on_message(OpenSession, self._open_session, Role.GATEWAY)
+        node.endpoint.on_message(ExpireJobs, self._expire_jobs, Role.GATEWAY)
         node.endpoint.on_request(Ping, self._answer_ping, Role.GATEWAY)
 
     @property
@@ -120,6 +121,11 @@ class Worker:
         finally:
             self._gateways.close()
             self._spool.close_segment()
+
+    def _expire_jobs(self, _: Connection, message: ExpireJobs) -> None:
+        self._spool.release_older(message.max_age_s, frozenset(message.retained_ids))
+        for session in self._sessions.values():  # A drain must not wait for the end of a suspension.
+            session.unreleased_ids.difference_update(message.retained_ids)
 
     def _open_session(self, connection: Connection, message: OpenSession) -> None:
         self._sessions[connection.peer_id] = GatewaySession(connection, TicketVerifier(message.session_key), set())

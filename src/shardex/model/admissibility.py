@@ -1,4 +1,4 @@
-"""The inputs for which the numeric contract holds. A member refuses any other, and none can convict it."""
+"""The inputs for which the numeric contract holds. A member must refuse any other: committing to one convicts it."""
 
 import math
 
@@ -8,6 +8,8 @@ from shardex.manifest.schema import Manifest
 from shardex.model.arrays import TOKEN_DTYPE, VALUE_DTYPE, run_unchecked
 from shardex.model.job import TOKEN_SIZE_BYTES, VALUE_SIZE_BYTES, JobInput
 from shardex.model.sampling import is_valid_sampling
+
+_ROUNDING_RANGE_FACTOR = 1.01
 
 
 def is_admissible(manifest: Manifest, block_index: int, payload: bytes, range_factor: float = 1.0) -> bool:
@@ -35,6 +37,11 @@ def is_admissible(manifest: Manifest, block_index: int, payload: bytes, range_fa
     # A non-finite value makes `max_sum` infinite or NaN, which fails the comparison.
     min_rms, max_rms = math.sqrt(min_sum / hidden_size), math.sqrt(max_sum / hidden_size)
     return contract.min_input_rms <= min_rms * range_factor and max_rms <= contract.max_input_rms * range_factor
+
+
+def is_refused_by_every_member(manifest: Manifest, block_index: int, payload: bytes) -> bool:
+    """Return whether `payload` is an inner edge that is inadmissible by more than any rounding error."""
+    return bool(block_index and payload) and not is_admissible(manifest, block_index, payload, _ROUNDING_RANGE_FACTOR)
 
 
 def is_job_admissible(manifest: Manifest, block_index: int, job: JobInput) -> bool:

@@ -11,6 +11,15 @@ MAX_WITNESS_DURATION_S = 7 * 86400.0
 WITNESS_HALF_LIFE_S = 6 * 3600.0
 
 
+def create_check_key(ticket_id: bytes, block_index: int) -> str:
+    return f"{ticket_id.hex()}/{block_index}"
+
+
+def list_suspending_ticket_ids(registry: Registry) -> list[bytes]:
+    check_keys = (key for row in registry.suspensions.rows.values() for key in row.check_keys)
+    return sorted({bytes.fromhex(key.partition("/")[0]) for key in check_keys})
+
+
 async def set_suspension(registry: Registry, member_id: str, check_key: str, is_suspended: bool) -> None:
     """Add or remove `check_key` as a cause of the member's suspension. The row exists while it has a cause."""
     table = registry.suspensions

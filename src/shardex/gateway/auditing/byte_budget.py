@@ -27,3 +27,10 @@ class ByteBudget:
         finally:
             self._reserved_bytes[manifest_id] -= size_bytes
             self._released.set()
+
+
+class EvidenceBudgets:
+    def __init__(self, limit_bytes: int) -> None:
+        self.checks = ByteBudget(limit_bytes)
+        # One at a time per model, and separate, because a suspended member can stall the fetch of its edge.
+        self.remainders = ByteBudget(0)

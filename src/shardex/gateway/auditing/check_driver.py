@@ -4,17 +4,17 @@ import asyncio
 import contextlib
 import functools
 import logging
-from collections.abc import Iterable
+from collections.abc import Iterable, Set
 
 from shardex.audit import policy
 from shardex.errors import RevokedError
-from shardex.gateway.auditing.byte_budget import ByteBudget
+from shardex.gateway.auditing.byte_budget import EvidenceBudgets
 from shardex.gateway.auditing.checker import Checker
 from shardex.gateway.auditing.evidence import RouteEvidence
 from shardex.ledger.batch import get_check_id
 from shardex.ledger.records import Disposition, JobRecord, Outcome
 from shardex.node.runtime import Node
-from shardex.registry.suspensions import set_suspension, start_witness_period
+from shardex.registry.suspensions import create_check_key, set_suspension, start_witness_period
 from shardex.tasks import retry_until_available
 
 logger = logging.getLogger(__name__)
@@ -23,74 +23,92 @@ _POLL_INTERVAL_S = 1.0
 
 
 class CheckDriver:
-    def __init__(self, node: Node, checker: Checker, budget: ByteBudget, route: RouteEvidence, job: JobRecord) -> None:
+    def __init__(
+        self, node: Node, checker: Checker, budgets: EvidenceBudgets, route: RouteEvidence, job: JobRecord
+    ) -> None:
+        self.is_resolved = not job.disposition.opens_check  # Then only suspensions remain.
         self._registry = node.registry
         self._trust = node.trust
         self._checker = checker
-        self._budget = budget
+        self._budgets = budgets
         self._route = route
         self._disposition = job.disposition
         self._receipt = job.signed_receipt.receipt
-        self._check_key = f"{self._receipt.ticket_id.hex()}/{self._receipt.block_index}"
+        self._check_key = create_check_key(self._receipt.ticket_id, self._receipt.block_index)
         self._edges: dict[int, bytes] = {}  # The last two that were loaded.
         self._reservation: contextlib.AsyncExitStack | None = None
         self._round_snapshot: tuple[policy.RouteStatus, list[bytes]] | None = None
 
-    async def run_check(self, is_adopted: bool) -> Outcome:
+    async def run_check(self, is_adopted: bool) -> None:
         """Raise CancelledError if this gateway is revoked, so that the check stays open for its adopter."""
         index = self._receipt.block_index
         status = await self._read_status() if is_adopted else self._get_status()
-        if index in status.convicted_indices and not status.suspended_indices:
-            return Outcome.EXCUSED
-        actions = policy.CheckPolicy(index, self._route.model.layout.block_count, status.suspended_indices).run()
-        event = None
         try:
-            while True:
-                event = await self._perform_action(actions.send(event))
-        except StopIteration as result:
-            return Outcome(result.value)
+            if index not in status.convicted_indices or status.suspended_indices:
+                await self._run_policy(None if self.is_resolved else index, status.suspended_indices)
         except RevokedError:
             if not self._trust.is_revoked(self._route.model.manifest):
                 raise asyncio.CancelledError from None
             await self._set_suspensions((await self._read_status()).suspended_indices, False)
-            return Outcome.EXCUSED
         finally:
             await self._release_edges()
+        if self.is_resolved:
+            self._checker.close_remainder(self._receipt)
+        else:
+            self._resolve_job(Outcome.EXCUSED, has_remainder=False)
+
+    def release_windows(self) -> None:
+        for member in self._route.members.values():
+            member.lag.resolve_check(get_check_id(self._receipt))
+
+    async def _run_policy(self, block_index: int | None, suspended_indices: Set[int]) -> None:
+        actions = policy.CheckPolicy(block_index, self._route.model.layout.block_count, suspended_indices).run()
+        event = None
+        with contextlib.suppress(StopIteration):
+            while True:
+                event = await self._perform_action(actions.send(event))
+
+    def _resolve_job(self, outcome: Outcome, has_remainder: bool) -> None:
+        self.is_resolved = True
+        self.release_windows()
+        self._route.members[self._receipt.block_index].lag.passed_check_count += outcome == Outcome.PASSED
+        self._checker.record_outcome(self._receipt, outcome, has_remainder)
 
     async def _perform_action(self, action: policy.Action) -> object:
         members, checked_index = self._route.members, self._receipt.block_index
         match action:
-            case policy.LoadEdge(edge_index):
-                return await self._load_edge(edge_index)
+            case policy.LoadEdge(edge_index, timeout_factor):
+                return await self._load_edge(edge_index, timeout_factor)
             case policy.JudgeBlocks(span):
                 disposition = self._disposition if checked_index in span else Disposition.ESCALATION
                 return await self._checker.judge_blocks(self._route, span, self._edges, disposition)
             case policy.ReadStatus():
                 return await self._read_status()
+            case policy.PauseMembers(span):
+                for index in span:
+                    members[index].lag.block_until_resolved(get_check_id(self._receipt))
             case policy.WitnessMembers(span):
                 for index in span:
                     update = functools.partial(start_witness_period, self._registry, members[index].member_id)
                     await retry_until_available(update)
             case policy.SetSuspension(block_indices, is_suspended):
                 await self._set_suspensions(block_indices, is_suspended)
-            case policy.ReleaseWindow():
-                members[checked_index].lag.resolve_check(get_check_id(self._receipt))
+            case policy.ResolveJob(outcome, has_remainder):
+                self._resolve_job(outcome, has_remainder)
             case policy.WaitForChange(timeout_s):
                 await self._release_edges()
                 await self._wait_for_change(timeout_s)
         return None
 
-    async def _load_edge(self, edge_index: int) -> bool:
+    async def _load_edge(self, edge_index: int, timeout_factor: int) -> bool:
         if self._reservation is None:
             self._round_snapshot = self._get_snapshot()
             self._reservation = contextlib.AsyncExitStack()
-            edge_indices = range(self._route.model.layout.block_count + 1)
-            size_bytes = 2 * max(map(self._route.get_edge_size_bytes, edge_indices))
-            await self._reservation.enter_async_context(
-                self._budget.reserve_bytes(self._receipt.manifest_id, size_bytes)
-            )
+            budget = self._budgets.remainders if self.is_resolved else self._budgets.checks
+            size_bytes = self._route.estimate_memory_bytes()
+            await self._reservation.enter_async_context(budget.reserve_bytes(self._receipt.manifest_id, size_bytes))
         self._edges = dict(list(self._edges.items())[-1:])
-        edge = await self._route.load_edge(edge_index, self._receipt.block_index)
+        edge = await self._route.load_edge(edge_index, self._receipt.block_index, timeout_factor)
         if edge is not None:
             self._edges[edge_index] = edge
         return edge is not None

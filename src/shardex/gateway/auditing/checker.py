@@ -15,8 +15,10 @@ from shardex.gateway.auditing.judges import Judges
 from shardex.gateway.auditing.screens import Screen, run_screen
 from shardex.gateway.committed import Model
 from shardex.gateway.routing.directory import Directory
+from shardex.ledger.batch import get_check_id
 from shardex.ledger.receipt import Receipt
 from shardex.ledger.records import TREASURY_ACCOUNT_ID, Disposition, JobRecord, Outcome, RequestRecord, Resolution
+from shardex.model.admissibility import is_admissible
 from shardex.trust.identity import Identity
 
 logger = logging.getLogger(__name__)
@@ -48,18 +50,21 @@ class Checker:
             return verdict
         signed = await request_signature(route.members[index], route.receipts[index], self._identity)
         evidence = Evidence(signed, input_edge, output_edge)
-        if disposition == Disposition.SCREEN:
+        if disposition == Disposition.SCREEN and is_admissible(model.manifest.content, index, input_edge):
             route_ids = {member.member_id for member in route.members.values()}
             screen = await run_screen(self._directory, self._epochs, model, evidence, route_ids)
             if screen and await self._is_confirmed(model, evidence, screen):
                 return _CONFIRMED_BY_SCREEN
         return await self._judge_job(model, evidence, is_random=disposition == Disposition.REPLICA)
 
-    def record_outcome(self, receipt: Receipt, outcome: Outcome) -> None:
+    def record_outcome(self, receipt: Receipt, outcome: Outcome, has_remainder: bool = False) -> None:
         self.outcome_counts[outcome] += 1
         if outcome != Outcome.PASSED:
             logger.info("check of member_id=%s ended as %s", receipt.member_id, outcome.name)
-        self._writer.resolve(Resolution(receipt.ticket_id, receipt.block_index, receipt.member_id, outcome))
+        self._writer.resolve(Resolution(*get_check_id(receipt), outcome), has_remainder)
+
+    def close_remainder(self, receipt: Receipt) -> None:
+        self._writer.resolve(Resolution(*get_check_id(receipt), Outcome.EXCUSED))
 
     async def _is_confirmed(self, model: Model, evidence: Evidence, screen: Screen) -> bool:
         """Pay for `screen`, check it if needed, and return whether it stands and agrees with `evidence`."""

@@ -29,7 +29,7 @@ class RouteEvidence:
         receipts: Iterable[Receipt],
         read_edge: Callable[[int], Awaitable[bytes | None]] | None = None,
     ) -> None:
-        """`receipts` may omit blocks. `read_edge` returns the gateway's own copies; an adopter has none."""
+        """`read_edge` returns the gateway's own copies; an adopter has none."""
         self.model = model
         self.receipts = {receipt.block_index: receipt for receipt in receipts}
         self.members = {index: directory.get_member(receipt.member_id) for index, receipt in self.receipts.items()}
@@ -39,29 +39,35 @@ class RouteEvidence:
         receipt = next(iter(self.receipts.values()))
         return self.model.layout.get_edge_size_bytes(edge_index, receipt.token_count, receipt.prompt_token_count)
 
-    async def load_edge(self, edge_index: int, checked_index: int) -> bytes | None:
+    def estimate_memory_bytes(self) -> int:
+        """Return the most that a check holds at once: one edge, and both ends' copies of the next."""
+        return 3 * max(map(self.get_edge_size_bytes, range(self.model.layout.block_count + 1)))
+
+    async def load_edge(self, edge_index: int, checked_index: int, timeout_factor: int) -> bytes | None:
         """Return the gateway's copy or either end's. The end nearer to block `checked_index` is asked first."""
         indices = [index for index in (edge_index - 1, edge_index) if index in self.receipts]
-        if not indices:
-            return None
         if self._read_edge and (edge := await self._verify_edge(edge_index, await self._read_edge(edge_index))):
             return edge
         hedge_delay_s = _HEDGE_DELAY_S + self.get_edge_size_bytes(edge_index) / _HEDGE_BYTES_PER_S
         fetches = []
-        for index in sorted(indices, key=lambda index: abs(index - checked_index)):
-            fetches.append(start_task(self._fetch_edge(index, edge_index)))
-            finished, _ = await asyncio.wait(fetches, timeout=hedge_delay_s, return_when=asyncio.FIRST_COMPLETED)
-            if any(fetch.result() for fetch in finished):
-                break
-        for fetch in asyncio.as_completed(fetches):
-            if edge := await fetch:
-                return edge
-        return None
+        try:
+            for index in sorted(indices, key=lambda index: abs(index - checked_index)):
+                fetches.append(start_task(self._fetch_edge(index, edge_index, timeout_factor)))
+                finished, _ = await asyncio.wait(fetches, timeout=hedge_delay_s, return_when=asyncio.FIRST_COMPLETED)
+                if any(fetch.result() for fetch in finished):
+                    break
+            for fetch in asyncio.as_completed(fetches):
+                if edge := await fetch:
+                    return edge
+            return None
+        finally:
+            for task in fetches:  # The slower copy must not outlive the check's memory reservation.
+                task.cancel()
 
-    async def _fetch_edge(self, block_index: int, edge_index: int) -> bytes | None:
+    async def _fetch_edge(self, block_index: int, edge_index: int, timeout_factor: int) -> bytes | None:
         size_bytes = self.get_edge_size_bytes(edge_index)
         request = FetchEdge(self.receipts[block_index].ticket_id, edge_index, size_bytes)
-        timeout_s = FETCH_TIMEOUT_S + size_bytes / MIN_BYTES_PER_S
+        timeout_s = timeout_factor * (FETCH_TIMEOUT_S + size_bytes / MIN_BYTES_PER_S)
         try:
             edge = await self.members[block_index].call(request, timeout_s, size_bytes)
         except ShardexError:

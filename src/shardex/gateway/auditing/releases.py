@@ -1,15 +1,21 @@
 """Tells members which tensors they may discard, in batches, because each message wakes a process."""
 
 import collections
+import time
 from collections.abc import Iterable
 
-from shardex.chain.messages import ReleaseJobs
+from shardex.accounting.writer import LedgerWriter
+from shardex.chain.messages import ExpireJobs, ReleaseJobs
 from shardex.clock import get_monotonic_s
 from shardex.gateway.auditing.evidence import RouteEvidence
-from shardex.gateway.routing.directory import MemberState
+from shardex.gateway.routing.directory import Directory, MemberState
+from shardex.registry.registry import Registry
+from shardex.registry.suspensions import list_suspending_ticket_ids
 
 MAX_RELEASE_DELAY_S = 10.0
 MAX_UNRELEASED_SIZE_BYTES = 2 << 20  # Per member.
+EXPIRY_INTERVAL_S = 60.0
+EXPIRY_MARGIN_S = 900.0  # Far above the time from a job's end to its record or to its adoption.
 
 
 class _Batch:
@@ -20,7 +26,12 @@ class _Batch:
 
 
 class Releases:
-    def __init__(self) -> None:
+    def __init__(self, directory: Directory, registry: Registry, writer: LedgerWriter) -> None:
+        self._directory = directory
+        self._registry = registry
+        self._writer = writer
+        self._expiry_due_s = get_monotonic_s() + EXPIRY_INTERVAL_S
+        self._retained_ids: list[bytes] = []
         self._batches: dict[MemberState, _Batch] = collections.defaultdict(_Batch)
 
     def release_route(self, route: RouteEvidence) -> None:
@@ -42,6 +53,18 @@ class Releases:
         for member, batch in list(self._batches.items()):
             if now_s >= batch.due_at_s or not member.loaded_blocks:
                 self._send_batch(member)
+
+    async def send_expiry_when_due(self) -> None:
+        """Release the tickets whose ReleaseJobs was lost with a gateway or a connection: no check is as old as they."""
+        if get_monotonic_s() < self._expiry_due_s and self._retained_ids == list_suspending_ticket_ids(self._registry):
+            return
+        oldest_check_time_s = await self._writer.read_oldest_check_time_s()
+        await self._registry.suspensions.refresh()  # Afterwards, because a check suspends before it is resolved.
+        self._retained_ids = list_suspending_ticket_ids(self._registry)
+        self._expiry_due_s = get_monotonic_s() + EXPIRY_INTERVAL_S
+        message = ExpireJobs(time.time() - oldest_check_time_s + EXPIRY_MARGIN_S, self._retained_ids)
+        for member in self._directory.members.values():
+            member.send(message)
 
     def send_all(self) -> None:
         for member in list(self._batches):

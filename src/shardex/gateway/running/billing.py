@@ -18,17 +18,20 @@ class _Entry:
     attempt: CommittedAttempt
     dispositions: list[Disposition]
     is_running: bool = True
-    recorded_credit: int | None = None  # Per job.
+    recorded_jobs: list[JobRecord] = dataclasses.field(default_factory=list)
     recorded_attempt: CommittedAttempt | None = None
     has_started_checks: bool = False
 
     def create_jobs(self, attempt: CommittedAttempt, credit: int) -> list[JobRecord]:
+        previous = self.recorded_jobs[0] if self.recorded_jobs else None
         return [
             JobRecord(
                 SignedReceipt(attempt.create_receipt(index), b""),
                 credit,
                 disposition,
-                prior_credit=self.recorded_credit,
+                prior_credit=previous.credit if previous else None,
+                is_running=self.is_running,
+                was_running=previous.is_running if previous else False,
             )
             for index, disposition in enumerate(self.dispositions)
         ]
@@ -46,11 +49,9 @@ class Billing:
         self._commit_lock = asyncio.Lock()
 
     def update_attempt(self, attempt: CommittedAttempt, is_running: bool, is_check_forced: bool = False) -> None:
-        entry = self._entries.get(attempt.ticket.ticket_id)
-        if entry is None:
-            dispositions = self._auditor.draw_jobs(attempt, is_running, is_check_forced)
-            self._entries[attempt.ticket.ticket_id] = entry = _Entry(attempt, dispositions)
-        entry.attempt, entry.is_running = attempt, is_running
+        dispositions = self._auditor.draw_jobs(attempt, is_running, is_check_forced)
+        entry = self._entries.setdefault(attempt.ticket.ticket_id, _Entry(attempt, dispositions))
+        entry.attempt, entry.dispositions, entry.is_running = attempt, dispositions, is_running
 
     async def commit_record(self, delivered_count: int, is_interim: bool) -> RequestRecord:
         """Pay for the positions behind `delivered_count` tokens, then start the checks of the ended attempts."""
@@ -71,8 +72,8 @@ class Billing:
             if jobs:
                 record.cached_token_count = snapshots[0][1].ticket.cached_token_count
                 await self._writer.commit(record, self._reservation)
-            for (entry, attempt, is_running), credit, job_list in zip(snapshots, credits, job_lists, strict=True):
-                entry.recorded_credit, entry.recorded_attempt = credit, attempt
+            for (entry, attempt, is_running), job_list in zip(snapshots, job_lists, strict=True):
+                entry.recorded_jobs, entry.recorded_attempt = job_list, attempt
                 if not (is_running or entry.has_started_checks):
                     entry.has_started_checks = True
                     self._auditor.start_checks(attempt, job_list)
@@ -85,7 +86,7 @@ class Billing:
             if entry.has_started_checks:
                 continue
             if attempt := entry.recorded_attempt:
-                self._auditor.start_checks(attempt, entry.create_jobs(attempt, entry.recorded_credit or 0))
+                self._auditor.start_checks(attempt, entry.recorded_jobs)
             else:
                 self._auditor.discard_attempt(ticket_id)
         self._entries.clear()

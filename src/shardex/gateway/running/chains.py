@@ -145,7 +145,7 @@ class Chains:
         prefix: Prefix | None,
         handle_token: Callable[[Attempt, int], bool],
     ) -> Attempt:
-        ticket_id = self.auditor.open_attempt(route.members, request.max_job_credit)
+        ticket_id = self.auditor.open_attempt(route.members)
         for member in route.members:
             member.start_job()
         token_ids = request.prompt_token_ids + generated_ids

@@ -1,0 +1,213 @@
+"""Production auditors, ledger writers and registries on a virtual clock, with scripted members and replicas."""
+
+import asyncio
+import collections
+import functools
+from types import SimpleNamespace
+from unittest import mock
+
+import pytest
+
+from shardex.accounting.operations import grant_credit
+from shardex.accounting.service import Settlement
+from shardex.accounting.writer import LedgerWriter
+from shardex.audit.verdict import Verdict
+from shardex.chain.checks import FetchEdge
+from shardex.chain.messages import ExpireJobs, ReleaseJobs
+from shardex.chain.ticket import Ticket
+from shardex.errors import NotFoundError, RevokedError
+from shardex.gateway.auditing import auditor
+from shardex.gateway.committed import CommittedAttempt
+from shardex.gateway.request import GenerationRequest
+from shardex.gateway.routing.directory import Directory
+from shardex.gateway.running.billing import Billing
+from shardex.ledger.receipt import compute_digest
+from shardex.ledger.records import Disposition
+from shardex.model.job import Sampling
+from shardex.registry.registry import Registry
+from shardex.tasks import run_periodically, run_together
+from shardex.trust.identity import Identity
+from tests.accounting.simulation import run_simulation
+
+MEMBER_IDS = ["a", "b", "c", "d"]
+
+
+def create_edge(edge_index, token_count):
+    return bytes([edge_index]) * token_count
+
+
+class Member:
+    """Stands for the connection to a member."""
+
+    def __init__(self):
+        self.withheld_indices = set()
+        self.is_wrong = False
+        self.reply_delay_s = 0.01
+        self.fetch_count = self.running_fetch_count = 0
+        self.released_ids = []
+        self.expiries = []
+
+    def send(self, message):
+        if isinstance(message, ReleaseJobs):
+            self.released_ids += message.ticket_ids
+        elif isinstance(message, ExpireJobs):
+            self.expiries.append(message)
+
+
+class Gateway:
+    def __init__(self, harness, gateway_id):
+        self.harness = harness
+        self.store = harness.cooperative.create_client()
+        self.registry = Registry(self.store)
+        self.registry.get_manifest = lambda _: harness.model.manifest
+        trust = mock.Mock(is_convicted=lambda _: False, is_revoked=lambda _: harness.is_revoked)
+        node = SimpleNamespace(
+            registry=self.registry, trust=trust, endpoint=mock.Mock(), node_id=gateway_id, identity=Identity.generate()
+        )
+        self.directory = Directory(node.endpoint, self.registry, trust, 0)
+        self.members = [self.directory.get_member(member_id) for member_id in MEMBER_IDS]
+        for state, member in zip(self.members, harness.members, strict=True):
+            state.connection = SimpleNamespace(send=member.send, call=functools.partial(harness.call_member, member))
+        self.writer = LedgerWriter(self.store, gateway_id, 0, self._adopt_checks, self._drop_checks)
+        with mock.patch.object(auditor, "Judges", return_value=harness.judges):
+            self.auditor = auditor.Auditor(node, self.directory, self.writer, lambda: 1)
+        self.task = None
+
+    def _adopt_checks(self, checks):
+        self.auditor.adopt_checks(checks)
+
+    def _drop_checks(self):
+        self.auditor.drop_checks()
+
+    def kill(self):
+        self.task.cancel()
+        self.auditor.drop_checks()
+
+    def list_paused_ids(self):
+        return [member.member_id for member in self.members if not member.lag.has_room()]
+
+    async def open_request(self):
+        request_id, manifest = self.writer.create_request_id(), self.harness.model.manifest
+        request = GenerationRequest(request_id, "requester", manifest, [0], 1000, Sampling())
+        billing = Billing(request, await self.writer.reserve("requester", 10**6), self.writer, self.auditor)
+        ticket_id = self.auditor.open_attempt(self.members)
+        for member in self.members:
+            member.start_job()
+        return Request(self, billing, Ticket(ticket_id, manifest.manifest_id, 1, 1000, Sampling(), MEMBER_IDS, [], []))
+
+    async def run_request(self, drawn_ids):
+        request = await self.open_request()
+        await request.commit_record(10, drawn_ids)
+        return request
+
+
+class Request:
+    def __init__(self, gateway, billing, ticket):
+        self.ticket = ticket
+        self.request_id = None
+        self._gateway = gateway
+        self._billing = billing
+
+    async def commit_record(self, token_count, drawn_ids, is_running=False):
+        async def read_edge(index):
+            return create_edge(index, token_count) if index in (0, len(MEMBER_IDS)) else None
+
+        harness, ticket_id = self._gateway.harness, self.ticket.ticket_id
+        harness.token_counts[ticket_id].append(token_count)
+        digests = [compute_digest(create_edge(index, token_count), ticket_id) for index in range(len(MEMBER_IDS) + 1)]
+        attempt = CommittedAttempt(harness.model, self.ticket, token_count, digests, read_edge)
+        dispositions = [Disposition.REPLICA if each in drawn_ids else Disposition.UNDRAWN for each in MEMBER_IDS]
+        with mock.patch.object(auditor, "select_check", side_effect=dispositions):
+            self._billing.update_attempt(attempt, is_running)
+        if not is_running:
+            self._gateway.auditor.end_attempt(ticket_id)
+        self.request_id = (await self._billing.commit_record(token_count, is_interim=is_running)).request_id
+
+
+class Harness:
+    def __init__(self, cooperative, model):
+        self.cooperative, self.model = cooperative, model
+        self.members = [Member() for _ in MEMBER_IDS]
+        self.token_counts = collections.defaultdict(list)  # Of each record, by ticket ID.
+        self.judged_jobs = []  # Member ID and token count.
+        self.is_revoked = False
+        self.verdict_delay_s = 0.05
+        self.judges = mock.AsyncMock(judge_job=self._judge_job, judge_span=self._judge_span)
+        self.registry = registry = Registry(cooperative.store)
+        cooperative.reader._convictions, cooperative.reader._suspensions = registry.convictions, registry.suspensions
+        archive = cooperative.create_archive_client()
+        settlement = Settlement(cooperative.store, registry.convictions, registry.suspensions, archive, "node", 10**6)
+        cooperative.nodes.append(SimpleNamespace(task=asyncio.create_task(settlement.run())))
+
+    async def start_gateway(self, gateway_id="gateway"):
+        gateway = Gateway(self, gateway_id)
+        await gateway.auditor.start()
+        await gateway.writer.start()
+        mirror = run_periodically(gateway.registry.refresh, 0.5)
+        gateway.task = asyncio.create_task(run_together(gateway.writer.run(), gateway.auditor.run(), mirror))
+        self.cooperative.nodes.append(gateway)
+        return gateway
+
+    def withhold_edge(self, edge_index):
+        for member in self.members:
+            member.withheld_indices.add(edge_index)
+
+    async def call_member(self, member, request, timeout_s, _):
+        if not isinstance(request, FetchEdge):
+            raise NotFoundError("the member signs nothing")
+        member.fetch_count += 1
+        member.running_fetch_count += 1
+        try:
+            await asyncio.sleep(min(member.reply_delay_s, timeout_s))
+        finally:
+            member.running_fetch_count -= 1
+        is_lost = request.edge_index in member.withheld_indices or request.ticket_id in member.released_ids
+        if is_lost or member.reply_delay_s > timeout_s:
+            raise NotFoundError("no edge")
+        token_count = next(
+            count
+            for count in self.token_counts[request.ticket_id]
+            if self.model.layout.get_edge_size_bytes(request.edge_index, count, 1) == request.size_bytes
+        )
+        return create_edge(request.edge_index, token_count)
+
+    async def list_ids(self, table_name):
+        table = getattr(self.registry, table_name)
+        await table.refresh()
+        return sorted(table.rows)
+
+    async def count_held_checks(self):
+        """Return the number of checks that keep each member's credit from settling."""
+        members = (await self.cooperative.reader._get_state()).state.members
+        return [sum(batch.open_check_count for batch in members[each].settlement_batches) for each in MEMBER_IDS]
+
+    async def _judge_job(self, _, evidence):
+        receipt = evidence.signed_receipt.receipt
+        assert (evidence.input[0], evidence.output[0]) == (receipt.block_index, receipt.block_index + 1)
+        verdict = await self._judge_span(None, [receipt], evidence.input, evidence.output)
+        self.judged_jobs.append((receipt.member_id, receipt.token_count))
+        if verdict.is_mismatch:
+            await self.registry.convict(receipt.member_id, "wrong", b"")
+        return verdict
+
+    async def _judge_span(self, _, receipts, *edges):
+        await asyncio.sleep(self.verdict_delay_s)
+        if self.is_revoked:
+            raise RevokedError("revoked")
+        return Verdict(any(self.members[receipt.block_index].is_wrong for receipt in receipts), False, 0.0, "")
+
+
+def simulate(test_function):
+    """Turn `async def test(harness, gateway)` into a pytest test."""
+
+    async def run_harness(model, cooperative):
+        await grant_credit(cooperative.store, "requester", 10**9)
+        harness = Harness(cooperative, model)
+        await test_function(harness, await harness.start_gateway())
+
+    def run_test(model, tmp_path, monkeypatch, caplog):
+        run_simulation(functools.partial(run_harness, model), tmp_path, monkeypatch)
+        if errors := [record for record in caplog.records if record.levelname == "ERROR"]:
+            pytest.fail(f"a background task failed: {errors}")
+
+    return run_test

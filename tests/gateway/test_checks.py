@@ -1,0 +1,208 @@
+"""Each check, from its draw through the ledger to its resolution. Edge `i` is the input of member `MEMBER_IDS[i]`."""
+
+import asyncio
+from unittest import mock
+
+import pytest
+
+from shardex.accounting.adoption import ADOPTION_TIMEOUT_S
+from shardex.audit.draw import compute_draw
+from shardex.audit.policy import OUTER_EDGE_TIMEOUT_S
+from shardex.errors import NotFoundError
+from shardex.gateway.auditing import auditor
+from shardex.gateway.auditing.releases import EXPIRY_INTERVAL_S, EXPIRY_MARGIN_S, MAX_RELEASE_DELAY_S
+from shardex.registry.suspensions import lift_suspension
+from tests.gateway.audit_harness import simulate
+
+RELEASE_TIMEOUT_S = MAX_RELEASE_DELAY_S + 3
+ADOPTION_DELAY_S = ADOPTION_TIMEOUT_S + 3
+
+
+async def suspend_pair(harness, gateway):
+    """Member b is wrong, and neither it nor the honest member c supplies their edge."""
+    harness.members[1].is_wrong = True
+    harness.withhold_edge(2)
+    request = await gateway.run_request("c")
+    await asyncio.sleep(5)
+    assert await harness.list_ids("suspensions") == ["b", "c"]
+    return request
+
+
+@simulate
+async def test_passed_check_releases_the_whole_route_only_afterwards(harness, gateway):
+    harness.verdict_delay_s = 2 * RELEASE_TIMEOUT_S
+    request = await gateway.run_request("b")
+    await asyncio.sleep(RELEASE_TIMEOUT_S)
+    assert await harness.count_held_checks() == [0, 1, 0, 0]
+    assert not any(member.released_ids for member in harness.members)
+    await asyncio.sleep(2 * RELEASE_TIMEOUT_S)
+    assert (harness.judged_jobs, await harness.count_held_checks()) == ([("b", 10)], [0] * 4)
+    assert [member.released_ids for member in harness.members] == [[request.ticket.ticket_id]] * 4
+
+
+@simulate
+async def test_stalling_cheater_is_convicted_by_its_neighbours_copies_and_its_fetches_are_cancelled(harness, gateway):
+    cheater = harness.members[1]
+    cheater.is_wrong, cheater.reply_delay_s = True, 1000
+    request = await gateway.run_request("b")
+    await asyncio.sleep(1)
+    assert await harness.list_ids("convictions") == ["b"]
+    assert (cheater.fetch_count, cheater.running_fetch_count) == (2, 0)
+    assert (await harness.cooperative.reader.get_request(request.request_id)).tainted
+
+
+@simulate
+async def test_honest_members_without_their_edge_are_paused_then_pass_and_are_witnessed(harness, gateway):
+    harness.withhold_edge(2)
+    await gateway.run_request("b")
+    await asyncio.sleep(1)
+    assert gateway.list_paused_ids() == ["b", "c"]
+    await asyncio.sleep(4)
+    assert gateway.list_paused_ids() == await harness.list_ids("suspensions") == []
+    assert await harness.list_ids("witness_periods") == ["b", "c"]
+    assert await harness.count_held_checks() == [0] * 4
+
+
+@simulate
+async def test_suspension_ends_when_a_slow_uplink_delivers_the_edge(harness, gateway):
+    request = await suspend_pair(harness, gateway)
+    assert (await harness.cooperative.reader.get_request(request.request_id)).tainted
+    await asyncio.sleep(RELEASE_TIMEOUT_S)
+    harness.members[2].withheld_indices, harness.members[2].reply_delay_s = set(), 10
+    gateway.members[2].session_key = b"reconnected"
+    await asyncio.sleep(25)
+    assert (await harness.list_ids("suspensions"), await harness.list_ids("convictions")) == ([], ["b"])
+    assert await harness.count_held_checks() == [0] * 4
+    await asyncio.sleep(RELEASE_TIMEOUT_S)
+    assert harness.members[0].released_ids == [request.ticket.ticket_id]
+
+
+@simulate
+async def test_cleared_member_does_not_wait_for_the_suspension_of_others(harness, gateway):
+    harness.withhold_edge(1)
+    harness.withhold_edge(2)
+    harness.members[1].is_wrong = True
+    await gateway.run_request("a")
+    await asyncio.sleep(5)
+    assert await harness.list_ids("suspensions") == ["a", "b", "c"]
+    harness.members[0].withheld_indices = set()
+    await asyncio.sleep(10)
+    assert await harness.list_ids("suspensions") == ["b", "c"]
+    assert (await harness.count_held_checks(), gateway.list_paused_ids()) == ([0] * 4, [])
+    assert (await harness.cooperative.reader.get_audit_totals()).oldest_unresolved_s == 0
+
+
+@simulate
+async def test_drain_does_not_wait_for_a_suspension_and_the_adopter_ends_it(harness, gateway):
+    adopter = await harness.start_gateway("adopter")
+    await suspend_pair(harness, gateway)
+    await asyncio.wait_for(gateway.auditor.drain(), 1)
+    await gateway.writer.close()
+    gateway.kill()
+    await asyncio.sleep(2 * OUTER_EDGE_TIMEOUT_S)
+    assert (await harness.list_ids("suspensions"), adopter.list_paused_ids()) == (["b", "c"], [])
+    harness.members[2].withheld_indices = set()
+    adopter.members[2].session_key = b"reconnected"
+    await asyncio.sleep(3)
+    assert (await harness.list_ids("suspensions"), await harness.list_ids("convictions")) == ([], ["b"])
+    assert not adopter.writer._appender.open_checks.entries
+
+
+@simulate
+async def test_loss_of_an_outer_edge_does_not_end_a_suspension(harness, gateway):
+    await harness.start_gateway("adopter")
+    await suspend_pair(harness, gateway)
+    for edge_index in range(5):
+        harness.withhold_edge(edge_index)
+    gateway.kill()
+    await asyncio.sleep(5 * OUTER_EDGE_TIMEOUT_S)
+    assert await harness.list_ids("suspensions") == ["b", "c"]
+
+
+@simulate
+async def test_suspension_that_an_operator_lifts_stays_lifted_after_an_adoption(harness, gateway):
+    await harness.start_gateway("adopter")
+    await suspend_pair(harness, gateway)
+    await lift_suspension(harness.registry, "c")
+    gateway.kill()
+    await asyncio.sleep(30)
+    assert await harness.list_ids("suspensions") == ["b"]
+    with pytest.raises(NotFoundError, match="not suspended"):
+        await lift_suspension(harness.registry, "c")
+
+
+@simulate
+async def test_conviction_within_the_span_clears_the_other_members(harness, gateway):
+    await suspend_pair(harness, gateway)
+    await harness.registry.convict("b", "another job", b"")
+    await asyncio.sleep(3)
+    assert await harness.list_ids("suspensions") == []
+
+
+@simulate
+async def test_outer_edge_that_is_lost_with_a_gateway_blames_nobody(harness, gateway):
+    adopter = await harness.start_gateway("adopter")
+    harness.withhold_edge(0)
+    harness.verdict_delay_s = 1000
+    await gateway.run_request("a")
+    gateway.kill()
+    await asyncio.sleep(ADOPTION_DELAY_S)
+    assert adopter.list_paused_ids() == ["a"]
+    await asyncio.sleep(OUTER_EDGE_TIMEOUT_S + 2)
+    assert adopter.list_paused_ids() == await harness.list_ids("suspensions") == []
+    assert await harness.count_held_checks() == [0] * 4
+
+
+@simulate
+async def test_revocation_excuses_the_job(harness, gateway):
+    harness.is_revoked = harness.members[1].is_wrong = True
+    await gateway.run_request("b")
+    await asyncio.sleep(2)
+    assert (await harness.list_ids("convictions"), await harness.count_held_checks()) == ([], [0] * 4)
+
+
+@simulate
+async def test_provisional_draw_is_invisible_and_the_final_draw_replaces_it(harness, gateway):
+    request = await gateway.open_request()
+    with mock.patch.object(auditor, "compute_draw", wraps=compute_draw) as draw:
+        await request.commit_record(10, "ab", is_running=True)
+        await asyncio.sleep(20)
+        assert (await harness.cooperative.reader.get_audit_totals()).oldest_unresolved_s == 0
+        assert not any(member.fetch_count or member.released_ids for member in harness.members)
+        await request.commit_record(30, "bc")
+    assert len({compute_draw(*call.args) for call in draw.call_args_list}) == 8
+    await asyncio.sleep(2)
+    assert (sorted(harness.judged_jobs), await harness.count_held_checks()) == ([("b", 30), ("c", 30)], [0] * 4)
+    assert not gateway.writer._appender.open_checks.entries
+
+
+@simulate
+async def test_job_that_continues_after_the_adoption_of_its_prefix_is_checked_whole(harness, gateway):
+    await harness.start_gateway("adopter")
+    request = await gateway.open_request()
+    await request.commit_record(10, "b", is_running=True)
+    gateway.store.is_partitioned = True
+    await asyncio.sleep(ADOPTION_DELAY_S)
+    gateway.store.is_partitioned = False
+    await asyncio.sleep(RELEASE_TIMEOUT_S)
+    assert harness.judged_jobs == [("b", 10)]
+    assert not any(member.released_ids for member in harness.members)
+    harness.members[1].is_wrong, harness.verdict_delay_s = True, 3
+    await request.commit_record(30, "b")
+    gateway.kill()
+    await asyncio.sleep(ADOPTION_DELAY_S + 4)
+    assert (harness.judged_jobs[1:], await harness.list_ids("convictions")) == ([("b", 30)], ["b"])
+
+
+@simulate
+async def test_expiry_spares_the_evidence_of_suspensions_and_of_other_gateways_checks(harness, gateway):
+    request = await suspend_pair(harness, gateway)
+    await asyncio.sleep(EXPIRY_INTERVAL_S + 2)
+    expiry = harness.members[0].expiries[-1]
+    assert (expiry.max_age_s, expiry.retained_ids) == (pytest.approx(EXPIRY_MARGIN_S, 0.01), [request.ticket.ticket_id])
+    harness.verdict_delay_s = 1000
+    other = await harness.start_gateway("other")
+    await other.run_request("a")
+    other.members[0].connection = None
+    await asyncio.sleep(2 * EXPIRY_INTERVAL_S)
+    assert harness.members[0].expiries[-1].max_age_s > EXPIRY_MARGIN_S + EXPIRY_INTERVAL_S
