@@ -40,6 +40,7 @@ async def test_full_store_answers_503_and_recovers(start_cluster):
             assert buffered[0] == 503
             assert "no ledger write" in buffered[1]
             assert "no ledger write" in streamed[1]
+            assert "store_unavailable" in str((await get_json("/v1/status"))["health"])
             assert (await send_request())[0] == 503
             database.execute("DROP TRIGGER full")
         await wait_until(is_serving)

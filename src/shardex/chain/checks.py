@@ -52,6 +52,10 @@ class RunScreen(Request[ScreenResult]):
         )
 
 
+class GetBacklog(Request[dict[str, float]]):
+    """Gateway to replica: the age in seconds of its oldest unanswered job, by manifest ID."""
+
+
 class JudgeJobs(Request[list[Verdict]]):
     """Gateway to replica: one verdict per item. The member of a mismatch is convicted durably before the reply."""
 

@@ -65,7 +65,11 @@ def show_status(
 
 
 def _describe_status(status: dict[str, Any]) -> list[tuple[str, str]]:
-    lines = [
+    health = status["health"]
+    lines = [("Health", f"{health['state']}: {health['description']}")]
+    if status["audits"] is None:  # The store does not answer.
+        return lines
+    lines += [
         ("Members", ", ".join(f"{count:,} {state}" for state, count in status["member_counts"].items()) or "none"),
         ("Guarantee", status["guarantee"]["description"]),
         (
@@ -82,8 +86,6 @@ def _describe_status(status: dict[str, Any]) -> list[tuple[str, str]]:
             ),
         ),
     ]
-    if not status["has_lease"]:
-        lines.append(("Warning", "the gateway has no trust lease, so it refuses requests"))
     lines += [
         ("Convicted", "{member_id}: {reason}".format(**conviction))
         for conviction in status["convictions"][:_MAX_PRINTED_COUNT]

@@ -63,6 +63,7 @@ class _ModelQueue:
         self.claims: dict[int, collections.deque[Claim]] = {}  # By block index, in round-robin order.
         self.batch_slots = asyncio.Semaphore(thread_count)
         self.emptied_at_s = 0.0
+        self.queued_at_s: dict[bytes, float] = {}  # Of unanswered claims, by key, oldest first.
         # Of unanswered calls. A retry counts again, because it holds its own copy of the tensors.
         self.job_count = 0
         self.size_bytes = 0
@@ -100,6 +101,11 @@ class JudgeQueue:
         await asyncio.shield(completion)
         return [future.result() for future in futures]
 
+    def measure_backlogs_s(self) -> dict[str, float]:
+        """Return the age of each model's oldest unanswered claim, by manifest ID."""
+        now_s, queues = get_monotonic_s(), self._queues.items()
+        return {key: now_s - next(iter(queue.queued_at_s.values())) for key, queue in queues if queue.queued_at_s}
+
     def close(self) -> None:
         for task in self._tasks:
             task.cancel()
@@ -135,6 +141,8 @@ class JudgeQueue:
             self._start_task(self._drain_queue(queue))
         queue.claims.setdefault(claim.block_index, collections.deque()).append(claim)
         self._pending[claim.key] = future = asyncio.get_running_loop().create_future()
+        queue.queued_at_s[claim.key] = get_monotonic_s()
+        future.add_done_callback(lambda _: queue.queued_at_s.pop(claim.key, None))
         return future
 
     def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:

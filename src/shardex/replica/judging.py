@@ -7,7 +7,7 @@ from shardex.audit.evidence import Evidence, encode_evidence_file, verify_digest
 from shardex.audit.judge import BIAS_SIGNS, judge_tokens, replay_job
 from shardex.audit.probe import create_probe_input
 from shardex.audit.verdict import Verdict
-from shardex.chain.checks import JudgeJobs, JudgeProbe, JudgeTokens, ReplayBlock
+from shardex.chain.checks import GetBacklog, JudgeJobs, JudgeProbe, JudgeTokens, ReplayBlock
 from shardex.errors import InvalidInputError, TooLargeError, UnauthorizedError
 from shardex.ledger.receipt import compute_digest, verify_receipt
 from shardex.manifest.schema import VerifiedManifest
@@ -51,6 +51,9 @@ class Judge:
             async with self._conviction_lock:
                 await self._convict_member(claims[index].manifest, request.evidence[index], verdicts[index])
         return verdicts
+
+    async def answer_backlog(self, connection: Connection, request: GetBacklog) -> dict[str, float]:
+        return self._queue.measure_backlogs_s()
 
     async def answer_probe(self, connection: Connection, request: JudgeProbe) -> Verdict:
         manifest = await self._get_manifest(request.manifest_id, request.block_index)

@@ -4,7 +4,7 @@ import contextlib
 import functools
 
 from shardex.accounting.service import serve_archive
-from shardex.chain.checks import JudgeJobs, JudgeProbe, JudgeTokens, ReplayBlock
+from shardex.chain.checks import GetBacklog, JudgeJobs, JudgeProbe, JudgeTokens, ReplayBlock
 from shardex.node.evidence import ReadEvidence, answer_read
 from shardex.node.replication import ReplicateModel
 from shardex.node.runtime import Node
@@ -30,6 +30,7 @@ async def run_replica(node: Node) -> None:
     with contextlib.closing(JudgeQueue(blocks.hold_block, node.config.get_core_count(), max_queued_bytes)) as queue:
         judge = Judge(node, queue)
         node.endpoint.on_request(ReplicateModel, seeder.answer_publisher, Role.PUBLISHER)
+        node.endpoint.on_request(GetBacklog, judge.answer_backlog, Role.GATEWAY)
         node.endpoint.on_request(JudgeJobs, judge.answer_jobs, Role.GATEWAY)
         node.endpoint.on_request(JudgeProbe, judge.answer_probe, Role.COORDINATOR)
         node.endpoint.on_request(ReplayBlock, judge.answer_replay, Role.GATEWAY)

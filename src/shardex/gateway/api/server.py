@@ -27,10 +27,11 @@ from shardex.gateway.api.responses import REQUEST_ID_HEADER, REQUEST_ID_KEY, cre
 from shardex.gateway.api.status_route import StatusRoute
 from shardex.gateway.api.tokenizer_cache import TokenizerCache
 from shardex.gateway.engine import Engine
+from shardex.gateway.health import HealthMonitor
 from shardex.node.runtime import Node
 from shardex.registry.coverage import Coverage
 from shardex.registry.records import ApiKeyRecord
-from shardex.tasks import run_periodically
+from shardex.tasks import run_periodically, run_together
 
 logger = logging.getLogger(__name__)
 
@@ -78,7 +79,8 @@ class Api:
         self._models = ModelRoutes(node, engine, tokenizers, self._coverage, forwarder)
         self._completions = CompletionRoutes(self._models, engine, tokenizers, forwarder, metrics)
         self._ledger = LedgerRoutes(node, ledger_reader)
-        self._status = StatusRoute(node, self._models, self._ledger, metrics)
+        self.health = HealthMonitor(node, engine.writer, self._models.describe_models)
+        self._status = StatusRoute(node, self._models, self._ledger, metrics, self.health)
         self._refresh_count = 0
         node.metrics.add("api_open_requests", "Open authenticated requests.", lambda: self._limiter.open_count)
         node.metrics.add("api_forwarded_total", "Requests forwarded to other cells.", lambda: forwarder.forwarded_count)
@@ -255,7 +257,7 @@ async def serve_api(node: Node, engine: Engine, ledger_reader: LedgerReader) -> 
         yield api
 
 
-async def run_api(node: Node, engine: Engine, ledger_reader: LedgerReader) -> NoReturn:
+async def run_api(node: Node, engine: Engine, ledger_reader: LedgerReader) -> None:
     """Serve until cancelled. The engine and the ledger writer must outlive this call, which drains open requests."""
     async with serve_api(node, engine, ledger_reader) as api:
-        await run_periodically(api.refresh, REFRESH_INTERVAL_S)
+        await run_together(run_periodically(api.refresh, REFRESH_INTERVAL_S), api.health.run())

@@ -8,10 +8,12 @@ import msgspec
 from aiohttp import web
 
 from shardex.audit.rates import MAX_COLLUDING_SHARE, derive_rates
+from shardex.errors import UnavailableError
 from shardex.gateway.api.ledger_routes import LedgerRoutes
 from shardex.gateway.api.metrics import ApiMetrics
 from shardex.gateway.api.model_routes import ModelRoutes
 from shardex.gateway.api.shared_query import SharedQuery
+from shardex.gateway.health import HealthMonitor
 from shardex.node.runtime import Node
 
 MAX_LISTED_COUNT = 200  # Of the newest convictions, and of the newest revocations.
@@ -20,7 +22,10 @@ MAX_LISTED_COUNT = 200  # Of the newest convictions, and of the newest revocatio
 class StatusRoute:
     """GET /v1/status, which needs no key. It discloses nothing about any request or requester."""
 
-    def __init__(self, node: Node, models: ModelRoutes, ledger: LedgerRoutes, metrics: ApiMetrics) -> None:
+    def __init__(
+        self, node: Node, models: ModelRoutes, ledger: LedgerRoutes, metrics: ApiMetrics, health: HealthMonitor
+    ) -> None:
+        self._health = health
         self._node = node
         self._models = models
         self._ledger = ledger
@@ -31,8 +36,8 @@ class StatusRoute:
         return web.Response(body=await self._query.get_result(), content_type="application/json")
 
     async def _encode_status(self) -> bytes:
-        members = await self._ledger.members_query.get_result()
-        audits = await self._ledger.audits_query.get_result()
+        ledger_summary = await self._summarize_ledger()
+        health = self._health.assess_health()
         registry = self._node.registry
         return msgspec.json.encode(
             {
@@ -40,14 +45,10 @@ class StatusRoute:
                 "gateway_id": self._node.node_id,
                 "cell": self._node.config.cell,
                 "has_lease": self._node.trust.has_lease,
-                "guarantee": self._describe_guarantee(),
+                "health": health,
+                "guarantee": self._describe_guarantee(health.are_checks_delayed),
                 "models": self._models.describe_models(),
-                "member_counts": Counter(member["state"] for member in members),
-                "credit": {
-                    name: sum(member[name] for member in members)
-                    for name in ("pending_credit", "settled_credit", "voided_credit")
-                },
-                "audits": audits,
+                **ledger_summary,
                 "conviction_count": len(registry.convictions.rows),
                 "convictions": self._describe_convictions(),
                 "revocations": self._describe_revocations(),
@@ -55,15 +56,30 @@ class StatusRoute:
             }
         )
 
-    def _describe_guarantee(self) -> dict[str, Any]:
+    async def _summarize_ledger(self) -> dict[str, Any]:
+        """The values are None while the store does not answer, so that `health` can say so."""
+        try:
+            members = await self._ledger.members_query.get_result()
+            audits = await self._ledger.audits_query.get_result()
+        except UnavailableError:
+            return dict.fromkeys(("member_counts", "credit", "audits"))
+        credit_names = ("pending_credit", "settled_credit", "voided_credit")
+        return {
+            "member_counts": Counter(member["state"] for member in members),
+            "credit": {name: sum(member[name] for member in members) for name in credit_names},
+            "audits": audits,
+        }
+
+    def _describe_guarantee(self, is_delayed: bool) -> dict[str, Any]:
         """A budget that permits screens puts the weaker guarantee in force, whichever blocks use them at present."""
         replica_budget = self._node.registry.get_settings().replica_budget
         rates = derive_rates(replica_budget)
+        conditions = ["delayed: a cheater goes undetected until its checks run"] * is_delayed
+        conditions += ["assuming at most a third of a block's screeners collude"] * rates.uses_screens
         return {
-            "is_unconditional": not rates.uses_screens,
-            "description": "assuming at most a third of a block's screeners collude"
-            if rates.uses_screens
-            else "unconditional",
+            "is_unconditional": not conditions,
+            "is_delayed": is_delayed,
+            "description": "; ".join(conditions) or "unconditional",
             "max_colluding_share": MAX_COLLUDING_SHARE if rates.uses_screens else None,
             "replica_budget": replica_budget,
             "replica_rate": rates.replica_rate,

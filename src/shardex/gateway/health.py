@@ -1,0 +1,193 @@
+"""Probes the store, the coordinators and the replicas, and names the cause of each degradation."""
+
+import asyncio
+import contextlib
+import enum
+import functools
+import time
+from collections.abc import Callable, Collection
+from typing import Any, Literal
+
+from msgspec import Struct
+
+from shardex.accounting.log import HEADS_SELECTOR, decode_heads
+from shardex.accounting.writer import LedgerWriter
+from shardex.chain.checks import GetBacklog
+from shardex.errors import ShardexError, UnavailableError
+from shardex.node.messages import Ping
+from shardex.node.runtime import Node
+from shardex.registry.replicas import list_holders
+from shardex.tasks import run_periodically, run_together
+from shardex.transport.connection import Connection
+from shardex.transport.messages import Request
+from shardex.transport.pool import ConnectionPool
+from shardex.trust.identity import Role
+
+PROBE_INTERVAL_S = 2.0
+PROBE_TIMEOUT_S = 3.0
+MAX_FAILED_PROBE_COUNT = 1  # One failure may be a delay of this process, or a connection that is being opened.
+MAX_CHECK_AGE_S = 30.0
+MAX_BACKLOG_S = 10.0
+
+
+class Cause(enum.StrEnum):
+    NO_LEASE = enum.auto()
+    STORE_UNAVAILABLE = enum.auto()
+    COORDINATOR_UNRESPONSIVE = enum.auto()
+    REPLICA_UNRESPONSIVE = enum.auto()
+    REPLICA_BACKLOG = enum.auto()
+    CHECKS_DELAYED = enum.auto()
+    MODEL_UNAVAILABLE = enum.auto()
+
+
+class Problem(Struct):
+    cause: Cause
+    description: str
+    node_ids: list[str] = []
+    models: list[str] = []  # The names of those that it slows or stops.
+
+
+class Health(Struct):
+    state: Literal["ok", "degraded", "down"]
+    description: str
+    problems: list[Problem]
+
+    @property
+    def are_checks_delayed(self) -> bool:
+        return any(
+            problem.cause == Cause.CHECKS_DELAYED
+            or (problem.cause in (Cause.REPLICA_UNRESPONSIVE, Cause.REPLICA_BACKLOG) and problem.models)
+            for problem in self.problems
+        )
+
+
+class HealthMonitor:
+    """`describe_models` returns the items of GET /v1/models."""
+
+    def __init__(self, node: Node, writer: LedgerWriter, describe_models: Callable[[], list[dict[str, Any]]]) -> None:
+        self._node = node
+        self._writer = writer
+        self._describe_models = describe_models
+        self._replicas = ConnectionPool(node.endpoint, Role.REPLICA)  # No evidence delays a probe on these.
+        self._failure_counts: dict[str, int] = {}  # Of consecutive probes, by node ID.
+        self._backlogs_s: dict[str, dict[str, float]] = {}  # By replica ID and manifest ID.
+        self._is_store_readable = True
+        self._oldest_check_age_s = 0.0
+        self._causes: set[Cause] = set()
+        for cause in Cause:
+            is_present = functools.partial(self._has_cause, cause)
+            node.metrics.add(f"health_{cause}", f"1 while /v1/status reports cause={cause}.", is_present)
+        node.metrics.add("oldest_check_seconds", "Age of the co-op's oldest check.", lambda: self._oldest_check_age_s)
+
+    async def run(self) -> None:
+        with contextlib.closing(self._replicas):
+            await run_together(
+                run_periodically(self._probe_services, PROBE_INTERVAL_S),
+                run_periodically(self._probe_store, PROBE_INTERVAL_S),
+            )
+
+    def assess_health(self) -> Health:
+        models = self._describe_models()
+        problems = [*self._list_outages(), *self._list_audit_problems()]
+        is_stopped = any(problem.cause in (Cause.NO_LEASE, Cause.STORE_UNAVAILABLE) for problem in problems)
+        if not is_stopped and (names := [model["id"] for model in models if not model["is_servable"]]):
+            description = f"No complete chain of members holds {_format_list(names)}."
+            problems.append(Problem(Cause.MODEL_UNAVAILABLE, description, models=names))
+            is_stopped = len(names) == len(models)
+        self._causes = {problem.cause for problem in problems}
+        if not problems:
+            return Health("ok", "Requests are served, and checks keep up.", [])
+        return Health("down" if is_stopped else "degraded", " ".join(each.description for each in problems), problems)
+
+    def _has_cause(self, cause: Cause) -> bool:
+        return cause in self._causes
+
+    def _list_outages(self) -> list[Problem]:
+        problems = []
+        if not self._is_store_readable:
+            problems.append(Problem(Cause.STORE_UNAVAILABLE, "The store does not answer, so requests are refused."))
+        elif self._writer.get_failure_duration_s():
+            description = "The store refuses writes and may be full, so requests are refused."
+            problems.append(Problem(Cause.STORE_UNAVAILABLE, description))
+        if node_ids := self._list_unresponsive_ids(Role.COORDINATOR):
+            description = f"No answer from coordinator {_format_node_ids(node_ids)}."
+            if len(node_ids) == len(self._node.registry.list_services(Role.COORDINATOR)):
+                description += " No other coordinator renews trust leases."
+            problems.append(Problem(Cause.COORDINATOR_UNRESPONSIVE, description, node_ids))
+        if not self._node.trust.has_lease:
+            problems.append(Problem(Cause.NO_LEASE, "This gateway has no trust lease, so it refuses requests."))
+        return problems
+
+    def _list_audit_problems(self) -> list[Problem]:
+        registry, problems = self._node.registry, []
+        manifests = {manifest.manifest_id: manifest.content for manifest in registry.list_current_manifests()}
+        if node_ids := self._list_unresponsive_ids(Role.REPLICA):
+            names = sorted(
+                content.name
+                for manifest_id, content in manifests.items()
+                if any(set(list_holders(registry, manifest_id, i)) <= set(node_ids) for i in range(len(content.blocks)))
+            )
+            effect = f"checks of {_format_list(names)} wait" if names else "other replicas check every block"
+            description = f"No answer from replica {_format_node_ids(node_ids)}; {effect}."
+            problems.append(Problem(Cause.REPLICA_UNRESPONSIVE, description, node_ids, names))
+        for replica_id, backlogs_s in sorted(self._backlogs_s.items()):
+            delays_s = {manifests[key].name: delay_s for key, delay_s in backlogs_s.items() if key in manifests}
+            if names := sorted(name for name, delay_s in delays_s.items() if delay_s > MAX_BACKLOG_S):
+                description = (
+                    f"Replica {_format_node_ids([replica_id])} is {max(delays_s.values()):.0f} s behind "
+                    f"on checks of {_format_list(names)}."
+                )
+                problems.append(Problem(Cause.REPLICA_BACKLOG, description, [replica_id], names))
+        if self._oldest_check_age_s > MAX_CHECK_AGE_S:
+            description = f"The oldest check has waited {self._oldest_check_age_s:.0f} s"
+            if not any(problem.models for problem in problems):
+                description += " for a member's evidence, or for its gateway"
+            problems.append(Problem(Cause.CHECKS_DELAYED, description + "."))
+        return problems
+
+    def _list_unresponsive_ids(self, role: Role) -> list[str]:
+        node_ids = (service.address.node_id for service in self._node.registry.list_services(role))
+        return sorted(each for each in node_ids if self._failure_counts.get(each, 0) > MAX_FAILED_PROBE_COUNT)
+
+    async def _probe_services(self) -> None:
+        registry = self._node.registry
+        addresses = [service.address for service in registry.list_services(Role.REPLICA)]
+        self._replicas.set_addresses(addresses)
+        replica_ids = [address.node_id for address in addresses]
+        coordinator_ids = [service.address.node_id for service in registry.list_services(Role.COORDINATOR)]
+        results = await asyncio.gather(
+            *(_send_probe(self._replicas.connections.get(each), GetBacklog()) for each in replica_ids),
+            *(_send_probe(self._node.link.pool.connections.get(each), Ping()) for each in coordinator_ids),
+        )
+        answers = dict(zip(replica_ids + coordinator_ids, results, strict=True))
+        counts = self._failure_counts
+        self._failure_counts = {key: counts.get(key, 0) + 1 for key, answer in answers.items() if answer is None}
+        self._backlogs_s = {each: answers[each] for each in replica_ids if answers[each]}
+        self.assess_health()
+
+    async def _probe_store(self) -> None:
+        try:
+            heads = decode_heads(await self._node.store.read(HEADS_SELECTOR))
+        except UnavailableError:
+            self._is_store_readable = False
+            return
+        times_s = [head.oldest_check_opened_at_s for head in heads.values() if head.oldest_check_opened_at_s]
+        self._is_store_readable, self._oldest_check_age_s = (
+            True,
+            max(0.0, time.time() - min(times_s)) if times_s else 0.0,
+        )
+
+
+async def _send_probe(connection: Connection | None, request: Request[Any]) -> Any:
+    """Return the response, or None."""
+    with contextlib.suppress(ShardexError):
+        return connection and await connection.call(request, PROBE_TIMEOUT_S)
+    return None
+
+
+def _format_node_ids(node_ids: Collection[str]) -> str:
+    return _format_list([node_id[:12] for node_id in node_ids])
+
+
+def _format_list(names: list[str], max_count: int = 3) -> str:
+    return ", ".join(names[:max_count]) + (f" and {len(names) - max_count} more" if len(names) > max_count else "")

@@ -1,0 +1,87 @@
+"""/v1/status, `shardex status` and the metrics name the cause of delayed checks, which slow only the affected model."""
+
+import asyncio
+import contextlib
+import itertools
+import os
+import signal
+
+import aiohttp
+import pytest
+
+from shardex.cluster.api_client import ApiClient, ApiError
+from shardex.registry.replicas import list_holders
+from shardex.trust.identity import Role
+from tests.support import run_shardex, wait_until
+
+
+@contextlib.contextmanager
+def pause_nodes(nodes):
+    for node in nodes:
+        os.kill(node.pid, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        for node in nodes:
+            os.kill(node.pid, signal.SIGCONT)
+
+
+async def wait_for_causes(client, *causes):
+    async def get_matching_status():
+        status = await client.get_json("/v1/status")
+        return {problem["cause"] for problem in status["health"]["problems"]} == set(causes) and status
+
+    return await wait_until(get_matching_status)
+
+
+async def send_requests(client, model, count):
+    body = {"model": model, "prompt": [5] * 4, "max_tokens": 1}
+    for _ in range(count // 8):
+        results = await asyncio.gather(
+            *(client.post_json("/v1/completions", body) for _ in range(8)), return_exceptions=True
+        )
+        for error in (result for result in results if isinstance(result, Exception)):
+            raise error
+
+
+async def test_absent_replicas_slow_only_their_model_and_are_named(start_cluster):
+    cluster = await start_cluster(standin_count=2, member_count=9, replica_count=6)
+    await cluster.registry.refresh()
+    holder_sets = {
+        manifest.content.name: {
+            frozenset(list_holders(cluster.registry, manifest.manifest_id, index))
+            for index in range(len(manifest.content.blocks))
+        }
+        for manifest in cluster.registry.list_current_manifests()
+    }
+    affected_model, other_model, replica_ids = next(
+        (first, second, replica_ids)
+        for first, second in itertools.permutations(holder_sets)
+        for replica_ids in holder_sets[first] - holder_sets[second]
+    )
+    killed, paused = (node for node in cluster.list_nodes(Role.REPLICA) if node.id in replica_ids)
+    async with ApiClient(cluster.description.api_urls, cluster.description.api_key) as client:
+        assert (await wait_for_causes(client))["guarantee"]["is_unconditional"]
+        os.kill(killed.pid, signal.SIGKILL)
+        status = await wait_for_causes(client, "replica_unresponsive")
+        assert (status["health"]["state"], status["guarantee"]["is_delayed"]) == ("degraded", False)
+        with pause_nodes([paused]):
+
+            async def get_delayed_status():
+                return (status := await client.get_json("/v1/status"))["guarantee"]["is_delayed"] and status
+
+            (problem,) = (await wait_until(get_delayed_status))["health"]["problems"]
+            assert (problem["node_ids"], problem["models"]) == (sorted(replica_ids), [affected_model])
+            with pytest.raises(ApiError, match="429"):
+                await send_requests(client, affected_model, 2000)  # The window bounds the open checks.
+            await send_requests(client, other_model, 320)
+            text = await asyncio.to_thread(run_shardex, "status", "--cluster", cluster.cluster_path)
+            assert "unconditional" not in text
+            assert f"checks of {affected_model} wait" in text
+            async with aiohttp.request("GET", cluster.description.api_urls[0] + "/metrics") as response:
+                assert "shardex_health_replica_unresponsive 1" in await response.text()
+        await cluster.restart_node(killed)
+        assert (await wait_for_causes(client))["health"]["state"] == "ok"
+        with pause_nodes(cluster.list_nodes(Role.COORDINATOR)):
+            status = await wait_for_causes(client, "coordinator_unresponsive")
+            assert "No other coordinator" in status["health"]["description"]
