@@ -1,7 +1,5 @@
-"""Probes the store, the coordinators and the replicas, and names the cause of each degradation."""
+"""Names the cause of each outage or delay that this gateway can observe."""
 
-import asyncio
-import contextlib
 import enum
 import functools
 import time
@@ -11,21 +9,16 @@ from typing import Any, Literal
 from msgspec import Struct
 
 from shardex.accounting.log import HEADS_SELECTOR, decode_heads
-from shardex.accounting.writer import LedgerWriter
-from shardex.chain.checks import GetBacklog
-from shardex.errors import ShardexError, UnavailableError
+from shardex.errors import UnavailableError
+from shardex.gateway.engine import Engine
+from shardex.gateway.prober import ServiceProber
 from shardex.node.messages import Ping
 from shardex.node.runtime import Node
 from shardex.registry.replicas import list_holders
 from shardex.tasks import run_periodically, run_together
-from shardex.transport.connection import Connection
-from shardex.transport.messages import Request
-from shardex.transport.pool import ConnectionPool
 from shardex.trust.identity import Role
 
-PROBE_INTERVAL_S = 2.0
-PROBE_TIMEOUT_S = 3.0
-MAX_FAILED_PROBE_COUNT = 1  # One failure may be a delay of this process, or a connection that is being opened.
+UPDATE_INTERVAL_S = 2.0
 MAX_CHECK_AGE_S = 30.0
 MAX_BACKLOG_S = 10.0
 
@@ -64,13 +57,12 @@ class Health(Struct):
 class HealthMonitor:
     """`describe_models` returns the items of GET /v1/models."""
 
-    def __init__(self, node: Node, writer: LedgerWriter, describe_models: Callable[[], list[dict[str, Any]]]) -> None:
+    def __init__(self, node: Node, engine: Engine, describe_models: Callable[[], list[dict[str, Any]]]) -> None:
         self._node = node
-        self._writer = writer
+        self._writer = engine.writer
+        self._replicas = engine.auditor.replica_prober
+        self._coordinators = ServiceProber(node.registry, Role.COORDINATOR, node.link.pool.connections, Ping())
         self._describe_models = describe_models
-        self._replicas = ConnectionPool(node.endpoint, Role.REPLICA)  # No evidence delays a probe on these.
-        self._failure_counts: dict[str, int] = {}  # Of consecutive probes, by node ID.
-        self._backlogs_s: dict[str, dict[str, float]] = {}  # By replica ID and manifest ID.
         self._is_store_readable = True
         self._oldest_check_age_s = 0.0
         self._causes: set[Cause] = set()
@@ -80,11 +72,7 @@ class HealthMonitor:
         node.metrics.add("oldest_check_seconds", "Age of the co-op's oldest check.", lambda: self._oldest_check_age_s)
 
     async def run(self) -> None:
-        with contextlib.closing(self._replicas):
-            await run_together(
-                run_periodically(self._probe_services, PROBE_INTERVAL_S),
-                run_periodically(self._probe_store, PROBE_INTERVAL_S),
-            )
+        await run_together(self._coordinators.run(), run_periodically(self._update_metrics, UPDATE_INTERVAL_S))
 
     def assess_health(self) -> Health:
         models = self._describe_models()
@@ -109,7 +97,7 @@ class HealthMonitor:
         elif self._writer.get_failure_duration_s():
             description = "The store refuses writes and may be full, so requests are refused."
             problems.append(Problem(Cause.STORE_UNAVAILABLE, description))
-        if node_ids := self._list_unresponsive_ids(Role.COORDINATOR):
+        if node_ids := sorted(self._coordinators.unresponsive_ids):
             description = f"No answer from coordinator {_format_node_ids(node_ids)}."
             if len(node_ids) == len(self._node.registry.list_services(Role.COORDINATOR)):
                 description += " No other coordinator renews trust leases."
@@ -121,7 +109,7 @@ class HealthMonitor:
     def _list_audit_problems(self) -> list[Problem]:
         registry, problems = self._node.registry, []
         manifests = {manifest.manifest_id: manifest.content for manifest in registry.list_current_manifests()}
-        if node_ids := self._list_unresponsive_ids(Role.REPLICA):
+        if node_ids := sorted(self._replicas.unresponsive_ids):
             names = sorted(
                 content.name
                 for manifest_id, content in manifests.items()
@@ -130,7 +118,7 @@ class HealthMonitor:
             effect = f"checks of {_format_list(names)} wait" if names else "other replicas check every block"
             description = f"No answer from replica {_format_node_ids(node_ids)}; {effect}."
             problems.append(Problem(Cause.REPLICA_UNRESPONSIVE, description, node_ids, names))
-        for replica_id, backlogs_s in sorted(self._backlogs_s.items()):
+        for replica_id, backlogs_s in sorted(self._replicas.responses.items()):
             delays_s = {manifests[key].name: delay_s for key, delay_s in backlogs_s.items() if key in manifests}
             if names := sorted(name for name, delay_s in delays_s.items() if delay_s > MAX_BACKLOG_S):
                 description = (
@@ -145,24 +133,8 @@ class HealthMonitor:
             problems.append(Problem(Cause.CHECKS_DELAYED, description + "."))
         return problems
 
-    def _list_unresponsive_ids(self, role: Role) -> list[str]:
-        node_ids = (service.address.node_id for service in self._node.registry.list_services(role))
-        return sorted(each for each in node_ids if self._failure_counts.get(each, 0) > MAX_FAILED_PROBE_COUNT)
-
-    async def _probe_services(self) -> None:
-        registry = self._node.registry
-        addresses = [service.address for service in registry.list_services(Role.REPLICA)]
-        self._replicas.set_addresses(addresses)
-        replica_ids = [address.node_id for address in addresses]
-        coordinator_ids = [service.address.node_id for service in registry.list_services(Role.COORDINATOR)]
-        results = await asyncio.gather(
-            *(_send_probe(self._replicas.connections.get(each), GetBacklog()) for each in replica_ids),
-            *(_send_probe(self._node.link.pool.connections.get(each), Ping()) for each in coordinator_ids),
-        )
-        answers = dict(zip(replica_ids + coordinator_ids, results, strict=True))
-        counts = self._failure_counts
-        self._failure_counts = {key: counts.get(key, 0) + 1 for key, answer in answers.items() if answer is None}
-        self._backlogs_s = {each: answers[each] for each in replica_ids if answers[each]}
+    async def _update_metrics(self) -> None:
+        await self._probe_store()
         self.assess_health()
 
     async def _probe_store(self) -> None:
@@ -176,13 +148,6 @@ class HealthMonitor:
             True,
             max(0.0, time.time() - min(times_s)) if times_s else 0.0,
         )
-
-
-async def _send_probe(connection: Connection | None, request: Request[Any]) -> Any:
-    """Return the response, or None."""
-    with contextlib.suppress(ShardexError):
-        return connection and await connection.call(request, PROBE_TIMEOUT_S)
-    return None
 
 
 def _format_node_ids(node_ids: Collection[str]) -> str:

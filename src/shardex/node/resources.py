@@ -3,6 +3,8 @@
 import contextlib
 import math
 import os
+import resource
+import sys
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -12,6 +14,14 @@ def measure_memory_bytes(root: Path = Path("/")) -> int:
     for directory in _iterate_cgroups(root, "memory"):
         limits += _read_integers(directory, "memory.max", "memory.high", "memory.limit_in_bytes")
     return min(limits)
+
+
+def measure_peak_memory_bytes() -> int:
+    """Return this process's peak resident memory. On Linux, ru_maxrss would include its parent's before exec."""
+    for line in _read_optional_file(Path("/proc/self/status")).splitlines():
+        if line.startswith("VmHWM:"):
+            return int(line.split()[1]) << 10
+    return resource.getrusage(resource.RUSAGE_SELF).ru_maxrss << (0 if sys.platform == "darwin" else 10)
 
 
 def measure_core_count(root: Path = Path("/")) -> int:

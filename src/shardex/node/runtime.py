@@ -18,6 +18,7 @@ from shardex.node.enrolment import ensure_certificate
 from shardex.node.link import CALL_TIMEOUT_S, CoordinatorLink
 from shardex.node.messages import GetManifest, IssueAuditCertificate, RenewCertificate, ResolveModel
 from shardex.node.metrics import NodeMetrics
+from shardex.node.resources import measure_peak_memory_bytes
 from shardex.registry.records import ServiceRecord
 from shardex.swarm.limits import TransferLimits
 from shardex.swarm.service import Swarm
@@ -113,6 +114,7 @@ class Node:
     def _add_metrics(self) -> None:
         add = self.metrics.add
         add("lease_remaining_seconds", "Time left on the trust lease.", lambda: self.trust.lease_remaining_s)
+        add("peak_memory_bytes", "Peak resident memory.", measure_peak_memory_bytes)
         add("revocations", "Known revocations and convictions.", lambda: len(self.trust.revocations))
         add("connections", "Open TLS connections.", lambda: len(self.endpoint.connections))
         add("certificate_expiry_seconds", "Unix time of expiry.", self.directory.read_certificate_expiry_s)

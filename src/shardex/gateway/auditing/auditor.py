@@ -64,6 +64,7 @@ class Auditor:
         self._get_gateway_count = get_gateway_count
         self._epochs = Epochs(node.registry, directory, node.node_id)
         self._judges = Judges(node.endpoint, node.registry, node.trust)
+        self.replica_prober = self._judges.prober
         self._checker = Checker(directory, self._epochs, self._judges, writer, node.identity)
         self._budgets = EvidenceBudgets(EVIDENCE_BUDGET_BYTES)
         self._releases = Releases(directory, node.registry, writer)
@@ -76,6 +77,7 @@ class Auditor:
 
     async def run(self) -> None:
         await run_together(
+            self.replica_prober.run(),
             run_periodically(self._epochs.update, UPDATE_INTERVAL_S),
             run_periodically(self._releases.send_due, UPDATE_INTERVAL_S),
             run_periodically(self._releases.send_expiry_when_due, UPDATE_INTERVAL_S),

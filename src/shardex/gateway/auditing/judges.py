@@ -14,10 +14,12 @@ from msgspec.structs import replace
 from shardex.audit.evidence import Evidence
 from shardex.audit.span import judge_span_states, replay_span
 from shardex.audit.verdict import Verdict
-from shardex.chain.checks import JudgeJobs, JudgeTokens, ReplayBlock
+from shardex.chain.checks import GetBacklog, JudgeJobs, JudgeTokens, ReplayBlock
 from shardex.chain.layout import MIN_MULTIPLICATIONS_PER_S
+from shardex.clock import get_monotonic_s
 from shardex.errors import InvalidInputError, RevokedError, ShardexError, UnauthorizedError, UnavailableError
 from shardex.gateway.committed import Model
+from shardex.gateway.prober import PROBE_INTERVAL_S, ServiceProber
 from shardex.ledger.receipt import Receipt
 from shardex.model.arrays import TOKEN_DTYPE
 from shardex.model.job import JobInput, Sampling
@@ -47,6 +49,7 @@ class Judges:
         self._registry = registry
         self._trust = trust
         self._pool = ConnectionPool(endpoint, Role.REPLICA)
+        self.prober = ServiceProber(registry, Role.REPLICA, self._pool.connections, GetBacklog())
         self._failing_ids: set[str] = set()
         self._call_slots: dict[str, asyncio.Semaphore] = collections.defaultdict(
             lambda: asyncio.Semaphore(MAX_CONCURRENT_CALL_COUNT)
@@ -126,7 +129,7 @@ class Judges:
     ) -> ResultT | None:
         async with self._call_slots[manifest_id]:
             connection = self._pool.connections.get(replica_id)
-            if connection is None:
+            if connection is None or replica_id in self.prober.unresponsive_ids:
                 return None
             try:
                 call = asyncio.create_task(_send_call(connection, request, size_bytes, timeout_s))
@@ -142,12 +145,15 @@ class Judges:
 
     async def _wait_for_reply(self, call: asyncio.Future[ResultT], key: tuple[str, str], timeout_s: float) -> ResultT:
         """Wait while the replica answers the model's other calls: a failover would double the work of a backlog."""
+        reply_count, deadline_s = self._reply_counts[key], get_monotonic_s() + timeout_s
         try:
-            while not call.done():
-                reply_count = self._reply_counts[key]
-                await asyncio.wait([call], timeout=timeout_s)
-                if not call.done() and self._reply_counts[key] == reply_count:
-                    raise UnavailableError(f"no reply within timeout_s={timeout_s:.3g}")
+            while not (await asyncio.wait([call], timeout=min(PROBE_INTERVAL_S, deadline_s - get_monotonic_s())))[0]:
+                if key[0] in self.prober.unresponsive_ids:
+                    raise UnavailableError("no reply to probes")
+                if get_monotonic_s() >= deadline_s:
+                    if self._reply_counts[key] == reply_count:
+                        raise UnavailableError(f"no reply within timeout_s={timeout_s:.3g}")
+                    reply_count, deadline_s = self._reply_counts[key], get_monotonic_s() + timeout_s
             result = call.result()
         finally:
             call.cancel()
