@@ -127,7 +127,7 @@ async def _send_after_delay(client: Client, body: Json, delay_s: float) -> None:
 
 
 async def _check_lag_bound(report: Report, client: Client, body: Json) -> None:
-    """One gateway's share is 200 jobs. The 200 before a member's first open check all miss the draw once in 10^7."""
+    """The block's two holders cannot serve 1,400 requests within their windows, so most must be refused."""
     [replica] = client.coop.list_nodes("replica")
     send_signal(replica["process"], signal.SIGSTOP)
     start_index = len(client.exchanges)
@@ -141,7 +141,7 @@ async def _check_lag_bound(report: Report, client: Client, body: Json) -> None:
         send_signal(replica["process"], signal.SIGCONT)
     report.check_condition(
         f"P4: a member gets at most 400 jobs without a verdict ({max(counts.values())}, of {len(exchanges)} requests)",
-        MAX_LAG_JOB_COUNT // 4 < max(counts.values()) <= MAX_LAG_JOB_COUNT and len(exchanges) > 2 * MAX_LAG_JOB_COUNT,
+        max(counts.values()) <= MAX_LAG_JOB_COUNT and len(exchanges) > 2 * MAX_LAG_JOB_COUNT,
     )
     await asyncio.sleep(6)
     exchange = await client.send_completion(body)

@@ -22,7 +22,7 @@ _INVALID_CHANGES: list[tuple[Json, int]] = [
     ({"model": "../../etc\0"}, 404),
     ({"prompt": "x" * (2 << 20)}, 413),
     *(({"prompt": prompt}, 400) for prompt in ([], "", [[]], [-1], [1024], [2**70], [1.5], [True], None, [1, "a"])),
-    *(({"prompt": prompt}, 400) for prompt in ("\ud800", [5] * CONTEXT_LENGTH, [[1], [2]])),
+    *(({"prompt": prompt}, 400) for prompt in ("\ud800", [5] * CONTEXT_LENGTH, [[1], []])),
     *(({"max_tokens": count}, 400) for count in (0, -1, CONTEXT_LENGTH, 2**63, "4")),
     *(({"temperature": value}, 400) for value in (-1, 3, float("nan"), float("inf"))),
     *(({"stop": stop}, 400) for stop in (["a"] * 5, [1], "x" * 300)),
