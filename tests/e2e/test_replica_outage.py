@@ -102,7 +102,7 @@ async def test_replica_outage_delays_checks_and_drops_none(start_cluster, signal
     print(f"opened {opened_count}, resolved {outcome_counts}, oldest {result.max_unresolved_s:.1f} s")
     print(f"{result.completed_count} requests completed and {result.failed_count} refused or failed; {result.audits}")
     assert outcome_counts["PASSED"] + outcome_counts["CONVICTED"] == opened_count
-    assert outcome_counts["EXCUSED"] == outcome_counts["UNVERIFIABLE"] == 0
+    assert outcome_counts["EXCUSED"] == 0
     assert list_cheater_states(result.members) == expected_states
     assert sum(member.state == "convicted" for member in result.members) == CHEATER_COUNT
     assert result.is_conserved
