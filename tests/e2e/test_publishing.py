@@ -1,6 +1,7 @@
 """Publishing and fetching, against a running co-op."""
 
 import asyncio
+import contextlib
 import json
 import os
 import signal
@@ -14,7 +15,9 @@ from shardex.cluster.client import open_client_node, open_publisher_node
 from shardex.errors import NotFoundError, OverloadedError, UnauthorizedError, UnavailableError, VerificationError
 from shardex.manifest.schema import CHUNK_SIZE_BYTES
 from shardex.manifest.signing import sign_manifest
+from shardex.model.job import Sampling
 from shardex.model.packing import PackingOptions
+from shardex.model.reference import ReferenceModel
 from shardex.model.standin import write_standin
 from shardex.node import publishing
 from shardex.node.config import update_config
@@ -65,6 +68,27 @@ def test_fetched_model_equals_the_published_one_in_transformers(
     torch.testing.assert_close(actual, expected, rtol=0, atol=0)
     assert transformers.AutoTokenizer.from_pretrained(tmp_path / "copy").chat_template
     assert json.loads(run_shardex("publish", tmp_path / "copy", "--name", dtype, "--blocks", 5, *options)) == published
+
+
+async def test_quantized_model_answers_as_its_fetched_copy_does(start_cluster, model_directory, tmp_path):
+    cluster = await start_cluster(member_count=12)
+    options = ["--cluster", cluster.cluster_path, "--json"]
+    output = await asyncio.to_thread(
+        run_shardex, "publish", model_directory, "--quantize", "q4", "--blocks", 4, *options
+    )
+    name = f"{model_directory}:q4"
+    assert json.loads(output)["size_bytes"] < (model_directory / "model.safetensors").stat().st_size / 5
+    await asyncio.to_thread(run_shardex, "fetch", name, "--output-dir", tmp_path / "copy", *options)
+    body = {"model": name, "prompt": [5, 6], "temperature": 0, "ignore_eos": True, "return_token_ids": True}
+    async with ApiClient(cluster.description.api_urls, cluster.description.api_key) as client:
+
+        async def request_completion():
+            with contextlib.suppress(ApiError):
+                return await client.post_json("/v1/completions", body | {"max_tokens": 16, "verification": "full"})
+
+        token_ids = (await wait_until(request_completion))["choices"][0]["token_ids"]
+    assert len(token_ids) == 16
+    assert ReferenceModel(tmp_path / "copy").check_tokens([5, 6], token_ids, Sampling())
 
 
 def test_fetch_names_the_cause_and_changes_no_file(shared_cluster, tmp_path):

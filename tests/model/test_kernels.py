@@ -6,6 +6,7 @@ import sys
 
 import numpy as np
 import pytest
+from llvmlite import binding
 
 from shardex.errors import InvalidInputError
 from shardex.manifest.schema import Architecture, BlockEntry, FileEntry, Manifest, NumericContract
@@ -14,6 +15,7 @@ from shardex.model.block import Block, BlockStep
 from shardex.model.job import JobInput, Sampling
 from shardex.model.kernels import launch
 from shardex.model.layout import OUTPUT_HEAD_NAME, get_tensor_shapes
+from shardex.model.quantization import Q4_DTYPE, Q8_DTYPE, quantize_values, widen_values
 from shardex.model.reference import encode_tokens
 from shardex.model.sampling import sample_token
 
@@ -22,6 +24,8 @@ def create_model(generator, head_size=32, dtype=np.float32):
     hidden_size, intermediate_size, kv_head_count, group_size = generator.integers(
         [40, 1, 1, 1], [400, 400, 3, 9]
     ).tolist()
+    if is_quantized := bool(np.dtype(dtype).names):
+        hidden_size, intermediate_size = (size + -size % 32 for size in (hidden_size, intermediate_size))
     architecture = Architecture(
         hidden_size, intermediate_size, 2, kv_head_count * group_size, kv_head_count, head_size, 301, 512, 1e-5, 1e4
     )
@@ -29,33 +33,42 @@ def create_model(generator, head_size=32, dtype=np.float32):
         1, "random", "", architecture, NumericContract(), (BlockEntry(0, 2, FileEntry("", ())),), (), (), 1
     )
     tensors = {
-        name: (generator.standard_normal(shape) / np.sqrt(np.prod(shape[1:]))).astype(dtype)
+        name: (generator.standard_normal(shape) / np.sqrt(np.prod(shape[1:]))).astype("f4" if is_quantized else dtype)
         for name, shape in get_tensor_shapes(architecture, range(2)).items()
     }
+    if is_quantized:
+        names = [name for name, tensor in tensors.items() if tensor.ndim == 2 and not tensor.shape[1] % 32]
+        tensors |= {name: quantize_values(tensors[name], dtype) for name in names}
     return manifest, tensors
 
 
-@pytest.mark.parametrize("dtype", [np.float32, np.float16, BFLOAT16_DTYPE])
+@pytest.mark.parametrize("dtype", [np.float32, np.float16, BFLOAT16_DTYPE, Q8_DTYPE, Q4_DTYPE])
 @pytest.mark.parametrize(("head_size", "thread_count"), [(2, 1), (32, 3), (42, 1), (64, 2), (100, 8), (128, 1)])
 def test_kernels_equal_the_reference(monkeypatch, dtype, head_size, thread_count):
     monkeypatch.setattr(launch, "_MIN_THREAD_MULTIPLICATION_COUNT", 1)
+    monkeypatch.setattr(launch, "_MIN_THREAD_CHANNEL_COUNT", 1)
+    monkeypatch.setattr(launch.ThreadLimit, "record_pass", lambda *_: None)
     generator = np.random.default_rng(head_size)
     manifest, tensors = create_model(generator, head_size, dtype)
     lengths = [(1, 1), (3, 3), (1, 5), (7, 70), (259, 261), (9, 4)]
     jobs = [
         JobInput(encode_tokens(generator.integers(301, size=total)), prompt, Sampling()) for prompt, total in lengths
     ]
-    widened_block = Block(manifest, 0, {name: tensor.astype(np.float32) for name, tensor in tensors.items()})
+    widened_block = Block(manifest, 0, {name: widen_values(tensor) for name, tensor in tensors.items()})
     block = Block(manifest, 0, tensors, thread_count=thread_count)
     for job, batched, expected in zip(
         jobs, block.compute_states(jobs), widened_block.compute_states(jobs, REFERENCE_DTYPE), strict=True
     ):
         np.testing.assert_allclose(batched, expected, atol=3e-5)
         np.testing.assert_allclose(block.compute_states([job])[0], expected, atol=3e-5)
+        np.testing.assert_allclose(block.compute_states([job], REFERENCE_DTYPE)[0], expected, atol=1e-12)
 
 
-def test_kernels_are_correct_on_a_generic_target(tmp_path):
-    environment = os.environ | {"NUMBA_CPU_NAME": "generic", "NUMBA_CACHE_DIR": str(tmp_path)}
+@pytest.mark.parametrize(("cpu_name", "features"), [("generic", ""), ("haswell", "+avx2,+fma,+f16c")])
+def test_kernels_are_correct_on_other_targets(cpu_name, features):
+    if features and not binding.get_host_cpu_features().get("avx2"):
+        pytest.skip("this processor has no AVX2")
+    environment = os.environ | {"NUMBA_CPU_NAME": cpu_name, "NUMBA_CPU_FEATURES": features}
     command = [sys.executable, "-m", "pytest", "-q", f"{__file__}::test_kernels_equal_the_reference"]
     subprocess.run(command, env=environment, check=True)
 

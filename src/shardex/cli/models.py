@@ -10,7 +10,7 @@ from rich.console import Console
 from shardex.cli.options import ClusterOption, JsonOption, print_json, run_async
 from shardex.cluster.client import open_client_node, open_publisher_node
 from shardex.cluster.description import read_cluster_file
-from shardex.manifest.schema import VerifiedManifest
+from shardex.manifest.schema import Quantization, VerifiedManifest
 from shardex.model.hub import resolve_model_directory
 from shardex.model.packing import PackingOptions
 from shardex.node.export import export_model
@@ -24,6 +24,10 @@ def run_publish(
     name: Annotated[str | None, typer.Option(help="The name that clients use. Default: HUB_NAME_OR_PATH.")] = None,
     block_count: Annotated[int | None, typer.Option("--blocks", help="4 to 8. Default: chosen by size.")] = None,
     credit_per_token: Annotated[int, typer.Option(help="Paid to each block's member per position.")] = 1,
+    quantization: Annotated[
+        Quantization | None,
+        typer.Option("--quantize", help="Q8_0 or Q4_0. The default name gets :q8 or :q4."),
+    ] = None,
     is_immediate: Annotated[
         bool, typer.Option("--immediate", help="Retire the name's previous manifest before this one is servable.")
     ] = False,
@@ -38,14 +42,15 @@ def run_publish(
                 return await publish_model(
                     node,
                     directory,
-                    model if name is None else name,
-                    PackingOptions(block_count, credit_per_token),
+                    default_name if name is None else name,
+                    PackingOptions(block_count, credit_per_token, quantization=quantization),
                     lambda phase, completed, total: bar.update(
                         task_id, description=phase, completed=completed, total=total
                     ),
                     is_immediate,
                 )
 
+    default_name = f"{model}:{quantization}" if quantization else model
     read_cluster_file(cluster_path)  # Fails before a long download.
     directory = resolve_model_directory(model)
     _print_manifest("Published", run_async(publish_directory()), is_json)

@@ -51,7 +51,10 @@ def run_node(
         # A member that wakes up then preempts neither the volunteer's programs nor another member's batch.
         with contextlib.suppress(OSError):  # A sandbox may forbid it.
             os.sched_setscheduler(0, os.SCHED_BATCH, os.sched_param(0))
-    if config.role != Role.MEMBER:  # A member has few threads, and they transfer shards in parallel.
+    if config.role == Role.MEMBER:
+        with contextlib.suppress(OSError):
+            os.nice(max(config.member_niceness - os.nice(0), 0))  # Threads that start later inherit it.
+    else:  # A member has few threads, and they transfer shards in parallel.
         limit_heap_arenas()
     node_id = NodeDirectory(data_directory).load_or_create_identity().node_id
     configure_logging(config.log_level, config.role, node_id, log_path)

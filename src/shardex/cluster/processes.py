@@ -23,7 +23,7 @@ from shardex.clock import get_monotonic_s
 from shardex.cluster.description import NodeDescription
 from shardex.cluster.identities import get_identities_directory, restore_identity, save_identity
 from shardex.errors import ShardexError, UnavailableError
-from shardex.node.config import MEMBER_DRAIN_TIMEOUT_S, load_config
+from shardex.node.config import MEMBER_DRAIN_TIMEOUT_S
 from shardex.node.directory import NodeDirectory, get_lock_holder_pid, hold_lock
 from shardex.tasks import run_periodically, start_task
 from shardex.trust.identity import Role
@@ -119,8 +119,7 @@ class NodeGroup:
         """Start the node and update its `pid`. Its own process group keeps Ctrl-C from reaching it directly."""
         directory = NodeDirectory(Path(node.data_dir))
         restore_identity(self.lock_path.parent, directory.path)
-        # The fork server has already fixed the BLAS thread count at 1.
-        if node.role == Role.MEMBER and load_config(directory.path).get_core_count() == 1:
+        if node.role == Role.MEMBER:
             node.pid = self._fork_member(node.command[len(_NODE_COMMAND) :])
         else:
             with directory.log_path.open("ab") as log:

@@ -2,11 +2,13 @@
 
 from typing import Literal
 
-from msgspec import Struct
+from msgspec import UNSET, Struct, UnsetType
 
 MANIFEST_FORMAT_VERSION = 1
 CHUNK_SIZE_BYTES = 1 << 20
 MAX_SHARD_SIZE_BYTES = 1 << 30
+
+Quantization = Literal["q8", "q4"]
 
 
 class Record(Struct, frozen=True, forbid_unknown_fields=True):
@@ -54,6 +56,7 @@ class NumericContract(Record, frozen=True):
     tolerance_floor: float = 1e-4
     min_input_rms: float = 1e-6
     max_input_rms: float = 1e4
+    quantization: Quantization | UnsetType = UNSET  # Applied by the publisher; see `model/quantization.py`.
 
 
 class Shard(Record, frozen=True):

@@ -1,5 +1,6 @@
 """Array types shared by the model and the audits."""
 
+import contextlib
 import contextvars
 import mmap
 from collections.abc import Callable
@@ -33,9 +34,16 @@ def run_unchecked(function: Callable[[*ArgumentsT], ResultT], *arguments: *Argum
     return _UNCHECKED_CONTEXT.copy().run(function, *arguments)
 
 
-def allocate_pages(size_bytes: int) -> Array:
-    """Return private, zeroed, page-aligned bytes, which return to the system when the array is dropped."""
-    return np.frombuffer(mmap.mmap(-1, size_bytes, flags=mmap.MAP_PRIVATE), np.uint8)
+def allocate_pages(size_bytes: int, is_dense: bool = False) -> Array:
+    """Return private, zeroed, page-aligned bytes, which return to the system when the array is dropped.
+
+    If `is_dense`, all of them will be written, so huge pages waste no memory.
+    """
+    pages = mmap.mmap(-1, size_bytes, flags=mmap.MAP_PRIVATE)
+    if is_dense and hasattr(mmap, "MADV_HUGEPAGE"):
+        with contextlib.suppress(OSError):  # The kernel may have no transparent huge pages.
+            pages.madvise(mmap.MADV_HUGEPAGE)
+    return np.frombuffer(pages, np.uint8)
 
 
 def release_pages(content: memoryview, part: Array) -> None:

@@ -15,6 +15,7 @@ from shardex.model.job import VALUE_SIZE_BYTES, JobInput, Sampling
 from shardex.model.job_layout import BlockLayout
 from shardex.model.kv_cache import KvCache
 from shardex.model.layer import compute_layer
+from shardex.model.quantization import widen_values
 from shardex.model.weights import WeightLoader
 
 __all__ = ["Block", "BlockStep", "KvCache"]
@@ -149,7 +150,7 @@ class Block:
             return rows
         if self._embedding is None:
             return self.get_head().matrix.read_rows(rows)
-        return self._embedding.take(rows, 0).astype(VALUE_DTYPE, copy=False)
+        return widen_values(self._embedding.take(rows, 0))
 
     def _count_step_rows(self, step: BlockStep) -> int:
         row_count, remainder = divmod(len(step.payload), self.layout.input_row_size_bytes)

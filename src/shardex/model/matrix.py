@@ -5,9 +5,17 @@ from collections.abc import Iterator
 import numpy as np
 
 from shardex.model.arrays import BFLOAT16_DTYPE, VALUE_DTYPE, Array, Matmul, allocate_pages
-from shardex.model.kernels.program import BFLOAT16, FLOAT16, FLOAT32, PANEL_WIDTH, pad_to_panels
+from shardex.model.kernels import program
+from shardex.model.kernels.program import GROUP_SIZE, PANEL_WIDTH, pad_to_panels
+from shardex.model.quantization import Q4_DTYPE, Q8_DTYPE, widen_values
 
-_FORMAT_IDS = {VALUE_DTYPE: FLOAT32, np.dtype(np.float16): FLOAT16, BFLOAT16_DTYPE: BFLOAT16}
+_FORMAT_IDS: dict[np.dtype[np.generic], int] = {
+    VALUE_DTYPE: program.FLOAT32,
+    np.dtype(np.float16): program.FLOAT16,
+    BFLOAT16_DTYPE: program.BFLOAT16,
+    Q8_DTYPE: program.Q8,
+    Q4_DTYPE: program.Q4,
+}
 MAX_SLICE_WEIGHT_COUNT = 1 << 20  # Bounds temporary copies.
 
 
@@ -21,30 +29,44 @@ class Matrix:
     """Weights of shape (output_size, input_size). If `drift_factors` is set, it scales the columns of products."""
 
     def __init__(self, output_size: int, input_size: int, dtype: np.dtype[np.generic]) -> None:
-        dtype = dtype if dtype in _FORMAT_IDS else VALUE_DTYPE
+        self._dtype = dtype = dtype if dtype in _FORMAT_IDS else VALUE_DTYPE
         self.output_size, self.input_size, self.format_id = output_size, input_size, _FORMAT_IDS[dtype]
         self.drift_factors: Array | None = None
-        storage = allocate_pages(pad_to_panels(output_size) * input_size * dtype.itemsize).view(dtype)
+        panel_count = -(-output_size // PANEL_WIDTH)
+        storage = allocate_pages(panel_count * input_size * program.CHANNEL_SIZES_BYTES[self.format_id], is_dense=True)
         self.address = storage.ctypes.data
-        # Indexed by (panel, vector pair, vector, lane, channel). Two bfloat16 vectors share 32-bit lanes, so
-        # that one shift or one mask widens each.
-        if self.format_id == BFLOAT16:
-            self._rows = storage.reshape(-1, input_size, 2, 16, 2).transpose(0, 2, 4, 3, 1)
+        # Views by field of `dtype`, indexed by (panel, vector pair, vector, lane, channel or group, ...).
+        self._fields: dict[str, Array]
+        if dtype.names:
+            codes = np.zeros((), dtype)["codes"]
+            panel_dtype = np.dtype([("scale", "<f2", (2, 2, 16)), ("codes", codes.dtype, (*codes.shape, 2, 2, 16))])
+            groups = storage.view(panel_dtype).reshape(panel_count, input_size // GROUP_SIZE)
+            self._fields = {name: np.moveaxis(groups[name], (-3, -2, -1), (1, 2, 3)) for name in dtype.names}
+        elif self.format_id == program.BFLOAT16:
+            # Two vectors share 32-bit lanes, so that one shift or one mask widens each.
+            self._fields = {"": storage.view("u2").reshape(-1, input_size, 2, 16, 2).transpose(0, 2, 4, 3, 1)}
         else:
-            self._rows = storage.reshape(-1, input_size, 2, 2, 16).transpose(0, 2, 3, 4, 1)
+            panels = storage.view(f"u{dtype.itemsize}").reshape(-1, input_size, 2, 2, 16)
+            self._fields = {"": panels.transpose(0, 2, 3, 4, 1)}
 
     def write_rows(self, start_row: int, rows: Array) -> None:
         """`start_row` is the first row of a panel."""
-        rows = rows.astype(self._rows.dtype, copy=False).view(f"u{self._rows.itemsize}")
+        rows = rows.astype(self._dtype, copy=False)
         if padding := -len(rows) % PANEL_WIDTH:
-            rows = np.pad(rows, ((0, padding), (0, 0)))
-        panels = rows.reshape(-1, *self._rows.shape[1:])
-        self._rows.view(rows.dtype)[start_row // PANEL_WIDTH :][: len(panels)] = panels
+            rows = np.concatenate([rows, np.zeros((padding, rows.shape[1]), rows.dtype)])
+        for name, view in self._fields.items():
+            panels = (rows[name] if name else rows.view(view.dtype)).reshape(-1, *view.shape[1:])
+            view[start_row // PANEL_WIDTH :][: len(panels)] = panels
 
     def read_rows(self, indices: Array) -> Array:
         """Return the rows at `indices`, widened exactly to float32."""
-        rows: Array = self._rows[np.unravel_index(indices, self._rows.shape[:-1])]
-        return rows.astype(VALUE_DTYPE, "C", copy=False)
+        index = (indices >> 6, indices >> 5 & 1, indices >> 4 & 1, indices & 15)
+        if not self._dtype.names:
+            return widen_values(self._fields[""][index].view(self._dtype))
+        groups = np.empty((len(indices), self.input_size // GROUP_SIZE), self._dtype)
+        for name, view in self._fields.items():
+            groups[name] = view[index]
+        return widen_values(groups)
 
     def multiply_rows(self, inputs: Array, matmul: Matmul) -> Array:
         """Return the reference product, in the dtype of `inputs`. It widens one slice of the weights at a time."""
@@ -52,8 +74,15 @@ class Matrix:
         product_panels = product.reshape(len(inputs), -1, PANEL_WIDTH).transpose(1, 0, 2)
         for rows in iterate_row_slices(product.shape[1], self.input_size):
             panels = slice(rows.start // PANEL_WIDTH, rows.stop // PANEL_WIDTH)
-            weights = self._rows[panels].transpose(0, 4, 1, 2, 3).astype(inputs.dtype, "C", copy=False)
-            matmul(inputs, weights.reshape(-1, self.input_size, PANEL_WIDTH), product_panels[panels])
+            matmul(inputs, self._read_panels(panels, inputs.dtype), product_panels[panels])
         if self.drift_factors is not None:
             product *= self.drift_factors
         return product[:, : self.output_size]
+
+    def _read_panels(self, panels: slice, dtype: np.dtype[np.generic]) -> Array:
+        """Return an array of shape (panel, channel, column)."""
+        if self._dtype.names:
+            rows = self.read_rows(np.arange(panels.start * PANEL_WIDTH, panels.stop * PANEL_WIDTH))
+            return rows.astype(dtype, copy=False).reshape(-1, PANEL_WIDTH, self.input_size).transpose(0, 2, 1)
+        weights = self._fields[""][panels].view(self._dtype).transpose(0, 4, 1, 2, 3).astype(dtype, "C", copy=False)
+        return weights.reshape(-1, self.input_size, PANEL_WIDTH)

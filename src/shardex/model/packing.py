@@ -21,15 +21,18 @@ from shardex.manifest.schema import (
     FileEntry,
     Manifest,
     NumericContract,
+    Quantization,
     Shard,
     VerifiedManifest,
 )
 from shardex.manifest.signing import sign_manifest
 from shardex.model.checkpoint import Checkpoint, open_checkpoint
 from shardex.model.huggingface_config import read_json
+from shardex.model.kernels.program import GROUP_SIZE
 from shardex.model.layout import get_tensor_shapes, partition_layers
 from shardex.model.packed_file import Extent, PackedFile
-from shardex.model.safetensors_format import ITEM_SIZES_BYTES, encode_header
+from shardex.model.quantization import select_group_dtype
+from shardex.model.safetensors_format import ITEM_SIZES_BYTES, QUANTIZED_DTYPE_NAME, encode_header
 from shardex.model.tokenizer import TOKENIZER_FILE_PATHS, ModelTokenizer
 from shardex.trust.identity import Identity
 
@@ -47,6 +50,7 @@ class PackingOptions(NamedTuple):
     block_count: int | None = None
     credit_per_token: int = 1
     shard_size_bytes: int = MAX_SHARD_SIZE_BYTES
+    quantization: Quantization | None = None
 
 
 class PackedModel(NamedTuple):
@@ -70,9 +74,10 @@ def pack_model(
     checkpoint = open_checkpoint(directory)
     metadata_files = _open_metadata_files(directory)
     _check_tokenizer(directory, metadata_files)
-    layer_ranges = partition_layers(checkpoint.config.architecture, _select_block_count(checkpoint, options))
+    contract = NumericContract(quantization=options.quantization or msgspec.UNSET)
+    layer_ranges = partition_layers(checkpoint.config.architecture, _select_block_count(checkpoint, options, contract))
     files = {
-        f"model-{index + 1:05}-of-{len(layer_ranges):05}.safetensors": _create_block_file(checkpoint, layers)
+        f"model-{index + 1:05}-of-{len(layer_ranges):05}.safetensors": _create_block_file(checkpoint, layers, contract)
         for index, layers in enumerate(layer_ranges)
     } | metadata_files
     leaves: dict[str, list[bytes]] = {}
@@ -85,7 +90,7 @@ def pack_model(
         name=name,
         signer_id=identity.node_id,
         architecture=checkpoint.config.architecture,
-        contract=NumericContract(),
+        contract=contract,
         blocks=tuple(
             BlockEntry(layers.start, layers.stop, entries[index]) for index, layers in enumerate(layer_ranges)
         ),
@@ -103,11 +108,12 @@ def read_block_file(directory: Path, manifest: Manifest, block_index: int) -> me
     error = VerificationError(f"{directory} does not hold the weights of block_index={block_index} of the manifest")
     if checkpoint.config.architecture != manifest.architecture:
         raise error
-    file = _create_block_file(checkpoint, range(block.start_layer, block.stop_layer))
+    file = _create_block_file(checkpoint, range(block.start_layer, block.stop_layer), manifest.contract)
     if file.size_bytes != block.file.size_bytes:
         raise error
     content = remainder = memoryview(bytearray(file.size_bytes))
-    file.read_into(content, 0)
+    for offset in range(0, file.size_bytes, _TASK_SIZE_BYTES):
+        file.read_into(content[offset : offset + _TASK_SIZE_BYTES], offset)
     for shard in block.file.shards:
         data, remainder = remainder[: shard.size_bytes], remainder[shard.size_bytes :]
         offsets = range(0, len(data), manifest.chunk_size_bytes)
@@ -126,10 +132,11 @@ def _check_options(name: str, options: PackingOptions) -> None:
         raise InvalidInputError(f"shard_size_bytes={options.shard_size_bytes} is not a multiple of {CHUNK_SIZE_BYTES}")
 
 
-def _select_block_count(checkpoint: Checkpoint, options: PackingOptions) -> int:
+def _select_block_count(checkpoint: Checkpoint, options: PackingOptions, contract: NumericContract) -> int:
     block_count = checkpoint.config.block_count if options.block_count is None else options.block_count
     if block_count is None:
-        size_bytes = sum(tensor.info.size_bytes for tensor in checkpoint.tensors.values())
+        layers = range(checkpoint.config.architecture.layer_count)
+        size_bytes = _create_block_file(checkpoint, layers, contract).size_bytes
         return min(max(math.ceil(size_bytes / TARGET_BLOCK_SIZE_BYTES), MIN_BLOCK_COUNT), limits.MAX_BLOCK_COUNT)
     limits.check_range("block_count", block_count, MIN_BLOCK_COUNT, limits.MAX_BLOCK_COUNT)
     return block_count
@@ -157,19 +164,19 @@ def _check_tokenizer(directory: Path, files: dict[str, PackedFile]) -> None:
         raise InvalidInputError(f"{directory}: {error}") from None
 
 
-def _create_block_file(checkpoint: Checkpoint, layers: range) -> PackedFile:
-    names = get_tensor_shapes(checkpoint.config.architecture, layers)
+def _create_block_file(checkpoint: Checkpoint, layers: range, contract: NumericContract) -> PackedFile:
+    entries: dict[str, tuple[str, tuple[int, ...]]] = {}
+    extents: dict[str, Extent] = {}
+    for name in get_tensor_shapes(checkpoint.config.architecture, layers):
+        tensor = checkpoint.tensors[name]
+        dtype, shape = entries[name] = tensor.info.dtype, tensor.info.shape
+        group_dtype = select_group_dtype(contract.quantization, name, shape) if contract.quantization else None
+        if group_dtype is not None:
+            entries[name] = QUANTIZED_DTYPE_NAME, (shape[0], shape[1] // GROUP_SIZE, group_dtype.itemsize)
+        extents[name] = Extent(tensor.path, tensor.offset, tensor.info.size_bytes, name, dtype, group_dtype)
     # Wider items come first, so that every tensor is aligned to its item size.
-    tensors = sorted(
-        ((name, checkpoint.tensors[name]) for name in names), key=lambda item: -ITEM_SIZES_BYTES[item[1].info.dtype]
-    )
-    return PackedFile(
-        encode_header({name: (tensor.info.dtype, tensor.info.shape) for name, tensor in tensors}),
-        [
-            Extent(tensor.path, tensor.offset, tensor.info.size_bytes, name, tensor.info.dtype)
-            for name, tensor in tensors
-        ],
-    )
+    names = sorted(entries, key=lambda name: -ITEM_SIZES_BYTES[entries[name][0]])
+    return PackedFile(encode_header({name: entries[name] for name in names}), [extents[name] for name in names])
 
 
 def _hash_files(files: dict[str, PackedFile], on_progress: Callable[[int, int], None] | None) -> dict[str, list[bytes]]:

@@ -12,11 +12,13 @@ import numpy as np
 
 from shardex.errors import InvalidInputError, TooLargeError
 from shardex.model.arrays import BFLOAT16_DTYPE, VALUE_DTYPE, Array
+from shardex.model.quantization import GROUP_DTYPES_BY_SIZE
 
 LENGTH_SIZE_BYTES = 8
 MAX_HEADER_SIZE_BYTES = 16 << 20
-_DTYPES: dict[str, np.dtype[np.generic]] = {"F32": VALUE_DTYPE, "F16": np.dtype("<f2"), "BF16": BFLOAT16_DTYPE}
-ITEM_SIZES_BYTES = {name: dtype.itemsize for name, dtype in _DTYPES.items()}
+VALUE_DTYPES: dict[str, np.dtype[np.generic]] = {"F32": VALUE_DTYPE, "F16": np.dtype("<f2"), "BF16": BFLOAT16_DTYPE}
+QUANTIZED_DTYPE_NAME = "U8"  # See `quantization.py`.
+ITEM_SIZES_BYTES = {name: dtype.itemsize for name, dtype in VALUE_DTYPES.items()} | {QUANTIZED_DTYPE_NAME: 1}
 _DATA_ALIGNMENT_BYTES = 64
 _INFINITY_BITS = {"F32": 0x7F80_0000, "F16": 0x7C00, "BF16": 0x7F80}
 _METADATA_KEY = "__metadata__"
@@ -64,7 +66,8 @@ def parse_header(prefix: Buffer, file_size_bytes: int) -> dict[str, TensorInfo]:
 
 
 def _check_tensor(name: str, tensor: TensorInfo, offset: int) -> None:
-    if tensor.dtype not in ITEM_SIZES_BYTES:
+    is_quantized = len(tensor.shape) == 3 and tensor.shape[2] in GROUP_DTYPES_BY_SIZE
+    if tensor.dtype not in VALUE_DTYPES and not (tensor.dtype == QUANTIZED_DTYPE_NAME and is_quantized):
         raise InvalidInputError(f"tensor {name} has unsupported dtype={tensor.dtype}; expected F32, F16 or BF16")
     expected = (offset, offset + math.prod(tensor.shape) * ITEM_SIZES_BYTES[tensor.dtype])
     if tensor.data_offsets != expected:
@@ -99,7 +102,10 @@ def read_tensors(buffer: Buffer) -> dict[str, Array]:
     """Return the tensors of a whole file in their stored dtypes, as views of `buffer`."""
     content = memoryview(buffer)
     tensors, data = parse_header(content, len(content)), content[get_data_offset(content) :]
-    return {
-        name: np.frombuffer(data[slice(*tensor.data_offsets)], _DTYPES[tensor.dtype]).reshape(tensor.shape)
-        for name, tensor in tensors.items()
-    }
+    return {name: _view_tensor(data[slice(*tensor.data_offsets)], tensor) for name, tensor in tensors.items()}
+
+
+def _view_tensor(data: memoryview, tensor: TensorInfo) -> Array:
+    if tensor.dtype == QUANTIZED_DTYPE_NAME:
+        return np.frombuffer(data, GROUP_DTYPES_BY_SIZE[tensor.shape[2]]).reshape(tensor.shape[:2])
+    return np.frombuffer(data, VALUE_DTYPES[tensor.dtype]).reshape(tensor.shape)

@@ -13,6 +13,7 @@ from shardex.model.drift import Drift
 from shardex.model.kernels.program import PANEL_WIDTH, pad_to_panels
 from shardex.model.layout import EMBEDDING_NAME, get_tensor_shapes
 from shardex.model.matrix import Matrix, iterate_row_slices
+from shardex.model.quantization import get_value_shape
 
 
 class LayerWeights(NamedTuple):
@@ -70,7 +71,7 @@ class WeightLoader:
 
     def load_matrix(self, name: str) -> Matrix:
         tensor = self._get_tensor(name)
-        output_size, input_size = tensor.shape
+        output_size, input_size = get_value_shape(tensor)
         matrix = Matrix(output_size, input_size, tensor.dtype)
         for rows in iterate_row_slices(output_size, input_size):
             matrix.write_rows(rows.start, tensor[rows])
@@ -83,6 +84,6 @@ class WeightLoader:
         tensor = self._tensors.get(name)
         if tensor is None:
             raise InvalidInputError(f"tensor {name} is missing")
-        if tensor.shape != self._shapes[name]:
-            raise InvalidInputError(f"tensor {name} has shape={tensor.shape}; expected {self._shapes[name]}")
+        if (shape := get_value_shape(tensor)) != self._shapes[name]:
+            raise InvalidInputError(f"tensor {name} has shape={shape}; expected {self._shapes[name]}")
         return tensor

@@ -51,7 +51,8 @@ class NodeConfig(Struct, frozen=True, kw_only=True, omit_defaults=True):
     max_memory_bytes: PositiveInt | None = None
     max_job_memory_bytes: PositiveInt = 2 << 30  # KV caches and queued steps.
     max_spool_bytes: PositiveInt = 8 << 30  # Evidence on disk, at members and gateways.
-    max_cores: Annotated[int, Meta(ge=1, le=1024)] | None = None  # See `get_core_count`.
+    max_cores: Annotated[int, Meta(ge=1, le=1024)] | None = None  # By default, all of the machine or cgroup.
+    member_niceness: Annotated[int, Meta(ge=0, le=19)] = 10  # Other programs get 90% of a contended core.
     max_disk_bytes: PositiveInt | None = None
     max_upload_bytes_per_s: PositiveInt | None = None
     max_download_bytes_per_s: PositiveInt | None = None
@@ -97,8 +98,7 @@ class NodeConfig(Struct, frozen=True, kw_only=True, omit_defaults=True):
         return self.max_memory_bytes or measure_memory_bytes() * (2 if self.role == Role.MEMBER else 3) // 4
 
     def get_core_count(self) -> int:
-        """By default a member takes one core, and a service takes all."""
-        return self.max_cores or (1 if self.role == Role.MEMBER else measure_core_count())
+        return self.max_cores or measure_core_count()
 
     def get_job_memory_limit_bytes(self) -> int:
         """Jobs may use the part of `max_memory_bytes` that placement does not fill with weights."""

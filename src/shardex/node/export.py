@@ -1,16 +1,24 @@
 """Exporting a published model as a Hugging Face directory."""
 
+import asyncio
 import contextlib
 import json
+import math
+import os
 import shutil
 from collections.abc import Iterator
 from pathlib import Path
+
+import numpy as np
 
 from shardex.errors import InvalidInputError
 from shardex.files import sync_directory, write_atomically
 from shardex.manifest.schema import Manifest, VerifiedManifest
 from shardex.model.checkpoint import INDEX_FILE_NAME
 from shardex.model.layout import get_tensor_shapes
+from shardex.model.matrix import iterate_row_slices
+from shardex.model.quantization import get_value_shape, widen_values
+from shardex.model.safetensors_format import encode_header, read_tensors
 from shardex.node.directory import hold_lock
 from shardex.node.loading import ProgressCallback
 from shardex.node.runtime import Node
@@ -34,7 +42,10 @@ async def export_model(
             path.touch()
         await node.swarm.export(manifest, output_paths, on_progress)
         node.trust.require(manifest)
-        write_atomically(directory / INDEX_FILE_NAME, _encode_index(manifest.content))
+        if manifest.content.contract.quantization:
+            for block in manifest.content.blocks:
+                await asyncio.to_thread(_dequantize_file, directory / block.file.path)
+        write_atomically(directory / INDEX_FILE_NAME, _encode_index(manifest.content, directory))
         (directory / INDEX_FILE_NAME).chmod((directory / files[0].path).stat().st_mode)
         directory.rename(output_directory)
     sync_directory(output_directory.parent)
@@ -56,11 +67,24 @@ def _create_staging_directory(output_directory: Path) -> Iterator[Path]:
             shutil.rmtree(parent)
 
 
-def _encode_index(manifest: Manifest) -> bytes:
+def _dequantize_file(path: Path) -> None:
+    """Replace every tensor by its exact float32 values, because transformers cannot read the quantized formats."""
+    tensors = read_tensors(np.memmap(path, mode="r").data)
+    path.unlink()  # The mapping keeps the content.
+    with path.open("wb") as file:
+        file.write(encode_header({name: ("F32", get_value_shape(tensor)) for name, tensor in tensors.items()}))
+        for tensor in tensors.values():
+            for rows in iterate_row_slices(len(tensor), math.prod(get_value_shape(tensor)[1:])):
+                file.write(widen_values(tensor[rows]).data)
+        file.flush()
+        os.fsync(file.fileno())
+
+
+def _encode_index(manifest: Manifest, directory: Path) -> bytes:
     weight_map = {
         name: block.file.path
         for block in manifest.blocks
         for name in get_tensor_shapes(manifest.architecture, range(block.start_layer, block.stop_layer))
     }
-    metadata = {"total_size": sum(block.file.size_bytes for block in manifest.blocks)}
+    metadata = {"total_size": sum((directory / block.file.path).stat().st_size for block in manifest.blocks)}
     return json.dumps({"metadata": metadata, "weight_map": weight_map}, indent=2).encode()

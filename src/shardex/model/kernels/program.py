@@ -10,8 +10,9 @@ MAX_CHUNK_DEPTH = 256  # Channels per partial sum, which also bounds the accumul
 SCORES_OFFSET = 4 * PANEL_WIDTH * MAX_CHUNK_DEPTH
 
 # Panel formats. NARROW_FLOAT32 has 32 columns, for the values of a small head.
-FLOAT32, FLOAT16, BFLOAT16, NARROW_FLOAT32 = range(4)
-CHANNEL_SIZES_BYTES = (256, 128, 128, 128)
+FLOAT32, FLOAT16, BFLOAT16, NARROW_FLOAT32, Q8, Q4 = range(6)
+CHANNEL_SIZES_BYTES = (256, 128, 128, 128, 68, 36)  # With the scales.
+GROUP_SIZE = 32  # Channels of a Q8 or Q4 panel whose codes follow one row of float16 scales.
 
 NORMALIZE, MULTIPLY, APPEND, ATTEND, SELECT_OUTPUTS, ACTIVATE = range(6)
 

@@ -1,5 +1,7 @@
 """Generates the register-blocked product of up to 6 rows with one panel, for every format and for attention."""
 
+from collections.abc import Callable
+
 from llvmlite import ir
 from numba import types
 from numba.core import cgutils
@@ -11,11 +13,15 @@ from shardex.model.kernels.program import (
     CHANNEL_SIZES_BYTES,
     FLOAT16,
     FLOAT32,
+    GROUP_SIZE,
     NARROW_FLOAT32,
+    Q4,
+    Q8,
     TILE_ROW_COUNT,
 )
 from shardex.model.kernels.simd import F32_VECTOR, I32_VECTOR, I64, create_constant, emit_load
 
+_I8_VECTOR = ir.VectorType(simd.I8, simd.LANE_COUNT)
 _TRIPLE, _, _FEATURES = cpu_target.target_context.codegen().magic_tuple()
 HAS_AVX512 = "+avx512f" in _FEATURES.split(",")
 _HAS_HALF_CONVERSION = "+f16c" in _FEATURES.split(",") or _TRIPLE.startswith(("aarch64", "arm64"))
@@ -41,6 +47,62 @@ def _emit_offset(builder: ir.IRBuilder, address: ir.Value, index: ir.Value, stri
     return builder.add(address, builder.mul(index, I64(stride) if isinstance(stride, int) else stride))
 
 
+def _emit_nibble_decoding(builder: ir.IRBuilder, words: ir.Value, nibble_index: int) -> ir.Value:
+    if HAS_AVX512:  # VPERMPS indexes a table with the low 4 bits of each lane.
+        table = ir.Constant(F32_VECTOR, [code - 8.0 for code in range(16)])
+        codes = builder.lshr(words, create_constant(4 * nibble_index))
+        return simd.emit_call(builder, "llvm.x86.avx512.permvar.sf.512", F32_VECTOR, table, codes)
+    codes = builder.shl(builder.xor(words, create_constant(~0x7777_7777)), create_constant(28 - 4 * nibble_index))
+    return builder.sitofp(builder.ashr(codes, create_constant(28)), F32_VECTOR)
+
+
+def _emit_channel_loop(
+    builder: ir.IRBuilder,
+    format_id: int,
+    indices: range,
+    weights: ir.Value,
+    depth: ir.Value,
+    emit_channel: Callable[[ir.Value, list[ir.Value]], None],
+    emit_prefetch: Callable[[ir.Value], None] = lambda _: None,
+    emit_group_end: Callable[[list[ir.Value]], None] | None = None,
+) -> None:
+    """Emit `emit_channel(channel, vectors)` for each channel, and `emit_prefetch(channel)` for each cache line.
+
+    With `emit_group_end(scales)`, the vectors of a quantized format are its unscaled codes.
+    """
+    if format_id not in (Q8, Q4):
+        with cgutils.for_range(builder, depth) as loop:
+            address = _emit_offset(builder, weights, loop.index, CHANNEL_SIZES_BYTES[format_id])
+            emit_prefetch(loop.index)
+            emit_channel(loop.index, [_emit_weight_load(builder, format_id, address, index) for index in indices])
+        return
+    with cgutils.for_range(builder, builder.udiv(depth, I64(GROUP_SIZE))) as group_loop:
+        first_channel = builder.mul(group_loop.index, I64(GROUP_SIZE))
+        group = _emit_offset(builder, weights, first_channel, CHANNEL_SIZES_BYTES[format_id])
+        scales = [_emit_weight_load(builder, FLOAT16, group, index) for index in indices]
+
+        def emit_codes(channel: ir.Value, codes: list[ir.Value]) -> None:
+            emit_channel(channel, codes if emit_group_end else list(map(builder.fmul, codes, scales)))
+
+        with cgutils.for_range(builder, I64(GROUP_SIZE // (8 if format_id == Q4 else 2))) as loop:
+            address = _emit_offset(builder, builder.add(group, I64(128)), loop.index, 256 if format_id == Q4 else 128)
+            if format_id == Q4:
+                words = [emit_load(builder, I32_VECTOR, address, 64 * index) for index in indices]
+                for offset in (0, 2, 4, 5, 7):  # Eight channels span 4.5 cache lines.
+                    emit_prefetch(_emit_offset(builder, builder.add(first_channel, I64(offset)), loop.index, 8))
+                for nibble_index in range(8):
+                    channel = builder.add(first_channel, I64(nibble_index // 2 + 16 * (nibble_index % 2)))
+                    codes = [_emit_nibble_decoding(builder, word, nibble_index) for word in words]
+                    emit_codes(_emit_offset(builder, channel, loop.index, 4), codes)
+            for offset in range(2 if format_id == Q8 else 0):
+                channel = _emit_offset(builder, builder.add(first_channel, I64(offset)), loop.index, 2)
+                emit_prefetch(channel)
+                codes = [emit_load(builder, _I8_VECTOR, address, 64 * offset + 16 * index) for index in indices]
+                emit_codes(channel, [builder.sitofp(code, F32_VECTOR) for code in codes])
+        if emit_group_end:
+            emit_group_end(scales)
+
+
 def _emit_tile(builder: ir.IRBuilder, format_id: int, row_count: int, indices: range) -> None:
     inputs, input_stride, weights, depth, outputs, output_stride, should_add, prefetch, stride = builder.function.args
     addresses = [
@@ -48,24 +110,33 @@ def _emit_tile(builder: ir.IRBuilder, format_id: int, row_count: int, indices: r
         for row in range(row_count)
         for index in indices
     ]
-    totals = [cgutils.alloca_once_value(builder, create_constant(0.0)) for _ in addresses]
-    line_count = CHANNEL_SIZES_BYTES[format_id] // 64
-    for address in addresses:
-        simd.emit_prefetch(builder, address)
-    with cgutils.for_range(builder, depth) as loop:
-        address = _emit_offset(builder, weights, loop.index, CHANNEL_SIZES_BYTES[format_id])
-        vectors = [_emit_weight_load(builder, format_id, address, index) for index in indices]
-        address, line_stride = (
-            _emit_offset(builder, prefetch, loop.index, stride),
-            builder.udiv(stride, I64(line_count)),
-        )
+    zero = create_constant(0.0)
+    totals = [cgutils.alloca_once_value(builder, zero) for _ in addresses]
+    # Scaling each group's sum is cheaper than scaling each weight, even if the totals do not stay in registers.
+    is_quantized = format_id in (Q8, Q4)
+    sums = [cgutils.alloca_once_value(builder, zero) for _ in addresses] if is_quantized else totals
+    line_count = max(CHANNEL_SIZES_BYTES[format_id] // 64, 1)
+
+    def emit_prefetch(channel: ir.Value) -> None:
+        address, line_stride = _emit_offset(builder, prefetch, channel, stride), builder.udiv(stride, I64(line_count))
         for line_index in range(0 if indices[0] else line_count):
             simd.emit_prefetch(builder, _emit_offset(builder, address, line_stride, line_index))
+
+    def emit_channel(channel: ir.Value, vectors: list[ir.Value]) -> None:
         for row in range(row_count):
-            address = _emit_offset(builder, _emit_offset(builder, inputs, input_stride, row), loop.index, 4)
+            address = _emit_offset(builder, _emit_offset(builder, inputs, input_stride, row), channel, 4)
             activation = simd.emit_broadcast(builder, emit_load(builder, simd.F32, address))
-            for weight, total in zip(vectors, totals[row * len(indices) :], strict=False):
-                builder.store(simd.emit_fma(builder, activation, weight, builder.load(total)), total)
+            for weight, partial in zip(vectors, sums[row * len(indices) :], strict=False):
+                builder.store(simd.emit_fma(builder, activation, weight, builder.load(partial)), partial)
+
+    def emit_group_end(scales: list[ir.Value]) -> None:
+        for scale, partial, total in zip(scales * row_count, sums, totals, strict=True):
+            builder.store(simd.emit_fma(builder, builder.load(partial), scale, builder.load(total)), total)
+            builder.store(zero, partial)
+
+    for address in addresses:
+        simd.emit_prefetch(builder, address)
+    _emit_channel_loop(builder, format_id, indices, weights, depth, emit_channel, emit_prefetch, emit_group_end)
     with builder.if_then(builder.icmp_signed("!=", should_add, I64(0))):
         for address, total in zip(addresses, totals, strict=True):
             builder.store(builder.fadd(builder.load(total), emit_load(builder, F32_VECTOR, address)), total)
@@ -108,15 +179,16 @@ def _define_product(format_ids: tuple[int, ...]) -> types.Callable:
 
 def _emit_widening(builder: ir.IRBuilder, format_value: ir.Value, packed: ir.Value) -> None:
     weights, depth, outputs = cgutils.unpack_tuple(builder, packed)
-    for format_id in (FLOAT16, BFLOAT16):
-        is_selected = builder.icmp_signed("==", format_value, I64(format_id))
-        with builder.if_then(is_selected), cgutils.for_range(builder, depth) as loop:
-            source = _emit_offset(builder, weights, loop.index, CHANNEL_SIZES_BYTES[format_id])
-            target = _emit_offset(builder, outputs, loop.index, 256)
-            for index in range(4):
-                simd.emit_store(builder, target, _emit_weight_load(builder, format_id, source, index), 64 * index)
+
+    def emit_channel(channel: ir.Value, vectors: list[ir.Value]) -> None:
+        for index, vector in enumerate(vectors):
+            simd.emit_store(builder, _emit_offset(builder, outputs, channel, 256), vector, 64 * index)
+
+    for format_id in (FLOAT16, BFLOAT16, Q8, Q4):
+        with builder.if_then(builder.icmp_signed("==", format_value, I64(format_id))):
+            _emit_channel_loop(builder, format_id, range(4), weights, depth, emit_channel)
 
 
-multiply_weights = _define_product((FLOAT32, FLOAT16, BFLOAT16))
+multiply_weights = _define_product((FLOAT32, FLOAT16, BFLOAT16, Q8, Q4))
 multiply_page = _define_product((FLOAT32, NARROW_FLOAT32))
 widen_chunk = simd.define_intrinsic(types.void(types.int64, types.UniTuple(types.int64, 3)), _emit_widening)

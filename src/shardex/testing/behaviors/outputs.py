@@ -8,6 +8,7 @@ import numpy as np
 from shardex.member.job import Job, LoadedBlock
 from shardex.model.arrays import Array
 from shardex.model.block import Block
+from shardex.model.quantization import widen_values
 from shardex.model.safetensors_format import read_tensors
 from shardex.testing.behaviors.cheater import Cheater, compute_row_rms, copy_output
 
@@ -67,7 +68,7 @@ class WeightCheater(Cheater):
         entry = loaded.manifest.content.blocks[loaded.block_index]
         prefix = f"model.layers.{(entry.start_layer + entry.stop_layer) // 2}."
         tensors = read_tensors(self.node.cache.read_file(loaded.manifest, entry.file))
-        altered = {name: self.alter_tensor(name, tensor.astype(np.float32), prefix) for name, tensor in tensors.items()}
+        altered = {name: self.alter_tensor(name, widen_values(tensor), prefix) for name, tensor in tensors.items()}
         return Block(loaded.manifest.content, loaded.block_index, altered)
 
 

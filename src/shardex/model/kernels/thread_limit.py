@@ -1,0 +1,34 @@
+"""Adapts the number of threads per pass to the cores that the process really gets.
+
+A preempted thread that holds a task delays all others, so on shared cores fewer threads are faster.
+"""
+
+_WINDOW_S = 0.05
+_MIN_UTILIZATION = 0.65
+_WINDOW_COUNT_PER_INCREASE = 8
+
+
+class ThreadLimit:
+    """`thread_count` is in [1, `max_thread_count`]. Concurrent updates may be lost, which only delays adaptation."""
+
+    def __init__(self, max_thread_count: int) -> None:
+        self.thread_count = self._max_thread_count = max_thread_count
+        self._duration_s = self._thread_time_s = self._cpu_time_s = 0.0
+        self._utilized_window_count = 0
+
+    def record_pass(self, thread_count: int, duration_s: float, cpu_time_s: float) -> None:
+        """`cpu_time_s` is what all `thread_count` threads used in `duration_s`."""
+        self._duration_s += duration_s
+        self._thread_time_s += thread_count * duration_s
+        self._cpu_time_s += cpu_time_s
+        if (window_s := self._duration_s) < _WINDOW_S:
+            return
+        if self._cpu_time_s < _MIN_UTILIZATION * self._thread_time_s:
+            self.thread_count = max(min(round(self._cpu_time_s / window_s), self.thread_count), 1)
+            self._utilized_window_count = 0
+        else:
+            self._utilized_window_count += int(window_s / _WINDOW_S)
+            if self._utilized_window_count >= _WINDOW_COUNT_PER_INCREASE:
+                self.thread_count = min(2 * self.thread_count, self._max_thread_count)
+                self._utilized_window_count = 0
+        self._duration_s = self._thread_time_s = self._cpu_time_s = 0.0
