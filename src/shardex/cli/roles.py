@@ -29,7 +29,7 @@ def join_cooperative(
     invitation: Annotated[str, typer.Argument(help="The invitation, or @FILE to read it from a file.")] = "",
     data_directory: DataDirectoryOption = DEFAULT_MEMBER_DIRECTORY,
     memory: Annotated[str | None, typer.Option(metavar="SIZE", help="As in 8GiB. Default: half of the RAM.")] = None,
-    cores: Annotated[int | None, typer.Option(help="Threads for computing. Default: 1.")] = None,
+    cores: Annotated[int | None, typer.Option(help="Default: all, at low priority.")] = None,
     disk: Annotated[str | None, typer.Option(metavar="SIZE", help="The shard cache's quota.")] = None,
     upload: Annotated[str | None, typer.Option(metavar="SIZE", help="Shard bytes sent per second.")] = None,
     download: Annotated[str | None, typer.Option(metavar="SIZE", help="Shard bytes received per second.")] = None,
