@@ -34,4 +34,4 @@ async def test_revoked_service_is_refused_by_every_node(plane, role):
 
 
 async def test_coordinator_cannot_be_revoked(plane):
-    assert "create a new co-op" in await revoke_service(plane, plane.coordinators[0], expected_status=1)
+    assert "shardex rotate authority" in await revoke_service(plane, plane.coordinators[0], expected_status=1)

@@ -32,6 +32,7 @@ COMMANDS = {
     "selftest": "selftest:run_selftest",
     "invite": "invitations:create_invitations",
     "invitation": "invitations:app",
+    "rotate": "rotation:app",
     "revoke": "administration:revoke_subject",
     "lift-suspension": "administration:lift_member_suspension",
     "configure": "administration:configure_cooperative",

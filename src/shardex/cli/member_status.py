@@ -25,17 +25,18 @@ def show_member_status(data_directory: Path, is_json: bool) -> None:
     if status.state == "active" and credit.get("job_count") == 0:
         status.reason = "no request has needed this block yet; stay online, since jobs follow demand"
     member_id = load_key(directory.identity_path).node_id
+    authority = directory.compute_authority_fingerprint() if directory.authority_path.exists() else "none"
     if is_json:
-        print_json({"id": member_id, **msgspec.structs.asdict(status), **credit})
+        print_json({"id": member_id, "authority": authority, **msgspec.structs.asdict(status), **credit})
         return
-    lines = {"Member": member_id, **status.list_lines()}
+    lines = {"Member": member_id, "Authority": authority, **status.list_lines()}
     if "credit_error" in credit:
         lines["Credit"] = f"unknown: {credit['credit_error']}"
     else:
         lines["Jobs"] = f"{credit['job_count']:,}"
         lines["Credit"] = "{pending_credit:,} pending, {settled_credit:,} settled".format(**credit)
     for label, text in lines.items():
-        print(f"{label:<9}{text}")
+        print(f"{label:<11}{text}")
 
 
 def _read_status(directory: NodeDirectory) -> MemberStatus:

@@ -11,7 +11,7 @@ from shardex.cluster.description import locate_cluster_file, read_cluster_file
 from shardex.errors import InvalidInputError
 from shardex.files import write_atomically
 from shardex.node.config import NodeConfig, create_config, read_config_file, save_config, update_config
-from shardex.node.directory import NodeDirectory, load_key, save_key
+from shardex.node.directory import NodeDirectory
 from shardex.node.store_access import open_node_store
 from shardex.registry.access import create_invitation_secrets
 from shardex.registry.registry import Registry
@@ -28,7 +28,7 @@ class Operator:
         self.path = path
         self.config = create_config(read_config_file(path))
         self._directory = NodeDirectory(path)
-        self._authority = Authority(load_key(self._directory.authority_key_path))
+        self._authority = self._directory.load_authority()
         self.api_authority = ApiAuthority(self._authority.identity)
 
     @classmethod
@@ -41,7 +41,7 @@ class Operator:
             path.chmod(0o700)  # `store init` may have created it as a parent directory.
             authority = Authority.generate()
             write_atomically(directory.authority_path, authority.create_root_pem().encode())
-            save_key(directory.authority_key_path, authority.identity)
+            directory.save_authority(authority)
         save_config(path, config)
         return cls(path)
 
@@ -74,13 +74,20 @@ class Operator:
         write_atomically(directory.authority_path, self._directory.authority_path.read_bytes())
         directory.save_certificate(identity, *self._authority.issue_certificate(identity.node_id, role))
         if role == Role.COORDINATOR:
-            save_key(directory.authority_key_path, self._authority.identity)
+            directory.save_authority(self._authority)
         if role in SERVICE_ROLES and (self.path / CREDENTIALS_FILE_NAME).exists():
             write_atomically(path / CREDENTIALS_FILE_NAME, (self.path / CREDENTIALS_FILE_NAME).read_bytes())
         if role == Role.GATEWAY and config.uses_api_tls and not config.api_certificate_file:
             hosts = {urlsplit(config.get_api_url()).hostname or "", config.get_advertised_host()}
             write_atomically(directory.api_certificate_path, self.api_authority.issue_certificate(hosts).encode())
         return identity.node_id, config
+
+    def rotate_authority(self) -> None:
+        """Replace the authority in the operator's directory. Services get it when they are provisioned again."""
+        self._authority = self._authority.create_successor()
+        self.api_authority = ApiAuthority(self._authority.identity)
+        write_atomically(self._directory.authority_path, self._authority.create_root_pem().encode())
+        self._directory.save_authority(self._authority)
 
     async def create_invitations(
         self, registry: Registry, role: Role, count: int, validity_s: float, label: str = ""

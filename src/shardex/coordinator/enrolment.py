@@ -21,7 +21,8 @@ MAX_PENDING_ENROLMENT_COUNT = 512
 
 
 class EnrolmentService:
-    def __init__(self, endpoint: Endpoint, registry: Registry, authority: Authority) -> None:
+    def __init__(self, endpoint: Endpoint, registry: Registry, authority: Authority, authority_pem: str) -> None:
+        self._authority_pem = authority_pem
         self.issued_count = 0
         self._registry = registry
         self._authority = authority
@@ -52,4 +53,4 @@ class EnrolmentService:
         if node_id in self._registry.convictions.rows:
             raise UnauthorizedError(f"node_id={node_id} is convicted")
         self.issued_count += 1
-        return IssuedCertificate(*self._authority.issue_certificate(node_id, role))
+        return IssuedCertificate(*self._authority.issue_certificate(node_id, role), self._authority_pem)

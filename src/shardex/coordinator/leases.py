@@ -8,7 +8,7 @@ from collections.abc import Iterable
 from typing import NoReturn
 
 from shardex.clock import get_monotonic_s, get_tick_delay_s
-from shardex.errors import OverloadedError, UnavailableError
+from shardex.errors import OverloadedError, UnavailableError, VerificationError
 from shardex.node.messages import LeaseGrant, Ping, PushRevocations, RenewLease, RestoreRevocations
 from shardex.registry.registry import Registry
 from shardex.store.table import refresh_tables
@@ -80,6 +80,7 @@ class LeaseService:
 
     async def run(self, saved_revocations: list[SignedRevocation]) -> NoReturn:
         """`saved_revocations`, from this coordinator's disk, are in the store before the first lease is granted."""
+        saved_revocations = list(filter(self._is_signed_by_authority, saved_revocations))
         while True:
             self._has_waiters.clear()
             waiters, self._waiters = self._waiters, {}
@@ -97,6 +98,14 @@ class LeaseService:
                 waiter.set_result(failure)
             await asyncio.sleep(get_tick_delay_s(READ_INTERVAL_S, time.time()))
             await self._has_waiters.wait()
+
+    def _is_signed_by_authority(self, signed: SignedRevocation) -> bool:
+        """False for a revocation that was saved before a rotation of the authority."""
+        try:
+            verify_revocation(signed, self._authority_id)
+        except VerificationError:
+            return False
+        return True
 
     async def _refresh_revocations(self) -> None:
         await refresh_tables(self._registry.store, [self._registry.revocations, self._registry.convictions])

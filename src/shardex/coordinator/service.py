@@ -10,20 +10,18 @@ from shardex.coordinator.member_rows import MemberRowWriter
 from shardex.coordinator.members import MemberService
 from shardex.coordinator.placement.service import PlacementService
 from shardex.coordinator.settler_process import SettlerProcess
-from shardex.node.directory import load_key
 from shardex.node.runtime import Node
 from shardex.swarm.tracker import Tracker
 from shardex.tasks import run_together
 from shardex.transport.pool import ConnectionPool
 from shardex.trust.api_certificates import ApiAuthority
-from shardex.trust.certificates import Authority
 from shardex.trust.identity import Role
 
 
 async def run_coordinator(node: Node) -> None:
     """Serve until cancelled. All handlers are registered before the first await, so no connection precedes them."""
     endpoint, registry = node.endpoint, node.registry
-    authority = Authority(load_key(node.directory.authority_key_path))
+    authority = node.directory.load_authority()
     replicas = ConnectionPool(endpoint, Role.REPLICA)
 
     def dial_replicas(*_: object) -> None:
@@ -35,7 +33,7 @@ async def run_coordinator(node: Node) -> None:
     catalog = CatalogService(endpoint, registry)
     api_authority_pem = ApiAuthority(authority.identity).create_root_pem()
     AccountService(endpoint, registry, create_reader(node.store, registry, endpoint), api_authority_pem)
-    enrolment = EnrolmentService(endpoint, registry, authority)
+    enrolment = EnrolmentService(endpoint, registry, authority, node.directory.authority_path.read_text())
     leases = LeaseService(endpoint, registry, authority.identity)
     writer = MemberRowWriter(registry.members)
     admission = AdmissionService(registry, writer, replicas)

@@ -6,8 +6,10 @@ import fcntl
 import os
 from collections.abc import Iterator
 from pathlib import Path
+from typing import TYPE_CHECKING
 
 import msgspec
+from blake3 import blake3
 from msgspec import Struct
 
 from shardex.errors import InvalidInputError, UnavailableError
@@ -16,6 +18,9 @@ from shardex.transport.endpoint import Credentials
 from shardex.transport.messages import NodeAddress
 from shardex.trust.identity import Identity
 from shardex.trust.revocation import SignedRevocation
+
+if TYPE_CHECKING:
+    from shardex.trust.certificates import Authority
 
 _TRUST_FORMAT_VERSION = 1
 _KEY_PREFIX = "shardex-ed25519-1:"
@@ -51,6 +56,7 @@ class NodeDirectory:
         self.certificate_path = path / "certificate.pem"
         self.authority_path = path / "authority.pem"
         self.authority_key_path = path / "authority.key"  # Coordinators and operators only.
+        self.authority_chain_path = path / "authority-chain.pem"  # Likewise; see Authority.chain_pem.
         self.api_certificate_path = path / "api-certificate.pem"  # See NodeConfig.uses_api_tls.
         self.status_path = path / "status.json"  # The MemberStatus of the running member.
         self.invitation_path = path / "invitation.txt"  # Kept, to enrol again if the certificate expires.
@@ -68,6 +74,7 @@ class NodeDirectory:
             self.certificate_path,
             self.authority_path,
             self.authority_key_path,
+            self.authority_chain_path,
             self.api_certificate_path,
         ]
 
@@ -95,6 +102,20 @@ class NodeDirectory:
 
     def save_invitation(self, invitation_text: str) -> None:
         write_atomically(self.invitation_path, invitation_text.encode())
+
+    def load_authority(self) -> "Authority":
+        from shardex.trust.certificates import Authority  # Members never load X.509 code.
+
+        chain_pem = self.authority_chain_path.read_text() if self.authority_chain_path.exists() else ""
+        return Authority(load_key(self.authority_key_path), chain_pem)
+
+    def save_authority(self, authority: "Authority") -> None:
+        """The key comes last, so an interrupted rotation can be repeated."""
+        write_atomically(self.authority_chain_path, authority.chain_pem.encode())
+        save_key(self.authority_key_path, authority.identity)
+
+    def compute_authority_fingerprint(self) -> str:
+        return blake3(self.authority_path.read_bytes()).hexdigest(16)
 
     def load_credentials(self) -> Credentials:
         return Credentials(self.authority_path.read_text(), self.certificate_path)

@@ -9,7 +9,7 @@ from pathlib import Path
 from typing import Any
 
 from shardex.errors import InvalidInputError, UnavailableError
-from shardex.files import write_atomically
+from shardex.files import read_text_file, write_atomically
 from shardex.node.config import NodeConfig, parse_address, update_config
 from shardex.node.directory import NodeDirectory
 from shardex.node.messages import ENROLMENT_DOMAIN, Enrol, PushRevocations
@@ -31,10 +31,14 @@ def accept_invitation(data_directory: Path, role: Role, invitation_text: str, se
         raise InvalidInputError(f"the invitation is for role={invitation.role}, not role={role}")
     directory = NodeDirectory(data_directory)
     is_enrolled = directory.read_certificate_expiry_s() > time.time()
-    if is_enrolled and directory.authority_path.read_text() != invitation.authority_pem:
+    # After a rotation, the saved invitation names an authority that must not be trusted again.
+    saved_text = read_text_file(directory.invitation_path) if directory.invitation_path.exists() else ""
+    is_saved = saved_text.strip() == invitation_text.strip()
+    if is_enrolled and not is_saved and directory.authority_path.read_text() != invitation.authority_pem:
         raise InvalidInputError(f"{data_directory} belongs to another co-op; choose another --data-dir")
     update_config(data_directory, role, {"coordinators": invitation.coordinators, **settings})
-    if not is_enrolled:
+    if not is_enrolled and not is_saved:
+        directory.authority_path.unlink(missing_ok=True)
         directory.save_invitation(invitation_text)
     return directory.load_or_create_identity().node_id
 
@@ -57,12 +61,16 @@ async def ensure_certificate(directory: NodeDirectory, config: NodeConfig) -> No
 
 async def enrol_node(directory: NodeDirectory, config: NodeConfig) -> None:
     """Redeem the saved invitation, and save the certificate."""
-    invitation = decode_invitation(directory.invitation_path.read_text())
+    invitation = decode_invitation(read_text_file(directory.invitation_path))
     identity = directory.load_or_create_identity()
     request = Enrol(invitation.secret, identity.node_id, identity.sign(ENROLMENT_DOMAIN, invitation.secret.encode()))
-    issued = await call_coordinator_once(directory, config, Credentials(invitation.authority_pem, None), request)
-    write_atomically(directory.authority_path, invitation.authority_pem.encode())
+    if not directory.authority_path.exists():
+        write_atomically(directory.authority_path, invitation.authority_pem.encode())
+    authority_pem = directory.authority_path.read_text()
+    issued = await call_coordinator_once(directory, config, Credentials(authority_pem, None), request)
     directory.save_certificate(identity, issued.certificate_pem, issued.expires_at_s)
+    if issued.authority_pem != authority_pem:  # Last, since the old authority is what makes a node enrol again.
+        write_atomically(directory.authority_path, issued.authority_pem.encode())
 
 
 async def call_coordinator_once(

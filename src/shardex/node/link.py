@@ -24,6 +24,7 @@ from shardex.transport.endpoint import Endpoint
 from shardex.transport.messages import NodeAddress, Request, ResponseT
 from shardex.transport.pool import ConnectionPool
 from shardex.trust.identity import Role
+from shardex.trust.revocation import EMPTY_SET_DIGEST
 from shardex.trust.state import TrustState
 
 logger = logging.getLogger(__name__)
@@ -63,6 +64,7 @@ class CoordinatorLink:
         trust.add_revocations(saved.revocations)
         self._coordinators = saved.coordinators
         self._saved_state = (trust.set_digest, self._coordinators)
+        self._has_current_signatures = True
         trust.add_listener(self._is_trust_unsaved.set)
         endpoint.on_message(PushRevocations, self._handle_push, Role.COORDINATOR)
 
@@ -76,6 +78,10 @@ class CoordinatorLink:
             )
         finally:
             self.pool.close()
+
+    def refresh_signatures(self) -> None:
+        """Ask for all revocations with the next lease, and save them: only the current authority's can be restored."""
+        self._has_current_signatures = False
 
     async def wait_for_lease(self) -> None:
         while not self._trust.has_lease:
@@ -168,8 +174,12 @@ class CoordinatorLink:
         return True
 
     async def _renew_lease(self, connection: Connection, requested_at_s: float) -> None:
-        grant = await connection.call(RenewLease(self._trust.set_digest), RENEWAL_TIMEOUT_S)
+        set_digest = self._trust.set_digest if self._has_current_signatures else EMPTY_SET_DIGEST
+        grant = await connection.call(RenewLease(set_digest), RENEWAL_TIMEOUT_S)
         self._trust.add_revocations(grant.revocations)
+        if set_digest == EMPTY_SET_DIGEST and not self._has_current_signatures:
+            self._has_current_signatures, self._saved_state = True, (b"", [])
+            self._is_trust_unsaved.set()
         self._trust.extend_lease(requested_at_s)
         self._has_renewed.set()
         if grant.coordinators != self._coordinators:

@@ -19,6 +19,7 @@ ENROLMENT_DOMAIN = b"shardex enrolment 1"
 class IssuedCertificate(Struct, array_like=True):
     certificate_pem: str
     expires_at_s: float
+    authority_pem: str  # The issuer, which differs from the invitation's after a rotation.
 
 
 class Enrol(Request[IssuedCertificate]):

@@ -3,18 +3,19 @@
 import asyncio
 import contextlib
 import logging
+import random
 import time
 from collections.abc import AsyncIterator, Coroutine
 from pathlib import Path
 from typing import TYPE_CHECKING, Any
 
 from shardex.cache.shard_cache import ShardCache
-from shardex.errors import InvalidInputError, UnauthorizedError, UnavailableError, VerificationError
+from shardex.errors import InvalidInputError, ShardexError, UnauthorizedError, UnavailableError, VerificationError
 from shardex.manifest.schema import VerifiedManifest
 from shardex.manifest.signing import verify_manifest
 from shardex.node.config import NodeConfig, parse_address
 from shardex.node.directory import NodeDirectory, hold_lock
-from shardex.node.enrolment import ensure_certificate
+from shardex.node.enrolment import enrol_node, ensure_certificate
 from shardex.node.link import CALL_TIMEOUT_S, CoordinatorLink
 from shardex.node.messages import GetManifest, IssueAuditCertificate, RenewCertificate, ResolveModel
 from shardex.node.metrics import NodeMetrics
@@ -36,6 +37,7 @@ if TYPE_CHECKING:
 logger = logging.getLogger(__name__)
 
 CERTIFICATE_CHECK_INTERVAL_S = 3600.0
+ROTATION_RETRY_DELAY_S = 10.0
 RENEW_CERTIFICATE_BEFORE_S = 60 * 86400.0
 
 
@@ -56,6 +58,8 @@ class Node:
         self.endpoint = Endpoint(directory.load_credentials())
         self.trust = TrustState()
         self.endpoint.on_connect(self._refuse_revoked_service)
+        self._is_authority_rotated = asyncio.Event()
+        self.endpoint.on_connect(self._detect_rotation)
         self.trust.add_listener(self._disconnect_revoked_services)
         is_member = config.role == Role.MEMBER
         quota_bytes = config.measure_member_disk_bytes(directory.path) if is_member else config.max_disk_bytes
@@ -106,6 +110,29 @@ class Node:
         if self.trust.is_service_revoked(connection.peer_id):
             raise UnauthorizedError(f"service peer_id={connection.peer_id} is revoked")
 
+    def _detect_rotation(self, connection: Connection) -> None:
+        if connection.peer_role == Role.COORDINATOR and connection.has_successor_authority():
+            self._is_authority_rotated.set()
+
+    async def _follow_rotations(self) -> None:
+        """Enrol again under a new authority, and stop trusting the previous one."""
+        while True:
+            await self._is_authority_rotated.wait()
+            try:
+                if not self.directory.invitation_path.exists():
+                    raise InvalidInputError("this node has no invitation; run `shardex provision` on its directory")
+                await enrol_node(self.directory, self.config)
+            except (ShardexError, OSError) as error:
+                logger.warning("the authority was rotated, and enrolment failed: %s", error)
+            else:
+                logger.warning("the authority is now %s", self.directory.compute_authority_fingerprint())
+                self.endpoint.set_credentials(self.directory.load_credentials())
+                self.link.refresh_signatures()
+                for connection in list(self.endpoint.connections):
+                    connection.close("the authority was rotated")
+            await asyncio.sleep(ROTATION_RETRY_DELAY_S * random.uniform(0.5, 1.0))
+            self._is_authority_rotated.clear()
+
     def _disconnect_revoked_services(self) -> None:
         for connection in list(self.endpoint.connections):
             if self.trust.is_service_revoked(connection.peer_id):
@@ -135,6 +162,7 @@ class Node:
         resources.push_async_callback(self._cancel_tasks)
         self._start_task(self.link.run(is_connected_to_all=config.role != Role.MEMBER))
         self._start_task(self._keep_certificate_valid())
+        self._start_task(self._follow_rotations())
         self._start_task(self._scrub_cache())
         # A coordinator must answer before it can hold a lease, since it may be the only one.
         if config.role != Role.COORDINATOR:

@@ -75,6 +75,11 @@ class TlsStream(asyncio.Protocol):
             self._transport.abort()
             self.connection_lost(None)
 
+    def has_successor_authority(self) -> bool:
+        """Whether the peer's certificate was issued not by this node's authority, but by one that it has certified."""
+        certificate = self._tls.getpeercert() or {}
+        return certificate.get("issuer") != self._tls.context.get_ca_certs()[0]["subject"]
+
     def create_closed_error(self) -> UnavailableError:
         return UnavailableError(f"connection to {self.peer_role} {self.peer_id[:12]} lost: {self.close_reason}")
 

@@ -22,8 +22,11 @@ def create_name(common_name: str) -> x509.Name:
 class Authority:
     """Signs certificates, and revocations as `identity`."""
 
-    def __init__(self, identity: Identity) -> None:
+    def __init__(self, identity: Identity, chain_pem: str = "") -> None:
         self.identity = identity
+        # Each rotation's certificate for the new authority by the previous one, newest first. Coordinators present
+        # them, so that a node that trusts an earlier authority can connect and enrol again.
+        self.chain_pem = chain_pem
         self._private_key = Ed25519PrivateKey.from_private_bytes(identity.seed)
         self._name = create_name(f"shardex {identity.node_id[:16]}")
 
@@ -35,6 +38,13 @@ class Authority:
         """Return a self-signed certificate of the authority."""
         return self._sign_certificate(self._name, self.identity.node_id, AUTHORITY_VALIDITY, is_authority=True)[0]
 
+    def create_successor(self) -> "Authority":
+        successor = Authority.generate()
+        node_id = successor.identity.node_id
+        certificate_pem, _ = self._sign_certificate(successor._name, node_id, AUTHORITY_VALIDITY, is_authority=True)
+        successor.chain_pem = certificate_pem + self.chain_pem
+        return successor
+
     def issue_certificate(
         self, node_id: str, role: Role, validity: datetime.timedelta = CERTIFICATE_VALIDITY
     ) -> tuple[str, float]:
@@ -45,7 +55,8 @@ class Authority:
                 x509.NameAttribute(x509.NameOID.ORGANIZATIONAL_UNIT_NAME, role.value),
             ]
         )
-        return self._sign_certificate(subject, node_id, validity, is_authority=False)
+        certificate_pem, expires_at_s = self._sign_certificate(subject, node_id, validity, is_authority=False)
+        return certificate_pem + (self.chain_pem if role == Role.COORDINATOR else ""), expires_at_s
 
     def _sign_certificate(
         self, subject: x509.Name, node_id: str, validity: datetime.timedelta, is_authority: bool

@@ -71,8 +71,9 @@ class TrustState:
         """Apply revocations that came from a coordinator or from this node's own disk."""
         previous_count = len(self.revocations)
         for signed in revocations:
-            if signed.revocation not in self.revocations:
-                self.revocations[signed.revocation] = signed
+            is_new = signed.revocation not in self.revocations
+            self.revocations[signed.revocation] = signed  # A rotated authority signs the known ones again.
+            if is_new:
                 self._revoked_ids[signed.revocation.kind].add(signed.revocation.subject_id)
                 self.set_digest = extend_set_digest(self.set_digest, signed.revocation)
         if len(self.revocations) > previous_count:

@@ -34,6 +34,17 @@ def create_store_cluster(directory: Path, addresses: Sequence[StoreNodeAddress])
         raise InvalidInputError(f"a store cluster has {CLUSTER_SIZE} distinct nodes; got {len(set(addresses))}")
     if (directory / CREDENTIALS_FILE_NAME).exists():
         raise InvalidInputError(f"directory={directory} already holds a store cluster")
+    return _write_cluster(directory, addresses)
+
+
+def rotate_store_credentials(directory: Path) -> StoreCluster:
+    """Replace the authority and every certificate of the cluster in `directory`. Repeat it if it is interrupted."""
+    if not (cluster := load_store_cluster(directory)):
+        raise InvalidInputError(f"directory={directory} holds no etcd cluster, and SQLite has no credentials")
+    return _write_cluster(directory, config.load_store_node_config(cluster.config_directories[0]).nodes)
+
+
+def _write_cluster(directory: Path, addresses: Sequence[StoreNodeAddress]) -> StoreCluster:
     authority = _Authority()
     for index, address in enumerate(addresses):
         node_directory = _get_config_directory(directory, index)
