@@ -1,71 +1,213 @@
-"""The status page in Chromium."""
+"""The status page in Chromium, on a desktop's and a phone's screen."""
 
+import contextlib
+import os
 import re
 import shutil
+import signal
 
 import pytest
 from playwright.async_api import async_playwright, expect
 
+from shardex.cluster.client import open_registry
 from shardex.model.standin import write_standin
 from shardex.trust.identity import Role
 from shardex.trust.revocation import Revocation, RevocationKind
+from tests.support import run_up_command
 
 MARKUP = "<img src=x onerror=document.title='injected'>"
 BROWSER_ARGUMENTS = ["--disable-gpu", "--disable-quic", "--disable-background-networking", "--disable-component-update"]
 TIMEOUT_MS = 60_000
+WIDTHS = (1280, 390)
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    """Two stand-ins, and a model whose name is markup."""
+    shutil.which("chromium") or pytest.skip("chromium is not on PATH")
+    directory = tmp_path_factory.mktemp("page")
+    write_standin(directory / MARKUP, "tiny", 0)  # A model's path is its name.
+    arguments = ("--model", directory / MARKUP, "--standin-count", "2", "--members", "15")
+    with run_up_command(directory / "co-op", *arguments) as cluster:
+        yield cluster
 
 
 @pytest.fixture
-async def page():
-    executable_path = shutil.which("chromium") or pytest.skip("chromium is not on PATH")
+async def pages(cluster):
+    """One page per width. None may raise, run injected markup, call another origin or scroll sideways."""
     expect.set_options(timeout=TIMEOUT_MS)
+    url, problems, pages = cluster.description.api_urls[0], [], []
     async with async_playwright() as playwright:
-        browser = await playwright.chromium.launch(executable_path=executable_path, args=BROWSER_ARGUMENTS)
-        yield await browser.new_page()
+        browser = await playwright.chromium.launch(executable_path=shutil.which("chromium"), args=BROWSER_ARGUMENTS)
+        for width in WIDTHS:
+            permissions = ["clipboard-read", "clipboard-write"]
+            pages.append(
+                page := await browser.new_page(viewport={"width": width, "height": 800}, permissions=permissions)
+            )
+            page.on("pageerror", lambda error: problems.append(error.message))
+            page.on("request", lambda request: request.url.startswith(url) or problems.append(request.url))
+            await page.goto(url)
+            await expect(page.locator("#models")).to_contain_text(MARKUP)
+        yield pages
+        for page in pages:
+            assert await page.locator("img").count() == 0
+            overflowing_ids = "[document.documentElement, ...document.querySelectorAll('.scroll')]"
+            overflowing_ids += ".filter(each => each.scrollWidth > each.clientWidth).map(each => each.id)"
+            assert await page.evaluate(overflowing_ids) == []
         await browser.close()
+    assert not problems
 
 
-async def test_page_shows_state_chats_and_escapes_text(start_cluster, page, tmp_path):
-    model_directory = tmp_path / MARKUP  # A model's path is its name.
-    write_standin(model_directory, "tiny", 0)
-    cluster = await start_cluster(models=(str(model_directory),), member_count=8)
-    description = cluster.description
-    script_errors, requested_urls = [], []
-    page.on("pageerror", lambda error: script_errors.append(error.message))
-    page.on("request", lambda request: requested_urls.append(request.url))
-    await page.goto(description.api_urls[0])
+@contextlib.contextmanager
+def pause_node(cluster, role):
+    pid = next(node.pid for node in cluster.description.nodes if node.role == role)
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        os.kill(pid, signal.SIGCONT)
 
-    await expect(page.locator("#models .block")).to_have_text(["2"] * 4)
-    await expect(page.locator("#models")).to_contain_text(MARKUP)
-    await expect(page.locator("#summary")).to_contain_text("Unconditional")
-    await expect(page.locator("#members")).to_contain_text("Enter an API key")
 
-    await page.fill("#key", description.api_key)
+async def enter_key(page, key):
+    await page.fill("#key", key)
     await page.press("#key", "Enter")
-    await expect(page.locator("#members tbody tr")).to_have_count(8)
-    await expect(page.locator("#balances tbody tr")).to_have_count(1)
-    await expect(page.locator("#balances th:nth-last-child(-n+2)")).to_have_text(["Pending", "Spent"])
-    await expect(page.locator("#balances td:nth-last-child(-n+2)")).to_have_text(["0", "0"])
-    await page.fill("#chat-input", MARKUP)
+
+
+async def send_message(page, text, max_tokens=4):
+    await page.fill("#chat-max-tokens", str(max_tokens))
+    await page.fill("#chat-input", text)
     await page.click("#chat-send")
-    await expect(page.locator("#transcript .assistant")).to_contain_text("4 jobs")
-    await expect(page.locator("#latency path.accent")).to_have_attribute("d", re.compile(r"^M\d"))
 
-    await cluster.registry.convict(cluster.list_nodes(Role.MEMBER)[0].id, MARKUP, b"evidence bytes")
-    await expect(page.locator("#convictions")).to_contain_text(MARKUP)
-    await page.click("#convictions button")
-    await expect(page.locator("#error")).to_contain_text("admin key")
-    await page.fill("#key", description.admin_key)
-    await page.press("#key", "Enter")
-    async with page.expect_download() as download:
-        await page.click("#convictions button")
-    assert (await (await download.value).path()).read_bytes() == b"evidence bytes"
 
-    await cluster.registry.revoke(Revocation(RevocationKind.MANIFEST, description.models[0].manifest_id))
-    await expect(page.locator("#revocations")).to_contain_text(MARKUP)
-    await cluster.stop_node(cluster.list_nodes(Role.GATEWAY)[0])
-    await expect(page.locator("#connection")).to_contain_text("stale")
+async def record_chats(page):
+    """Return a list that collects the bodies of chat requests, whose answers then never end early."""
+    bodies = []
 
-    assert await page.locator("img").count() == 0
-    assert not script_errors
-    assert all(url.startswith(description.api_urls[0]) for url in requested_urls)
+    async def forward_request(route):
+        bodies.append(route.request.post_data_json)
+        await route.continue_(post_data={**bodies[-1], "ignore_eos": True})
+
+    await page.route("**/v1/chat/completions", forward_request)
+    return bodies
+
+
+async def expect_error(page, selector, text):
+    await expect(page.locator(selector)).to_contain_text(text)
+    await expect(page.locator(selector)).to_be_in_viewport()
+
+
+async def test_answer_can_be_stopped_and_retried_and_shows_its_cost(cluster, pages):
+    for page in pages:
+        bodies, footers = await record_chats(page), page.locator("#transcript small")
+        await enter_key(page, cluster.description.api_key)
+        await send_message(page, MARKUP)
+        await expect(footers).to_contain_text(
+            [re.compile(r"cut off at the token limit · 4 jobs, \d+ credit · balance \d")]
+        )
+        await expect(page.locator("#latency path.accent")).to_have_attribute("d", re.compile(r"^M\d"))
+        await page.select_option("#chat-model", "standin-1")
+        await send_message(page, "A long answer, please", 8000)
+        await expect(page.locator(".assistant").last).not_to_be_empty()
+        await page.click("#chat-stop")
+        await expect(footers.last).to_contain_text(
+            re.compile(r"standin-1: stopped · 5 jobs, [\d,]+ credit · balance \d")
+        )
+        await page.fill("#chat-max-tokens", "2")
+        await page.click("#chat-retry")
+        await expect(footers.nth(2)).to_contain_text("cut off")
+        assert bodies[2]["messages"] == bodies[1]["messages"]
+        await expect(page.locator(".user").first).to_have_text(MARKUP)
+        await page.click("#chat-new")
+        await send_message(page, "Again")
+        await expect(footers).to_contain_text(["credit"])
+        assert [len(body["messages"]) for body in bodies] == [1, 3, 3, 1]
+
+
+async def test_own_member_is_first_among_6000_and_others_can_be_found(cluster, pages):
+    members = [
+        {"id": f"{index:012x}" + "a" * 52, "state": "suspended", "model": "standin-0", "block_index": 0}
+        | {"job_count": index, "pending_credit": 12_345_678, "settled_credit": 123_456_789}
+        for index in range(6000)
+    ]
+    balance = {"account_id": members[7]["id"], "balance": 1, "pending_credit": 2, "spent_credit": 3}
+    for page in pages:
+        rows = page.locator("#members tbody tr")
+        await expect(page.locator("#members")).to_contain_text("Enter an API key")
+        await enter_key(page, cluster.description.api_key)
+        await expect(rows).to_have_count(15)
+        await page.route("**/v1/members", lambda route: route.fulfill(json={"data": members}))
+        await page.route("**/v1/balance", lambda route: route.fulfill(json=balance))
+        await enter_key(page, cluster.description.api_key)
+        await expect(rows.first).to_contain_text("000000000007you")
+        await page.click("#members-next")
+        await expect(page.locator("#members-page")).to_have_text("26–50 of 6,000")  # noqa: RUF001
+        await page.fill("#members-search", members[3]["id"][:12])
+        await expect(rows).to_have_count(1)
+        await rows.locator("button").click()
+        await expect(rows.locator("button.good")).to_be_visible()
+        assert await page.evaluate("navigator.clipboard.readText()") == members[3]["id"]
+        await expect(rows.locator("td").last).to_be_in_viewport(ratio=1)
+        await page.get_by_text("What the states and credit mean").click()
+        await expect(page.get_by_text("a check awaits its data")).to_be_visible()
+
+
+async def test_errors_appear_beside_their_controls_in_plain_words(cluster, pages):
+    async with open_registry(cluster.cluster_path) as registry:
+        reason = f"block 1 of {MARKUP}: position 0 has score=inf, above tolerance=0.0001"
+        await registry.convict("ab" * 32, reason, b"evidence bytes")
+    for page in pages:
+        await expect(page.locator("#convictions summary")).to_contain_text("Returned a wrong result")
+        await expect(page.get_by_text("score=inf")).to_be_hidden()
+        evidence_button = page.get_by_role("button", name="Evidence")
+        await evidence_button.click()
+        await expect_error(page, "#evidence-error", "Enter the convicted member's key")
+        await send_message(page, "Hello")
+        await expect_error(page, "#chat-error", "Enter an API key")
+        await enter_key(page, "sx-wrong")
+        await expect_error(page, "#key-error", "This key was refused")
+        await enter_key(page, f"\u201c{cluster.description.api_key}\u201d")
+        await expect_error(page, "#key-error", "Remove any quotes")
+        await expect(page.locator("#health .good")).to_be_visible()
+        await enter_key(page, cluster.description.admin_key)
+        await expect(page.locator("#key-error")).to_be_hidden()
+        async with page.expect_download() as download:
+            await evidence_button.click()
+        assert (await (await download.value).path()).read_bytes() == b"evidence bytes"
+        await page.route("**/v1/chat/completions", lambda route: route.abort())
+        await send_message(page, "Hello")
+        await expect(page.locator("#transcript")).to_contain_text("The gateway cannot be reached")
+
+
+async def test_history_is_not_sent_after_its_model_is_revoked(cluster, pages):
+    """The other tests do not use standin-0."""
+    bodies = [await record_chats(page) for page in pages]
+    for page in pages:
+        await enter_key(page, cluster.description.api_key)
+        await page.select_option("#chat-model", "standin-0")
+        await send_message(page, "Private")
+        await expect(page.locator("#transcript small")).to_contain_text("credit")
+    manifest_id = next(model.manifest_id for model in cluster.description.models if model.name == "standin-0")
+    async with open_registry(cluster.cluster_path) as registry:
+        await registry.revoke(Revocation(RevocationKind.MANIFEST, manifest_id))
+    for page in pages:
+        await expect(page.locator("#revocations")).to_contain_text("standin-0")
+        await send_message(page, "Again")
+        await expect_error(page, "#chat-error", "standin-0 was revoked")
+        await expect(page.locator("#chat-input")).to_have_value("Again")
+    assert list(map(len, bodies)) == [1, 1]
+
+
+async def test_health_names_a_paused_gateway_and_a_paused_coordinator(cluster, pages):
+    with pause_node(cluster, Role.GATEWAY):
+        for page in pages:
+            await expect_error(page, "#health .bad", "The gateway is not answering")
+    for page in pages:
+        await expect(page.locator("#health .good")).to_be_visible()
+    with pause_node(cluster, Role.COORDINATOR):
+        for page in pages:
+            await expect_error(page, "#health :is(.warning, .bad)", re.compile("coordinator", re.IGNORECASE))
+        for page in pages:
+            await expect(page.locator("#health .bad")).to_be_visible()
+            await expect(page.locator("#models .good")).to_have_count(0)
+    for page in pages:
+        await expect(page.locator("#health .good")).to_be_visible()

@@ -47,6 +47,7 @@ _STATIC_FILES = {
     "/status.js": ("status.js", "text/javascript"),
     "/charts.js": ("charts.js", "text/javascript"),
     "/chat.js": ("chat.js", "text/javascript"),
+    "/accounts.js": ("accounts.js", "text/javascript"),
     "/common.js": ("common.js", "text/javascript"),
 }
 _STATIC_HEADERS = {

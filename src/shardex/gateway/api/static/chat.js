@@ -1,10 +1,16 @@
 // The chat box.
 
-import { callApi, createElement, getApiKey, getElement } from "./common.js";
+import { callApi, createElement, fetchJson, formatNumber, getApiKey, getElement, showError } from "./common.js";
 
-const MAX_TOKENS = 128;
 const TEMPERATURE = 0.7;
+const COST_ATTEMPT_COUNT = 20;
+const COST_RETRY_DELAY_MS = 250;
+
 let messages = [];
+let revokedNames = new Set();
+let publishedNames = new Set();
+let activeController = null;
+let lastTurn = null; // What Retry repeats: the question, the history before it, and its two elements.
 
 async function* readEvents(response) {
   const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
@@ -21,47 +27,115 @@ function appendToTranscript(parent, child) {
   getElement("transcript").scrollTop = getElement("transcript").scrollHeight;
 }
 
-async function streamReply(question, replyElement) {
-  if (!getApiKey()) throw new Error("Enter an API key at the top of the page.");
-  const body = { model: getElement("chat-model").value, messages: [...messages, question], max_tokens: MAX_TOKENS, temperature: TEMPERATURE, stream: true };
-  const response = await callApi("v1/chat/completions", { method: "POST", body: JSON.stringify(body) });
+function describeModelProblem(name) {
+  if (!name) return "No model is published.";
+  if (publishedNames.has(name)) return "";
+  return `${name} ${revokedNames.has(name) ? "was revoked" : "is no longer published"}. Choose another model.`;
+}
+
+// Fills `reply` as events arrive, so that it is complete up to any failure.
+async function streamReply(body, reply, replyElement, signal) {
+  const response = await callApi("v1/chat/completions", { method: "POST", body: JSON.stringify(body), signal });
+  reply.requestId = response.headers.get("X-Request-Id");
   for await (const event of readEvents(response)) {
     if (event.error) throw new Error(event.error.message);
-    appendToTranscript(replyElement, event.choices[0].delta.content);
-    if (event.shardex) {
-      messages.push(question, { role: "assistant", content: replyElement.textContent });
-      const { jobs } = event.shardex;
-      const credit = jobs.reduce((sum, job) => sum + job.credit, 0);
-      appendToTranscript(replyElement, createElement("small", {}, `${jobs.length} jobs, ${credit} credit`));
+    const text = event.choices[0]?.delta.content ?? "";
+    reply.text += text;
+    appendToTranscript(replyElement, text);
+    reply.finishReason = event.choices[0]?.finish_reason ?? reply.finishReason;
+    reply.jobs = event.shardex?.jobs;
+  }
+  if (!reply.finishReason) throw new Error("The connection ended before the answer did.");
+}
+
+// The gateway records an interrupted request a moment after the connection closes.
+async function fetchJobs(requestId) {
+  for (let attemptIndex = 1; ; attemptIndex++) {
+    try {
+      return (await fetchJson(`v1/requests/${requestId}`)).jobs;
+    } catch (error) {
+      if (error.status !== 404 || attemptIndex === COST_ATTEMPT_COUNT) throw error;
+      await new Promise((resolve) => setTimeout(resolve, COST_RETRY_DELAY_MS));
     }
   }
 }
 
-async function sendMessage(event) {
-  event.preventDefault();
-  const question = { role: "user", content: getElement("chat-input").value };
-  const replyElement = createElement("p", { className: "assistant" });
-  getElement("transcript").append(createElement("p", { className: "user" }, question.content), replyElement);
-  getElement("chat-input").value = "";
-  getElement("chat-send").disabled = getElement("chat-model").disabled = true;
+async function showCost(reply, element) {
   try {
-    await streamReply(question, replyElement);
+    const jobs = reply.jobs ?? (reply.requestId ? await fetchJobs(reply.requestId) : null);
+    if (jobs) element.append(` · ${jobs.length} jobs, ${formatNumber(jobs.reduce((sum, job) => sum + job.credit, 0))} credit`);
+    element.append(` · balance ${formatNumber((await fetchJson("v1/balance")).balance)}`);
+    document.dispatchEvent(new Event("balancechange"));
   } catch (error) {
-    appendToTranscript(replyElement, createElement("small", { className: "bad" }, error.message));
-  } finally {
-    getElement("chat-send").disabled = getElement("chat-model").disabled = false;
+    if (reply.requestId) element.append(` · cost or balance unknown: ${error.message}`);
   }
 }
 
-export function setChatModels(names) {
-  const select = getElement("chat-model");
-  if (names.join("\n") === [...select.options].map((option) => option.value).join("\n")) return;
-  const selectedName = select.value;
-  select.replaceChildren(...names.map((name) => new Option(name, name, false, name === selectedName)));
+function setController(controller) {
+  activeController = controller;
+  getElement("chat-send").disabled = Boolean(controller);
+  getElement("chat-stop").disabled = !controller;
+  getElement("chat-retry").disabled = Boolean(controller) || !lastTurn;
 }
 
-getElement("chat-form").addEventListener("submit", sendMessage);
-getElement("chat-model").addEventListener("change", () => {
-  messages = [];
-  getElement("transcript").replaceChildren();
+function checkChatForm() {
+  const problem = getApiKey() ? describeModelProblem(getElement("chat-model").value) : "Enter an API key at the top of the page.";
+  showError("chat-error", problem);
+  return !problem;
+}
+
+async function runTurn(content, history) {
+  const model = getElement("chat-model").value;
+  const question = { role: "user", content };
+  const elements = [createElement("p", { className: "user" }, content), createElement("p", { className: "assistant" })];
+  const [reply, controller, turn] = [{ text: "" }, new AbortController(), { content, history, elements }];
+  const footer = createElement("small", {}, `${model}: `);
+  getElement("transcript").append(...elements);
+  lastTurn = turn;
+  setController(controller);
+  try {
+    const maxTokens = getElement("chat-max-tokens").valueAsNumber || undefined;
+    const body = { model, messages: [...history, question], max_tokens: maxTokens, temperature: TEMPERATURE, stream: true };
+    await streamReply(body, reply, elements[1], controller.signal);
+    footer.append(reply.finishReason === "length" ? "cut off at the token limit" : "finished");
+  } catch (error) {
+    const message = error instanceof TypeError ? "The connection to the gateway was lost." : error.message;
+    footer.append(controller.signal.aborted ? "stopped" : createElement("span", { className: "bad" }, error.status === 410 ? `${model} was revoked.` : message));
+  }
+  if (lastTurn === turn) messages = reply.text ? [...history, question, { role: "assistant", content: reply.text }] : history;
+  appendToTranscript(elements[1], footer);
+  setController(null);
+  await showCost(reply, footer);
+}
+
+// The selection never changes by itself, since the history would then go to a model that the user did not choose.
+export function setChatModels(models, revocations) {
+  const select = getElement("chat-model");
+  publishedNames = new Set(models.map((model) => model.id));
+  revokedNames = new Set(revocations.flatMap((revocation) => revocation.models));
+  const selectedName = select.value || (models.find((model) => model.is_servable) ?? models[0])?.id;
+  const names = [...new Set([...publishedNames, ...(selectedName ? [selectedName] : [])])];
+  const options = names.map((name) => new Option(publishedNames.has(name) ? name : `${name} (unavailable)`, name, false, name === selectedName));
+  if (options.map((option) => option.text).join("\n") !== [...select.options].map((option) => option.text).join("\n")) select.replaceChildren(...options);
+}
+
+getElement("chat-form").addEventListener("submit", (event) => {
+  event.preventDefault();
+  if (!checkChatForm()) return;
+  runTurn(getElement("chat-input").value, messages);
+  getElement("chat-input").value = "";
 });
+getElement("chat-stop").addEventListener("click", () => activeController?.abort());
+getElement("chat-retry").addEventListener("click", () => {
+  if (!checkChatForm()) return;
+  for (const element of lastTurn.elements) element.classList.add("superseded");
+  runTurn(lastTurn.content, lastTurn.history);
+});
+getElement("chat-new").addEventListener("click", () => {
+  [messages, lastTurn] = [[], null];
+  activeController?.abort();
+  setController(activeController);
+  getElement("transcript").replaceChildren();
+  showError("chat-error", "");
+});
+getElement("chat-model").addEventListener("change", () => showError("chat-error", ""));

@@ -1,21 +1,30 @@
 // API access and DOM construction. Server-supplied text enters the page only as text nodes.
 
 const KEY_STORAGE_NAME = "shardex-api-key";
+const QUERY_TIMEOUT_MS = 15000;
+const SHORT_ID_LENGTH = 12;
 
 export const getApiKey = () => sessionStorage.getItem(KEY_STORAGE_NAME) ?? "";
 export const setApiKey = (key) => sessionStorage.setItem(KEY_STORAGE_NAME, key);
 export const getElement = (id) => document.getElementById(id);
 export const formatNumber = (value) => value.toLocaleString("en", { maximumFractionDigits: 1 });
 
+// Every failure becomes an Error whose message is fit to show, with the HTTP `status` if there is one.
 export async function callApi(path, options = {}) {
-  const response = await fetch(path, { ...options, headers: { Authorization: `Bearer ${getApiKey()}` } });
+  let response;
+  try {
+    response = await fetch(path, { ...options, headers: { Authorization: `Bearer ${getApiKey()}` } });
+  } catch (error) {
+    throw new Error(error.name === "TimeoutError" ? "The gateway is not answering." : "The gateway cannot be reached.");
+  }
   if (!response.ok) {
-    throw Object.assign(new Error((await response.json()).error.message), { status: response.status });
+    const message = (await response.json().catch(() => null))?.error?.message ?? `The gateway answered with HTTP ${response.status}.`;
+    throw Object.assign(new Error(message), { status: response.status });
   }
   return response;
 }
 
-export const fetchJson = async (path) => (await callApi(path)).json();
+export const fetchJson = async (path, timeoutMs = QUERY_TIMEOUT_MS) => (await callApi(path, { signal: AbortSignal.timeout(timeoutMs) })).json();
 
 export function createElement(tagName, properties, ...children) {
   const element = Object.assign(document.createElement(tagName), properties);
@@ -25,14 +34,40 @@ export function createElement(tagName, properties, ...children) {
 
 export const createText = (className, text) => createElement("span", { className }, text);
 
-// Each cell is a string, a number or a node.
+export function showError(id, message) {
+  Object.assign(getElement(id), { textContent: message, hidden: !message });
+}
+
+// An unchanged table keeps its nodes, and with them the selection and the focus.
+export function showContent(id, element) {
+  const [container, copy] = [getElement(id), getElement(id).firstChild?.cloneNode(true)];
+  for (const details of copy?.querySelectorAll("details") ?? []) details.open = false;
+  if (!copy?.isEqualNode(element)) container.replaceChildren(element);
+}
+
+async function copyId(button, id) {
+  try {
+    await navigator.clipboard.writeText(id);
+    button.classList.add("good");
+  } catch {
+    prompt("Copy this ID:", id); // Plain HTTP has no clipboard access.
+  }
+}
+
+export function createId(id, note = "") {
+  const button = createElement("button", { className: "id", title: `Copy ${id}`, onclick: () => copyId(button, id) },
+    /^[0-9a-f]{64}$/.test(id) ? id.slice(0, SHORT_ID_LENGTH) : id);
+  return createElement("span", {}, button, ...(note ? [createElement("small", { className: "note" }, note)] : []));
+}
+
+// Each cell is a string, a number or a node. A narrow screen omits the columns whose heading ends in "?".
 export function createTable(headings, rows, emptyText) {
   if (rows.length === 0) return createText("muted", emptyText);
-  const classNames = rows[0].map((cell) => (typeof cell === "number" ? "numeric" : ""));
+  const classNames = rows[0].map((cell, index) => `${typeof cell === "number" ? "numeric" : ""} ${headings[index].endsWith("?") ? "optional" : ""}`);
   const createRow = (tagName, cells) =>
     createElement("tr", {}, ...cells.map((cell, index) =>
       createElement(tagName, { className: classNames[index] }, typeof cell === "number" ? formatNumber(cell) : cell)));
   return createElement("table", {},
-    createElement("thead", {}, createRow("th", headings)),
+    createElement("thead", {}, createRow("th", headings.map((heading) => heading.replace("?", "")))),
     createElement("tbody", {}, ...rows.map((row) => createRow("td", row))));
 }
