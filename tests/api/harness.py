@@ -12,7 +12,8 @@ from types import SimpleNamespace
 
 from shardex.accounting.service import create_reader
 from shardex.clock import get_monotonic_s
-from shardex.gateway.admission import AdmissionControl
+from shardex.gateway.admission.control import AdmissionControl
+from shardex.gateway.admission.schedule import Deadlines
 from shardex.gateway.api.server import Api, serve_api
 from shardex.gateway.request import GenerationRequest
 from shardex.ledger.receipt import Receipt, SignedReceipt
@@ -44,7 +45,7 @@ class ScriptedEngine:
         self.unblocked = asyncio.Event()
         self.cancelled = asyncio.Event()
         self.has_chain = True
-        self.admission = AdmissionControl()
+        self.admission = AdmissionControl(Deadlines())
         self.step_duration_s = 0.0
         self._request_numbers = itertools.count()
 

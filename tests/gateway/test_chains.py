@@ -1,40 +1,66 @@
 import asyncio
-from types import SimpleNamespace
+import itertools
 from unittest import mock
 
 import pytest
 
-from shardex.gateway.admission import INTERVAL_S, LONG_STREAM_TOKEN_COUNT, AdmissionControl
-from shardex.gateway.running.chains import MAX_BATCH_INTERVAL_S, MAX_OVERLOAD_BATCH_INTERVAL_S, Chains
+from shardex.errors import OverloadedError
+from shardex.gateway.admission.schedule import LONG_STREAM_TOKEN_COUNT
+from shardex.gateway.routing.directory import MemberState
+from shardex.gateway.running.chains import (
+    MAX_BATCH_INTERVAL_S,
+    MAX_OVERLOAD_BATCH_INTERVAL_S,
+    NEW_REQUEST_ROUTE_TIMEOUT_S,
+    Chains,
+)
+from shardex.node.config import NodeConfig
+from shardex.trust.identity import Role
+from tests.virtual_time import run_in_virtual_time
+
+
+class FakeAttempt:
+    def __init__(self, _model, ticket, *_):
+        self.ticket = ticket
+        self.start = mock.Mock()
+
+
+def create_chains(data_directory, router, is_saturated=False):
+    admission = mock.Mock(is_saturated=is_saturated)
+    admission.get_reservation().schedule.base_latency_s = 0.0
+    auditor = mock.Mock(open_attempt=mock.Mock(side_effect=itertools.count()))
+    node = mock.Mock(data_directory=data_directory, config=NodeConfig(role=Role.GATEWAY, drafting="off"))
+    return Chains(node, mock.Mock(), router, auditor, admission)
 
 
 @pytest.mark.parametrize(
-    ("model_count", "loop_delay_s", "max_tokens", "expected_interval_s"),
+    ("model_count", "is_saturated", "max_tokens", "expected_interval_s"),
     [
-        (3, 0.1, 1, 0),
-        (20, 0.0, 1, MAX_BATCH_INTERVAL_S),
-        (20, 0.1, LONG_STREAM_TOKEN_COUNT, MAX_OVERLOAD_BATCH_INTERVAL_S),
-        (20, 0.1, LONG_STREAM_TOKEN_COUNT + 1, MAX_BATCH_INTERVAL_S),
+        (3, True, 1, 0),
+        (20, False, 1, MAX_BATCH_INTERVAL_S),
+        (20, True, LONG_STREAM_TOKEN_COUNT, MAX_OVERLOAD_BATCH_INTERVAL_S),
+        (20, True, LONG_STREAM_TOKEN_COUNT + 1, MAX_BATCH_INTERVAL_S),
     ],
 )
 async def test_only_short_outputs_on_a_saturated_gateway_get_the_longer_batch_interval(
-    monkeypatch, model_count, loop_delay_s, max_tokens, expected_interval_s
+    model, tmp_path, monkeypatch, model_count, is_saturated, max_tokens, expected_interval_s
 ):
-    ended = asyncio.get_running_loop().create_future()
-
-    class FakeAttempt(SimpleNamespace):
-        def __init__(self, _model, ticket, *_):
-            super().__init__(ticket=ticket, ended=ended, start=mock.Mock())
-
     monkeypatch.setattr("shardex.gateway.running.chains.Attempt", FakeAttempt)
-    admission = AdmissionControl()
-    admission.update_limit(INTERVAL_S + loop_delay_s)
-    epochs = SimpleNamespace(open_ticket=mock.Mock(side_effect=[(index, None) for index in range(model_count)]))
-    chains = Chains(mock.Mock(), mock.Mock(), mock.MagicMock(), epochs, admission, mock.Mock())
+    route = mock.Mock(members=[MemberState("member")])
+    chains = create_chains(tmp_path, mock.Mock(select_route=lambda *_: route), is_saturated)
     request = mock.Mock(prompt_token_ids=[1], max_tokens=max_tokens)
-    running = asyncio.gather(*(chains.run_attempt(mock.Mock(), request, [], (), 0, None) for _ in range(model_count)))
-    await asyncio.sleep(0)
-    ended.set_result(None)
-    attempts = await running
-    assert attempts[-1].ticket.batch_interval_s == expected_interval_s
-    assert not chains.attempts
+    for _ in range(model_count):
+        attempt = await chains.start_attempt(model._replace(manifest=mock.Mock()), request, [], (), 0, None)
+    assert attempt.ticket.batch_interval_s == expected_interval_s
+
+
+@run_in_virtual_time
+async def test_only_the_first_request_of_an_overload_waits_for_a_route(model, tmp_path):
+    chains = create_chains(tmp_path, mock.Mock(select_route=mock.Mock(side_effect=OverloadedError("lag bound"))))
+    loop, durations_s = asyncio.get_running_loop(), []
+    for _ in range(20):
+        started_at_s = loop.time()
+        with pytest.raises(OverloadedError):
+            await chains.start_attempt(model, mock.Mock(), [], (), 0, None)
+        durations_s.append(loop.time() - started_at_s)
+        await asyncio.sleep(0.1)
+    assert durations_s == pytest.approx([NEW_REQUEST_ROUTE_TIMEOUT_S] + [0] * 19, abs=0.01)

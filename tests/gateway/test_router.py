@@ -1,9 +1,11 @@
 import collections
+import math
 import random
 import types
 
 import pytest
 
+from shardex.audit.lag import compute_lag_share
 from shardex.chain.messages import MAX_LINK_COUNT
 from shardex.errors import OverloadedError, UnavailableError
 from shardex.gateway.routing.directory import MemberState, get_ring_position
@@ -27,7 +29,7 @@ class LinkingMember(MemberState):
         self.members[message.address.node_id].linked_ids |= {self.member_id}
 
 
-def create_router(holder_count, outbound_share=0.0, supervised_ids=()):
+def create_router(holder_count, outbound_share=0.0):
     random.seed(0)
     directory = types.SimpleNamespace(members={}, holders={}, loaders={})
     for block_index in range(BLOCK_COUNT):
@@ -39,8 +41,7 @@ def create_router(holder_count, outbound_share=0.0, supervised_ids=()):
             directory.members[member.member_id] = member
         holders.sort(key=get_ring_position)
         directory.holders[key], directory.loaders[key] = holders, list(holders)
-    router = Router(directory, lambda: supervised_ids)
-    router.lag_share = 10
+    router = Router(directory)
     return router, directory
 
 
@@ -83,8 +84,9 @@ def test_holders_take_equal_turns(monkeypatch):
     assert job_counts == dict.fromkeys(directory.members.values(), 20)
 
 
-def test_both_edges_of_a_supervised_member_are_relayed():
-    router, _ = create_router(1, supervised_ids={"1-0"})
+def test_both_edges_of_a_witnessed_member_are_relayed():
+    router, directory = create_router(1)
+    directory.members["1-0"].witnessed_until_s = math.inf
     select_route(router)
     assert select_route(router).relayed_edges == [True, True, True, False, True]
 
@@ -110,8 +112,8 @@ def test_screener_serves_when_no_holder_can():
 
 def test_member_at_its_lag_bound_gets_no_job():
     router, directory = create_router(1)
-    lag = directory.members["2-0"].lag
-    for index in range(router.lag_share):
+    lag, lag_share = directory.members["2-0"].lag, compute_lag_share(1)
+    for index in range(lag_share):
         select_route(router)
         lag.start_job()
         lag.end_job("check" if index == 0 else None)
@@ -125,7 +127,6 @@ def test_paced_jobs_of_one_first_member_stay_together_when_a_later_holder_fails(
     monkeypatch.setattr("time.time", lambda: 0.0)
     router, _ = create_router(3)
     router.set_gateways(0, 16)
-    router.lag_share = 100
     first_route = select_route(router, turn_duration_s=PACED_TURN_DURATION_S)
     first_route.members[1].is_unresponsive = True
     first_route.members[2].lag.running_count = 5  # Failed attempts that await their receipts.

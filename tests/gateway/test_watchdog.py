@@ -1,84 +1,138 @@
 import asyncio
-import time
 import types
+from unittest import mock
 
-from shardex.gateway.admission import AdmissionControl
+import pytest
+
+from shardex.chain.messages import JobProgress, Ping
+from shardex.gateway.admission.control import AdmissionControl
+from shardex.gateway.admission.schedule import Deadlines
 from shardex.gateway.routing.directory import MemberState
 from shardex.gateway.running.watchdog import Watchdog
-from tests.accounting.simulation import VirtualLoop
+from tests.virtual_time import run_in_virtual_time
 
 BLOCK_COUNT = 6
+PROMPT_TOKEN_COUNT = 8000
 
 
 class DelayedMember(MemberState):
-    def __init__(self, round_trip_s):
+    def __init__(self, round_trip_s, report_progress):
         super().__init__("member")
         self.connection = object()
         self.round_trip_s = round_trip_s
+        self.report_progress = report_progress
 
     async def call(self, request, timeout_s):
         await asyncio.sleep(self.round_trip_s)
+        return None if isinstance(request, Ping) else self.report_progress()
 
 
-class StalledAttempt:
-    """A prefill that is too long for its step to time out."""
+class WaitingAttempt:
+    """`report_progress` receives the elapsed time, and answers for every member."""
 
-    ticket = types.SimpleNamespace(manifest_id="model")
-    issued_count, completed_count, is_reported_slow = 8000, 0, False
+    ticket = types.SimpleNamespace(
+        ticket_id=b"",
+        manifest_id="model",
+        max_token_count=8100,
+        relayed_edges=[False] * 100,
+        first_token_timeout_s=10.0,
+    )
+    issued_count, committed_count, branch = PROMPT_TOKEN_COUNT, 0, 0
 
-    def __init__(self, model, round_trips_s):
+    def __init__(self, model, round_trips_s, report_progress):
+        loop = asyncio.get_running_loop()
         self.model = model
-        self.members = [DelayedMember(round_trip_s) for round_trip_s in round_trips_s]
-        self.issued_at_s = asyncio.get_running_loop().time()
-        self.ended = asyncio.get_running_loop().create_future()
+        self.members = [
+            DelayedMember(round_trip_s, lambda: report_progress(loop.time() - self.issued_at_s))
+            for round_trip_s in round_trips_s
+        ]
+        self.issued_at_s = loop.time()
+        self.ended = loop.create_future()
         self.end = self.ended.set_result
+        self.avoid_suspects = mock.Mock()
+
+    def fail_block(self, block_index, _reason):
+        self.end(block_index)
 
 
-def measure_failover_delays(model, monkeypatch, routes):
-    """Stall one attempt for up to 5 s on each route, given as round trips. Return when each failed over, or None."""
+def create_progress(positions_per_s, passes_per_s=0):
+    def report_progress(elapsed_s):
+        count = int(elapsed_s * positions_per_s)
+        return JobProgress(count, count, False, int(elapsed_s * passes_per_s))
 
+    return report_progress
+
+
+STEADY_PROGRESS = create_progress(50)
+
+
+def measure_failover_delays(model, routes, report_progress=STEADY_PROGRESS, timeout_s=5, committed_count=0):
+    """Run one attempt for up to `timeout_s` on each route, given as round trips. Return when each failed, or None."""
+    delays_s = []
+
+    @run_in_virtual_time
     async def run_attempts():
-        attempts, delays_s = [], []
+        attempts = []
         router = types.SimpleNamespace(has_alternative=lambda *_: True)
-        watchdog = Watchdog(types.SimpleNamespace(members={}), router, AdmissionControl(), attempts)
+        watchdog = Watchdog(types.SimpleNamespace(members={}), router, AdmissionControl(Deadlines()), attempts)
         task = asyncio.create_task(watchdog.run())
         for round_trips_s in routes:
             await asyncio.sleep(20)
-            attempts[:] = [attempt := StalledAttempt(model, round_trips_s)]
-            done, _ = await asyncio.wait([attempt.ended], timeout=5)
+            attempts[:] = [attempt := WaitingAttempt(model, round_trips_s, report_progress)]
+            attempt.committed_count = committed_count
+            done, _ = await asyncio.wait([attempt.ended], timeout=timeout_s)
             delays_s.append(asyncio.get_running_loop().time() - attempt.issued_at_s if done else None)
             attempts.clear()
         assert not task.done()
-        return delays_s
 
-    with asyncio.Runner(loop_factory=VirtualLoop) as runner, monkeypatch.context() as patch:
-        patch.setattr(time, "clock_gettime", lambda _: runner.get_loop().time())
-        return runner.run(run_attempts())
+    run_attempts()
+    return delays_s
 
 
-def test_attempt_fails_over_only_if_a_member_does_not_answer(model, monkeypatch):
+@pytest.mark.parametrize(
+    ("report_progress", "committed_count", "expected_range_s"),
+    [
+        (create_progress(0), 0, (2, 5)),
+        (create_progress(1), 0, (2, 5)),
+        (create_progress(0, passes_per_s=10), 0, (20, 30)),
+        (create_progress(0, passes_per_s=10), PROMPT_TOKEN_COUNT - 1, (2, 2.5)),
+    ],
+    ids=["stalled", "trickling", "claims other work", "withholds a token"],
+)
+def test_member_without_progress_holds_a_step_for_a_bounded_time(
+    model, report_progress, committed_count, expected_range_s
+):
+    (delay_s,) = measure_failover_delays(model, [[0.001] * BLOCK_COUNT], report_progress, 100, committed_count)
+    assert expected_range_s[0] < delay_s < expected_range_s[1]
+
+
+def test_slow_prefill_that_progresses_does_not_fail_over(model):
+    assert measure_failover_delays(model, [[0.001] * BLOCK_COUNT], timeout_s=150) == [None]
+
+
+def test_attempt_fails_over_only_if_a_member_does_not_answer(model):
     routes = [[0.001] * BLOCK_COUNT, [0.001] * (BLOCK_COUNT - 1) + [10.0]]
-    healthy_delay_s, paused_delay_s = measure_failover_delays(model, monkeypatch, routes)
+    healthy_delay_s, paused_delay_s = measure_failover_delays(model, routes)
     assert healthy_delay_s is None
     assert 0.4 <= paused_delay_s < 0.55
 
 
-def test_ping_timeout_adapts_to_a_minority_of_slow_members(model, monkeypatch):
+def test_ping_timeout_adapts_to_a_minority_of_slow_members(model):
     routes = [[0.001] * (BLOCK_COUNT - 2) + [0.4] * 2] * 20
-    delays_s = measure_failover_delays(model, monkeypatch, routes)
+    delays_s = measure_failover_delays(model, routes)
     assert delays_s[0] is not None
     assert delays_s[-1] is None
 
 
-def test_fast_answers_shorten_the_timeout_of_a_ping_sent_after_congestion(model, monkeypatch):
+def test_fast_answers_shorten_the_timeout_of_a_ping_sent_after_congestion(model):
     routes = [[0.5] * BLOCK_COUNT] * 5 + [[0.001] * 80 + [10.0]]
-    assert measure_failover_delays(model, monkeypatch, routes)[-1] < 0.6
+    assert measure_failover_delays(model, routes)[-1] < 0.6
 
 
-def test_answers_after_an_outage_do_not_delay_the_next_failover(model, monkeypatch):
-    delays_s = measure_failover_delays(model, monkeypatch, [[10.0] * BLOCK_COUNT] * 5)
+def test_answers_after_an_outage_do_not_delay_the_next_failover(model):
+    delays_s = measure_failover_delays(model, [[10.0] * BLOCK_COUNT] * 5)
     assert max(delays_s) < 0.55
 
 
-def test_ping_timeout_adapts_to_round_trips_of_seconds(model, monkeypatch):
-    assert measure_failover_delays(model, monkeypatch, [[2.5] * BLOCK_COUNT] * 10)[-1] is None
+def test_ping_timeout_adapts_to_round_trips_of_seconds(model):
+    assert measure_failover_delays(model, [[2.5] * BLOCK_COUNT] * 10)[-1] is None

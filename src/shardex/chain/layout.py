@@ -11,6 +11,7 @@ BlockKey = tuple[str, int]  # Manifest ID and block index.
 
 MAX_PREFILL_STEP_TOKEN_COUNT = 128
 _MAX_STEP_SIZE_BYTES = 1 << 20
+ROWS_PER_MEMORY_READ = 8  # Reading weights or keys takes about as long as multiplying this many rows by them.
 
 
 class ChainLayout:
@@ -30,6 +31,16 @@ class ChainLayout:
         # The weights that each block multiplies for one position.
         self.parameter_counts = [layer_count * architecture.layer_parameter_count for layer_count in layer_counts]
         self.parameter_counts[-1] += architecture.hidden_size * architecture.vocabulary_size
+        # The multiplications of one query with one earlier position.
+        self._attention_counts = [
+            2 * count * architecture.head_count * architecture.head_size for count in layer_counts
+        ]
+
+    def compute_step_cost(self, block_index: int, position: int, token_count: int) -> int:
+        """Return the work of `token_count` positions from `position`, in multiplications, without reading weights."""
+        query_count = max(token_count, ROWS_PER_MEMORY_READ)
+        attention_count = query_count * (position + token_count // 2) * self._attention_counts[block_index]
+        return token_count * self.parameter_counts[block_index] + attention_count
 
     def compute_job_memory_bytes(self, block_index: int, token_count: int, prompt_token_count: int) -> int:
         """Return the size of a job's full KV cache, and of its prompt, which may arrive before any of it has run."""
@@ -41,3 +52,10 @@ class ChainLayout:
         if edge_index == self.block_count:
             token_count = max(0, token_count - prompt_token_count + 1)
         return token_count * self.row_sizes_bytes[edge_index]
+
+
+def extend_timeout_s(timeout_s: float, elapsed_s: float) -> float:
+    """Double a prompt's timeout each time that it passes, so that one late prompt does not make all others late."""
+    while 0 < timeout_s < elapsed_s:
+        timeout_s *= 2
+    return timeout_s

@@ -84,6 +84,7 @@ class JobProgress(Struct, frozen=True, array_like=True, gc=False):
     received_count: Count = 0
     computed_count: Count = 0
     has_ended: bool = False
+    activity_count: int = 0  # Grows while the member receives or computes any job.
 
 
 class QueryProgress(Request[JobProgress]):

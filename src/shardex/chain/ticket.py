@@ -44,6 +44,8 @@ class Ticket(Struct, frozen=True, array_like=True):
     # The job starts after this many positions, which the members retained under `prefix_ticket_id`.
     cached_token_count: int = 0
     prefix_ticket_id: bytes = b""
+    first_token_timeout_s: float = 0.0  # From the job's start. Members run the prompt with the earliest deadline.
+    max_decode_wait_s: float = 0.0  # How long a member may compute prompts while a decode step of this job waits.
 
     def create_receipt(self, block_index: int, token_count: int, input_digest: bytes, output_digest: bytes) -> Receipt:
         return Receipt(

@@ -8,7 +8,8 @@ from collections.abc import Callable
 from shardex.accounting.writer import LedgerWriter
 from shardex.chain.layout import ChainLayout
 from shardex.errors import ShardexError, UnavailableError
-from shardex.gateway.admission import AdmissionControl
+from shardex.gateway.admission.control import AdmissionControl
+from shardex.gateway.admission.schedule import Deadlines
 from shardex.gateway.auditing.auditor import Auditor
 from shardex.gateway.committed import Model
 from shardex.gateway.request import GenerationRequest
@@ -35,7 +36,7 @@ _CANCELLATION_MESSAGE = "the client disconnected, or the gateway is stopping"
 class Engine:
     def __init__(self, node: Node) -> None:
         self.directory = Directory(node.endpoint, node.registry, node.trust, node.config.cell)
-        self.admission = AdmissionControl()
+        self.admission = AdmissionControl(Deadlines(node.config.first_token_deadline_s, node.config.token_interval_s))
         self.writer = LedgerWriter(node.store, node.node_id, node.config.cell, self._adopt_checks, self._drop_checks)
         self._gateway_count = 1
         self.auditor = Auditor(node, self.directory, self.writer, lambda: self._gateway_count)
@@ -88,7 +89,11 @@ class Engine:
     async def _await_generation(self, generation: Generation, is_buffered: bool) -> RequestRecord:
         request = generation.request
         self._demand[request.manifest.manifest_id] += len(request.prompt_token_ids)
-        self.admission.enter(request)
+        chain_count = len(self.directory.holders[request.manifest.manifest_id, 0]) or 1
+        gateways_per_chain = max(1.0, self._gateway_count / chain_count)
+        model = self._get_model(request.manifest)
+        prefix = self.chains.prefixes.find_prefix(model, request)
+        self.admission.admit_request(request, model, gateways_per_chain, prefix.token_count if prefix else 0)
         self._waiters[generation] = waiter = asyncio.shield(start_task(self._run_generation(generation)))
         if is_buffered:
             self._buffered_request_ids.add(request.request_id)
@@ -113,7 +118,7 @@ class Engine:
         except ShardexError as error:
             return error
         finally:
-            self.admission.leave(request)
+            self.admission.release_request(request)
             self._demand[request.manifest.manifest_id] += len(generation.token_ids)
 
     async def _fail_stalled_requests(self) -> None:

@@ -1,132 +1,286 @@
-"""Continuous batching: the steps that are waiting for one block run in one pass over its weights."""
+"""Schedules a member's steps: those that wait for one block run in one pass over its weights.
+
+A **turn** is one batch of decode steps, then prompts for as long as the running streams can wait, and then one write
+to each neighbour. Decode steps run in order of arrival, and prompts in order of deadline. See journal/scheduling.md.
+"""
 
 import asyncio
-import contextlib
+import dataclasses
 import logging
-import time
-from collections.abc import Callable, Iterator
+import math
+from collections.abc import Callable, Iterable
 
+from shardex.chain.layout import ROWS_PER_MEMORY_READ, extend_timeout_s
 from shardex.clock import get_monotonic_s
 from shardex.member.job import Job
 from shardex.model.block import BlockStep
 from shardex.tasks import start_task
+from shardex.transport.connection import Connection
 
 logger = logging.getLogger(__name__)
 
-TARGET_BATCH_STEP_COUNT = 64  # A larger batch saves too little to wait for.
-_MAX_STEP_INTERVAL_S = 0.05
-MAX_BATCH_TOKEN_COUNT = 256
-# A larger computation runs in a thread, so that leases and pings are answered meanwhile.
-MAX_INLINE_MULTIPLICATION_COUNT = 200_000_000
+# Costs are in multiplications; see `ChainLayout.compute_step_cost`.
+MAX_INLINE_COST = 500_000_000  # About 10 ms. A larger pass runs in a thread, so that pings and leases are answered.
+MAX_INLINE_TURN_COST = 2 * MAX_INLINE_COST
+INITIAL_COST_PER_S = 2e10
+MAX_PASS_TOKEN_COUNT = 256
+# Prompts are divided so that a new request waits this long at most, unless the pieces would be inefficient.
+MAX_PREFILL_DURATION_S = 0.1
+MIN_EFFICIENT_TOKEN_COUNT = 64
+MIN_SLICE_TOKEN_COUNT = 4  # Beside streams, as is the next.
+MIN_PREFILL_DURATION_S = 0.001
 # A smaller block's pass costs little more than a hop, so dividing its batches would only add passes.
 MIN_PIPELINED_PARAMETER_COUNT = 1_000_000
-# Batches are not divided below these sizes, at which reading the weights dominates a pass.
 MIN_PIPELINED_JOB_COUNT = 4
 MIN_PIPELINED_PREFILL_TOKEN_COUNT = 128
-_TOKENS_PER_WEIGHT_READ = 8  # A pass of up to this many tokens takes about as long as a pass of one.
+_SPEED_WEIGHT = 0.25
+
+
+@dataclasses.dataclass(slots=True)
+class _Prompt:
+    """A job whose prompt is not yet computed. Its oldest pending step may be computed in slices."""
+
+    started_at_s: float
+    outputs: list[bytes] = dataclasses.field(default_factory=list)  # Of the slices so far.
+    token_count: int = 0  # In those slices.
+
+
+@dataclasses.dataclass(slots=True)
+class _Pass:
+    jobs: list[Job]
+    steps: list[BlockStep]
+    cost: int
+    slice_token_counts: list[int] | None = None  # None for decode steps.
 
 
 class Batcher:
     def __init__(
-        self, handle_outputs: Callable[[list[Job], list[bytes]], None], handle_error: Callable[[list[Job]], None]
+        self,
+        handle_outputs: Callable[[list[Job], list[bytes]], None],
+        handle_error: Callable[[list[Job]], None],
+        flush_outputs: Callable[[], None],
+        list_gateways: Callable[[], Iterable[Connection]],
     ) -> None:
+        self.activity_count = 0  # Received prefill steps, and passes.
         self._handle_outputs = handle_outputs
         self._handle_error = handle_error
-        self._waiting_jobs: dict[Job, None] = {}  # An ordered set.
-        self._pipelined_jobs: set[Job] = set()  # Includes ended jobs until the next batch.
+        self._flush_outputs = flush_outputs
+        self._list_gateways = list_gateways
+        self._decoding_jobs: dict[Job, None] = {}  # Those with a pending step; an ordered set.
+        self._prompts: dict[Job, _Prompt] = {}
+        self._streams: set[Job] = set()  # Jobs past their prompt. `remove_job` removes them from all three.
+        self._cost_per_s = INITIAL_COST_PER_S  # Of recent prefill passes.
+        self._decode_duration_s = 0.0  # Of the last decode pass.
+        self._interval_s = 0.0  # Between turns, as the latest job's ticket asks.
+        self._is_first_block = False
         self._is_scheduled = False
         self._started_at_s = 0.0
-        self._step_interval_s = 0.0  # The recent mean time between steps.
         self._loop = asyncio.get_running_loop()
 
     def add_job(self, job: Job) -> None:
         """Run the job's pending steps, after the other steps that arrive in this event loop iteration."""
-        self._waiting_jobs[job] = None
+        if job in self._streams:
+            self._decoding_jobs[job] = None
+        elif job in self._prompts:
+            self.activity_count += 1
+        else:
+            self._prompts[job] = _Prompt(get_monotonic_s())
+            self._interval_s = job.ticket.batch_interval_s
+            self._is_first_block = job.loaded.block_index == 0
         if not self._is_scheduled:
             self._is_scheduled = True
-            self._schedule_batch()
+            self._loop.call_soon(self._start_turn)
 
-    def _schedule_batch(self) -> None:
-        job = next(iter(self._waiting_jobs))
-        if job.ticket.batch_interval_s and job.loaded.block_index == 0:
-            self._loop.call_soon(self._wait_for_steps, job.ticket.batch_interval_s)
+    def remove_job(self, job: Job) -> None:
+        self._decoding_jobs.pop(job, None)
+        self._prompts.pop(job, None)
+        self._streams.discard(job)
+
+    def _start_turn(self) -> None:
+        """Let steps accumulate at the head of a paced chain. They then cross every later edge in one frame."""
+        delay_s = self._started_at_s + self._interval_s - get_monotonic_s()
+        if self._is_first_block and delay_s > 0.001:
+            gateways = list(self._list_gateways())
+            for gateway in gateways:
+                gateway.defer_reading(True)
+            self._loop.call_later(delay_s, self._end_wait, gateways)
         else:
-            self._loop.call_soon(self._run_batch)
+            self._run_turn()
 
-    def _wait_for_steps(self, max_interval_s: float) -> None:
-        """Let steps accumulate at the head of the chain. They then cross every later edge in one frame."""
-        interval_s = min(max_interval_s, TARGET_BATCH_STEP_COUNT * self._step_interval_s)
-        delay_s = self._started_at_s + interval_s - get_monotonic_s()
-        if delay_s > 0 and len(self._waiting_jobs) < TARGET_BATCH_STEP_COUNT:
-            # Blocking leaves the arriving steps in the sockets; a timer would wake the process for each one.
-            time.sleep(delay_s)
-        self._loop.call_soon(self._run_batch)
+    def _end_wait(self, gateways: list[Connection]) -> None:
+        for gateway in gateways:
+            gateway.defer_reading(False)
+        # The sockets are polled between two iterations' callbacks.
+        self._loop.call_soon(self._loop.call_soon, self._run_turn)
 
-    def _run_batch(self) -> None:
-        jobs, steps, token_count = self._take_batch()
-        if not jobs:
-            self._is_scheduled = False
-            return
-        now_s = get_monotonic_s()
-        step_interval_s = min(now_s - self._started_at_s, _MAX_STEP_INTERVAL_S) / len(jobs)
-        self._step_interval_s += 0.25 * (step_interval_s - self._step_interval_s)
-        self._started_at_s = now_s
-        _, block_index, _, layout = jobs[0].loaded
-        read_count = max(1, token_count / _TOKENS_PER_WEIGHT_READ)
-        if read_count * layout.parameter_counts[block_index] > MAX_INLINE_MULTIPLICATION_COUNT:
-            start_task(self._run_in_thread(jobs, steps))
-            return
-        with self._complete_batch(jobs):
-            self._handle_outputs(jobs, jobs[0].block.run_steps(steps))
+    def _run_turn(self) -> None:
+        self._started_at_s = get_monotonic_s()
+        self._continue_turn(self._take_decode_pass(), None)
 
-    async def _run_in_thread(self, jobs: list[Job], steps: list[BlockStep]) -> None:
-        with self._complete_batch(jobs):
-            self._handle_outputs(jobs, await asyncio.to_thread(jobs[0].block.run_steps, steps))
+    def _continue_turn(self, next_pass: _Pass | None, prefill_budget: float | None) -> None:
+        """Run `next_pass`, then prompts of up to `prefill_budget`, which is None until it is computed."""
+        inline_cost = 0
+        while True:
+            if next_pass:
+                if next_pass.cost > MAX_INLINE_COST:
+                    self._flush_outputs()
+                    start_task(self._run_in_thread(next_pass, prefill_budget))
+                    return
+                self._complete_pass(next_pass, *_compute_pass(next_pass))
+                inline_cost += next_pass.cost
+            if not self._prompts or inline_cost >= MAX_INLINE_TURN_COST:
+                break
+            is_first_prefill = prefill_budget is None
+            if prefill_budget is None:
+                prefill_budget = self._compute_prefill_budget()
+            if not self._interval_s:  # Each pass is forwarded at once, so that the next member works meanwhile.
+                if not is_first_prefill:
+                    break
+                self._flush_outputs()
+            next_pass = self._take_prefill_pass(prefill_budget, is_first_prefill)
+            if next_pass is None:
+                break
+            prefill_budget -= next_pass.cost
+        self._end_turn()
 
-    def _take_batch(self) -> tuple[list[Job], list[BlockStep], int]:
-        """Take one step from each job of the oldest job's block. A decode step never waits for a prefill."""
-        jobs: list[Job] = []
-        steps: list[BlockStep] = []
-        batch_token_count = 0
-        max_job_count = self._compute_max_job_count()
-        for job in list(self._waiting_jobs):
-            if job.cache is not None and job.pending_steps:
-                token_count = job.pending_steps[0].token_count
-                is_full = len(jobs) >= max_job_count
-                if token_count > 1:
-                    max_token_count = MIN_PIPELINED_PREFILL_TOKEN_COUNT if is_full else MAX_BATCH_TOKEN_COUNT
-                    is_full = batch_token_count + token_count > max_token_count
-                if jobs and (is_full or job.block is not jobs[0].block):
-                    continue
-                jobs.append(job)
-                steps.append(job.create_block_step(job.cache))
-                batch_token_count += token_count
-            del self._waiting_jobs[job]
-        return jobs, steps, batch_token_count
+    async def _run_in_thread(self, current_pass: _Pass, prefill_budget: float | None) -> None:
+        self._complete_pass(current_pass, *await asyncio.to_thread(_compute_pass, current_pass))
+        if prefill_budget is None:
+            self._continue_turn(None, None)
+        else:
+            self._end_turn()
 
-    def _compute_max_job_count(self) -> int:
-        """Limit a batch to one block's share of the running jobs.
+    def _end_turn(self) -> None:
+        self._flush_outputs()
+        self._is_scheduled = bool(self._decoding_jobs) or any(job.pending_steps for job in self._prompts)
+        if self._is_scheduled:
+            self._loop.call_soon(self._run_remaining_steps)
 
-        Otherwise they merge into one batch that travels down the chain, and all its members but one are idle.
-        See journal/peer-comparison.md.
+    def _run_remaining_steps(self) -> None:
+        self._continue_turn(self._take_decode_pass(), None)
+
+    def _take_decode_pass(self) -> _Pass | None:
+        """Take one step from each job of the oldest job's block.
+
+        A large block's batch is limited to one block's share of the streams. Otherwise they merge into one batch that
+        travels down the chain, and all its members but one are idle. See journal/peer-comparison.md.
         """
-        _, block_index, _, layout = next(iter(self._waiting_jobs)).loaded
-        if layout.parameter_counts[block_index] < MIN_PIPELINED_PARAMETER_COUNT:
-            return len(self._waiting_jobs)
-        self._pipelined_jobs = {job for job in (*self._pipelined_jobs, *self._waiting_jobs) if job.is_running}
-        return max(MIN_PIPELINED_JOB_COUNT, -(-len(self._pipelined_jobs) // layout.block_count))
+        waiting_jobs = self._decoding_jobs
+        if not waiting_jobs:
+            return None
+        first_job = next(iter(waiting_jobs))
+        block, (_, block_index, _, layout) = first_job.block, first_job.loaded
+        jobs = [job for job in waiting_jobs if job.block is block]
+        if layout.parameter_counts[block_index] >= MIN_PIPELINED_PARAMETER_COUNT:
+            del jobs[max(MIN_PIPELINED_JOB_COUNT, math.ceil(len(self._streams) / layout.block_count)) :]
+        del jobs[MAX_PASS_TOKEN_COUNT:]
+        for job in jobs:
+            del waiting_jobs[job]
+        steps = [job.create_block_step(job.cache) for job in jobs if job.cache is not None]
+        mean_position = sum([job.computed_count for job in jobs]) // len(jobs)
+        cost = len(jobs) * layout.compute_step_cost(block_index, mean_position, 1)
+        return _Pass(jobs, steps, cost + ROWS_PER_MEMORY_READ * layout.parameter_counts[block_index])
 
-    @contextlib.contextmanager
-    def _complete_batch(self, jobs: list[Job]) -> Iterator[None]:
-        """Fail `jobs` if the body raises, as when memory runs out; then schedule the next batch."""
+    def _compute_prefill_budget(self) -> float:
+        duration_s = MAX_PREFILL_DURATION_S
+        if self._streams:
+            wait_s = min([job.ticket.max_decode_wait_s for job in self._streams])
+            duration_s = max(MIN_PREFILL_DURATION_S, self._decode_duration_s, min(duration_s, wait_s))
+        return duration_s * self._cost_per_s
+
+    def _take_prefill_pass(self, budget: float, is_first_prefill: bool) -> _Pass | None:
+        """Take one step from each prompt that fits `budget`. Only the first step of a turn is sliced to fit."""
+        now_s = get_monotonic_s()
+        waiting_jobs = [job for job in self._prompts if job.pending_steps]
+        waiting_jobs.sort(key=lambda job: self._get_deadline_s(job, now_s))
+        jobs: list[Job] = []
+        token_counts: list[int] = []
+        steps, total_cost = [], 0
+        for job in waiting_jobs:
+            (step, step_token_count), (_, block_index, _, layout) = job.pending_steps[0], job.loaded
+            start = self._prompts[job].token_count
+            token_count = step_token_count - start
+            cost = layout.compute_step_cost(block_index, step.position + start, token_count)
+            is_pipelined = layout.parameter_counts[block_index] >= MIN_PIPELINED_PARAMETER_COUNT
+            max_token_count = MIN_PIPELINED_PREFILL_TOKEN_COUNT if is_pipelined else MAX_PASS_TOKEN_COUNT
+            if jobs and (job.block is not jobs[0].block or sum(token_counts) + token_count > max_token_count):
+                break
+            if total_cost + cost > budget:
+                if jobs or not is_first_prefill:
+                    break
+                min_token_count = MIN_SLICE_TOKEN_COUNT if self._streams else MIN_EFFICIENT_TOKEN_COUNT
+                token_count = min(token_count, max(min_token_count, int(token_count * budget / cost)))
+                cost = layout.compute_step_cost(block_index, step.position + start, token_count)
+            assert job.cache is not None
+            block_step = job.create_block_step(job.cache)
+            if token_count < step_token_count:
+                stop, row_size_bytes = start + token_count, layout.row_sizes_bytes[block_index]
+                payload = block_step.payload[start * row_size_bytes : stop * row_size_bytes]
+                block_step = BlockStep(job.cache, payload, block_step.sampling if stop == step_token_count else None)
+            jobs.append(job)
+            steps.append(block_step)
+            token_counts.append(token_count)
+            total_cost += cost
+            if step.position + start + token_count < job.received_count:
+                break  # Its next step has an earlier deadline than any other job's.
+        return _Pass(jobs, steps, total_cost, token_counts) if jobs else None
+
+    def _get_deadline_s(self, job: Job, now_s: float) -> float:
+        started_at_s = self._prompts[job].started_at_s
+        return started_at_s + extend_timeout_s(job.ticket.first_token_timeout_s, now_s - started_at_s)
+
+    def _complete_pass(self, current_pass: _Pass, outputs: list[bytes] | None, duration_s: float) -> None:
+        """`outputs` is None if the computation failed."""
+        self.activity_count += 1
+        jobs = current_pass.jobs
         try:
-            yield
+            if outputs is None:
+                self._handle_error(jobs)
+            elif current_pass.slice_token_counts is None:
+                self._decode_duration_s = duration_s
+                self._handle_outputs(jobs, outputs)
+            else:
+                self._record_speed(current_pass.cost, duration_s)
+                self._complete_slices(jobs, outputs, current_pass.slice_token_counts)
         except Exception:
-            logger.exception("a batch of %d steps failed", len(jobs))
+            logger.exception("cannot forward a batch of %d steps", len(jobs))
             self._handle_error(jobs)
         for job in jobs:
-            if job.pending_steps:
-                self._waiting_jobs[job] = None
-        self._is_scheduled = bool(self._waiting_jobs)
-        if self._is_scheduled:
-            self._loop.call_soon(self._run_batch)
+            if job.pending_steps and job in self._streams:
+                self._decoding_jobs[job] = None
+            else:
+                self._decoding_jobs.pop(job, None)
+
+    def _record_speed(self, cost: int, duration_s: float) -> None:
+        if duration_s > 0:
+            # A short pass is mostly overhead, so it says little about a longer one.
+            weight = _SPEED_WEIGHT * min(1.0, cost / MAX_INLINE_COST)
+            self._cost_per_s += weight * (cost / duration_s - self._cost_per_s)
+
+    def _complete_slices(self, jobs: list[Job], outputs: list[bytes], token_counts: list[int]) -> None:
+        completed_jobs, step_outputs = [], []
+        for job, output, token_count in zip(jobs, outputs, token_counts, strict=True):
+            if prompt := self._prompts.get(job):  # Otherwise it ended while a thread computed the pass.
+                prompt.outputs.append(output)
+                prompt.token_count += token_count
+                if prompt.token_count == job.pending_steps[0].token_count:
+                    completed_jobs.append(job)
+                    step_outputs.append(b"".join(prompt.outputs))
+                    prompt.outputs, prompt.token_count = [], 0
+        if completed_jobs:
+            self._handle_outputs(completed_jobs, step_outputs)
+        for job in completed_jobs:
+            if job.computed_count >= job.ticket.prompt_token_count and job in self._prompts:
+                del self._prompts[job]
+                self._streams.add(job)
+
+
+def _compute_pass(current_pass: _Pass) -> tuple[list[bytes] | None, float]:
+    """Return the outputs, or None after a failure such as a lack of memory, and the duration."""
+    started_at_s = get_monotonic_s()
+    try:
+        outputs = current_pass.jobs[0].block.run_steps(current_pass.steps)
+    except Exception:
+        logger.exception("a batch of %d steps failed", len(current_pass.steps))
+        return None, 0.0
+    return outputs, get_monotonic_s() - started_at_s

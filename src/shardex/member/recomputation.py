@@ -7,7 +7,7 @@ from shardex.chain.checks import RunProbe, RunScreen, ScreenResult
 from shardex.chain.layout import BlockKey
 from shardex.errors import InvalidInputError, NotFoundError, UnavailableError
 from shardex.ledger.receipt import compute_digest, sign_receipt
-from shardex.member.batcher import MAX_INLINE_MULTIPLICATION_COUNT
+from shardex.member.batcher import MAX_INLINE_COST
 from shardex.member.behavior import Behavior
 from shardex.member.job import LoadedBlock
 from shardex.model.admissibility import is_job_admissible
@@ -55,7 +55,7 @@ class Recomputer:
     async def _replay_job(self, loaded: LoadedBlock, job: JobInput) -> bytes:
         manifest, block_index, block, layout = loaded
         token_count = len(job.payload) // layout.row_sizes_bytes[block_index]
-        if token_count * layout.parameter_counts[block_index] <= MAX_INLINE_MULTIPLICATION_COUNT:
+        if token_count * layout.parameter_counts[block_index] <= MAX_INLINE_COST:
             return block.replay([job])[0]
         async with self._thread_limiter.hold_slot():
             self._node.trust.require(manifest)

@@ -55,7 +55,7 @@ class JobRunner:
         self._links = links
         self._spool = spool
         self._outbox = StepOutbox()
-        self._batcher = Batcher(self._forward_outputs, self._fail_batch)
+        self._batcher = Batcher(self._forward_outputs, self._fail_batch, self._outbox.flush, self._list_gateways)
         # Jobs that were ended before their first step arrived; an ordered set.
         self._cancelled_ids = collections.OrderedDict[bytes, None]()
         node.endpoint.on_message(Steps, self._handle_steps, Role.GATEWAY, Role.MEMBER)
@@ -182,6 +182,7 @@ class JobRunner:
     def _remove_job(self, job: Job, cache: KvCache) -> None:
         ticket_id = job.ticket.ticket_id
         del self.jobs[ticket_id]
+        self._batcher.remove_job(job)
         self.reserved_bytes -= _compute_memory_bytes(job)
         self._spool.end_ticket(ticket_id)
         if job.ticket.is_retained and job.computed_count >= job.ticket.prompt_token_count:
@@ -220,7 +221,9 @@ class JobRunner:
                     self._outbox.add_step(job.destination, job.loaded.block_index + 1, altered, is_prefill)
             if job.computed_count == job.ticket.max_token_count and not job.ticket.max_rejected_count:
                 job.end()
-        self._outbox.flush()
+
+    def _list_gateways(self) -> list[Connection]:
+        return [session.connection for session in self._sessions.values()]
 
     def _fail_batch(self, jobs: list[Job]) -> None:
         for job in jobs:
@@ -245,8 +248,10 @@ class JobRunner:
     async def _report_progress(self, _: Connection, request: QueryProgress) -> JobProgress:
         if job := self.jobs.get(request.ticket_id):
             counts = job.received_count, min(job.computed_count, job.received_count)
-            return JobProgress(*counts) if job.branch == request.branch else JobProgress()
-        return JobProgress(has_ended=any(request.ticket_id in each.unreleased_ids for each in self._sessions.values()))
+            is_current = job.branch == request.branch
+            return JobProgress(*counts, False, self._batcher.activity_count) if is_current else JobProgress()
+        has_ended = any(request.ticket_id in each.unreleased_ids for each in self._sessions.values())
+        return JobProgress(has_ended=has_ended, activity_count=self._batcher.activity_count)
 
 
 def _compute_memory_bytes(job: Job) -> int:

@@ -1,6 +1,7 @@
 """Starts attempts, delivers their members' messages to them, and ends those whose member or model is lost."""
 
 import collections
+import math
 import shutil
 from collections.abc import Callable, Sequence
 
@@ -10,7 +11,8 @@ from shardex.chain.spool import Spool
 from shardex.chain.ticket import Ticket
 from shardex.clock import get_monotonic_s
 from shardex.errors import OverloadedError, ShardexError, UnavailableError
-from shardex.gateway.admission import LONG_STREAM_TOKEN_COUNT, AdmissionControl
+from shardex.gateway.admission.control import AdmissionControl
+from shardex.gateway.admission.schedule import LONG_STREAM_TOKEN_COUNT
 from shardex.gateway.auditing.auditor import Auditor
 from shardex.gateway.committed import Model
 from shardex.gateway.drafting.speculation import Speculation
@@ -26,6 +28,7 @@ from shardex.transport.connection import Connection
 from shardex.trust.identity import Role
 
 NEW_REQUEST_ROUTE_TIMEOUT_S = 0.5
+ROUTE_TIMEOUT_MEMORY_S = 0.5  # After a model's request has found no route, its new requests do not wait for one.
 FAILOVER_ROUTE_TIMEOUT_S = 10.0
 _MAX_FAILURE_COUNT_PER_ROUTE = 3
 _MAX_PREFIX_MISS_COUNT = 1  # A shorter prefix, such as the system prompt, may still be held.
@@ -50,6 +53,7 @@ class Chains:
         self._attempt_counts: collections.Counter[str] = collections.Counter()  # By manifest ID; never zero.
         # By manifest ID and whether the attempts are failovers, whose timeout is longer.
         self._route_queues = collections.defaultdict[tuple[str, bool], RouteQueue[Attempt]](RouteQueue)
+        self._route_timed_out_at_s: dict[str, float] = {}  # By manifest ID.
         self.failover_count = 0
         self.trust = node.trust
         self.speculation = Speculation(node)
@@ -82,7 +86,11 @@ class Chains:
         """
         manifest_id = model.manifest.manifest_id
         is_failover = bool(previous_members)
-        deadline_s = get_monotonic_s() + (FAILOVER_ROUTE_TIMEOUT_S if is_failover else NEW_REQUEST_ROUTE_TIMEOUT_S)
+        deadline_s = get_monotonic_s()
+        if is_failover:
+            deadline_s += FAILOVER_ROUTE_TIMEOUT_S
+        elif deadline_s > self._route_timed_out_at_s.get(manifest_id, -math.inf) + ROUTE_TIMEOUT_MEMORY_S:
+            deadline_s += NEW_REQUEST_ROUTE_TIMEOUT_S
 
         def start_if_routed() -> Attempt | None:
             self._node.trust.require(model.manifest)
@@ -94,10 +102,13 @@ class Chains:
                 )
             except UnavailableError as error:
                 is_lag_bound = isinstance(error, OverloadedError)
-                if not (is_failover or is_lag_bound) or get_monotonic_s() > deadline_s:
-                    raise
                 if is_lag_bound:
                     self.auditor.expedite_checks(manifest_id)
+                if not (is_failover or is_lag_bound):
+                    raise
+                if (now_s := get_monotonic_s()) >= deadline_s:
+                    self._route_timed_out_at_s[manifest_id] = now_s
+                    raise
                 return None
             if prefix and prefix.members != route.members:
                 prefix = None
@@ -152,6 +163,7 @@ class Chains:
         manifest_id = model.manifest.manifest_id
         self._attempt_counts[manifest_id] += 1
         member_job_count = max([member.lag.running_count for member in route.members])
+        reservation, batch_interval_s = self.admission.get_reservation(request), self._compute_batch_interval_s(request)
         ticket = Ticket(
             ticket_id,
             manifest_id,
@@ -161,13 +173,15 @@ class Chains:
             [member.member_id for member in route.members],
             [member.last_sequence for member in route.members],
             route.relayed_edges,
-            self._compute_batch_interval_s(request),
+            batch_interval_s,
             self.speculation.compute_max_rejected_count(
                 request, len(generated_ids), len(self.attempts), member_job_count
             ),
             is_retained=self.prefixes.is_worth_retaining(model, request.max_position_count),
             cached_token_count=prefix.token_count if prefix else 0,
             prefix_ticket_id=prefix.ticket_id if prefix else b"",
+            first_token_timeout_s=reservation.timeout_s,
+            max_decode_wait_s=max(batch_interval_s, reservation.schedule.base_latency_s) / model.layout.block_count,
         )
         arguments = model, ticket, route.members, self._outbox, handle_token
         if ticket.max_rejected_count:

@@ -110,9 +110,8 @@ class Generation:
 
     def _handle_token(self, attempt: Attempt, token_id: int) -> bool:
         self._chains.trust.require(self.request.manifest)
-        token_count = attempt.ticket.prompt_token_count if attempt.is_first_token else 1
-        latency_s = get_monotonic_s() - attempt.issued_at_s
-        self._chains.admission.record_step(self.request, token_count, latency_s, len(self.token_ids))
+        latency_s, interval_s = get_monotonic_s() - attempt.issued_at_s, attempt.ticket.batch_interval_s
+        self._chains.admission.record_token(self.request, attempt.is_first_token, latency_s, interval_s)
         self.token_ids.append(token_id)
         return self._on_token(token_id)
 

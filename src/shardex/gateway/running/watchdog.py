@@ -1,15 +1,16 @@
 """Finds the member that stalls an attempt. A timeout reroutes the request; it never convicts."""
 
 import asyncio
+import dataclasses
 import weakref
 from collections.abc import Collection
 from typing import NoReturn
 
-from shardex.chain.layout import MIN_MULTIPLICATIONS_PER_S
+from shardex.chain.layout import ROWS_PER_MEMORY_READ
 from shardex.chain.messages import JobProgress, Ping, QueryProgress
 from shardex.clock import get_monotonic_s
 from shardex.errors import ShardexError, UnavailableError
-from shardex.gateway.admission import AdmissionControl
+from shardex.gateway.admission.control import AdmissionControl
 from shardex.gateway.routing.directory import Directory, MemberState
 from shardex.gateway.routing.router import Router
 from shardex.gateway.running.attempt import Attempt
@@ -27,7 +28,23 @@ _PING_ALL_INTERVAL_S = 5.0
 _ROUND_TRIP_WEIGHT = 0.05
 _OUTAGE_ROUND_TRIP_S = 5.0  # Above any ping timeout. A later answer ends an outage, and does not measure latency.
 _PROGRESS_TIMEOUT_S = 1.0
-_MEAN_QUEUED_TOKEN_COUNT = 16  # Per job, when some are in prefill.
+# A member may be this many times slower than its model's measured speed before it is avoided, and before it fails.
+SLOW_FACTOR = 4
+STALLED_FACTOR = 16
+# A prompt may also queue behind other jobs for this multiple of its ticket's timeout, while its member is active.
+MAX_QUEUEING_FACTOR = 2
+
+
+@dataclasses.dataclass(slots=True)
+class _Progress:
+    """What the members of a slow attempt have reported since its step was issued."""
+
+    issued_at_s: float
+    advanced_at_s: float  # When `position_count` last grew by a step.
+    active_at_s: float  # When it grew, or the member that is behind had computed for other jobs.
+    position_count: int = 0  # Received and computed, over all members.
+    activity_count: int = 0
+    is_diagnosed: bool = False
 
 
 class Watchdog:
@@ -45,9 +62,7 @@ class Watchdog:
         self._pinged_all_at_s = 0.0
         self._resumed_at_s = 0.0
         self._diagnosed_attempts: set[Attempt] = set()
-        self._slow_attempts = weakref.WeakSet[Attempt]()
-        # The highest sum of the positions that an attempt's members have reported, and when.
-        self._progress = weakref.WeakKeyDictionary[Attempt, tuple[int, float]]()
+        self._progress = weakref.WeakKeyDictionary[Attempt, _Progress]()
 
     async def run(self) -> NoReturn:
         while True:
@@ -74,15 +89,28 @@ class Watchdog:
                 return
             self._ping_member(member, now_s)
         if waited_s > SLOW_STEP_S and attempt not in self._diagnosed_attempts:
-            # Slow pings show congestion or a distant network, for which no single member is to blame.
-            _, progressed_at_s = self._progress.get(attempt, (0, 0.0))
-            waited_s = min(waited_s, now_s - progressed_at_s) - 8 * self._mean_round_trip_s
-            # Jobs accumulate at a slow member, so they extend the first threshold as little as possible.
-            is_slow = attempt not in self._slow_attempts and waited_s > SLOW_STEP_S + _compute_work_time_s(attempt, 1)
-            is_overdue = waited_s > MIN_STEP_TIMEOUT_S + _compute_work_time_s(attempt, _MEAN_QUEUED_TOKEN_COUNT)
-            if is_slow or is_overdue:
+            progress = self._progress.get(attempt)
+            if progress is None or progress.issued_at_s != attempt.issued_at_s:
+                issued_at_s = attempt.issued_at_s
+                progress = self._progress[attempt] = _Progress(issued_at_s, issued_at_s, issued_at_s)
+            timeout_s = self._compute_step_timeout_s(attempt, progress.is_diagnosed)
+            if min(waited_s, now_s - progress.active_at_s) > timeout_s:
                 self._diagnosed_attempts.add(attempt)
-                start_task(self._diagnose_attempt(attempt, should_fail=is_overdue))
+                start_task(self._diagnose_attempt(attempt, progress))
+
+    def _compute_step_timeout_s(self, attempt: Attempt, is_stall: bool) -> float:
+        """Return the time after which a step is slow or, if `is_stall`, stalled."""
+        layout, schedule = attempt.model.layout, self._admission.get_schedule(attempt.model)
+        token_count = min(attempt.issued_count - attempt.committed_count, layout.prefill_step_token_count)
+        position, row_count = attempt.issued_count - token_count, max(token_count, ROWS_PER_MEMORY_READ)
+        cost = sum(layout.compute_step_cost(index, position, row_count) for index in range(layout.block_count))
+        compute_s = cost / schedule.cost_per_s / layout.block_count  # At one member.
+        transfer_s = token_count * sum(layout.row_sizes_bytes) / MIN_BYTES_PER_S
+        # Slow pings show congestion or a distant network, for which no single member is to blame.
+        shared_s = 8 * self._mean_round_trip_s + transfer_s + layout.block_count * compute_s
+        if is_stall:
+            return MIN_STEP_TIMEOUT_S + shared_s + STALLED_FACTOR * compute_s + SLOW_FACTOR * schedule.mean_latency_s
+        return SLOW_STEP_S + shared_s + SLOW_FACTOR * compute_s
 
     def _ping_member(self, member: MemberState, now_s: float) -> None:
         is_due = now_s - self._answered_at_s.get(member, 0.0) > self._ping_after_s
@@ -128,8 +156,8 @@ class Watchdog:
             for member in self._directory.members.values():
                 self._ping_member(member, now_s)
 
-    async def _diagnose_attempt(self, attempt: Attempt, should_fail: bool) -> None:
-        """Avoid the first member that is behind. An attempt that still makes progress does not fail."""
+    async def _diagnose_attempt(self, attempt: Attempt, progress: _Progress) -> None:
+        """Avoid the first member that is behind, and fail the attempt if that member has stalled."""
         issued_count = attempt.issued_count
         request = QueryProgress(attempt.ticket.ticket_id, attempt.branch)
         # An upload extends a call's own timeout, and must not delay the diagnosis.
@@ -139,36 +167,39 @@ class Watchdog:
         ]
         results = await asyncio.gather(*calls, return_exceptions=True)
         self._diagnosed_attempts.remove(attempt)
-        self._slow_attempts.add(attempt)
         if (attempt.issued_count, attempt.branch) != (issued_count, request.branch) or attempt.ended.done():
             return
         reports = [result if isinstance(result, JobProgress) else JobProgress() for result in results]
         if issued_count == attempt.ticket.max_token_count:
             reports = [JobProgress(issued_count, issued_count) if each.has_ended else each for each in reports]
-        progress_count = sum(
+        block_index = _find_lagging_block(attempt, reports)
+        was_diagnosed, progress.is_diagnosed = progress.is_diagnosed, True
+        position_count = sum(
             min(issued_count, each.received_count) + min(issued_count, each.computed_count) for each in reports
         )
-        previous_count, _ = self._progress.get(attempt, (0, 0.0))
-        if issued_count - attempt.committed_count > 1 and progress_count > previous_count:
-            self._progress[attempt] = progress_count, get_monotonic_s()
-            should_fail = False
-        for block_index, report in enumerate(reports):
-            edge_index = block_index + 1
-            is_relayed = attempt.ticket.relayed_edges[edge_index]
-            count = [*attempt.relayed_counts, 0][edge_index] if is_relayed else report.computed_count
-            if count != issued_count:
+        now_s, is_prefill = get_monotonic_s(), not attempt.committed_count
+        step_token_count = attempt.model.layout.prefill_step_token_count
+        if is_prefill and position_count - progress.position_count >= min(issued_count, step_token_count):
+            progress.position_count, progress.advanced_at_s, progress.active_at_s = position_count, now_s, now_s
+        elif was_diagnosed:
+            # The member's word is not proof, so it earns only a bounded wait.
+            timeout_s = self._compute_step_timeout_s(attempt, True)
+            timeout_s += MAX_QUEUEING_FACTOR * attempt.ticket.first_token_timeout_s
+            is_active = reports[block_index].activity_count > progress.activity_count
+            if not is_active or not is_prefill or now_s > progress.advanced_at_s + timeout_s:
                 attempt.avoid_suspects(block_index)
-                if should_fail:
-                    attempt.fail_block(block_index, f"the step at position={issued_count - 1} timed out")
+                attempt.fail_block(block_index, f"the step at position={issued_count - 1} timed out")
                 return
+            progress.active_at_s = now_s
+        if not was_diagnosed and (not is_prefill or progress.active_at_s != now_s):
+            attempt.avoid_suspects(block_index)
+        progress.activity_count = reports[block_index].activity_count
 
 
-def _compute_work_time_s(attempt: Attempt, tokens_per_other_job: int) -> float:
-    """Return the time allowed for the step's computation and transfers, and for the jobs that share its members."""
-    layout = attempt.model.layout
-    token_count = min(attempt.issued_count - attempt.committed_count, layout.prefill_step_token_count)
-    context_factor = 1 + attempt.issued_count / (6 * attempt.model.manifest.content.architecture.hidden_size)
-    compute_s = context_factor * sum(layout.parameter_counts) / MIN_MULTIPLICATIONS_PER_S
-    transfer_s = sum(layout.row_sizes_bytes) / MIN_BYTES_PER_S
-    other_job_count = max(member.lag.running_count for member in attempt.members) - 1
-    return (token_count + other_job_count * tokens_per_other_job) * (compute_s + transfer_s)
+def _find_lagging_block(attempt: Attempt, reports: list[JobProgress]) -> int:
+    """Return the first block whose output lacks an issued position. The gateway counts relayed outputs itself."""
+    for block_index, report in enumerate(reports[:-1]):
+        is_relayed = attempt.ticket.relayed_edges[block_index + 1]
+        if (attempt.relayed_counts[block_index + 1] if is_relayed else report.computed_count) != attempt.issued_count:
+            return block_index
+    return len(reports) - 1

@@ -1,0 +1,196 @@
+"""Predicts when one model's chains will produce tokens, and reserves their compute time. No I/O and no clock.
+
+Costs are in multiplications at the model's slowest block. A prediction is the reserved cost at the measured speed, plus
+the measured delay that reservations do not explain: the network, other gateways, and other users of the same cores.
+"""
+
+import dataclasses
+from typing import NamedTuple
+
+from shardex.chain.layout import ROWS_PER_MEMORY_READ, ChainLayout, extend_timeout_s
+from shardex.errors import OverloadedError
+
+INITIAL_COST_PER_S = 2e10
+STEP_OVERHEAD_COST = 1_000_000  # Messages, digests and the spool.
+# The share of a timeout that predictions may fill. The difference is kept for accounts that have nothing waiting.
+MAX_TIMEOUT_SHARE = 0.6
+MAX_FIRST_PROMPT_TIMEOUT_SHARE = 0.85
+MAX_TOKEN_INTERVAL_SHARE = 0.85
+# A prompt that takes over MAX_TIMEOUT_SHARE of the timeout on an idle chain gets this multiple of that time instead.
+LONG_PROMPT_TIMEOUT_FACTOR = 8
+# Before this many output tokens, the time left over from the first token's deadline hides slow steps.
+LONG_STREAM_TOKEN_COUNT = 8
+MIN_STREAM_COUNT = 4  # Slow members do not close a model.
+DELAY_HALF_LIFE_S = 0.5
+_MIN_MEASURED_COST = 200_000_000  # The latency of a smaller prompt is mostly not computation.
+_MIN_MEASURED_DURATION_S = 0.25
+_SPEED_WEIGHT = 0.3
+_PEAK_SPEED_WEIGHT = 0.02
+_DELAY_WEIGHT = 0.2
+_BASE_LATENCY_GROWTH = 1.01  # Per step of a nearly idle model, so that the estimate follows slower chains.
+
+
+class Deadlines(NamedTuple):
+    """Token `i` is on time within `first_token_s + i * token_interval_s`."""
+
+    first_token_s: float = 2.0
+    token_interval_s: float = 0.2
+
+
+@dataclasses.dataclass(slots=True, eq=False)
+class Reservation:
+    schedule: "ModelSchedule"
+    account_id: str
+    admitted_at_s: float
+    timeout_s: float  # Of the first token.
+    prompt_cost: float  # Includes filling the pipeline.
+    remaining_cost: float  # At the slowest block, as predicted.
+    queued_cost: float  # Ahead of it when it was admitted.
+    step_cost: float  # Of one decode step; 0 for a short output.
+
+    def get_deadline_s(self, now_s: float) -> float:
+        return self.admitted_at_s + extend_timeout_s(self.timeout_s, now_s - self.admitted_at_s)
+
+
+class ModelSchedule:
+    def __init__(self, layout: ChainLayout, deadlines: Deadlines) -> None:
+        self.cost_per_s = INITIAL_COST_PER_S  # Of recent prompts that did not queue.
+        self.base_latency_s = 0.0  # Of the fastest decode step, without the first member's wait.
+        self.stream_count = 0  # Includes those before their first token.
+        self._layout = layout
+        self._deadlines = deadlines
+        self._block_index = layout.parameter_counts.index(max(layout.parameter_counts))
+        self._peak_cost_per_s = 0.0
+        self._prompts: dict[Reservation, None] = {}  # Until their first tokens; an ordered set.
+        self._prompt_delay_s = 0.0
+        self.mean_latency_s = 0.0  # Of recent decode steps.
+        self._latency_sum_s = 0.0
+        self._latency_count = 0
+        self._has_base_latency = False
+        self._unmeasured_step_cost = 0.0  # Of streams that began to decode too recently to show in the mean latency.
+        self._updated_at_s = 0.0
+
+    def reserve_request(
+        self,
+        account_id: str,
+        prompt_token_count: int,
+        max_tokens: int,
+        gateways_per_chain: float,
+        now_s: float,
+        cached_token_count: int = 0,
+    ) -> Reservation:
+        """Raise OverloadedError if the request, or one that is already admitted, would be late."""
+        self._advance_time(now_s)
+        layout, index = self._layout, self._block_index
+        token_count = prompt_token_count - cached_token_count
+        step_token_count = min(token_count, layout.prefill_step_token_count)
+        read_cost = (
+            STEP_OVERHEAD_COST + max(0, ROWS_PER_MEMORY_READ - step_token_count) * layout.parameter_counts[index]
+        )
+        cost = read_cost + layout.compute_step_cost(index, cached_token_count, token_count)
+        last_step_cost = layout.compute_step_cost(index, prompt_token_count - step_token_count, step_token_count)
+        prompt_cost = cost + (layout.block_count - 1) * (read_cost + last_step_cost)
+        step_cost = 0
+        if max_tokens > LONG_STREAM_TOKEN_COUNT:
+            step_cost = STEP_OVERHEAD_COST + layout.compute_step_cost(index, prompt_token_count + max_tokens // 2, 1)
+            self._require_stream_capacity(step_cost, gateways_per_chain)
+        timeout_s, idle_s = self._deadlines.first_token_s, prompt_cost / (self._peak_cost_per_s or self.cost_per_s)
+        if idle_s > MAX_TIMEOUT_SHARE * timeout_s:
+            timeout_s = LONG_PROMPT_TIMEOUT_FACTOR * idle_s
+        reservation = Reservation(self, account_id, now_s, timeout_s, prompt_cost, cost, 0.0, step_cost)
+        self._require_prompt_capacity(reservation, gateways_per_chain, now_s)
+        self._prompts[reservation] = None
+        self.stream_count += step_cost > 0
+        return reservation
+
+    def release_request(self, reservation: Reservation) -> None:
+        self._prompts.pop(reservation, None)
+        self.stream_count -= reservation.step_cost > 0
+
+    def record_first_token(self, reservation: Reservation, latency_s: float, now_s: float) -> None:
+        """`latency_s` excludes failed attempts."""
+        if reservation not in self._prompts:
+            return
+        self._advance_time(now_s)
+        del self._prompts[reservation]
+        self._unmeasured_step_cost += reservation.step_cost
+        cost = reservation.prompt_cost + reservation.queued_cost
+        if reservation.timeout_s == self._deadlines.first_token_s:
+            delay_s = min(max(0.0, latency_s - cost / self.cost_per_s), reservation.timeout_s)
+            self._prompt_delay_s += _DELAY_WEIGHT * (delay_s - self._prompt_delay_s)
+        if reservation.prompt_cost > max(_MIN_MEASURED_COST, 4 * reservation.queued_cost) and latency_s > 0:
+            self._record_speed(cost / latency_s, latency_s)
+
+    def record_step(self, latency_s: float, batch_interval_s: float) -> None:
+        """Record a decode step."""
+        self._latency_sum_s += min(latency_s, 2 * self._get_max_latency_s()) if self._has_base_latency else latency_s
+        self._latency_count += 1
+        if latency_s - batch_interval_s < self.base_latency_s or not self._has_base_latency:
+            self.base_latency_s, self._has_base_latency = max(0.0, latency_s - batch_interval_s), True
+        elif self.stream_count <= MIN_STREAM_COUNT:
+            self.base_latency_s = min(latency_s - batch_interval_s, _BASE_LATENCY_GROWTH * self.base_latency_s + 1e-4)
+
+    def _record_speed(self, cost_per_s: float, duration_s: float) -> None:
+        if duration_s < _MIN_MEASURED_DURATION_S and cost_per_s < self.cost_per_s:
+            return
+        weight = _SPEED_WEIGHT if self._peak_cost_per_s else 1.0
+        self.cost_per_s += weight * (cost_per_s - self.cost_per_s)
+        peak_per_s = self._peak_cost_per_s
+        self._peak_cost_per_s = max(cost_per_s, peak_per_s + _PEAK_SPEED_WEIGHT * (cost_per_s - peak_per_s))
+
+    def _get_max_latency_s(self) -> float:
+        interval_s = MAX_TOKEN_INTERVAL_SHARE * self._deadlines.token_interval_s
+        return self.base_latency_s + max(interval_s, self.base_latency_s)
+
+    def _advance_time(self, now_s: float) -> None:
+        elapsed_s, self._updated_at_s = now_s - self._updated_at_s, now_s
+        factor = 0.5 ** (elapsed_s / DELAY_HALF_LIFE_S)
+        self._unmeasured_step_cost *= factor
+        if self._latency_count:
+            self.mean_latency_s += (1 - factor) * (self._latency_sum_s / self._latency_count - self.mean_latency_s)
+            self._latency_sum_s, self._latency_count = 0.0, 0
+        if all(prompt.timeout_s > self._deadlines.first_token_s for prompt in self._prompts):  # No sample will come.
+            self._prompt_delay_s *= factor
+        completed_cost = elapsed_s * self.cost_per_s
+        for index, prompt in enumerate(self._list_by_deadline(now_s)):
+            if index and prompt.timeout_s > self._deadlines.first_token_s:
+                break  # Errors in the progress of many earlier prompts would add up over its long wait.
+            cost = min(completed_cost, prompt.remaining_cost)
+            prompt.remaining_cost -= cost
+            completed_cost -= cost
+
+    def _list_by_deadline(self, now_s: float) -> list[Reservation]:
+        return sorted(self._prompts, key=lambda prompt: prompt.get_deadline_s(now_s))
+
+    def _require_stream_capacity(self, step_cost: float, gateways_per_chain: float) -> None:
+        if self.stream_count < MIN_STREAM_COUNT:
+            return
+        added_cost = step_cost + self._unmeasured_step_cost + sum([prompt.step_cost for prompt in self._prompts])
+        added_s = (
+            added_cost * gateways_per_chain * self._layout.block_count / (self._peak_cost_per_s or self.cost_per_s)
+        )
+        if (latency_s := self.mean_latency_s + added_s) > self._get_max_latency_s():
+            raise OverloadedError(
+                f"the model has {self.stream_count} streams, and a token would take {latency_s:.2f} s with one more"
+            )
+
+    def _require_prompt_capacity(self, reservation: Reservation, gateways_per_chain: float, now_s: float) -> None:
+        is_long = reservation.timeout_s > self._deadlines.first_token_s
+        deadline_s, overdue_s, is_first = reservation.get_deadline_s(now_s), [0.0, 0.0], True
+        for prompt in self._prompts:
+            if is_long or prompt.get_deadline_s(now_s) <= deadline_s:
+                reservation.queued_cost += prompt.remaining_cost * gateways_per_chain
+            if prompt.timeout_s == self._deadlines.first_token_s:
+                overdue_s.append(
+                    now_s - prompt.admitted_at_s - (prompt.prompt_cost + prompt.queued_cost) / self.cost_per_s
+                )
+            is_first &= prompt.account_id != reservation.account_id
+        if not self._prompts and self.stream_count < MIN_STREAM_COUNT and self._prompt_delay_s < DELAY_HALF_LIFE_S:
+            return  # An idle chain is as fast as it gets, and the request measures it.
+        delay_s = max(self._prompt_delay_s, sorted(overdue_s)[-2])  # A single prompt may await a failover.
+        latency_s = delay_s + (reservation.queued_cost + reservation.prompt_cost) / self.cost_per_s
+        if latency_s > reservation.timeout_s * (MAX_FIRST_PROMPT_TIMEOUT_SHARE if is_first else MAX_TIMEOUT_SHARE):
+            raise OverloadedError(
+                f"{len(self._prompts)} prompts are waiting for the model, "
+                f"and the first token would take {latency_s:.1f} s of its {reservation.timeout_s:.1f} s"
+            )

@@ -1,0 +1,101 @@
+"""A model's schedule, against a simulated chain whose speed it does not know."""
+
+import contextlib
+import random
+
+import pytest
+
+from shardex.errors import OverloadedError
+from shardex.gateway.admission.schedule import Deadlines, ModelSchedule
+
+DEADLINES = Deadlines()
+TICK_S = 0.01
+
+
+class SimulatedChain:
+    """Computes prompts in order of deadline, at `cost_per_s`."""
+
+    def __init__(self, model, cost_per_s):
+        self.schedule = ModelSchedule(model.layout, DEADLINES)
+        self.cost_per_s = cost_per_s
+        self.now_s = 0.0
+        self.remaining_costs = {}
+        self.latencies_s = {}
+
+    def offer_prompt(self, token_count, account_id="account"):
+        with contextlib.suppress(OverloadedError):
+            reservation = self.schedule.reserve_request(account_id, token_count, 4, 1, self.now_s)
+            self.remaining_costs[reservation] = reservation.prompt_cost
+            return reservation
+        return None
+
+    def advance_time(self, duration_s):
+        for _ in range(round(duration_s / TICK_S)):
+            self.now_s += TICK_S
+            budget = TICK_S * self.cost_per_s
+            for prompt in sorted(self.remaining_costs, key=lambda prompt: prompt.get_deadline_s(self.now_s)):
+                cost = min(budget, self.remaining_costs[prompt])
+                budget -= cost
+                self.remaining_costs[prompt] -= cost
+                if not self.remaining_costs[prompt]:
+                    del self.remaining_costs[prompt]
+                    self.latencies_s[prompt] = latency_s = self.now_s - prompt.admitted_at_s
+                    self.schedule.record_first_token(prompt, latency_s, self.now_s)
+                    self.schedule.release_request(prompt)
+
+
+def test_burst_is_admitted_only_as_far_as_it_will_be_on_time(model):
+    chain = SimulatedChain(model, 3e10)
+    admitted_count = sum(chain.offer_prompt(4000) is not None for _ in range(120))
+    chain.advance_time(5)
+    assert 4 <= admitted_count == len(chain.latencies_s)
+    assert max(chain.latencies_s.values()) < DEADLINES.first_token_s
+
+
+@pytest.mark.parametrize("overload_factor", [3, 10])
+@pytest.mark.parametrize("cost_per_s", [5e9, 5e10])
+def test_overload_keeps_the_chain_busy_and_on_time(model, cost_per_s, overload_factor):
+    chain, generator = SimulatedChain(model, cost_per_s), random.Random(overload_factor)
+    while chain.now_s < 30:
+        chain.advance_time(TICK_S)
+        for _ in range(20):
+            if generator.random() < overload_factor * cost_per_s / 8e8 * TICK_S / 20:
+                chain.offer_prompt(min(8000, int(generator.lognormvariate(6.8, 0.7))))
+    prompts = [prompt for prompt in chain.latencies_s if prompt.admitted_at_s > 5]
+    assert sum(chain.latencies_s[prompt] > prompt.timeout_s for prompt in prompts) <= 0.01 * len(prompts)
+    assert sum(prompt.prompt_cost for prompt in prompts) > 0.9 * 24 * cost_per_s
+
+
+@pytest.mark.parametrize("cost_per_s", [1e9, 5e10], ids=["long prompts miss the deadline", "they meet it"])
+def test_account_that_floods_a_model_does_not_lock_out_another(model, cost_per_s):
+    chain, prompts = SimulatedChain(model, cost_per_s), []
+    chain.offer_prompt(2000)
+    chain.advance_time(5)
+    for _ in range(40):
+        for _ in range(10):
+            chain.offer_prompt(8000, "flooder")
+            chain.advance_time(0.1)
+        prompts.append(chain.offer_prompt(300, "bystander"))
+    chain.advance_time(2)
+    assert all(chain.latencies_s[prompt] < DEADLINES.first_token_s for prompt in prompts)
+
+
+def test_streams_are_refused_while_tokens_are_slow_and_short_outputs_are_not(model):
+    schedule = ModelSchedule(model.layout, DEADLINES)
+    for _ in range(10):
+        schedule.record_first_token(schedule.reserve_request("account", 24, 100, 1, 0.0), 0.01, 0.0)
+    for latency_s in [0.01] + [0.3] * 100:
+        schedule.record_step(latency_s, 0.0)
+    with pytest.raises(OverloadedError, match="10 streams"):
+        schedule.reserve_request("account", 24, 100, 1, 2.0)
+    schedule.reserve_request("account", 24, 4, 1, 2.0)
+    schedule.record_step(0.05, 0.0)
+    schedule.reserve_request("account", 24, 100, 1, 4.0)
+
+
+def test_burst_of_streams_reserves_decode_time_before_any_is_slow(model):
+    schedule = ModelSchedule(model.layout, DEADLINES)
+    with pytest.raises(OverloadedError, match="streams"):
+        for _ in range(1000):
+            schedule.record_first_token(schedule.reserve_request("account", 24, 4000, 1, 0.0), 0.01, 0.0)
+    assert 50 < schedule.stream_count < 200

@@ -1,0 +1,210 @@
+"""How a member orders and divides its waiting steps. Blocks take virtual time in proportion to their cost."""
+
+import asyncio
+import collections
+import random
+from types import SimpleNamespace
+from unittest import mock
+
+import pytest
+
+from shardex.chain.layout import ROWS_PER_MEMORY_READ
+from shardex.chain.messages import Step
+from shardex.member.batcher import INITIAL_COST_PER_S, MAX_INLINE_COST, Batcher
+from shardex.member.job import LoadedBlock, PendingStep
+from shardex.model.block import BlockStep
+from tests.virtual_time import run_in_virtual_time
+
+BLOCK_COUNT = 6
+STEP_TOKEN_COUNT = 128
+SMALL_PARAMETER_COUNT, LARGE_PARAMETER_COUNT = 200_000, 25_000_000
+
+
+class FakeJob:
+    """A row is one byte, and the block copies it."""
+
+    def __init__(self, member, prompt, timeout_s, interval_s):
+        self.loaded, self.block, self.cache = member.loaded, member, object()
+        self.ticket = SimpleNamespace(
+            prompt_token_count=len(prompt),
+            first_token_timeout_s=timeout_s,
+            batch_interval_s=interval_s,
+            max_decode_wait_s=interval_s / BLOCK_COUNT,
+        )
+        self.pending_steps = collections.deque()
+        self.received_count = self.computed_count = 0
+        self.output = b""
+        self.is_idle = asyncio.Event()
+
+    def create_block_step(self, cache):
+        return BlockStep(cache, self.pending_steps[0].step.payload, "sampling")
+
+
+class FakeMember:
+    def __init__(self, parameter_count, block_index=1):
+        layout = SimpleNamespace(
+            block_count=BLOCK_COUNT,
+            parameter_counts=[parameter_count] * BLOCK_COUNT,
+            row_sizes_bytes=[1] * BLOCK_COUNT,
+            compute_step_cost=lambda _, __, token_count: token_count * parameter_count,
+        )
+        self.loaded = LoadedBlock(None, block_index, self, layout)
+        self.gateway = mock.Mock()
+        self.batcher = Batcher(self.complete_steps, self.end_jobs, lambda: None, lambda: [self.gateway])
+        self.passes = []
+        self.loop = asyncio.get_running_loop()
+        self.started_at_s = self.loop.time()
+
+    def get_time_s(self):
+        return self.loop.time() - self.started_at_s
+
+    def run_steps(self, steps):
+        self.passes.append(steps)
+        row_count = max(ROWS_PER_MEMORY_READ, sum(len(step.payload) for step in steps))
+        self.loop._selector.now_s += row_count * self.loaded.layout.parameter_counts[0] / INITIAL_COST_PER_S
+        return [step.payload for step in steps]
+
+    def complete_steps(self, jobs, outputs):
+        for job, output in zip(jobs, outputs, strict=True):
+            job.computed_count += job.pending_steps.popleft().token_count
+            job.output += output
+            if not job.pending_steps:
+                job.finished_at_s = self.get_time_s()
+                job.is_idle.set()
+
+    def end_jobs(self, jobs):
+        for job in jobs:
+            job.cache = None
+            job.pending_steps.clear()
+            job.is_idle.set()
+            self.batcher.remove_job(job)
+
+    def start_job(self, prompt, timeout_s=2.0, interval_s=0.0):
+        job = FakeJob(self, prompt, timeout_s, interval_s)
+        for start in range(0, len(prompt), STEP_TOKEN_COUNT):
+            self.send_step(job, prompt[start : start + STEP_TOKEN_COUNT])
+        return job
+
+    def send_step(self, job, payload=b"t"):
+        job.pending_steps.append(PendingStep(Step(b"", job.received_count, payload), len(payload)))
+        job.received_count += len(payload)
+        job.is_idle.clear()
+        self.batcher.add_job(job)
+
+
+async def wait_for_jobs(jobs):
+    for job in jobs:
+        await job.is_idle.wait()
+
+
+@pytest.mark.parametrize(
+    ("parameter_count", "job_count", "expected_sizes"),
+    [(SMALL_PARAMETER_COUNT, 36, [36]), (LARGE_PARAMETER_COUNT, 36, [6] * 6), (LARGE_PARAMETER_COUNT, 10, [4, 4, 2])],
+)
+@run_in_virtual_time
+async def test_decode_batch_of_a_large_block_is_its_share_of_the_streams(parameter_count, job_count, expected_sizes):
+    member = FakeMember(parameter_count)
+    await wait_for_jobs(jobs := [member.start_job(b"p") for _ in range(job_count)])
+    member.passes.clear()
+    for job in jobs:
+        member.send_step(job)
+    await wait_for_jobs(jobs)
+    assert list(map(len, member.passes)) == expected_sizes
+
+
+@run_in_virtual_time
+async def test_prompts_with_equal_timeouts_finish_one_after_another():
+    member = FakeMember(SMALL_PARAMETER_COUNT)
+    jobs = [member.start_job(bytes(4000)) for _ in range(4)]
+    for job in jobs:
+        await wait_for_jobs([job])
+        member.end_jobs([job])
+    duration_s = jobs[-1].finished_at_s / 4
+    assert [job.finished_at_s / duration_s for job in jobs] == pytest.approx([1, 2, 3, 4], abs=0.05)
+
+
+@pytest.mark.parametrize("long_timeout_s", [60.0, 2.0], ids=["on time", "overdue"])
+@run_in_virtual_time
+async def test_short_prompt_overtakes_a_long_one(long_timeout_s):
+    member = FakeMember(LARGE_PARAMETER_COUNT)
+    long_job = member.start_job(bytes(8000), long_timeout_s)
+    while member.get_time_s() < 4.5:
+        await asyncio.sleep(0)
+    await wait_for_jobs([short_job := member.start_job(bytes(24))])
+    assert short_job.finished_at_s < 5 and long_job.pending_steps
+
+
+@run_in_virtual_time
+async def test_long_prompt_at_most_doubles_the_time_of_a_decode_step():
+    member = FakeMember(LARGE_PARAMETER_COUNT)
+    await wait_for_jobs([stream := member.start_job(b"p")])
+
+    async def measure_step_s():
+        arrived_at_s = member.get_time_s()
+        await asyncio.sleep(0)  # The step arrives just after a prefill pass has started.
+        member.send_step(stream)
+        await wait_for_jobs([stream])
+        return stream.finished_at_s - arrived_at_s
+
+    idle_s = await measure_step_s()
+    long_job, durations_s = member.start_job(bytes(1000), 60.0), []
+    while long_job.pending_steps:
+        durations_s.append(await measure_step_s())
+        member.passes.clear()
+    assert len(durations_s) > 20 and max(durations_s) <= 2.01 * idle_s
+
+
+@run_in_virtual_time
+async def test_first_member_of_a_paced_chain_waits_without_blocking():
+    member = FakeMember(SMALL_PARAMETER_COUNT, block_index=0)
+    await asyncio.sleep(1)
+    await wait_for_jobs([member.start_job(b"p", interval_s=0.06)])
+    jobs = [member.start_job(b"p", interval_s=0.06)]
+    await asyncio.sleep(0.03)
+    member.gateway.defer_reading.assert_called_once_with(True)
+    jobs.append(member.start_job(b"p", interval_s=0.06))
+    await wait_for_jobs(jobs)
+    assert list(map(len, member.passes)) == [1, 2]
+    assert jobs[0].finished_at_s == pytest.approx(1.06, abs=0.002)
+
+
+@run_in_virtual_time
+async def test_long_pass_runs_in_a_thread():
+    member = FakeMember(MAX_INLINE_COST)
+    with mock.patch.object(member.loop, "run_in_executor", wraps=member.loop.run_in_executor) as run_in_executor:
+        await wait_for_jobs([member.start_job(bytes(200))])
+    assert run_in_executor.call_count == len(member.passes)
+
+
+@run_in_virtual_time
+async def test_failed_pass_ends_only_its_jobs():
+    member = FakeMember(SMALL_PARAMETER_COUNT)
+    with mock.patch.object(member, "run_steps", side_effect=MemoryError):
+        await wait_for_jobs([failed_job := member.start_job(bytes(300))])
+    await wait_for_jobs([job := member.start_job(b"p")])
+    assert (failed_job.cache, job.output) == (None, b"p")
+
+
+@pytest.mark.parametrize("seed", range(10))
+@run_in_virtual_time
+async def test_every_row_is_computed_once_and_in_order(seed):
+    generator = random.Random(seed)
+    member = FakeMember(generator.choice([SMALL_PARAMETER_COUNT, LARGE_PARAMETER_COUNT]), generator.randrange(2))
+
+    async def run_request():
+        await asyncio.sleep(generator.random())
+        expected = generator.randbytes(generator.randrange(1, 700))
+        job = member.start_job(expected, generator.choice([0.0, 2.0, 9.0]), generator.choice([0.0, 0.06]))
+        if generator.random() < 0.2:
+            await asyncio.sleep(generator.random())
+            member.end_jobs([job])
+            return
+        for _ in range(generator.randrange(20)):
+            await wait_for_jobs([job])
+            expected += (token := generator.randbytes(1))
+            member.send_step(job, token)
+        await wait_for_jobs([job])
+        assert job.output == expected
+        member.end_jobs([job])
+
+    await asyncio.gather(*[run_request() for _ in range(20)])
