@@ -47,7 +47,7 @@ async def test_only_short_outputs_on_a_saturated_gateway_get_the_longer_batch_in
     monkeypatch.setattr("shardex.gateway.running.chains.Attempt", FakeAttempt)
     route = mock.Mock(members=[MemberState("member")])
     chains = create_chains(tmp_path, mock.Mock(select_route=lambda *_: route), is_saturated)
-    request = mock.Mock(prompt_token_ids=[1], max_tokens=max_tokens)
+    request = mock.Mock(prompt_token_ids=[1], max_tokens=max_tokens, max_position_count=max_tokens)
     for _ in range(model_count):
         attempt = await chains.start_attempt(model._replace(manifest=mock.Mock()), request, [], (), 0, None)
     assert attempt.ticket.batch_interval_s == expected_interval_s
@@ -60,7 +60,7 @@ async def test_only_the_first_request_of_an_overload_waits_for_a_route(model, tm
     for _ in range(20):
         started_at_s = loop.time()
         with pytest.raises(OverloadedError):
-            await chains.start_attempt(model, mock.Mock(), [], (), 0, None)
+            await chains.start_attempt(model, mock.Mock(prompt_token_ids=[1]), [], (), 0, None)
         durations_s.append(loop.time() - started_at_s)
         await asyncio.sleep(0.1)
     assert durations_s == pytest.approx([NEW_REQUEST_ROUTE_TIMEOUT_S] + [0] * 19, abs=0.01)
