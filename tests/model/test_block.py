@@ -162,6 +162,26 @@ def test_admissible_lengths_tokens_and_parameters(blocks):
         assert not is_job_admissible(manifest, FIRST, JobInput(payload, 1, sampling))
 
 
+@pytest.mark.parametrize("shared_count", [16, 64, 80])
+def test_caches_that_share_a_prefix_are_independent(blocks, shared_count):
+    block = blocks[MIDDLE]
+    payload, offset = create_payload(block, 100), shared_count * block.layout.input_row_size_bytes
+    source, caches = block.create_cache(100), [block.create_cache(200) for _ in range(2)]
+    block.run_steps([BlockStep(source, payload, None)])
+    for cache in caches:
+        cache.share_prefix(source, shared_count)
+    del source
+    suffixes = [create_payload(block, 70, seed=seed) for seed in (1, 2)]
+    half_size_bytes = len(suffixes[0]) // 2
+    block.run_steps(
+        [BlockStep(cache, suffix[:half_size_bytes], None) for cache, suffix in zip(caches, suffixes, strict=True)]
+    )
+    for cache, suffix in zip(caches, suffixes, strict=True):
+        (output,) = block.run_steps([BlockStep(cache, suffix[half_size_bytes:], None)])
+        (expected,) = block.replay([JobInput(payload[:offset] + suffix, 1, SAMPLING)])
+        assert_outputs_close(block, output, expected[-len(output) :])
+
+
 @pytest.mark.parametrize("block_index", [MIDDLE, LAST])
 @pytest.mark.parametrize("prompt_count", [1, 62, 64])
 def test_multi_row_step_after_truncation_equals_replay(blocks, block_index, prompt_count):
