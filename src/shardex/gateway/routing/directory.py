@@ -13,6 +13,7 @@ from shardex.chain.messages import MemberStatus, OpenSession, RequestSession
 from shardex.chain.ticket import SESSION_KEY_SIZE_BYTES
 from shardex.clock import get_monotonic_s
 from shardex.errors import ProtocolError, UnavailableError
+from shardex.gateway.routing.speed import StepTimes
 from shardex.registry.records import SuspensionRecord, WitnessRecord
 from shardex.registry.registry import Registry
 from shardex.transport.addresses import restrict_address
@@ -42,6 +43,7 @@ class MemberState:
         self.link_requested_at_s = 0.0
         self.lag = LagWindow()
         self.stake = StakeWindow()
+        self.step_times = collections.defaultdict[BlockKey, StepTimes](StepTimes)
         self.is_convicted = False
         self.witnessed_until_s = 0.0  # Unix time.
         self.is_unresponsive = False

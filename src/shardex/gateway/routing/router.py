@@ -2,7 +2,8 @@
 
 A block's holders form a ring. A route starts at the same fraction of every block's ring, so a member has only a few
 neighbours however large the co-op is. The fraction advances with the time of day, so every holder gets an equal
-share of the work, while the requests of one moment meet at the same members and are batched.
+share of the work, while the requests of one moment meet at the same members and are batched. For a large block,
+the member is instead drawn by its speed from a few holders at a random fraction.
 """
 
 import itertools
@@ -17,6 +18,7 @@ from shardex.chain.messages import MAX_LINK_COUNT, OpenLink
 from shardex.clock import compute_phase, get_monotonic_s
 from shardex.errors import OverloadedError, UnavailableError
 from shardex.gateway.routing.directory import Directory, MemberState
+from shardex.gateway.routing.speed import CANDIDATE_COUNT, MIN_TIMED_PARAMETER_COUNT, draw_candidate_index
 
 TURN_DURATION_S = 2.0
 # A chain that waits for steps wakes up as often for its last few jobs as for many, so its turn far outlasts a request.
@@ -66,6 +68,8 @@ class Router:
         self._now_s = get_monotonic_s()
         batch_job_count = min(MAX_BATCH_JOB_COUNT, MAX_BATCH_MULTIPLICATION_COUNT // max(layout.parameter_counts) or 1)
         job_limit = math.ceil(batch_job_count / self._gateway_count)
+        if is_timed := max(layout.parameter_counts) >= MIN_TIMED_PARAMETER_COUNT:
+            turn_duration_s = None
         ring_fraction = self._compute_ring_fraction(manifest_id, batch_job_count, turn_duration_s)
         members: list[MemberState] = []
         for block_index in range(layout.block_count):
@@ -73,6 +77,8 @@ class Router:
             previous = previous_members[block_index] if previous_members else None
             if previous and previous.chain_block == key and self._is_preferred(previous) and previous not in members:
                 members.append(previous)
+            elif is_timed:
+                members.append(self._draw_member(key, ring_fraction, members))
             else:
                 members.append(self._select_member(key, ring_fraction, job_limit, members))
             if block_index == 0 and turn_duration_s == PACED_TURN_DURATION_S and members[0].chain_block == key:
@@ -80,7 +86,11 @@ class Router:
                 # fraction of the rings, and a later member has room for a failed neighbour's jobs too.
                 ring_fraction = self._move_ring_fraction(ring_fraction, key, members[0])
                 job_limit *= 2
-        return Route(members, self._select_relayed_edges(members, is_relayed))
+        relayed_edges = self._select_relayed_edges(members, is_relayed)
+        for index, member in enumerate(members if is_timed else ()):
+            if member.step_times[manifest_id, index].claim_measurement():
+                relayed_edges[index : index + 2] = True, True
+        return Route(members, relayed_edges)
 
     def _compute_ring_fraction(self, manifest_id: str, batch_job_count: int, turn_duration_s: float | None) -> float:
         """Gateways agree on the fraction, unless one job from each would already exceed a batch."""
@@ -109,6 +119,14 @@ class Router:
                     return member
                 full_holders.append(member)
         return min(full_holders or self._list_fallbacks(key, earlier), key=lambda member: member.lag.running_count)
+
+    def _draw_member(self, key: BlockKey, ring_fraction: float, earlier: list[MemberState]) -> MemberState:
+        holders = self._directory.holders[key]
+        start_index = int(ring_fraction * len(holders))
+        ring = holders[start_index:] + holders[:start_index]
+        preferred = (member for member in ring if self._is_preferred(member) and member not in earlier)
+        members = list(itertools.islice(preferred, CANDIDATE_COUNT)) or self._list_fallbacks(key, earlier)
+        return members[draw_candidate_index([(each.step_times[key], each.lag.running_count) for each in members])]
 
     def _list_fallbacks(self, key: BlockKey, earlier: list[MemberState]) -> list[MemberState]:
         """Return the block's healthy screeners or standbys or, failing that, its members that are in backoff."""

@@ -20,6 +20,7 @@ from shardex.clock import get_monotonic_s
 from shardex.errors import NotFoundError, OverloadedError, ProtocolError, ShardexError, UnavailableError
 from shardex.gateway.committed import CommittedAttempt, Model
 from shardex.gateway.routing.directory import MemberState
+from shardex.gateway.routing.speed import MIN_TIMED_PARAMETER_COUNT, StepTimer
 from shardex.model.admissibility import is_admissible
 from shardex.model.job import TOKEN_SIZE_BYTES
 
@@ -98,6 +99,10 @@ class Attempt:
         }
         # The edges whose every byte passes through the gateway. Only the members hold a cached prefix.
         self._complete_edge_indices = [len(members)] if ticket.cached_token_count else list(self._hashers)[1:]
+        self._timers: dict[int, StepTimer] = {}  # By block index.
+        if max(model.layout.parameter_counts) >= MIN_TIMED_PARAMETER_COUNT:
+            for index in self._hashers.keys() & {index - 1 for index in self._hashers}:
+                self._timers[index] = StepTimer(members[index].step_times[ticket.manifest_id, index])
 
     def start(self, gateway_id: str, token_ids: list[int], spool: Spool) -> None:
         """Send the prompt, in steps that follow one another through the chain."""
@@ -181,6 +186,8 @@ class Attempt:
         self.end(UnavailableError(f"member_id={member_id} failed at block_index={block_index}: {reason}"))
 
     def _accept_step(self, edge_index: int, step: Step) -> None:
+        if timer := self._timers.get(edge_index - 1):
+            timer.record_output(step.position)
         if edge_index == len(self.members):
             self._accept_token(step)
         else:
@@ -202,6 +209,8 @@ class Attempt:
     def _send_step(self, edge_index: int, step: Step) -> None:
         step.ticket = self._sealed_ticket if step.position == self.ticket.cached_token_count else None
         self._copies.append_payload(edge_index, step.payload)
+        if (timer := self._timers.get(edge_index)) and step.position >= self.ticket.prompt_token_count:
+            timer.record_input(step.position)
         if connection := self.members[edge_index].connection:
             self._outbox.add_step(connection, edge_index, step, step.position < self.ticket.prompt_token_count)
 
