@@ -1,7 +1,7 @@
 # Chain protocol 2
 
-Protocol 1 releases a token before anyone commits to it, and cannot judge a job whose tensors are missing. The replacement is
-partly written, in `experiments/protocol_2/`. Nothing below is measured: these are the choices and their reasons.
+Protocol 1 releases a token before anyone commits to it, and cannot judge a job whose tensors are missing. These are the
+choices of its replacement, and their reasons.
 
 | Choice | Rejected | Reason |
 |---|---|---|
@@ -19,4 +19,5 @@ partly written, in `experiments/protocol_2/`. Nothing below is measured: these a
 
 The ledger, data path, auditor and behaviors were rewritten side by side against agreed interfaces, so no part could run
 until all four existed, and the auditor was not finished. The ledger change could have been merged first, with the old auditor
-adapted to it.
+adapted to it. On the first run no check ever ended, because replicas verified evidence without the receipt's salt; unit
+tests of either side could not show that.
