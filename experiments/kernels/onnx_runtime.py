@@ -12,7 +12,6 @@ import numpy as np
 import onnxruntime
 from onnx import TensorProto, helper, numpy_helper
 
-
 HIDDEN_SIZE, INTERMEDIATE_SIZE, PROCESS_COUNT = 128, 352, 24
 
 
