@@ -71,9 +71,7 @@ def main() -> None:
     parser.add_argument("--shapes", nargs="+", choices=SHAPES, default=["135m"])
     parser.add_argument("--formats", nargs="+", choices=FORMATS, default=["bf16", "q8", "q4"])
     parser.add_argument("--thread-counts", nargs="+", type=int, default=[1, 4])
-    parser.add_argument(
-        "--passes", nargs="+", default=["1x8+1", "4x8+1", "16x8+1", "1x0+128"], help="COUNTxCACHED+NEW"
-    )
+    parser.add_argument("--passes", nargs="+", default=["1x8+1", "4x8+1", "16x8+1", "1x0+128"], help="COUNTxCACHED+NEW")
     parser.add_argument("--duration-s", type=float, default=0.7)
     arguments = parser.parse_args()
     for case in itertools.product(arguments.shapes, arguments.formats, arguments.thread_counts):
