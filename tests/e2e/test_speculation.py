@@ -1,12 +1,13 @@
 """Speculative decoding on a running co-op changes neither tokens, nor prices, nor verdicts."""
 
+import asyncio
 import contextlib
 
 import aiohttp
 import pytest
 
 from shardex.cluster.api_client import ApiClient, ApiError
-from tests.support import wait_until
+from tests.support import run_shardex, wait_until
 
 BODY = {"model": "standin-0", "prompt": [5, 6, 7] * 4, "max_tokens": 150, "ignore_eos": True, "return_token_ids": True}
 
@@ -58,3 +59,27 @@ async def test_member_that_accepts_unchecked_drafts_is_convicted(start_cluster):
             return [member["id"] for member in members if member["state"] == "convicted"]
 
         assert await wait_until(send_request_and_find_convictions) == [cheater_id]
+
+
+async def test_published_draft_model_supplies_drafts_and_changes_no_token(start_cluster, tmp_path):
+    cluster = await start_cluster(member_count=8, drift=0.0)
+    directory = cluster.description.models[0].directory
+    cluster_option = "--cluster", cluster.cluster_path
+    await asyncio.to_thread(
+        run_shardex, "publish", directory, "--name", "drafted", "--draft-model", directory, *cluster_option
+    )
+    await cluster.wait_until_ready()
+    # At this temperature no sequence repeats, so only the draft model can be right.
+    body = {**BODY, "temperature": 1, "seed": 3}
+    async with ApiClient(cluster.description.api_urls, cluster.description.admin_key) as client:
+        plain = await client.post_json("/v1/completions", body)
+
+        async def send_request_and_count_drafts():
+            _, previous_count = await fetch_draft_counts(cluster)
+            response = await client.post_json("/v1/completions", {**body, "model": "drafted"})
+            assert response["choices"][0]["token_ids"] == plain["choices"][0]["token_ids"]
+            return (await fetch_draft_counts(cluster))[1] - previous_count > 20
+
+        await wait_until(send_request_and_count_drafts)
+    await asyncio.to_thread(run_shardex, "fetch", "drafted", "--output-dir", tmp_path / "fetched", *cluster_option)
+    assert not list((tmp_path / "fetched").glob("draft*"))

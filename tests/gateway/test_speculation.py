@@ -48,6 +48,9 @@ class ScriptedDrafter:
         self.drafts.append(self.expected_ids[self.confirmed_count + len(self.drafts)] ^ self.is_wrong())
         return self.drafts[-1]
 
+    def close(self):
+        self.drafts.clear()
+
 
 class Chain:
     """Each edge is two queues, to and from the gateway; a direct edge uses only the second."""

@@ -28,6 +28,9 @@ def run_publish(
         Quantization | None,
         typer.Option("--quantize", help="Q8_0 or Q4_0. The default name gets :q8 or :q4."),
     ] = None,
+    draft_model: Annotated[
+        str | None, typer.Option(metavar="HUB_NAME_OR_PATH", help="A small model with the same tokenizer, for drafts.")
+    ] = None,
     is_immediate: Annotated[
         bool, typer.Option("--immediate", help="Retire the name's previous manifest before this one is servable.")
     ] = False,
@@ -43,7 +46,9 @@ def run_publish(
                     node,
                     directory,
                     default_name if name is None else name,
-                    PackingOptions(block_count, credit_per_token, quantization=quantization),
+                    PackingOptions(
+                        block_count, credit_per_token, quantization=quantization, draft_directory=draft_directory
+                    ),
                     lambda phase, completed, total: bar.update(
                         task_id, description=phase, completed=completed, total=total
                     ),
@@ -53,6 +58,7 @@ def run_publish(
     default_name = f"{model}:{quantization}" if quantization else model
     read_cluster_file(cluster_path)  # Fails before a long download.
     directory = resolve_model_directory(model)
+    draft_directory = resolve_model_directory(draft_model) if draft_model else None
     _print_manifest("Published", run_async(publish_directory()), is_json)
 
 

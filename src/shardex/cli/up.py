@@ -46,6 +46,9 @@ def run_local_cluster(
     models: Annotated[
         list[str] | None, typer.Option("--model", metavar="HUB_NAME_OR_PATH", help="A model to publish; repeatable.")
     ] = None,
+    draft_model: Annotated[
+        str | None, typer.Option(metavar="HUB_NAME_OR_PATH", help="The draft model of each --model.")
+    ] = None,
     standin: Annotated[StandinKind | None, typer.Option(help="The size of generated models. Default: tiny.")] = None,
     standin_count: Annotated[
         int | None, typer.Option(min=0, help="Generated models. Default: 1, or 0 with only --model.")
@@ -69,6 +72,7 @@ def run_local_cluster(
     """Run a co-op on this machine until SIGINT or SIGTERM. On the same DIR, it resumes with the same options."""
     given = {
         "models": models,
+        "draft_model": draft_model,
         "standin": standin and standin.value,
         "standin_count": 1 if standin and models and standin_count is None else standin_count,
         "member_count": members,

@@ -31,6 +31,7 @@ from shardex.coordinator.placement.model import MIN_HOLDER_COUNT
 from shardex.errors import InvalidInputError, RevokedError, UnavailableError
 from shardex.model.hub import resolve_model_directory
 from shardex.model.packing import MIN_BLOCK_COUNT
+from shardex.model.packing import PackingOptions
 from shardex.model.standin import get_standin_name, write_standin
 from shardex.node.publishing import publish_model
 from shardex.node.resources import measure_core_count
@@ -146,8 +147,12 @@ class LocalCluster:
         await self.registry.refresh()
 
     async def _publish_model(self, node: Node, name: str, directory: Path) -> ModelDescription | None:
+        options = PackingOptions()
+        if self.options.draft_model and name in self.options.models:
+            draft_directory = await asyncio.to_thread(resolve_model_directory, self.options.draft_model)
+            options = PackingOptions(draft_directory=draft_directory)
         try:
-            manifest = await publish_model(node, directory, name, is_immediate=True)
+            manifest = await publish_model(node, directory, name, options, is_immediate=True)
         except RevokedError as error:
             logger.warning("Not serving %s: %s", name, error)
             return None

@@ -18,6 +18,7 @@ class LocalClusterOptions(Struct, frozen=True):
 
     data_directory: Path
     models: tuple[str, ...] = ()  # Hub names or directories.
+    draft_model: str = ""  # For each of `models`.
     standin: Literal["tiny", "small"] = "tiny"
     standin_count: int | None = None  # 1 without `models`, otherwise 0.
     member_count: int | None = None  # Two holders of each block in each cell.

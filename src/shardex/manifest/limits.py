@@ -17,6 +17,7 @@ MAX_MANIFEST_SIZE_BYTES = 512 << 10
 MAX_BLOCK_COUNT = 8
 MAX_METADATA_FILE_COUNT = 16
 MAX_METADATA_FILE_SIZE_BYTES = 64 << 20
+MAX_DRAFT_MODEL_SIZE_BYTES = 4 << 30  # Every replica stores it.
 MAX_SHARD_COUNT_PER_FILE = 512
 MAX_CHUNK_COUNT_PER_SHARD = 4096
 MAX_EOS_TOKEN_COUNT = 64
@@ -38,6 +39,9 @@ def check_manifest(manifest: Manifest) -> None:
     _check_blocks(manifest)
     _check_files(manifest)
     check_eos_token_ids(manifest.eos_token_ids, manifest.architecture)
+    if manifest.draft_model:
+        check_architecture(manifest.draft_model.architecture)
+        check_range("draft_model size_bytes", manifest.draft_model.file.size_bytes, 1, MAX_DRAFT_MODEL_SIZE_BYTES)
 
 
 def check_listing(name: str, credit_per_token: int) -> None:

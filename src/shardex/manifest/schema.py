@@ -3,6 +3,7 @@
 from typing import Literal
 
 from msgspec import UNSET, Struct, UnsetType
+from msgspec.structs import replace
 
 MANIFEST_FORMAT_VERSION = 1
 CHUNK_SIZE_BYTES = 1 << 20
@@ -86,6 +87,13 @@ class BlockEntry(Record, frozen=True):
     file: FileEntry
 
 
+class DraftModel(Record, frozen=True):
+    """A small model with the same tokenizer, in one block file. Gateways run it to guess tokens, and trust none."""
+
+    architecture: Architecture
+    file: FileEntry
+
+
 class Manifest(Record, frozen=True):
     format_version: int
     name: str
@@ -97,11 +105,24 @@ class Manifest(Record, frozen=True):
     eos_token_ids: tuple[int, ...]
     credit_per_token: int  # Paid to each block's member for each position that it computes.
     chunk_size_bytes: int = CHUNK_SIZE_BYTES
+    draft_model: DraftModel | UnsetType = UNSET
 
     @property
     def files(self) -> tuple[FileEntry, ...]:
-        """The block files, in order, then the metadata files."""
-        return (*(block.file for block in self.blocks), *self.metadata_files)
+        """The block files, in order, then the gateway files."""
+        return (*(block.file for block in self.blocks), *self.gateway_files)
+
+    @property
+    def gateway_files(self) -> tuple[FileEntry, ...]:
+        """The metadata files, then the draft model's file."""
+        return (*self.metadata_files, self.draft_model.file) if self.draft_model else self.metadata_files
+
+    def create_draft_manifest(self) -> "Manifest":
+        """Describe the draft model as a model of one block."""
+        assert self.draft_model
+        architecture = self.draft_model.architecture
+        blocks = (BlockEntry(0, architecture.layer_count, self.draft_model.file),)
+        return replace(self, architecture=architecture, blocks=blocks, draft_model=UNSET)
 
 
 class SignedManifest(Record, frozen=True):

@@ -100,6 +100,12 @@ class Block:
         state_size_bytes = self.layout.hidden_size * VALUE_SIZE_BYTES
         return [b"".join(itertools.islice(rows, len(output) // state_size_bytes)) for output in outputs]
 
+    def compute_next_logits(self, steps: Sequence[BlockStep]) -> list[Array]:
+        """Run steps of different requests through a last block, and return the logits of each step's final row."""
+        extensions = [(step.cache, step.payload, self._count_step_rows(step) - 1) for step in steps]
+        states = self._view_states(b"".join(self._extend_sequences(extensions, len(steps))))
+        return list(self.get_head().iterate_logits(states))
+
     def replay(self, jobs: Sequence[JobInput]) -> list[bytes]:
         """Return the output of each whole job, in the layout of its concatenated steps."""
         return [self.encode_output(job, states) for job, states in zip(jobs, self.compute_states(jobs), strict=True)]

@@ -6,7 +6,7 @@ import os
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import msgspec
 
@@ -17,7 +17,9 @@ from shardex.manifest.schema import (
     CHUNK_SIZE_BYTES,
     MANIFEST_FORMAT_VERSION,
     MAX_SHARD_SIZE_BYTES,
+    Architecture,
     BlockEntry,
+    DraftModel,
     FileEntry,
     Manifest,
     NumericContract,
@@ -39,6 +41,7 @@ from shardex.trust.identity import Identity
 logger = logging.getLogger(__name__)
 
 METADATA_FILE_NAMES = ("config.json", "generation_config.json", *TOKENIZER_FILE_PATHS)
+DRAFT_FILE_NAME = "draft-model.weights"  # A safetensors file, under a suffix that `fetch` does not export.
 MIN_BLOCK_COUNT = 4
 # Without an explicit block count, a model gets the fewest blocks whose mean size is at most this.
 TARGET_BLOCK_SIZE_BYTES = 4 << 30
@@ -51,6 +54,15 @@ class PackingOptions(NamedTuple):
     credit_per_token: int = 1
     shard_size_bytes: int = MAX_SHARD_SIZE_BYTES
     quantization: Quantization | None = None
+    draft_directory: Path | None = None
+
+
+class _TokenizerModel(msgspec.Struct):
+    vocab: Any = None
+
+
+class _TokenizerFile(msgspec.Struct):
+    model: _TokenizerModel
 
 
 class PackedModel(NamedTuple):
@@ -80,6 +92,8 @@ def pack_model(
         f"model-{index + 1:05}-of-{len(layer_ranges):05}.safetensors": _create_block_file(checkpoint, layers, contract)
         for index, layers in enumerate(layer_ranges)
     } | metadata_files
+    if options.draft_directory:
+        draft_architecture, files[DRAFT_FILE_NAME] = _open_draft_model(options.draft_directory, directory)
     leaves: dict[str, list[bytes]] = {}
     entries = [
         _create_entry(path, files[path].size_bytes, file_leaves, options.shard_size_bytes, leaves)
@@ -94,9 +108,10 @@ def pack_model(
         blocks=tuple(
             BlockEntry(layers.start, layers.stop, entries[index]) for index, layers in enumerate(layer_ranges)
         ),
-        metadata_files=tuple(entries[len(layer_ranges) :]),
+        metadata_files=tuple(entries[len(layer_ranges) :][: len(metadata_files)]),
         eos_token_ids=checkpoint.config.eos_token_ids,
         credit_per_token=options.credit_per_token,
+        draft_model=DraftModel(draft_architecture, entries[-1]) if options.draft_directory else msgspec.UNSET,
     )
     return PackedModel(sign_manifest(manifest, identity), files, leaves)
 
@@ -162,6 +177,22 @@ def _check_tokenizer(directory: Path, files: dict[str, PackedFile]) -> None:
         ModelTokenizer({path: file.read(0, file.size_bytes) for path, file in files.items()}).check_chat_template()
     except InvalidInputError as error:
         raise InvalidInputError(f"{directory}: {error}") from None
+
+
+def _open_draft_model(draft_directory: Path, directory: Path) -> tuple[Architecture, PackedFile]:
+    """The file is quantized, since a draft's speed matters and its last bits do not."""
+    checkpoint = open_checkpoint(draft_directory)
+    vocabularies = [
+        read_json(path, _TokenizerFile).model.vocab
+        for path in (draft_directory / "tokenizer.json", directory / "tokenizer.json")
+        if path.is_file()
+    ]
+    if len(vocabularies) == 2 and vocabularies[0] != vocabularies[1]:
+        raise InvalidInputError(f"the draft model in {draft_directory} has another vocabulary than {directory}")
+    architecture = checkpoint.config.architecture
+    file = _create_block_file(checkpoint, range(architecture.layer_count), NumericContract(quantization="q8"))
+    limits.check_range("the draft model's size_bytes", file.size_bytes, 1, limits.MAX_DRAFT_MODEL_SIZE_BYTES)
+    return architecture, file
 
 
 def _create_block_file(checkpoint: Checkpoint, layers: range, contract: NumericContract) -> PackedFile:

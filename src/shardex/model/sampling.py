@@ -33,7 +33,7 @@ def sample_token(logits: Array, sampling: Sampling, position: int) -> int:
     """
     if not sampling.temperature:
         return int(logits.argmax())
-    return _select_token(logits, logits + _draw_noise(len(logits), sampling, position), sampling)
+    return _select_token(logits, logits + draw_noise(len(logits), sampling, position), sampling)
 
 
 def sample_exact_token(
@@ -45,7 +45,7 @@ def sample_exact_token(
     """
     if not margin < _MAX_MARGIN:
         return sample_token(compute_logits(np.arange(len(estimates))), sampling, position)
-    noise = _draw_noise(len(estimates), sampling, position) if sampling.temperature else None
+    noise = draw_noise(len(estimates), sampling, position) if sampling.temperature else None
     if noise is None or sampling.top_p == 1:
         keys = estimates if noise is None else estimates + noise
         (token_ids,) = (keys >= keys.item(keys.argmax()) - 2 * margin).nonzero()
@@ -104,7 +104,7 @@ def is_token_plausible(token_id: int, logits: Array, sampling: Sampling, positio
     gap = 2 * margin
     if not sampling.temperature:
         return bool(logits[token_id] >= logits.max() - gap)
-    keys = logits + _draw_noise(len(logits), sampling, position)
+    keys = logits + draw_noise(len(logits), sampling, position)
     rival_ids = np.flatnonzero(keys > keys[token_id] + gap)
     if sampling.top_p == 1:
         return not len(rival_ids)
@@ -127,7 +127,7 @@ def is_token_plausible(token_id: int, logits: Array, sampling: Sampling, positio
     return max_mass + _MASS_ROUNDING_ERROR >= sampling.top_p
 
 
-def _draw_noise(token_count: int, sampling: Sampling, position: int) -> Array:
+def draw_noise(token_count: int, sampling: Sampling, position: int) -> Array:
     """Return `temperature * Gumbel noise`, in float64. The noise does not depend on NumPy's version."""
     stream = blake3(_SEED_FORMAT.pack(sampling.seed, position), derive_key_context="shardex sampling 1")
     uniform = (np.frombuffer(stream.digest(4 * token_count), "<u4") + 0.5) * 2.0**-32

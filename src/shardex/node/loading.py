@@ -7,7 +7,7 @@ from collections.abc import Callable
 from typing import TypeVar
 
 from shardex.errors import NotFoundError, VerificationError
-from shardex.manifest.schema import FileEntry, VerifiedManifest
+from shardex.manifest.schema import FileEntry, Manifest, VerifiedManifest
 from shardex.model.arrays import release_pages
 from shardex.model.block import Block
 from shardex.model.safetensors_format import read_tensors
@@ -29,14 +29,23 @@ async def load_block(
 ) -> Block:
     """Fetch a block and build it from verified bytes. The node serves its shards until `swarm.release`."""
     file = get_block_file(manifest, block_index)
-    thread_count = node.config.get_core_count()
+    arguments = node, manifest, manifest.content, block_index, drift, node.config.get_core_count()
+    return await _consume_file(node, manifest, file, lambda: _read_block(*arguments), on_progress)
 
-    def read_block() -> Block:
-        content = node.cache.read_file(manifest, file)
-        on_copied = functools.partial(release_pages, content)  # So that the weights are never in memory twice.
-        return Block(manifest.content, block_index, read_tensors(content), drift, thread_count, on_copied)
 
-    return await _consume_file(node, manifest, file, read_block, on_progress)
+async def load_draft_block(node: Node, manifest: VerifiedManifest, thread_count: int) -> Block:
+    """Like `load_block`, for the only block of the manifest's draft model."""
+    draft = manifest.content.create_draft_manifest()
+    arguments = node, manifest, draft, 0, 0.0, thread_count
+    return await _consume_file(node, manifest, draft.blocks[0].file, lambda: _read_block(*arguments))
+
+
+def _read_block(
+    node: Node, manifest: VerifiedManifest, model: Manifest, block_index: int, drift: float, thread_count: int
+) -> Block:
+    content = node.cache.read_file(manifest, model.blocks[block_index].file)
+    on_copied = functools.partial(release_pages, content)  # So that the weights are never in memory twice.
+    return Block(model, block_index, read_tensors(content), drift, thread_count, on_copied)
 
 
 async def read_file(node: Node, manifest: VerifiedManifest, file: FileEntry) -> memoryview:

@@ -129,7 +129,7 @@ class Seeder:
         """Seed this replica's share. Decline a block that does not fit, unless no other replica could take it."""
         node = self._node
         model = self._models.setdefault(manifest.manifest_id, _SeededModel(manifest))
-        for file in manifest.content.metadata_files:
+        for file in manifest.content.gateway_files:
             if file.path not in model.files:
                 model.files[file.path] = _SeededFile(node, manifest, file)
         model.declined_indices = []

@@ -1,6 +1,7 @@
 """Decides which attempts speculate, and creates their drafters."""
 
 from shardex.gateway.drafting.drafter import DraftCounts, Drafter
+from shardex.gateway.drafting.model_pool import DraftModelPool
 from shardex.gateway.request import GenerationRequest
 from shardex.node.runtime import Node
 
@@ -17,6 +18,7 @@ class Speculation:
     def __init__(self, node: Node) -> None:
         self.counts = DraftCounts()
         self._node = node
+        self._models = DraftModelPool(node)
 
     def compute_max_rejected_count(
         self, request: GenerationRequest, generated_count: int, attempt_count: int, member_job_count: int
@@ -33,4 +35,5 @@ class Speculation:
         return min(_MAX_REJECTED_COUNT, _MAX_REJECTED_COUNT_PER_TOKEN * remaining_count)
 
     def create_drafter(self, request: GenerationRequest, token_ids: list[int]) -> Drafter:
-        return Drafter(token_ids, self.counts)
+        stream = self._models.open_stream(request) if self._node.config.drafting == "all" else None
+        return Drafter(token_ids, self.counts, stream)

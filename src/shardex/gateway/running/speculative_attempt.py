@@ -29,6 +29,7 @@ class SpeculativeAttempt(Attempt):
     ) -> None:
         super().__init__(model, ticket, members, outbox, handle_token)
         self._drafter = drafter
+        self.ended.add_done_callback(lambda _: drafter.close())
         self._rollback_hashers: dict[int, RollbackHasher] = {}  # By edge index, from the first token on.
         self._issue_times_s: collections.deque[float] = collections.deque()  # Of the uncommitted decode positions.
         self._rejected_count = 0
