@@ -30,8 +30,7 @@ from shardex.cluster.services import provision_services, start_store
 from shardex.coordinator.placement.model import MIN_HOLDER_COUNT
 from shardex.errors import InvalidInputError, RevokedError, UnavailableError
 from shardex.model.hub import resolve_model_directory
-from shardex.model.packing import MIN_BLOCK_COUNT
-from shardex.model.packing import PackingOptions
+from shardex.model.packing import MIN_BLOCK_COUNT, PackingOptions
 from shardex.model.standin import get_standin_name, write_standin
 from shardex.node.publishing import publish_model
 from shardex.node.resources import measure_core_count

@@ -1,0 +1,99 @@
+"""Times one stream through four members over emulated home links, with each setting of `drafting` in turn."""
+
+import argparse
+import asyncio
+import contextlib
+import tempfile
+import time
+from pathlib import Path
+
+from benchmarks.speculation import workload
+from benchmarks.speculation.links import REMOTE_HOST, Links, start_links
+from benchmarks.speculation.workload import BLOCK_COUNT, Case, Result
+from shardex.cluster.api_client import ApiClient
+from shardex.cluster.local import LocalCluster, LocalClusterOptions, start_local_cluster
+from shardex.node.config import update_config
+from shardex.trust.identity import Role
+
+DRAFTING_MODES = ("off", "lookup", "all")  # One gateway each.
+
+
+async def run_case(client: ApiClient, model_name: str, case: Case, token_count: int) -> tuple[Result, list[int]]:
+    body = {"model": model_name, "messages": [{"role": "user", "content": case.prompt}], "return_token_ids": True}
+    body |= {"temperature": case.temperature, "seed": case.seed, "max_tokens": token_count}
+    token_ids, arrivals = [], []
+    async for event in client.stream_events("/v1/chat/completions", body):
+        if new_ids := [token_id for choice in event["choices"] for token_id in choice.get("token_ids") or []]:
+            token_ids += new_ids
+            arrivals.append((len(token_ids), time.perf_counter()))
+    return Result(case, arrivals[-1][0] - arrivals[0][0], arrivals[-1][1] - arrivals[0][1]), token_ids
+
+
+async def configure_nodes(cluster: LocalCluster, core_count: int) -> None:
+    for gateway, mode in zip(cluster.list_nodes(Role.GATEWAY), DRAFTING_MODES, strict=True):
+        if mode != "all":
+            update_config(Path(gateway.data_dir), Role.GATEWAY, {"drafting": mode})
+            await cluster.restart_node(gateway)
+    await cluster.wait_until_ready()
+    members = cluster.list_nodes(Role.MEMBER)
+    for node in cluster.description.nodes:
+        index = members.index(node) if node in members else BLOCK_COUNT + (node.role != Role.GATEWAY)
+        workload.pin_process(node.pid, workload.list_machine_cores(index, core_count))
+
+
+async def measure_modes(arguments: argparse.Namespace, cluster: LocalCluster, links: Links) -> None:
+    description, cases = cluster.description, workload.list_cases(arguments.prompt_index)
+    name = description.models[0].name
+    async with contextlib.AsyncExitStack() as stack:
+        clients = {
+            mode: await stack.enter_async_context(ApiClient([url], description.api_key))
+            for mode, url in zip(DRAFTING_MODES, description.api_urls, strict=True)
+        }
+        # The plain answers come from one batch without delay. Meanwhile the draft model loads, and members link.
+        await run_case(clients["all"], name, cases[0], 8)
+        answers = await asyncio.gather(*(run_case(clients["off"], name, each, arguments.token_count) for each in cases))
+        links.set_conditions(arguments.round_trip_ms, arguments.mbit_per_s)
+        results: dict[str, list[Result]] = {mode: [] for mode in arguments.modes}
+        differing_counts = dict.fromkeys(arguments.modes, 0)
+        for case, (_, expected_ids) in zip(cases, answers, strict=True):
+            for mode in arguments.modes:
+                token_count = arguments.plain_token_count if mode == "off" else arguments.token_count
+                result, token_ids = await run_case(clients[mode], name, case, token_count)
+                results[mode].append(result)
+                differing_counts[mode] += token_ids != expected_ids[:token_count]
+        links.set_conditions()
+        for mode in arguments.modes:
+            workload.print_rates(f"drafting={mode}", results[mode], f"differing answers: {differing_counts[mode]}")
+        print("audits:", await clients["off"].get_json("/v1/audits"))
+        print("members:", *[member["state"] for member in (await clients["off"].get_json("/v1/members"))["data"]])
+
+
+async def measure_coop(arguments: argparse.Namespace, links: Links) -> None:
+    settings = {"listen_host": "0.0.0.0", "advertised_host": REMOTE_HOST, "max_cores": arguments.core_count}
+    settings |= {"first_token_deadline_s": 60, "token_interval_s": 5}  # So that the batch of plain answers is admitted.
+    settings |= {"min_prefix_multiplication_count": 1 << 60}  # A mode must not reuse another's prefix.
+    with tempfile.TemporaryDirectory() as directory:
+        options = LocalClusterOptions(
+            Path(directory),
+            (str(arguments.model),),
+            str(arguments.draft_model),
+            member_count=BLOCK_COUNT,
+            gateway_count=len(DRAFTING_MODES),
+            node_settings=settings,
+        )
+        async with start_local_cluster(options) as cluster:
+            await configure_nodes(cluster, arguments.core_count)
+            await measure_modes(arguments, cluster, links)
+
+
+def main() -> None:
+    parser = workload.create_parser(__doc__)
+    parser.add_argument("--modes", nargs="+", choices=DRAFTING_MODES, default=DRAFTING_MODES)
+    parser.add_argument("--plain-token-count", type=int, default=9, help="Without drafts, every token takes as long.")
+    arguments = parser.parse_args()
+    with start_links() as links:
+        asyncio.run(measure_coop(arguments, links))
+
+
+if __name__ == "__main__":
+    main()
