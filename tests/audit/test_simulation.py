@@ -1,39 +1,145 @@
-"""The quick form of `benchmarks/cheaters.py simulate`. The seeds are fixed, so the results are exact."""
+"""The quick form of benchmarks/audit_policy.py. The seeds are fixed, so the results are exact."""
 
+import collections
+import statistics
+from dataclasses import replace
 from types import SimpleNamespace
 
 import pytest
 
-from shardex.audit import lag
-from shardex.audit.rates import CONVICTION_PROBABILITY, JOB_HORIZON, MAX_COLLUDING_SHARE, derive_rates
-from shardex.testing.audit_simulation import Scenario, simulate_cheater
+from shardex.audit import lag, policy
+from shardex.audit.rates import JOB_HORIZON, MAX_COLLUDING_SHARE, derive_rates
+from shardex.ledger.records import Outcome
+from shardex.testing.audit_simulation.scenario import STRATEGIES, Scenario
+from shardex.testing.audit_simulation.simulation import simulate_cooperative
 
-SCREEN_RATES = derive_rates(0.005)
+OUTAGES = Scenario(has_faults=True, slow_share=0.25, burst_count=200, burst_request_count=12, burst_interval_s=5400)
+CHEATERS = Scenario(block_count=5, has_faults=True, slow_share=0.25, burst_count=2000, burst_request_count=60)
+PAIR = replace(CHEATERS, strategy=STRATEGIES["pair withholds"], holder_count=4)
+SUBTLE_PAIR = Scenario(STRATEGIES["pair withholds, below the span tolerance"], block_count=4, holder_count=1)
+# A cheater whose honest neighbour is often absent when their edge is needed.
+SLEEPERS = replace(PAIR, strategy=STRATEGIES["withholds"], burst_request_count=6, block_count=4, burst_interval_s=2400)
+SCREEN_MODE = {"rates": derive_rates(0.005), "colluding_share": MAX_COLLUDING_SHARE}
 
 
-def compute_convicted_share(scenario, cheater_count):
-    job_counts = [simulate_cheater(scenario, seed).job_count for seed in range(cheater_count)]
-    return sum(job_count <= JOB_HORIZON for job_count in job_counts) / cheater_count
+def run_scenario(scenario, run_count):
+    """Return the results, and their violations including each cheater that was not stopped in time."""
+    results = [simulate_cooperative(scenario, seed) for seed in range(run_count)]
+    violations = sum((result.violations for result in results), collections.Counter())
+    if scenario.strategy:
+        violations["cheater escapes"] = sum(
+            result.cheater_state == "active" or result.job_count > JOB_HORIZON for result in results
+        )
+    return results, +violations
+
+
+def count_events(results, name):
+    return sum(result.counts[name] for result in results)
+
+
+def test_seed_determines_the_result():
+    assert simulate_cooperative(PAIR, 1) == simulate_cooperative(PAIR, 1) != simulate_cooperative(PAIR, 2)
+
+
+def test_outages_and_slow_members_cost_honest_members_nothing():
+    results, violations = run_scenario(OUTAGES, 3)
+    assert not violations
+    assert count_events(results, "checks span_passed") >= 10
+    assert count_events(results, "requests refused by a window") == 0
+
+
+@pytest.mark.parametrize("mode", [{}, SCREEN_MODE], ids=["replica mode", "screen mode"])
+def test_every_strategy_is_stopped_after_few_wrong_answers(mode):
+    skip_counts = []
+    for strategy in STRATEGIES.values():
+        scenario = replace(CHEATERS, strategy=strategy, holder_count=1, has_faults=False, **mode)
+        results, violations = run_scenario(scenario, 8)
+        assert not violations, strategy
+        assert strategy.has_accomplice or all(result.cheater_state == "convicted" for result in results)
+        skip_counts += [result.undrawn_skip_count for result in results]
+    assert 2 < statistics.mean(skip_counts) <= 20
+
+
+def test_honest_neighbour_of_a_withholder_is_cleared_when_it_returns():
+    results, violations = run_scenario(SLEEPERS, 60)
+    assert not violations
+    assert count_events(results, "suspensions of honest members") >= 3
+
+
+def test_draws_of_a_new_cooperative_cost_little_more_than_the_promise_needs():
+    results, _ = run_scenario(Scenario(holder_count=3, gateway_count=12, burst_request_count=600), 3)
+    assert count_events(results, "drawn positions") < 0.1 * count_events(results, "positions")
+
+
+class ConvictsForMissingEdges(policy.CheckPolicy):
+    def _judge_span(self, span):
+        yield from super()._judge_span(span)
+        if len(span) > 1:
+            self._outcomes.update(dict.fromkeys(span, Outcome.CONVICTED))
+
+
+class SuspendsWithoutVerdict(policy.CheckPolicy):
+    def _judge_span(self, span):
+        yield from self._suspend_members(span) if len(span) > 1 else super()._judge_span(span)
+
+
+class ExcusesMismatchedSpans(policy.CheckPolicy):
+    def _suspend_members(self, span):
+        self._set_outcome(span, Outcome.EXCUSED)
+        yield from ()
+
+
+class NeverLiftsSuspensions(policy.CheckPolicy):
+    def run(self):
+        actions, event = super().run(), None
+        while action := get_next_action(actions, event):
+            is_lift = isinstance(action, policy.SetSuspension) and not action.is_suspended
+            event = None if is_lift else (yield action)
+
+
+class NeverWitnesses(policy.CheckPolicy):
+    def _judge_span(self, span):
+        actions, event = super()._judge_span(span), None
+        while action := get_next_action(actions, event):
+            event = None if isinstance(action, policy.WitnessMembers) else (yield action)
+
+
+class WaitsForEveryEdge(policy.CheckPolicy):
+    def _should_judge(self, span):
+        return len(span) == 1 and super()._should_judge(span)
+
+
+def get_next_action(actions, event):
+    try:
+        return actions.send(event)
+    except StopIteration:
+        return None
 
 
 @pytest.mark.parametrize(
-    "scenario",
-    [Scenario(derive_rates(0.08), gateway_count=2), Scenario(SCREEN_RATES, MAX_COLLUDING_SHARE, gateway_count=8)],
-    ids=["replica mode", "screen mode with collusion"],
+    ("policy_type", "scenario", "run_count", "expected_violation"),
+    [
+        (ConvictsForMissingEdges, OUTAGES, 1, "honest member convicted"),
+        (SuspendsWithoutVerdict, OUTAGES, 1, "suspension without a cheater"),
+        (WaitsForEveryEdge, OUTAGES, 3, "check unresolved"),
+        (NeverLiftsSuspensions, SLEEPERS, 60, "honest member stays suspended"),
+        (ExcusesMismatchedSpans, PAIR, 1, "cheater escapes"),
+        (NeverWitnesses, SUBTLE_PAIR, 1, "cheater escapes"),
+    ],
 )
-def test_cheaters_are_convicted_within_the_horizon(scenario):
-    assert compute_convicted_share(scenario, 1000) >= CONVICTION_PROBABILITY
+def test_simulation_detects_a_broken_policy(policy_type, scenario, run_count, expected_violation):
+    assert expected_violation in run_scenario(replace(scenario, policy_type=policy_type), run_count)[1]
 
 
-@pytest.mark.parametrize(
-    "scenario",
-    [Scenario(SimpleNamespace(replica_rate=0.01, total_rate=0.01)), Scenario(SCREEN_RATES, colluding_share=0.9)],
-    ids=["1% checked", "90% collude"],
-)
-def test_simulation_detects_a_broken_assumption(scenario):
-    assert compute_convicted_share(scenario, 100) < CONVICTION_PROBABILITY
+def test_simulation_detects_too_few_draws():
+    rates = SimpleNamespace(replica_rate=0.005, total_rate=0.005, uses_screens=False)
+    scenario = Scenario(replace(STRATEGIES["skips 5%"], honest_job_count=200), rates, block_count=2, holder_count=1)
+    assert "cheater escapes" in run_scenario(scenario, 4)[1]
 
 
-def test_simulation_detects_a_loose_lag_bound(monkeypatch):
-    monkeypatch.setattr(lag, "MAX_LAG_JOB_COUNT", 2000)
-    assert compute_convicted_share(Scenario(SCREEN_RATES), 100) < CONVICTION_PROBABILITY
+def test_simulation_detects_an_unbounded_window(monkeypatch):
+    scenario = Scenario(STRATEGIES["skips all"], block_count=2, holder_count=1, workload_name="short")
+    scenario = replace(scenario, requests_per_s=100, replica_tokens_per_s=20)
+    assert not run_scenario(scenario, 1)[1]
+    monkeypatch.setattr(lag.LagWindow, "has_room", lambda _: True)
+    assert "window exceeded" in run_scenario(scenario, 1)[1]

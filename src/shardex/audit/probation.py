@@ -1,8 +1,8 @@
-"""Higher draw rates for members with too little pending credit to lose. journal/coalitions.md derives them."""
+"""Higher draw rates for members with too little pending credit to lose. journal/audit-window.md derives them."""
 
 import math
 
-from shardex.audit.rates import MAX_COLLUDING_SHARE
+from shardex.audit.rates import MAX_COLLUDING_SHARE, AuditRates
 
 STAKE_WINDOW_S = 60.0
 
@@ -25,6 +25,7 @@ class StakeWindow:
         self._credit += credit
 
 
-def compute_probation_rate(credit: int, stake_credit: int) -> float:
+def compute_probation_rate(credit: int, stake_credit: int, rates: AuditRates) -> float:
     """Return the draw rate at which skipping a job of `credit` risks as much as it earns."""
-    return min(1.0, credit / (credit + stake_credit or 1) / (1 - MAX_COLLUDING_SHARE))
+    detected_share = 1 - MAX_COLLUDING_SHARE if rates.uses_screens else 1
+    return min(1.0, credit / (credit + stake_credit or 1) / detected_share)

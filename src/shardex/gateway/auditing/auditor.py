@@ -127,9 +127,9 @@ class Auditor:
         dispositions = []
         for index, member in enumerate(state.members):
             stake_credit = max(self._writer.get_standing(member.member_id).stake_credit, member.stake.get_credit(now_s))
-            min_rate = compute_probation_rate(state.computed_credit, stake_credit)
             draw = compute_draw(state.epoch.seed, draw_id, index, member.member_id)
             rates = state.epoch.get_rates(ticket.manifest_id, index)
+            min_rate = compute_probation_rate(state.computed_credit, stake_credit, rates)
             disposition = Disposition.ESCALATION if is_forced else select_check(draw, rates, min_rate)
             if disposition.opens_check and not is_running:
                 state.check_ids[index] = (ticket.ticket_id, index, member.member_id)

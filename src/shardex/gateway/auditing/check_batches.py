@@ -17,6 +17,10 @@ MAX_CHECK_DELAY_S = 4.0
 _LAG_FRACTIONS = (0.4, 0.48, 0.56, 0.63, 0.7, 0.8)
 
 
+def compute_batch_interval_s(utilization: float) -> float:
+    return MAX_CHECK_DELAY_S / (1 << bisect.bisect(_LAG_FRACTIONS, utilization))
+
+
 class _Batch:
     def __init__(self) -> None:
         self.started = asyncio.Event()
@@ -36,7 +40,7 @@ class CheckBatches:
     def observe_lags(self, manifest_id: str, utilizations: Iterable[float]) -> None:
         """Start the model's batch earlier if a member could otherwise reach its lag bound."""
         if batch := self._batches.get(manifest_id):
-            interval_s = MAX_CHECK_DELAY_S / (1 << bisect.bisect(_LAG_FRACTIONS, max(utilizations)))
+            interval_s = compute_batch_interval_s(max(utilizations))
             if interval_s < batch.interval_s:
                 batch.interval_s = interval_s
                 # Each model has its own phase, so that the checks of all models do not delay requests at one instant.

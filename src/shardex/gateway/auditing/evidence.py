@@ -21,6 +21,14 @@ _HEDGE_BYTES_PER_S = 4 << 20
 _MAX_INLINE_HASH_SIZE_BYTES = 4 << 20
 
 
+def compute_fetch_timeout_s(size_bytes: int) -> float:
+    return FETCH_TIMEOUT_S + size_bytes / MIN_BYTES_PER_S
+
+
+def compute_hedge_delay_s(size_bytes: int) -> float:
+    return _HEDGE_DELAY_S + size_bytes / _HEDGE_BYTES_PER_S
+
+
 class RouteEvidence:
     def __init__(
         self,
@@ -48,7 +56,7 @@ class RouteEvidence:
         indices = [index for index in (edge_index - 1, edge_index) if index in self.receipts]
         if self._read_edge and (edge := await self._verify_edge(edge_index, await self._read_edge(edge_index))):
             return edge
-        hedge_delay_s = _HEDGE_DELAY_S + self.get_edge_size_bytes(edge_index) / _HEDGE_BYTES_PER_S
+        hedge_delay_s = compute_hedge_delay_s(self.get_edge_size_bytes(edge_index))
         fetches = []
         try:
             for index in sorted(indices, key=lambda index: abs(index - checked_index)):
@@ -67,7 +75,7 @@ class RouteEvidence:
     async def _fetch_edge(self, block_index: int, edge_index: int, timeout_factor: int) -> bytes | None:
         size_bytes = self.get_edge_size_bytes(edge_index)
         request = FetchEdge(self.receipts[block_index].ticket_id, edge_index, size_bytes)
-        timeout_s = timeout_factor * (FETCH_TIMEOUT_S + size_bytes / MIN_BYTES_PER_S)
+        timeout_s = timeout_factor * compute_fetch_timeout_s(size_bytes)
         try:
             edge = await self.members[block_index].call(request, timeout_s, size_bytes)
         except ShardexError:

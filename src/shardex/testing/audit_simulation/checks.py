@@ -1,0 +1,162 @@
+"""The simulator's driver of `CheckPolicy`, with models of uplinks, disks, screeners and replicas."""
+
+import math
+from collections.abc import Generator
+
+from shardex.audit import policy
+from shardex.audit.verdict import Verdict
+from shardex.gateway.auditing.auditor import MIN_PASSED_CHECK_COUNT_FOR_BATCHING
+from shardex.gateway.auditing.check_batches import compute_batch_interval_s
+from shardex.gateway.auditing.evidence import compute_fetch_timeout_s, compute_hedge_delay_s
+from shardex.ledger.records import Disposition, Outcome
+from shardex.registry.suspensions import compute_witness_period
+from shardex.testing.audit_simulation.world import Attempt, Member, Process, World
+
+ROUND_TRIP_S = 0.04
+COMMIT_DELAY_S = 0.1
+UNSYNCED_DURATION_S = 35.0  # A power cut loses the spool's writes of this long.
+MISMATCH_REPLAY_COUNT = 10  # The judge's noisy runs.
+_BATCH_POLL_REQUEST_COUNT = 8  # A gateway reconsiders the delay of a batch after every request.
+
+
+class Check:
+    def __init__(self, world: World, attempt: Attempt, block_index: int, disposition: Disposition) -> None:
+        self.attempt = attempt
+        self.is_resolved = False
+        self.is_vouched = disposition == Disposition.SCREEN and world.random.random() < world.scenario.colluding_share
+        self._world = world
+        self._block_index = block_index
+        self._disposition = disposition
+        self._windows = [member.windows[attempt.gateway_index] for member in attempt.members]
+        self._process = self._run_check(is_adopted=False)
+        world.resume_process(self._process, COMMIT_DELAY_S)
+
+    def restart_at_adopter(self, delay_s: float) -> None:
+        self._world.stop_process(self._process)
+        self.attempt.relayed_indices.clear()
+        self._process = self._run_check(is_adopted=True)
+        self._world.resume_process(self._process, delay_s)
+
+    def has_lost_edge(self, block_index: int) -> bool:
+        ended_at_s, member = self.attempt.ended_at_s, self.attempt.members[block_index]
+        return any(0 <= time_s - ended_at_s < UNSYNCED_DURATION_S for time_s in member.power_cut_times_s[-32:])
+
+    def _run_check(self, is_adopted: bool) -> Process:
+        world, window = self._world, self._windows[self._block_index]
+        if is_adopted and not self.is_resolved:
+            window.block_until_resolved(self)
+        elif (
+            window.passed_check_count >= MIN_PASSED_CHECK_COUNT_FOR_BATCHING
+            and self._disposition != Disposition.ESCALATION
+        ):
+            poll_s = _BATCH_POLL_REQUEST_COUNT / world.scenario.requests_per_s
+            while (delay_s := -world.now_s % compute_batch_interval_s(window.get_utilization())) > poll_s:
+                yield poll_s / 2
+            yield delay_s
+        block_index = None if self.is_resolved else self._block_index
+        actions = world.scenario.policy_type(
+            block_index, len(self._windows), self._get_status().suspended_indices
+        ).run()
+        event = None
+        while True:
+            try:
+                action = actions.send(event)
+            except StopIteration:
+                del world.open_checks[self]
+                return
+            event = yield from self._perform_action(action)
+
+    def _perform_action(self, action: policy.Action) -> Generator[float, None, object]:
+        world, members = self._world, self.attempt.members
+        match action:
+            case policy.LoadEdge(edge_index, timeout_factor):
+                return (yield from self._load_edge(edge_index, timeout_factor))
+            case policy.JudgeBlocks(span):
+                return (yield from self._judge_blocks(span))
+            case policy.ReadStatus():
+                return self._get_status()
+            case policy.PauseMembers(span):
+                for index in span:
+                    self._windows[index].block_until_resolved(self)
+            case policy.WitnessMembers(span):
+                for member in members[span.start : span.stop]:
+                    period = compute_witness_period(member.witness_period, world.now_s)
+                    member.witness_period = period or member.witness_period
+            case policy.SetSuspension(block_indices, is_suspended):
+                for index in sorted(block_indices):
+                    checks = members[index].suspending_checks
+                    (checks.add if is_suspended else checks.discard)(self)
+                    world.report_change(members[index])
+                    if is_suspended and members[index] not in (world.cheater, world.accomplice):
+                        world.result.counts["suspensions of honest members"] += 1
+            case policy.ResolveJob(outcome):
+                self._resolve_job(outcome)
+            case policy.WaitForChange(timeout_s):
+                world.waiting_checks[self._process] = members
+                yield timeout_s
+                del world.waiting_checks[self._process]
+        return None
+
+    def _resolve_job(self, outcome: Outcome) -> None:
+        self.is_resolved = True
+        self._world.result.counts[f"checks {outcome.name.lower()}"] += 1
+        self._windows[self._block_index].passed_check_count += outcome == Outcome.PASSED
+        for window in self._windows:
+            window.resolve_check(self)
+        if outcome == Outcome.CONVICTED:
+            self._convict_member(self.attempt.members[self._block_index])
+
+    def _convict_member(self, member: Member) -> None:
+        member.is_convicted = True
+        self._world.report_change(member)
+
+    def _get_status(self) -> policy.RouteStatus:
+        members = list(enumerate(self.attempt.members))
+        return policy.RouteStatus(
+            {index for index, member in members if member.is_convicted},
+            {index for index, member in members if self in member.suspending_checks},
+        )
+
+    def _load_edge(self, edge_index: int, timeout_factor: int) -> Generator[float, None, bool]:
+        """Ask one end, and the other after the hedge delay. An uplink sends one edge at a time."""
+        world, attempt = self._world, self.attempt
+        if edge_index in attempt.relayed_indices:
+            return True
+        size_bytes = attempt.token_count * world.scenario.row_size_bytes
+        timeout_s = timeout_factor * compute_fetch_timeout_s(size_bytes)
+        indices = [index for index in (edge_index - 1, edge_index) if 0 <= index < len(attempt.members)]
+        start_s, success_s, failure_s = world.now_s, math.inf, world.now_s
+        for index in sorted(indices, key=lambda index: abs(index - self._block_index)):
+            member, end_s = attempt.members[index], start_s + timeout_s
+            if start_s >= success_s:
+                break
+            if member.outage_count or self.has_lost_edge(index):
+                end_s = start_s + ROUND_TRIP_S
+            elif not self._is_withholding(member):
+                sent_at_s = max(start_s, member.uplink_free_at_s) + size_bytes / member.uplink_bytes_per_s
+                member.uplink_free_at_s = max(member.uplink_free_at_s, min(sent_at_s, end_s, success_s))
+                if sent_at_s + ROUND_TRIP_S <= end_s:
+                    success_s = min(success_s, sent_at_s + ROUND_TRIP_S)
+            failure_s = max(failure_s, end_s)
+            start_s = min(end_s, start_s + compute_hedge_delay_s(size_bytes))
+        yield (failure_s if success_s == math.inf else success_s) - world.now_s
+        return success_s < math.inf
+
+    def _is_withholding(self, member: Member) -> bool:
+        world, strategy = self._world, self._world.scenario.strategy
+        if strategy is None or not strategy.does_withhold or self.attempt.skipped_index is None:
+            return False
+        return member is world.cheater or member is world.accomplice
+
+    def _judge_blocks(self, span: range) -> Generator[float, None, Verdict]:
+        world, attempt = self._world, self.attempt
+        is_mismatch = attempt.skipped_index in span
+        if len(span) == 1:
+            is_mismatch &= not (self.is_vouched and self._block_index in span)
+        elif world.scenario.strategy and world.scenario.strategy.is_below_span_tolerance:
+            is_mismatch = False
+        replayed_count = attempt.token_count * len(span) * (MISMATCH_REPLAY_COUNT if is_mismatch else 1)
+        yield ROUND_TRIP_S + replayed_count / world.scenario.replica_tokens_per_s
+        if is_mismatch and len(span) == 1:
+            self._convict_member(attempt.members[span.start])
+        return Verdict(is_mismatch, False, 0.0, "")

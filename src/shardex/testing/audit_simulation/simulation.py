@@ -1,0 +1,215 @@
+"""Traffic and faults for one simulated co-op, and the promises that its end state must keep."""
+
+import math
+
+from shardex.audit.draw import compute_draw, select_check
+from shardex.audit.policy import MAX_RETRY_DELAY_S
+from shardex.audit.probation import compute_probation_rate
+from shardex.audit.rates import JOB_HORIZON, MAX_LAG_JOB_COUNT
+from shardex.testing.audit_simulation.checks import Check
+from shardex.testing.audit_simulation.scenario import Result, Scenario
+from shardex.testing.audit_simulation.world import Attempt, Member, Process, World
+from shardex.testing.workloads import LENGTH_SIGMA, WORKLOADS
+
+YEAR_S = 365.25 * 86400
+MAX_TOKEN_COUNT = 8192
+TURN_DURATION_S = 60.0  # The router prefers one chain for this long, which concentrates the load.
+ROUTE_TIMEOUT_S = 0.5
+ADOPTION_DELAY_S = 5.0
+MAX_OUTAGE_S = 8 * 3600.0
+# The longest outage of each kind. A shared outage or power cut takes 2 to 4 neighbours of one chain.
+_FAULT_DURATIONS_S = {
+    "sleep": MAX_OUTAGE_S,
+    "kill": 30.0,
+    "power cut": 1800.0,
+    "shared outage": 1800.0,
+    "shared power cut": 1800.0,
+    "gateway crash": 0.0,
+}
+_FAULT_WEIGHTS = [40, 20, 10, 20, 5, 5]
+
+
+def compute_mean_token_count(workload_name: str) -> int:
+    return sum(WORKLOADS[workload_name]) - 1
+
+
+def simulate_cooperative(scenario: Scenario, seed: int) -> Result:
+    """Run the traffic, or only until the cheater is stopped; then let every member return, and check the promises."""
+    simulation = _Simulation(scenario, seed)
+    simulation.run_until_finished(simulation.run_traffic())
+    simulation.check_promises()
+    return simulation.result
+
+
+class _Simulation(World):
+    _has_skipped = _has_drawn_skip = _has_detectable_skip = False
+
+    def run_traffic(self) -> Process:
+        scenario = self.scenario
+        for burst_index in range(scenario.burst_count):
+            if self._is_trial_over():
+                break
+            yield max(0.0, burst_index * scenario.burst_interval_s - self.now_s)
+            if scenario.has_faults:
+                burst_s = scenario.burst_request_count / scenario.requests_per_s
+                self.resume_process(self._inject_fault(), self.random.uniform(0, burst_s + 5))
+            for _ in range(scenario.burst_request_count):
+                if self._is_trial_over():
+                    break
+                yield self.random.expovariate(scenario.requests_per_s)
+                self.resume_process(self._run_request())
+        self.result.member_years = self.now_s * scenario.block_count * scenario.holder_count / YEAR_S
+        yield (MAX_OUTAGE_S if scenario.has_faults else 0) + 2 * MAX_RETRY_DELAY_S
+
+    def check_promises(self) -> None:
+        result, cheater = self.result, self.cheater
+        for index, holders in enumerate(self.holders):
+            for member in (each for each in holders if each not in (cheater, self.accomplice)):
+                result.violations["honest member convicted"] += member.is_convicted
+                checks = [check for check in self.open_checks if check in member.suspending_checks]
+                if (
+                    member.suspending_checks
+                    and cheater
+                    and checks
+                    and all(each.has_lost_edge(index) for each in checks)
+                ):
+                    result.counts["honest members that need an operator"] += 1
+                elif member.suspending_checks:
+                    result.violations["honest member stays suspended"] += 1
+        result.violations["check unresolved"] += sum(not check.is_resolved for check in self.open_checks)
+        if cheater is None:
+            result.violations["suspension without a cheater"] += result.counts["suspensions of honest members"]
+        else:
+            if self._is_cheater_stopped():
+                result.cheater_state = "convicted" if cheater.is_convicted else "suspended"
+            result.computed_credit = sum(credit for _, credit, is_skipped in cheater.pending_jobs if not is_skipped)
+            result.violations["window exceeded"] += result.late_job_count > MAX_LAG_JOB_COUNT
+        result.violations = +result.violations
+
+    def _is_trial_over(self) -> bool:
+        return self.cheater is not None and (self._is_cheater_stopped() or self.result.job_count > JOB_HORIZON)
+
+    def _is_cheater_stopped(self) -> bool:
+        assert self.cheater
+        return self.cheater.is_convicted or bool(self.cheater.suspending_checks)
+
+    def _inject_fault(self) -> Process:
+        (kind,) = self.random.choices(list(_FAULT_DURATIONS_S), _FAULT_WEIGHTS)
+        self.result.counts[f"faults: {kind}"] += 1
+        if kind == "gateway crash":
+            gateway_index = self.random.randrange(self.scenario.gateway_count)
+            for check in self.open_checks:
+                if check.attempt.gateway_index == gateway_index:
+                    check.restart_at_adopter(ADOPTION_DELAY_S)
+            return
+        count = self.random.randint(2, 4) if kind.startswith("shared") else 1
+        start = self.random.randrange(self.scenario.block_count - count + 1)
+        members = [holders[self._get_turn_index()] for holders in self.holders[start : start + count]]
+        for member in members:
+            member.outage_count += 1
+            if kind.endswith("power cut"):
+                member.power_cut_times_s.append(self.now_s)
+            self.report_change(member)
+        yield _FAULT_DURATIONS_S[kind] ** self.random.uniform(0.2, 1)
+        for member in members:
+            member.outage_count -= 1
+            self.report_change(member)
+
+    def _get_turn_index(self) -> int:
+        return int(self.now_s / TURN_DURATION_S) % self.scenario.holder_count
+
+    def _draw_length(self, mean: int) -> int:
+        length = self.random.lognormvariate(math.log(mean) - LENGTH_SIGMA**2 / 2, LENGTH_SIGMA)
+        return min(MAX_TOKEN_COUNT, math.ceil(length))
+
+    def _run_request(self) -> Process:
+        counts, gateway_index = self.result.counts, self.random.randrange(self.scenario.gateway_count)
+        prompt_count, output_count = map(self._draw_length, WORKLOADS[self.scenario.workload_name])
+        counts["requests"] += 1
+        while output_count:
+            deadline_s = self.now_s + ROUTE_TIMEOUT_S
+            while not (members := self._select_route(gateway_index)):
+                if not all(any(member.is_routable for member in holders) for holders in self.holders):
+                    counts["requests without a chain"] += 1
+                    return
+                if self.now_s > deadline_s:
+                    counts["requests refused by a window"] += 1
+                    return
+                yield ROUTE_TIMEOUT_S / 8
+            attempt = self._start_attempt(gateway_index, members, prompt_count, output_count)
+            self.running_attempts[attempt] = self.current_process
+            yield attempt.duration_s  # A loss of a member resumes this process earlier.
+            del self.running_attempts[attempt]
+            generated_count = int(output_count * (self.now_s - attempt.started_at_s + 1e-6) / attempt.duration_s)
+            self._end_attempt(attempt, prompt_count + generated_count - 1 if generated_count else 0)
+            prompt_count, output_count = prompt_count + generated_count, output_count - generated_count
+
+    def _select_route(self, gateway_index: int) -> list[Member] | None:
+        members, start, is_diverted = [], self._get_turn_index(), False
+        for holders in self.holders:
+            for member in holders[start:] + holders[:start]:
+                if member.is_routable:
+                    if member.windows[gateway_index].has_room():
+                        members.append(member)
+                        break
+                    is_diverted = True
+            else:
+                return None
+        self.result.counts["routes diverted by a window"] += is_diverted
+        return members
+
+    def _start_attempt(
+        self, gateway_index: int, members: list[Member], prompt_count: int, output_count: int
+    ) -> Attempt:
+        scenario, relayed_indices = self.scenario, {0, len(members)}
+        for index, member in enumerate(members):
+            member.windows[gateway_index].update_limits(scenario.gateway_count, member.stake_credit, 0)
+            member.windows[gateway_index].start_job()
+            if member.witness_period and self.now_s < member.witness_period.ends_at_s:
+                relayed_indices |= {index, index + 1}
+        skipped_index = None
+        if (strategy := scenario.strategy) and self.cheater is members[strategy.block_index]:
+            assert self.cheater
+            next_index = strategy.block_index + 1
+            is_concealed = members[next_index % len(members)] is self.accomplice and next_index not in relayed_indices
+            if (
+                self.cheater.job_count >= strategy.honest_job_count
+                and prompt_count >= strategy.min_token_count
+                and (is_concealed or strategy.is_below_span_tolerance or not strategy.has_accomplice)
+                and self.random.random() < strategy.skip_share
+            ):
+                skipped_index = strategy.block_index
+        duration_s = output_count * scenario.token_interval_s * sum(each.slowdown for each in members) / len(members)
+        return Attempt(gateway_index, members, relayed_indices, self.now_s, duration_s, skipped_index)
+
+    def _end_attempt(self, attempt: Attempt, token_count: int) -> None:
+        attempt.token_count, attempt.ended_at_s = token_count, self.now_s
+        counts, rates, ticket_id = self.result.counts, self.scenario.rates, self.random.randbytes(16)
+        counts["jobs"] += len(attempt.members) if token_count else 0
+        counts["positions"] += token_count * len(attempt.members)
+        for index, member in enumerate(attempt.members):
+            check = None
+            if token_count:
+                draw = compute_draw(self.seeds[attempt.gateway_index], ticket_id, index, member.member_id)
+                disposition = select_check(draw, rates, compute_probation_rate(token_count, member.stake_credit, rates))
+                if disposition.opens_check:
+                    check = Check(self, attempt, index, disposition)
+                    self.open_checks[check] = None
+                    counts["drawn jobs"] += 1
+                    counts["drawn positions"] += token_count
+                member.job_count += 1
+                member.add_pending_job(self.now_s, token_count, index == attempt.skipped_index)
+                if member is self.cheater:
+                    self._count_cheaters_job(attempt, check)
+            member.windows[attempt.gateway_index].end_job(check, token_count)
+
+    def _count_cheaters_job(self, attempt: Attempt, check: Check | None) -> None:
+        result, is_skipped = self.result, attempt.skipped_index is not None
+        result.late_job_count += self._has_detectable_skip
+        self._has_skipped |= is_skipped
+        result.job_count += self._has_skipped
+        if is_skipped:
+            result.skipped_credit += attempt.token_count
+            self._has_drawn_skip |= check is not None
+            self._has_detectable_skip |= check is not None and not check.is_vouched
+            result.undrawn_skip_count += not self._has_drawn_skip

@@ -1,0 +1,122 @@
+"""The virtual clock, and the state of members, gateways and attempts."""
+
+import collections
+import dataclasses
+import heapq
+import itertools
+import random
+from collections.abc import Generator
+from typing import TYPE_CHECKING
+
+from shardex.audit.draw import SEED_SIZE_BYTES
+from shardex.audit.lag import LagWindow
+from shardex.ledger.accounts import SETTLEMENT_AGE_S, SETTLEMENT_JOB_COUNT
+from shardex.registry.records import WitnessRecord
+from shardex.testing.audit_simulation.scenario import Result, Scenario
+
+if TYPE_CHECKING:
+    from shardex.testing.audit_simulation.checks import Check
+
+Process = Generator[float, None, None]  # Yields a delay, which `World.resume_process` may replace.
+
+
+class Member:
+    def __init__(self, member_id: str, gateway_count: int, is_slow: bool, has_slow_uplink: bool) -> None:
+        self.member_id = member_id
+        self.slowdown = 10 if is_slow else 1
+        self.uplink_bytes_per_s = (5e6 if has_slow_uplink else 20e6) / 8
+        self.uplink_free_at_s = 0.0
+        self.windows = [LagWindow() for _ in range(gateway_count)]
+        self.outage_count = 0  # Outages may overlap.
+        self.power_cut_times_s: list[float] = []
+        self.is_convicted = False
+        self.suspending_checks: set[object] = set()
+        self.witness_period: WitnessRecord | None = None
+        self.job_count = 0
+        self.stake_credit = 0
+        self.pending_jobs: collections.deque[tuple[float, int, bool]] = collections.deque()  # Time, credit, is_skipped.
+
+    @property
+    def is_routable(self) -> bool:
+        return not (self.outage_count or self.is_convicted or self.suspending_checks)
+
+    def add_pending_job(self, now_s: float, credit: int, is_skipped: bool) -> None:
+        self.pending_jobs.append((now_s, credit, is_skipped))
+        self.stake_credit += credit
+        while len(self.pending_jobs) > SETTLEMENT_JOB_COUNT or self.pending_jobs[0][0] < now_s - SETTLEMENT_AGE_S:
+            self.stake_credit -= self.pending_jobs.popleft()[1]
+
+
+@dataclasses.dataclass(eq=False, slots=True)
+class Attempt:
+    gateway_index: int
+    members: list[Member]
+    relayed_indices: set[int]  # The edges that the gateway holds, until it crashes.
+    started_at_s: float
+    duration_s: float
+    skipped_index: int | None
+    ended_at_s: float = 0.0
+    token_count: int = 0  # Committed positions; each earns one credit.
+
+
+class World:
+    current_process: Process
+
+    def __init__(self, scenario: Scenario, seed: int) -> None:
+        self.scenario = scenario
+        self.result = Result()
+        self.random = generator = random.Random(seed)
+        self.now_s = 0.0
+        self.seeds = [generator.randbytes(SEED_SIZE_BYTES) for _ in range(scenario.gateway_count)]
+        self.holders = [
+            [
+                Member(
+                    f"{block_index}-{index}",
+                    scenario.gateway_count,
+                    generator.random() < scenario.slow_share,
+                    generator.random() < scenario.slow_share,
+                )
+                for index in range(scenario.holder_count)
+            ]
+            for block_index in range(scenario.block_count)
+        ]
+        self.cheater: Member | None = None
+        self.accomplice: Member | None = None
+        if strategy := scenario.strategy:
+            self.cheater = self.holders[strategy.block_index][0]
+            self.accomplice = self.holders[strategy.block_index + 1][0] if strategy.has_accomplice else None
+        self.running_attempts: dict[Attempt, Process] = {}
+        self.waiting_checks: dict[Process, list[Member]] = {}  # Each waits for a change of these members.
+        self.open_checks: dict[Check, None] = {}  # An ordered set.
+        self._events: list[tuple[float, int, Process]] = []
+        self._event_numbers = itertools.count()
+        self._current_numbers: dict[Process, int] = {}  # An event with another number was superseded.
+
+    def resume_process(self, process: Process, delay_s: float = 0.0) -> None:
+        self._current_numbers[process] = number = next(self._event_numbers)
+        heapq.heappush(self._events, (self.now_s + delay_s, number, process))
+
+    def stop_process(self, process: Process) -> None:
+        self._current_numbers.pop(process, None)
+        self.waiting_checks.pop(process, None)
+
+    def report_change(self, member: Member) -> None:
+        """End the attempts that `member` can no longer run, and wake the checks that wait for it."""
+        for attempt, process in self.running_attempts.items():
+            if not member.is_routable and member in attempt.members:
+                self.resume_process(process)
+        for process, members in self.waiting_checks.items():
+            if member in members:
+                self.resume_process(process, 1.0)
+
+    def run_until_finished(self, main_process: Process) -> None:
+        self.resume_process(main_process)
+        while main_process in self._current_numbers:
+            time_s, number, process = heapq.heappop(self._events)
+            if self._current_numbers.get(process) == number:
+                self.now_s, self.current_process = time_s, process
+                delay_s = next(process, None)
+                if delay_s is None:
+                    self.stop_process(process)
+                else:
+                    self.resume_process(process, delay_s)
