@@ -7,6 +7,7 @@ from types import SimpleNamespace
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
 from shardex.accounting.operations import grant_credit
 from shardex.accounting.service import Settlement
@@ -86,14 +87,15 @@ class Gateway:
     def list_paused_ids(self):
         return [member.member_id for member in self.members if not member.lag.has_room()]
 
-    async def open_request(self):
+    async def open_request(self, cached_token_count=0):
         request_id, manifest = self.writer.create_request_id(), self.harness.model.manifest
         request = GenerationRequest(request_id, "requester", manifest, [0], 1000, Sampling())
         billing = Billing(request, await self.writer.reserve("requester", 10**6), self.writer, self.auditor)
         ticket_id = self.auditor.open_attempt(self.members)
         for member in self.members:
             member.start_job()
-        return Request(self, billing, Ticket(ticket_id, manifest.manifest_id, 1, 1000, Sampling(), MEMBER_IDS, [], []))
+        ticket = Ticket(ticket_id, manifest.manifest_id, 1, 1000, Sampling(), MEMBER_IDS, [], [])
+        return Request(self, billing, replace(ticket, cached_token_count=cached_token_count))
 
     async def run_request(self, drawn_ids):
         request = await self.open_request()
@@ -133,6 +135,7 @@ class Harness:
         self.is_revoked = False
         self.verdict_delay_s = 0.05
         self.judges = mock.AsyncMock(judge_job=self._judge_job, judge_span=self._judge_span)
+        self.judges.prober.run = asyncio.Event().wait
         self.registry = registry = Registry(cooperative.store)
         cooperative.reader._convictions, cooperative.reader._suspensions = registry.convictions, registry.suspensions
         archive = cooperative.create_archive_client()

@@ -8,6 +8,7 @@ import pytest
 from shardex.accounting.adoption import ADOPTION_TIMEOUT_S
 from shardex.audit.draw import compute_draw
 from shardex.audit.policy import OUTER_EDGE_TIMEOUT_S
+from shardex.audit.probation import compute_probation_rate
 from shardex.errors import NotFoundError
 from shardex.gateway.auditing import auditor
 from shardex.gateway.auditing.releases import EXPIRY_INTERVAL_S, EXPIRY_MARGIN_S, MAX_RELEASE_DELAY_S
@@ -206,3 +207,18 @@ async def test_expiry_spares_the_evidence_of_suspensions_and_of_other_gateways_c
     other.members[0].connection = None
     await asyncio.sleep(2 * EXPIRY_INTERVAL_S)
     assert harness.members[0].expiries[-1].max_age_s > EXPIRY_MARGIN_S + EXPIRY_INTERVAL_S
+
+
+@simulate
+async def test_probation_weighs_computed_positions_against_the_stake_from_every_gateway(harness, gateway):
+    await gateway.run_request("")
+    await asyncio.sleep(5)
+    new_gateway = await harness.start_gateway("new")
+    await asyncio.sleep(2)
+    request = await new_gateway.open_request(cached_token_count=96)
+    with mock.patch.object(auditor, "compute_probation_rate", wraps=compute_probation_rate) as compute_rate:
+        await request.commit_record(100, "a")
+    price = harness.model.manifest.content.credit_per_token
+    assert {call.args[:2] for call in compute_rate.call_args_list} == {(4 * price, 10 * price)}
+    await asyncio.sleep(1)
+    assert harness.judged_jobs == [("a", 100)]

@@ -122,7 +122,8 @@ class Auditor:
         """Return each block's disposition. The draw of a job that `is_running` says nothing about its final one."""
         ticket, now_s = attempt.ticket, get_monotonic_s()
         state = self._attempts[ticket.ticket_id]
-        state.computed_credit = attempt.token_count * attempt.model.manifest.content.credit_per_token
+        computed_count = attempt.token_count - ticket.cached_token_count  # A reused prefix had its own draw.
+        state.computed_credit = computed_count * attempt.model.manifest.content.credit_per_token
         draw_id = ticket.ticket_id + b"running" if is_running else ticket.ticket_id
         dispositions = []
         for index, member in enumerate(state.members):
