@@ -1,16 +1,21 @@
 """The block's mathematics against transformers in float32."""
 
+import json
 from pathlib import Path
 
 import numpy as np
 import pytest
 import torch
 from huggingface_hub import snapshot_download
-from transformers import AutoModelForCausalLM, AutoTokenizer, LlamaConfig, LlamaForCausalLM
+from transformers import AutoConfig, AutoModelForCausalLM, AutoTokenizer
 
 from shardex.model.block import Block
+from shardex.model.huggingface_config import read_config
 from shardex.model.job import JobInput, Sampling
+from shardex.model.packing import pack_model
 from shardex.model.reference import ReferenceModel, encode_tokens, generate_tokens, open_model
+from shardex.trust.identity import Identity
+from tests.model.checkpoints import FAMILY_SETTINGS, create_config, write_checkpoint
 
 ORIGINAL_LENGTH = {"original_max_position_embeddings": 64}
 CONFIGURATIONS = {
@@ -29,19 +34,8 @@ CONFIGURATIONS = {
 }
 
 
-def create_oracle(directory: Path, settings: dict, dtype: torch.dtype = torch.float32) -> LlamaForCausalLM:
-    """Save a random model whose sizes are not multiples of the panel width, and load it again in float32."""
-    torch.manual_seed(0)
-    sizes = {"hidden_size": 72, "intermediate_size": 100, "num_attention_heads": 6, "num_key_value_heads": 2}
-    config = LlamaConfig(
-        vocab_size=203, num_hidden_layers=5, max_position_embeddings=512, initializer_range=0.15, **sizes | settings
-    )
-    model = LlamaForCausalLM(config)
-    for name, parameter in model.named_parameters():
-        if "norm" in name:
-            parameter.data.uniform_(0.5, 1.5)
-    model.to(dtype).save_pretrained(directory, max_shard_size="200KB")
-    return AutoModelForCausalLM.from_pretrained(directory, dtype=torch.float32)
+def create_oracle(directory: Path, settings: dict, dtype: torch.dtype = torch.float32):
+    return write_checkpoint(directory, create_config("llama", **settings), dtype)
 
 
 def load_chain(directory: Path, drift: float = 0.0) -> list[Block]:
@@ -49,22 +43,59 @@ def load_chain(directory: Path, drift: float = 0.0) -> list[Block]:
     return [Block(manifest, index, tensors, drift) for index in range(4)]
 
 
-def assert_logits_match(directory: Path, oracle: LlamaForCausalLM) -> None:
+def assert_logits_match(directory: Path, oracle) -> None:
     token_ids = np.random.default_rng(0).integers(203, size=300).tolist()
-    *blocks, last_block = load_chain(directory)
-    payload = encode_tokens(token_ids)
-    for block in blocks:
-        (payload,) = block.replay([JobInput(payload, 1, Sampling())])
-    (states,) = last_block.compute_states([JobInput(payload, 1, Sampling())])
+    chain = load_chain(directory)
+    job = JobInput(encode_tokens(token_ids), 1, Sampling())
+    reference_states = chain[0].embed_input(job.payload).astype(np.float64)
+    for block in chain:
+        (states,) = block.compute_states([job])
+        job = JobInput(block.replay([job])[0], 1, Sampling())
+        reference_states = block.compute_reference(reference_states, np.matmul)
     with torch.inference_mode():
         expected = oracle(torch.tensor([token_ids])).logits[0].numpy()
     assert expected.std() > 0.5
-    np.testing.assert_allclose(list(last_block.get_head().iterate_logits(states)), expected, rtol=0, atol=5e-4)
+    for rows in (states, reference_states):
+        np.testing.assert_allclose(list(chain[-1].get_head().iterate_logits(rows)), expected, rtol=0, atol=5e-4)
+    with torch.inference_mode():
+        output_ids = generate_tokens(chain, token_ids[:130], 12, Sampling())
+        assert oracle(torch.tensor([token_ids[:130] + output_ids])).logits[0, 129:-1].argmax(1).tolist() == output_ids
 
 
 @pytest.mark.parametrize("name", CONFIGURATIONS)
 def test_logits_match(tmp_path, name):
     assert_logits_match(tmp_path, create_oracle(tmp_path, CONFIGURATIONS[name]))
+
+
+@pytest.mark.parametrize("model_type", FAMILY_SETTINGS)
+def test_family_matches(tmp_path, model_type):
+    assert_logits_match(tmp_path, write_checkpoint(tmp_path, create_config(model_type), torch.bfloat16))
+    assert read_config(tmp_path).architecture.family == model_type
+
+
+def test_experts_match_without_normalized_weights(tmp_path):
+    assert_logits_match(tmp_path, write_checkpoint(tmp_path, create_config("qwen3_moe", norm_topk_prob=False)))
+
+
+def test_text_model_is_extracted_from_multimodal_gemma(tmp_path):
+    vision = {"hidden_size": 16, "intermediate_size": 16, "num_hidden_layers": 1, "num_attention_heads": 2}
+    config = AutoConfig.for_model("gemma3", text_config=create_config("gemma3_text"), vision_config=vision)
+    assert_logits_match(tmp_path, write_checkpoint(tmp_path, config))
+    packed = pack_model(tmp_path, "gemma", Identity.generate())
+    file = packed.files["config.json"]
+    (tmp_path / "config.json").write_bytes(file.read(0, file.size_bytes))
+    assert AutoConfig.from_pretrained(tmp_path).model_type == "gemma3_text"
+    assert read_config(tmp_path).architecture == packed.manifest.content.architecture
+
+
+@pytest.mark.parametrize("model_type", FAMILY_SETTINGS)
+def test_omitted_settings_have_the_defaults_of_transformers(tmp_path, model_type):
+    settings = {"model_type": model_type, "hidden_size": 4096, "intermediate_size": 128, "num_hidden_layers": 30}
+    settings |= {"num_attention_heads": 32, "vocab_size": 40_000}
+    (tmp_path / "config.json").write_text(json.dumps(settings))
+    architecture = read_config(tmp_path).architecture
+    AutoConfig.from_pretrained(tmp_path).save_pretrained(tmp_path)
+    assert read_config(tmp_path).architecture == architecture
 
 
 @pytest.mark.parametrize("dtype", [torch.float16, torch.bfloat16])

@@ -12,6 +12,7 @@ import numpy as np
 from blake3 import blake3
 from msgspec.structs import replace
 
+from shardex.audit.routing import ClaimedRouter, PinnedRouter, has_near_tie
 from shardex.audit.score import compute_token_scores
 from shardex.audit.verdict import Verdict
 from shardex.manifest.schema import Manifest
@@ -26,9 +27,11 @@ from shardex.model.kernels.program import pad_to_panels
 from shardex.model.layer import MAX_MLP_ROW_COUNT
 from shardex.model.layout import compute_kv_size_bytes
 from shardex.model.matrix import MAX_SLICE_WEIGHT_COUNT
+from shardex.model.routing import Router
 
 TOLERANCE_FACTOR = 8
 MAX_TOLERANCE = 0.1  # Above this, a token's tolerance could admit skipped work.
+SPAN_TIE_GAP = 1e-3  # Of router logits. It covers the drift of a whole chain.
 BIAS_SIGNS = (0, 1, -1) + (0,) * 29  # One noisy run each; see `NoisyMatmul`.
 
 
@@ -55,15 +58,18 @@ def judge_tokens(block: Block, claims: Sequence[tuple[JobInput, bytes]]) -> list
 
 
 def replay_job(block: Block, job: JobInput, noisy_run_index: int | None) -> bytes:
-    """Return the output of `job`, with the noise of run `noisy_run_index`, or no bytes if `job` is inadmissible."""
+    """Return the output of `job`, with the noise of run `noisy_run_index`, or no bytes if `job` is inadmissible.
+
+    A noisy run also returns no bytes if two experts nearly tie: noise does not bound the effect of a flip.
+    """
     if not is_job_admissible(block.manifest, block.block_index, job):
         return b""
-    matmul = None
-    if noisy_run_index is not None:
-        seed = blake3(job.payload).digest() + bytes([noisy_run_index])
-        matmul = NoisyMatmul(Drift(block.manifest.contract.drift_bound, seed), BIAS_SIGNS[noisy_run_index])
-    (states,) = block.compute_states([job], matmul=matmul)
-    return block.encode_output(job, states)
+    if noisy_run_index is None:
+        return block.replay([job])[0]
+    seed, router = blake3(job.payload).digest() + bytes([noisy_run_index]), Router()
+    matmul = NoisyMatmul(Drift(block.manifest.contract.drift_bound, seed), BIAS_SIGNS[noisy_run_index])
+    states = block.compute_routed_states(job, router, matmul=matmul)
+    return b"" if has_near_tie(router, SPAN_TIE_GAP) else block.encode_output(job, states, router.compute_digests())
 
 
 def estimate_working_memory_bytes(manifest: Manifest, block_index: int, position_count: int) -> int:
@@ -77,6 +83,9 @@ def estimate_working_memory_bytes(manifest: Manifest, block_index: int, position
     weight_slice_size = min(MAX_SLICE_WEIGHT_COUNT + 64 * mlp_size, state_size * mlp_size)
     reference_size = position_count * position_size + mlp_temporary_size + 2 * weight_slice_size
     kernel_size = min(position_count, MAX_PASS_ROW_COUNT) * (5 * state_size + 3 * mlp_size)
+    if experts := architecture.experts:  # The logits of two runs, and the kernels' rows per active expert.
+        reference_size += position_count * experts.count * (2 * (entry.stop_layer - entry.start_layer) + 8)
+        kernel_size *= 1 + experts.active_count
     if block_index == len(manifest.blocks) - 1:
         kernel_size += (2 * min(position_count, MAX_BATCH_ROW_COUNT) + 24) * architecture.vocabulary_size
         reference_size += 3 * min(MAX_SLICE_WEIGHT_COUNT, architecture.vocabulary_size * state_size)
@@ -98,6 +107,10 @@ def _judge_job(block: Block, job: JobInput, output: bytes, replayed: Array, has_
     claimed = block.layout.view_output_states(output)
     inputs = block.embed_input(job.payload)[block.layout.get_first_output_position(job) :]
     scores = compute_token_scores(claimed, replayed, inputs)
+    digests = block.layout.read_output_digests(output)
+    if digests.size and scores.max() > block.manifest.contract.tolerance_floor:  # A near tie may have flipped.
+        replayed = block.compute_routed_states(job, ClaimedRouter(digests, block.layout.get_first_output_position(job)))
+        scores = compute_token_scores(claimed, replayed, inputs)
     max_score = float(scores.max(initial=0))
     if max_score <= block.manifest.contract.tolerance_floor:
         verdict = Verdict(False, False, max_score, "")
@@ -106,26 +119,30 @@ def _judge_job(block: Block, job: JobInput, output: bytes, replayed: Array, has_
     else:
         # One token convicts, and it depends only on earlier positions, so a short prefix is tried first.
         prefix_length = int(np.argmax(scores >= min(max_score, MAX_TOLERANCE))) + 1
-        verdict = _judge_adaptively(block, job, claimed[:prefix_length], inputs[:prefix_length])
+        verdict = _judge_adaptively(
+            block, job, claimed[:prefix_length], inputs[:prefix_length], digests[:prefix_length]
+        )
         if not verdict.is_mismatch and prefix_length < len(claimed):
-            verdict = _judge_adaptively(block, job, claimed, inputs)
+            verdict = _judge_adaptively(block, job, claimed, inputs, digests)
     return verdict if verdict.is_mismatch else _check_tokens(block, job, output, has_exact_tokens) or verdict
 
 
-def _judge_adaptively(block: Block, job: JobInput, claimed: Array, inputs: Array) -> Verdict:
+def _judge_adaptively(block: Block, job: JobInput, claimed: Array, inputs: Array, digests: Array) -> Verdict:
     """Judge the first `len(claimed)` output rows against a float64 reference and noisy float32 runs."""
     contract = block.manifest.contract
     first_position = block.layout.get_first_output_position(job)
     payload = job.payload[: (first_position + len(claimed)) * block.layout.input_row_size_bytes]
-    jobs = [replace(job, payload=payload)]
-    (reference,) = block.compute_states(jobs, REFERENCE_DTYPE)
+    job, router = replace(job, payload=payload), ClaimedRouter(digests, first_position)
+    reference = block.compute_routed_states(job, router, REFERENCE_DTYPE)
     scores = compute_token_scores(claimed, reference, inputs)
     tolerances = np.full(len(scores), contract.tolerance_floor)
     drift = Drift(contract.drift_bound, blake3(payload).digest())
     for bias_sign in BIAS_SIGNS:
         if not find_outliers(scores, tolerances).any():
             break  # Tolerances only grow, so further runs cannot convict.
-        (noisy,) = block.compute_states(jobs, matmul=NoisyMatmul(drift, bias_sign))
+        noisy_router = PinnedRouter(router)
+        noisy = block.compute_routed_states(job, noisy_router, matmul=NoisyMatmul(drift, bias_sign))
+        tolerances[router.count_decided_rows(noisy_router, TOLERANCE_FACTOR) :] = np.inf
         tolerances = np.maximum(tolerances, TOLERANCE_FACTOR * compute_token_scores(noisy, reference, inputs))
     return create_verdict(scores, tolerances, contract.tolerance_floor, first_position)
 

@@ -5,7 +5,8 @@ from blake3 import blake3
 
 from shardex.manifest.schema import Manifest
 from shardex.model.arrays import TOKEN_DTYPE, VALUE_DTYPE
-from shardex.model.job import JobInput, Sampling
+from shardex.model.job import JobInput, Sampling, get_routing_size_bytes
+from shardex.model.routing import insert_digests
 
 PROBE_TOKEN_COUNT = 16
 
@@ -22,4 +23,7 @@ def create_probe_input(manifest: Manifest, block_index: int, seed: int) -> JobIn
         # Uniform values in [-amplitude, amplitude) have an RMS of 0.58 * amplitude.
         amplitude = min(max(1.0, 4 * contract.min_input_rms), contract.max_input_rms)
         payload = ((integers * 2.0**-31 - 1) * amplitude).astype(VALUE_DTYPE).tobytes()
+        payload = insert_digests(
+            payload, token_count, bytes(token_count * get_routing_size_bytes(manifest, block_index - 1)), 0
+        )
     return JobInput(payload, (token_count + 1) // 2, Sampling(temperature=1.0, top_p=0.9, seed=seed % (1 << 64)))

@@ -50,12 +50,19 @@ async def judge_span_states(
     inputs = np.zeros_like(reference) if layout.is_first else layout.view_input(last_job.payload)[first_position:]
 
     async def compute_scores(content: bytes) -> Array:
-        if len(content) != len(replayed):  # Noise made an inner edge inadmissible.
+        if len(content) != len(replayed):  # Noise made an inner edge inadmissible, or experts nearly tie.
             return np.full(len(reference), np.inf)
         return await asyncio.to_thread(compute_token_scores, layout.view_output_states(content), reference, inputs)
 
     floor = min(SPAN_FLOOR_FACTOR * manifest.contract.tolerance_floor, MAX_TOLERANCE)
     scores = await compute_scores(output)
+    if manifest.architecture.experts and (scores > floor).any():
+        # A near tie between experts excuses every later row, so only the first differing row can decide.
+        row_count = int((scores > floor).argmax()) + 1
+        scores, reference, inputs = scores[:row_count], reference[:row_count], inputs[:row_count]
+        replayed = replayed[: row_count * layout.output_row_size_bytes]
+        row_size_bytes = BlockLayout(manifest, block_indices[0]).input_row_size_bytes
+        job = replace(job, payload=job.payload[: (first_position + row_count) * row_size_bytes])
     tolerances = np.full(len(scores), floor)
     for noisy_run_index in range(SPAN_NOISY_RUN_COUNT):
         if not find_outliers(scores, tolerances).any():

@@ -69,6 +69,18 @@ def check_architecture(architecture: Architecture) -> None:
         raise InvalidInputError(f"head_size={architecture.head_size} must be even")
     if architecture.rope_scaling:
         _check_rope_scaling(architecture.rope_scaling)
+    if architecture.attention_scale is not None:
+        check_range("attention_scale", architecture.attention_scale, 1e-3, 1e3)
+    if window := architecture.window:
+        check_range("window.length", window.length, 1, 1 << 24)
+        check_range("window.layer_indices count", len(window.layer_indices), 1, architecture.layer_count)
+        if window.rope_theta is not None:
+            check_range("window.rope_theta", window.rope_theta, 2, 1e12)
+    if experts := architecture.experts:
+        check_range("experts.count", experts.count, 2, 512)
+        check_range("experts.active_count", experts.active_count, 1, min(experts.count - 1, 32))
+    if (experts is None) == (architecture.family in ("mixtral", "qwen3_moe")):
+        raise InvalidInputError(f"experts={experts} does not fit family={architecture.family}")
 
 
 def check_eos_token_ids(token_ids: tuple[int, ...], architecture: Architecture) -> None:

@@ -2,7 +2,7 @@
 
 from typing import Literal
 
-from msgspec import UNSET, Struct, UnsetType
+from msgspec import UNSET, Struct, UnsetType, field
 from msgspec.structs import replace
 
 MANIFEST_FORMAT_VERSION = 1
@@ -27,7 +27,23 @@ class RopeScaling(Record, frozen=True):
     attention_factor: float = 1.0
 
 
-class Architecture(Record, frozen=True):
+class SlidingWindow(Record, frozen=True):
+    length: int  # Positions that a query attends to, including its own.
+    layer_indices: tuple[int, ...]
+    rope_theta: float | None = None  # If set, these layers use it, without `rope_scaling`.
+
+
+class Experts(Record, frozen=True):
+    """A mixture of experts in every layer. Each has the architecture's `intermediate_size`."""
+
+    count: int
+    active_count: int
+    is_normalized: bool  # Whether the softmax of the router covers only the active experts.
+
+
+class Architecture(Record, frozen=True, omit_defaults=True):
+    """A `default`, unlike a `default_factory`, is absent from the payload, so a new field changes no manifest's ID."""
+
     hidden_size: int
     intermediate_size: int
     layer_count: int
@@ -38,14 +54,24 @@ class Architecture(Record, frozen=True):
     context_length: int
     rms_norm_epsilon: float
     rope_theta: float
-    rope_scaling: RopeScaling | None = None
-    has_tied_embeddings: bool = False
+    rope_scaling: RopeScaling | None = field(default_factory=lambda: None)
+    has_tied_embeddings: bool = field(default_factory=bool)
+    family: Literal["llama", "mistral", "mixtral", "qwen2", "qwen3", "qwen3_moe", "phi3", "gemma3_text"] = "llama"
+    window: SlidingWindow | None = None
+    experts: Experts | None = None
+    attention_scale: float | None = None  # Of the scores, in place of `head_size ** -0.5`.
 
     @property
     def layer_parameter_count(self) -> int:
-        """The number of weights in one layer's matrices."""
+        """The number of weights in one layer's matrices that a position is multiplied by."""
         attention_size = 2 * self.head_size * (self.head_count + self.kv_head_count)
-        return self.hidden_size * (attention_size + 3 * self.intermediate_size)
+        mlp_size = 3 * self.intermediate_size
+        if self.experts:
+            mlp_size = self.experts.active_count * mlp_size + self.experts.count
+        return self.hidden_size * (attention_size + mlp_size)
+
+    def get_window(self, layer_index: int) -> SlidingWindow | None:
+        return self.window if self.window and layer_index in self.window.layer_indices else None
 
 
 class NumericContract(Record, frozen=True):

@@ -4,6 +4,7 @@ from typing import NamedTuple
 
 from shardex.audit.judge import judge_jobs
 from shardex.audit.probe import create_probe_input
+from shardex.audit.routing import ClaimedRouter
 from shardex.audit.score import compute_token_scores
 from shardex.model.arrays import REFERENCE_DTYPE
 from shardex.model.block import Block, BlockStep
@@ -29,8 +30,11 @@ def check_block(block: Block, reference_block: Block, first_seed: int) -> Selfte
     jobs = [create_probe_input(block.manifest, block.block_index, seed) for seed in seeds]
     claims = [(job, _run_job_in_steps(block, job)) for job in jobs]
     max_score = 0.0
-    for (job, output), reference in zip(claims, reference_block.compute_states(jobs, REFERENCE_DTYPE), strict=True):
-        inputs = reference_block.embed_input(job.payload)[block.layout.get_first_output_position(job) :]
+    for job, output in claims:
+        first_position = block.layout.get_first_output_position(job)
+        router = ClaimedRouter(block.layout.read_output_digests(output), first_position)
+        reference = reference_block.compute_routed_states(job, router, REFERENCE_DTYPE)
+        inputs = reference_block.embed_input(job.payload)[first_position:]
         scores = compute_token_scores(block.layout.view_output_states(output), reference, inputs)
         max_score = max(max_score, float(scores.max()))
     floor = block.manifest.contract.tolerance_floor

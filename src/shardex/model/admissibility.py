@@ -6,7 +6,8 @@ import numpy as np
 
 from shardex.manifest.schema import Manifest
 from shardex.model.arrays import TOKEN_DTYPE, VALUE_DTYPE, run_unchecked
-from shardex.model.job import TOKEN_SIZE_BYTES, VALUE_SIZE_BYTES, JobInput
+from shardex.model.job import TOKEN_SIZE_BYTES, VALUE_SIZE_BYTES, JobInput, get_routing_size_bytes, list_row_sizes_bytes
+from shardex.model.routing import remove_digests
 from shardex.model.sampling import is_valid_sampling
 
 _ROUNDING_RANGE_FACTOR = 1.01
@@ -14,6 +15,15 @@ _ROUNDING_RANGE_FACTOR = 1.01
 
 def is_admissible(manifest: Manifest, block_index: int, payload: bytes, range_factor: float = 1.0) -> bool:
     """Return whether `payload` is 1 to `context_length` whole rows, each a valid token ID, in range or zero."""
+    if block_index and manifest.architecture.experts:
+        row_size_bytes = list_row_sizes_bytes(manifest)[block_index]
+        if len(payload) % row_size_bytes:
+            return False
+        payload = remove_digests(payload, row_size_bytes, get_routing_size_bytes(manifest, block_index - 1))
+    return _are_rows_admissible(manifest, block_index, payload, range_factor)
+
+
+def _are_rows_admissible(manifest: Manifest, block_index: int, payload: bytes, range_factor: float) -> bool:
     architecture, contract = manifest.architecture, manifest.contract
     hidden_size = architecture.hidden_size
     row_count, remainder = divmod(len(payload), hidden_size * VALUE_SIZE_BYTES if block_index else TOKEN_SIZE_BYTES)
@@ -33,7 +43,9 @@ def is_admissible(manifest: Manifest, block_index: int, payload: bytes, range_fa
         rows = values.reshape(row_count, hidden_size)
         nonzero_rows = rows[rows.any(axis=1)]
         if len(nonzero_rows) < row_count:
-            return not len(nonzero_rows) or is_admissible(manifest, block_index, nonzero_rows.tobytes(), range_factor)
+            return not len(nonzero_rows) or _are_rows_admissible(
+                manifest, block_index, nonzero_rows.tobytes(), range_factor
+            )
     # A non-finite value makes `max_sum` infinite or NaN, which fails the comparison.
     min_rms, max_rms = math.sqrt(min_sum / hidden_size), math.sqrt(max_sum / hidden_size)
     return contract.min_input_rms <= min_rms * range_factor and max_rms <= contract.max_input_rms * range_factor

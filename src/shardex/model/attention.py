@@ -13,19 +13,24 @@ _CAUSAL_MASK = np.triu(np.full((_QUERY_TILE_SIZE, _QUERY_TILE_SIZE), -np.inf, np
 _MIN_WEIGHT_SUM, _MAX_WEIGHT_SUM = 2.0**-60, 2.0**80
 
 
-def attend(queries: Array, keys: Array, values: Array, context: Array, matmul: Matmul) -> None:
+def attend(queries: Array, keys: Array, values: Array, context: Array, matmul: Matmul, window_length: int = 0) -> None:
     """Write the attention of `queries`, which belong to the last positions of `keys`, to `context`.
 
     The axes are (KV head, query head of the group, position, channel); those of `keys` end in (channel, position).
+    A query attends to `window_length` positions, or to all if that is 0.
     """
     query_count, key_count = queries.shape[2], keys.shape[3]
     if query_count > _QUERY_TILE_SIZE:
         for start in range(0, query_count, _QUERY_TILE_SIZE):
             tile = np.s_[:, :, start : start + _QUERY_TILE_SIZE]
             stop = key_count - query_count + start + _QUERY_TILE_SIZE
-            attend(queries[tile], keys[..., :stop], values[:, :, :stop], context[tile], matmul)
+            attend(queries[tile], keys[..., :stop], values[:, :, :stop], context[tile], matmul, window_length)
         return
+    if window_length and (start := key_count - query_count + 1 - window_length) > 0:
+        keys, values, key_count = keys[..., start:], values[:, :, start:], key_count - start
     scores = matmul(queries, keys)
+    if 0 < window_length < key_count:
+        scores[..., np.tri(query_count, key_count, key_count - query_count - window_length, bool)] = -np.inf
     if query_count > 1:
         diagonal_scores = scores[..., -query_count:]
         diagonal_scores += _CAUSAL_MASK[:query_count, :query_count]

@@ -10,12 +10,14 @@ from shardex.errors import InvalidInputError, TooLargeError
 from shardex.manifest.schema import Manifest
 from shardex.model.arrays import VALUE_DTYPE, Array, FloatDtype, Matmul, run_unchecked
 from shardex.model.executor import MAX_PASS_ROW_COUNT, Executor, Segment
+from shardex.model.families import FAMILIES
 from shardex.model.head import Head
 from shardex.model.job import VALUE_SIZE_BYTES, JobInput, Sampling
 from shardex.model.job_layout import BlockLayout
 from shardex.model.kv_cache import KvCache
 from shardex.model.layer import compute_layer
 from shardex.model.quantization import widen_values
+from shardex.model.routing import Router
 from shardex.model.weights import WeightLoader
 
 __all__ = ["Block", "BlockStep", "KvCache"]
@@ -62,6 +64,7 @@ class Block:
         loader = WeightLoader(architecture, layers, tensors, drift, on_copied)
         is_head_embedding = self.layout.is_last and architecture.has_tied_embeddings
         self._embedding = loader.load_embedding() if self.layout.is_first and not is_head_embedding else None
+        self._has_scaled_embedding = FAMILIES[architecture.family].has_scaled_embedding
         self._layers = [loader.load_layer(index) for index in layers]
         self._executor = Executor(architecture, self._layers, thread_count)
         self._head = Head(manifest, loader, drift, thread_count) if self.layout.is_last else None
@@ -94,11 +97,13 @@ class Block:
         if len(steps) > 1 and len({step.cache for step in steps}) < len(steps):
             raise InvalidInputError("two steps of one batch have the same cache")
         outputs = self._extend_sequences(extensions, len(steps))
-        if self._head is None or not samples:
-            return outputs
-        rows = iter(run_unchecked(self._head.sample_rows, self._view_states(b"".join(outputs)), samples))
-        state_size_bytes = self.layout.hidden_size * VALUE_SIZE_BYTES
-        return [b"".join(itertools.islice(rows, len(output) // state_size_bytes)) for output in outputs]
+        if self._head and samples:
+            rows = iter(run_unchecked(self._head.sample_rows, self._view_states(b"".join(outputs)), samples))
+            state_size_bytes = self.layout.hidden_size * VALUE_SIZE_BYTES
+            outputs = [b"".join(itertools.islice(rows, len(output) // state_size_bytes)) for output in outputs]
+        if self.layout.routing_size_bytes:
+            return list(map(self.layout.add_output_digests, outputs, (step.cache.routing_digests for step in steps)))
+        return outputs
 
     def compute_next_logits(self, steps: Sequence[BlockStep]) -> list[Array]:
         """Run steps of different requests through a last block, and return the logits of each step's final row."""
@@ -108,14 +113,15 @@ class Block:
 
     def replay(self, jobs: Sequence[JobInput]) -> list[bytes]:
         """Return the output of each whole job, in the layout of its concatenated steps."""
-        return [self.encode_output(job, states) for job, states in zip(jobs, self.compute_states(jobs), strict=True)]
+        return [self.encode_output(job, *result) for job, result in zip(jobs, self._run_jobs(jobs), strict=True)]
 
-    def encode_output(self, job: JobInput, states: Array) -> bytes:
-        """Return a job's output, given the states of its output rows."""
+    def encode_output(self, job: JobInput, states: Array, routing_digests: bytes | bytearray = b"") -> bytes:
+        """Return a job's output, given the states of its output rows and the digests of all its positions."""
         if self._head is None:
-            return states.tobytes()
+            return self.layout.add_output_digests(states.tobytes(), routing_digests)
         samples = [(job.sampling, job.prompt_token_count - 1 + row) for row in range(len(states))]
-        return b"".join(run_unchecked(self._head.sample_rows, states, samples))
+        rows = run_unchecked(self._head.sample_rows, states, samples)
+        return self.layout.add_output_digests(b"".join(rows), routing_digests)
 
     def compute_states(
         self, jobs: Sequence[JobInput], dtype: FloatDtype = VALUE_DTYPE, matmul: Matmul | None = None
@@ -125,23 +131,22 @@ class Block:
         With another `dtype`, or a `matmul` for every product, the reference implementation replaces the kernels.
         """
         if dtype != VALUE_DTYPE or matmul is not None:
-            outputs = (
-                self.compute_reference(self.embed_input(job.payload).astype(dtype), matmul or np.matmul) for job in jobs
-            )
-            return [
-                states[self.layout.get_first_output_position(job) :] for job, states in zip(jobs, outputs, strict=True)
-            ]
-        layout = self.layout
-        extensions = (
-            (self.create_cache(layout.count_positions(job.payload)), job.payload, layout.get_first_output_position(job))
-            for job in jobs
-        )
-        return [self._view_states(output).copy() for output in self._extend_sequences(extensions, len(jobs))]
+            return [self.compute_routed_states(job, Router(), dtype, matmul or np.matmul) for job in jobs]
+        return [states for states, _ in self._run_jobs(jobs)]
 
-    def compute_reference(self, states: Array, matmul: Matmul) -> Array:
+    def compute_routed_states(
+        self, job: JobInput, router: Router, dtype: FloatDtype = VALUE_DTYPE, matmul: Matmul = np.matmul
+    ) -> Array:
+        """Return the reference states of a job's output rows, with the experts that `router` selects."""
+        states = self.compute_reference(self.embed_input(job.payload).astype(dtype), matmul, router)
+        return states[self.layout.get_first_output_position(job) :]
+
+    def compute_reference(self, states: Array, matmul: Matmul, router: Router | None = None) -> Array:
         """Return the reference implementation's output for the input states of one whole sequence."""
         for weights in self._layers:
-            states = run_unchecked(compute_layer, self.manifest.architecture, weights, states, matmul)
+            states = run_unchecked(
+                compute_layer, self.manifest.architecture, weights, states, matmul, router or Router()
+            )
         return states
 
     def get_head(self) -> Head:
@@ -155,8 +160,22 @@ class Block:
         if not self.layout.is_first:
             return rows
         if self._embedding is None:
-            return self.get_head().matrix.read_rows(rows)
-        return widen_values(self._embedding.take(rows, 0))
+            states = self.get_head().matrix.read_rows(rows)
+        else:
+            states = widen_values(self._embedding.take(rows, 0))
+        return states * self.layout.hidden_size**0.5 if self._has_scaled_embedding else states
+
+    def _run_jobs(self, jobs: Sequence[JobInput]) -> list[tuple[Array, bytearray]]:
+        """Return the states of each job's output rows, and its routing digests."""
+        layout, digests = self.layout, []
+
+        def create_extension(job: JobInput) -> _Extension:
+            cache = self.create_cache(layout.count_positions(job.payload))
+            digests.append(cache.routing_digests)
+            return cache, job.payload, layout.get_first_output_position(job)
+
+        outputs = self._extend_sequences(map(create_extension, jobs), len(jobs))
+        return list(zip((self._view_states(output).copy() for output in outputs), digests, strict=True))
 
     def _count_step_rows(self, step: BlockStep) -> int:
         row_count, remainder = divmod(len(step.payload), self.layout.input_row_size_bytes)
@@ -176,7 +195,11 @@ class Block:
         parts: list[list[bytes]] = [[] for _ in range(sequence_count)]
         state_size_bytes = self.layout.hidden_size * VALUE_SIZE_BYTES
         for indices, payload, segments in self._plan_passes(extensions):
-            states = self.embed_input(payload).tobytes() if self.layout.is_first else payload
+            states = (
+                self.embed_input(payload).tobytes()
+                if self.layout.input_row_size_bytes != state_size_bytes or self.layout.is_first
+                else payload
+            )
             output, offset = self._executor.run_pass(states, segments), 0
             for index, (_, _, row_count) in zip(indices, segments, strict=True):
                 parts[index].append(bytes(output[offset : (offset := offset + row_count * state_size_bytes)]))

@@ -14,6 +14,7 @@ WEIGHTS_FILE_NAME = "model.safetensors"
 INDEX_FILE_NAME = "model.safetensors.index.json"
 # Old checkpoints store this buffer; transformers ignores it and derives it from config.json.
 _IGNORED_TENSOR_SUFFIX = ".rotary_emb.inv_freq"
+_TEXT_MODEL_PREFIXES = ("language_model.", "model.language_model.", "lm_head.")  # In a multimodal checkpoint.
 
 
 class StoredTensor(NamedTuple):
@@ -37,7 +38,12 @@ def open_checkpoint(directory: Path) -> Checkpoint:
     config = read_config(directory)
     tensors: dict[str, StoredTensor] = {}
     for file_name in _list_weight_files(directory):
-        for name, tensor in _locate_tensors(directory / file_name).items():
+        for tensor in _locate_tensors(directory / file_name).values():
+            name = tensor.name
+            if config.text_settings:
+                if not name.startswith(_TEXT_MODEL_PREFIXES):
+                    continue
+                name = name.removeprefix("language_model.").replace("model.language_model.", "model.")
             # `shardex fetch` exports a tied embedding twice.
             if name in tensors and not (config.architecture.has_tied_embeddings and name == EMBEDDING_NAME):
                 raise InvalidInputError(f"{tensor.path}: tensor {name} is also in {tensors[name].path.name}")
@@ -93,7 +99,7 @@ def _check_shapes(directory: Path, config: ModelConfig, tensors: dict[str, Store
     shapes = get_tensor_shapes(config.architecture, range(config.architecture.layer_count))
     for name, tensor in tensors.items():
         if name not in shapes:
-            raise InvalidInputError(f"{tensor.path}: tensor {name} is not part of the Llama model in config.json")
+            raise InvalidInputError(f"{tensor.path}: tensor {name} is not part of the model in config.json")
         if tensor.info.shape != shapes[name]:
             raise InvalidInputError(
                 f"{tensor.path}: tensor {name} has shape={tensor.info.shape}; config.json implies {shapes[name]}"

@@ -3,9 +3,12 @@
 import itertools
 from collections.abc import Iterator, Sequence
 
+import numpy as np
+
 from shardex.errors import InvalidInputError
-from shardex.manifest.schema import Architecture
+from shardex.manifest.schema import Architecture, Experts
 from shardex.model.arrays import VALUE_DTYPE, Array
+from shardex.model.families import FAMILIES
 from shardex.model.job import VALUE_SIZE_BYTES
 from shardex.model.kernels import program
 from shardex.model.kernels.launch import Program
@@ -14,6 +17,7 @@ from shardex.model.kv_cache import KvCache, PagePool
 from shardex.model.layout import compute_kv_size_bytes
 from shardex.model.matrix import Matrix
 from shardex.model.rope import get_rotation_table
+from shardex.model.routing import extend_digests
 from shardex.model.weights import LayerWeights
 
 MAX_PASS_ROW_COUNT = 256
@@ -33,56 +37,77 @@ def create_product_operation(matrix: Matrix, source: int, target: int, target_wi
     return Operation(program.MULTIPLY, source, target, *sizes, matrix.address, matrix.format_id, factors)
 
 
-def _create_adjacent_products(matrices: Sequence[Matrix], source: int, target: int) -> Iterator[Operation]:
+def _create_adjacent_products(
+    matrices: Sequence[Matrix], source: int, target: int, biases: Sequence[Array] = ()
+) -> Iterator[Operation]:
     """Yield products of the same rows, whose padded outputs form one row."""
     widths = [pad_to_panels(matrix.output_size) for matrix in matrices]
     for index, matrix in enumerate(matrices):
-        offset = target + VALUE_SIZE_BYTES * sum(widths[:index])
-        yield create_product_operation(matrix, source, offset, sum(widths))._replace(is_independent=index > 0)
+        operation = create_product_operation(
+            matrix, source, target + VALUE_SIZE_BYTES * sum(widths[:index]), sum(widths)
+        )
+        yield operation._replace(is_independent=index > 0, biases=biases[index].ctypes.data if biases else 0)
 
 
 class Executor:
     def __init__(self, architecture: Architecture, layers: Sequence[LayerWeights], thread_count: int) -> None:
-        self._layers = tuple(layers)  # The operations hold their addresses.
+        self._architecture = architecture
+        self._layers = tuple(layers)  # The operations hold their addresses, and those of the next list.
+        self._expert_tables: list[Array] = []
         self._row_size_bytes = VALUE_SIZE_BYTES * architecture.hidden_size
-        self._rotation_table = get_rotation_table(architecture, VALUE_DTYPE)
+        self._rotation_table = get_rotation_table(architecture, VALUE_DTYPE, None)
+        self._local_rotation_table = get_rotation_table(architecture, VALUE_DTYPE, architecture.window)
         head_size, kv_head_count = architecture.head_size, architecture.kv_head_count
-        value_size = program.pad_value_size(head_size)
         query_width, key_width = (
-            pad_to_panels(architecture.head_count * head_size),
-            pad_to_panels(kv_head_count * head_size),
+            pad_to_panels(count * head_size) for count in (architecture.head_count, kv_head_count)
         )
-        qkv_offsets = [VALUE_SIZE_BYTES * (query_width + index * key_width) for index in range(3)]
-        self._attention_fields = (architecture.head_count, kv_head_count, head_size, value_size, *qkv_offsets)
+        self._qkv_offsets = [VALUE_SIZE_BYTES * (query_width + index * key_width) for index in range(3)]
         layer_page_size_bytes = compute_kv_size_bytes(architecture, 1, PAGE_LENGTH)
         self.pool = PagePool(len(layers) * layer_page_size_bytes)
 
-        # Three buffers: the states, the input of a product, and its output.
+        experts = architecture.experts or Experts(0, 0, False)
+        self._active_count = experts.active_count
         state_width, mlp_width = pad_to_panels(architecture.hidden_size), pad_to_panels(architecture.intermediate_size)
+        # In values per row: the states; the input and the output of a product; the same for the slots of experts;
+        # each layer's choices of experts; and the routing table.
         widths = (
             state_width,
             max(state_width, query_width, mlp_width),
-            max(state_width, query_width + 2 * key_width, 2 * mlp_width),
+            max(state_width, query_width + 2 * key_width, 2 * mlp_width, pad_to_panels(experts.count)),
+            experts.active_count * max(state_width, mlp_width),
+            experts.active_count * max(state_width, 2 * mlp_width),
+            2 * experts.active_count * len(layers),
+            4 * experts.active_count + experts.count,
         )
-        inputs, outputs, size_bytes = itertools.accumulate(
-            VALUE_SIZE_BYTES * MAX_PASS_ROW_COUNT * width for width in widths
+        self._inputs, self._outputs, self._slot_inputs, self._slot_outputs, self._choices, table, size_bytes = (
+            itertools.accumulate(VALUE_SIZE_BYTES * MAX_PASS_ROW_COUNT * width for width in widths)
+        )
+        self._batch_fields = (
+            *(architecture.head_count, kv_head_count, head_size, program.pad_value_size(head_size)),
+            *self._qkv_offsets,
+            *(experts.count, experts.active_count, experts.is_normalized, table),
         )
         operations: list[Operation] = []
         for index, layer in enumerate(layers):
             page_offset, is_last = index * layer_page_size_bytes, index == len(layers) - 1
-            operations += [
-                create_norm_operation(layer.attention_gains, inputs),
-                *_create_adjacent_products([layer.query, layer.key, layer.value], inputs, outputs),
-                Operation(program.APPEND, outputs, 0, page_offset=page_offset),
-            ]
+            window = architecture.get_window(layer.layer_index)
+            operations += self._create_query_operations(layer)
+            operations.append(
+                Operation(program.APPEND, self._outputs, 0, page_offset=page_offset, has_local_rope=bool(window))
+            )
+            window_length = window.length if window else 0
             output_operations = [
                 *([Operation(program.SELECT_OUTPUTS, 0, 0, architecture.hidden_size)] if is_last else []),
-                Operation(program.ATTEND, outputs, inputs, page_offset=page_offset),
-                create_product_operation(layer.output, inputs, outputs, state_width)._replace(residual=0),
-                create_norm_operation(layer.mlp_gains, inputs),
-                *_create_adjacent_products([layer.gate, layer.up], inputs, outputs),
-                Operation(program.ACTIVATE, outputs, inputs, mlp_width, architecture.intermediate_size),
-                create_product_operation(layer.down, inputs, outputs, state_width)._replace(residual=0),
+                Operation(
+                    program.ATTEND, self._outputs, self._inputs, page_offset=page_offset, window_length=window_length
+                ),
+                *self._create_update_operations(layer.output, layer.output_gains[:1]),
+                create_norm_operation(layer.mlp_gains, self._inputs),
+                *(
+                    self._create_expert_operations(layer, layer.router, index)
+                    if layer.router
+                    else self._create_mlp_operations(layer)
+                ),
             ]
             operations += [operation._replace(is_output_only=is_last) for operation in output_operations]
         self._program = Program(operations, size_bytes, architecture.rms_norm_epsilon, thread_count)
@@ -107,10 +132,79 @@ class Executor:
                 f"{len(states)} bytes are not {total_row_count} of at most {MAX_PASS_ROW_COUNT} rows"
             )
         rotations = self._rotation_table.get_rotations(max_key_count + 8)  # A vector load spans up to 8 positions.
-        attention_fields = (rotations.ctypes.data, *self._attention_fields)
+        address = rotations.ctypes.data
+        attention_fields = (address, address, *self._batch_fields)
+        if self._local_rotation_table is not self._rotation_table:
+            local_rotations = self._local_rotation_table.get_rotations(max_key_count + 8)
+            attention_fields = (address, local_rotations.ctypes.data, *self._batch_fields)
         output = self._program.run_pass(
             states, total_row_count, total_output_count, attention_fields, fields, max_key_count
         )
+        if self._active_count:
+            self._record_choices(output, segments)
         for cache, row_count, _ in segments:
             cache.token_count += row_count
         return output
+
+    def _record_choices(self, workspace: memoryview, segments: Sequence[Segment]) -> None:
+        """Extend each cache's routing digests. The last layer has routed only the output rows."""
+        shape = (len(self._layers), MAX_PASS_ROW_COUNT, self._active_count)
+        choices, start, output_start = np.ndarray(shape, np.int64, workspace, self._choices), 0, 0
+        for cache, row_count, output_row_count in segments:
+            rows = choices[:, start : start + row_count].copy()
+            rows[-1, row_count - output_row_count :] = choices[-1, output_start : output_start + output_row_count]
+            extend_digests(cache.routing_digests, rows, cache.token_count)
+            start, output_start = start + row_count, output_start + output_row_count
+
+    def _create_query_operations(self, layer: LayerWeights) -> Iterator[Operation]:
+        """Yield the operations that compute queries, keys and values."""
+        yield create_norm_operation(layer.attention_gains, self._inputs)
+        yield from _create_adjacent_products(
+            [layer.query, layer.key, layer.value], self._inputs, self._outputs, layer.qkv_biases
+        )
+        key_offset, _, stride = self._qkv_offsets
+        for gains, matrix, offset in zip(layer.head_gains, (layer.query, layer.key), (0, key_offset), strict=False):
+            yield create_norm_operation(gains, 0)._replace(
+                source=self._outputs + offset, source_stride=stride, head_count=matrix.output_size // len(gains)
+            )
+
+    def _create_update_operations(self, matrix: Matrix, gains: Sequence[Array]) -> list[Operation]:
+        """Add the product with `matrix` to the states, after a norm if `gains` has an element."""
+        product = create_product_operation(matrix, self._inputs, self._outputs, pad_to_panels(matrix.output_size))
+        if not gains:
+            return [product._replace(residual=0)]
+        norm = create_norm_operation(gains[0], 0)
+        return [product, norm._replace(source=self._outputs, source_stride=product.output_stride, residual=0)]
+
+    def _create_activation(self, source: int, target: int) -> Operation:
+        size, is_gelu = self._architecture.intermediate_size, FAMILIES[self._architecture.family].activation != "silu"
+        return Operation(program.ACTIVATE, source, target, pad_to_panels(size), size, is_gelu=is_gelu)
+
+    def _create_mlp_operations(self, layer: LayerWeights) -> Iterator[Operation]:
+        ((gate, up, down),) = layer.mlps
+        yield from _create_adjacent_products([gate, up], self._inputs, self._outputs)
+        yield self._create_activation(self._outputs, self._inputs)
+        yield from self._create_update_operations(down, layer.output_gains[1:])
+
+    def _create_expert_operations(self, layer: LayerWeights, router: Matrix, index: int) -> Iterator[Operation]:
+        inputs, outputs, hidden_size = self._slot_inputs, self._slot_outputs, router.input_size
+        logits = create_product_operation(router, self._inputs, self._outputs, pad_to_panels(router.output_size))
+        choices = self._choices + 8 * index * MAX_PASS_ROW_COUNT * self._active_count
+        yield logits
+        yield Operation(program.ROUTE, self._outputs, choices, output_stride=logits.output_stride)
+        yield Operation(program.DISPATCH, self._inputs, inputs, hidden_size)
+        products = [
+            (
+                *_create_adjacent_products([gate, up], inputs, outputs),
+                *_create_adjacent_products([down], inputs, outputs),
+            )
+            for gate, up, down in layer.mlps
+        ]
+        gate, up, down = map(self._merge_expert_products, zip(*products, strict=True))
+        yield from (gate, up, self._create_activation(outputs, inputs)._replace(slots_per_row=self._active_count), down)
+        yield Operation(program.COMBINE, outputs, 0, hidden_size, output_stride=down.output_stride)
+
+    def _merge_expert_products(self, products: Sequence[Operation]) -> Operation:
+        table = np.array([(product.weights, product.format_id, product.factors) for product in products], np.int64)
+        self._expert_tables.append(table)
+        return products[0]._replace(weights=table.ctypes.data, slots_per_row=self._active_count)

@@ -2,32 +2,35 @@
 
 import math
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Annotated, Any, Literal, TypeVar
 
 import msgspec
 
 from shardex.errors import InvalidInputError, TooLargeError
 from shardex.files import read_text_file
 from shardex.manifest.limits import MAX_METADATA_FILE_SIZE_BYTES, check_architecture, check_eos_token_ids
-from shardex.manifest.schema import Architecture, RopeScaling
+from shardex.manifest.schema import Architecture, Experts, RopeScaling, SlidingWindow
+from shardex.model.families import FAMILIES
+from shardex.model.families.family import Family
 
 ValueT = TypeVar("ValueT")
 
 # The values that each of these settings may have, if it is present and not null.
 _SUPPORTED_VALUES: dict[str, list[object]] = {
-    "model_type": ["llama", "mistral"],
-    "architectures": [["LlamaForCausalLM"], ["LLaMAForCausalLM"], ["MistralForCausalLM"]],
-    "hidden_act": ["silu", "swish"],
     "attention_bias": [False],
     "mlp_bias": [False],
     "rope_interleaved": [False],
     "partial_rotary_factor": [1],
     "is_causal": [True],
-    "auto_map": [],
-    "layer_types": [],
+    "auto_map": [{}],
+    "use_bidirectional_attention": [False],
+    "attn_logit_softcapping": [],
+    "final_logit_softcapping": [],
+    "dual_chunk_attention_config": [],
+    "decoder_sparse_step": [1],
+    "mlp_only_layers": [[]],
     "per_layer_config": [],
 }
-_MISTRAL_DEFAULT_SLIDING_WINDOW = 4096
 _UNQUANTIZED_ADVICE = "publish the original, unquantized safetensors model"
 
 
@@ -52,7 +55,7 @@ class _Config(msgspec.Struct):
     model_type: str
     hidden_size: int
     intermediate_size: int
-    num_hidden_layers: int
+    num_hidden_layers: Annotated[int, msgspec.Meta(le=1024)]
     num_attention_heads: int
     vocab_size: int
     num_key_value_heads: int | None = None
@@ -63,7 +66,18 @@ class _Config(msgspec.Struct):
     rope_theta: float = 10_000.0
     rope_scaling: dict[str, Any] | None = None
     rope_parameters: dict[str, Any] | None = None
-    sliding_window: int | None = _MISTRAL_DEFAULT_SLIDING_WINDOW
+    rope_local_base_freq: float = 10_000.0
+    sliding_window: int | None = None
+    use_sliding_window: bool = True
+    sliding_window_pattern: Annotated[int, msgspec.Meta(ge=1)] = 1
+    max_window_layers: int = 0
+    layer_types: list[Literal["full_attention", "sliding_attention"]] | None = None
+    query_pre_attn_scalar: Annotated[float, msgspec.Meta(gt=0)] | None = None
+    moe_intermediate_size: int = 0
+    num_experts: int | None = None
+    num_local_experts: int = 0
+    num_experts_per_tok: int = 0
+    norm_topk_prob: bool = False
     tie_word_embeddings: bool = False
     eos_token_id: int | list[int] | None = None
     shardex_block_count: int | None = None
@@ -73,6 +87,7 @@ class ModelConfig(msgspec.Struct, frozen=True):
     architecture: Architecture
     eos_token_ids: tuple[int, ...]
     block_count: int | None  # The optional key `shardex_block_count`.
+    text_settings: dict[str, Any] | None  # Of a multimodal model: the config.json of its text model.
 
 
 def read_config(directory: Path) -> ModelConfig:
@@ -84,16 +99,18 @@ def read_config(directory: Path) -> ModelConfig:
     generation_path = directory / "generation_config.json"
     generation = read_json(generation_path, _GenerationConfig) if generation_path.exists() else _GenerationConfig()
     try:
-        _check_settings(settings)
-        config = msgspec.convert(settings, _Config)
-        architecture = _create_architecture(config)
+        text_settings = _extract_text_settings(settings)
+        settings = text_settings or settings
+        family = _find_family(settings)
+        config = msgspec.convert({**family.defaults, **settings}, _Config)
+        architecture = _create_architecture(config, family)
         check_architecture(architecture)
         eos = config.eos_token_id if generation.eos_token_id is None else generation.eos_token_id
         eos_token_ids = (eos,) if isinstance(eos, int) else tuple(eos or ())
         check_eos_token_ids(eos_token_ids, architecture)
     except (msgspec.ValidationError, InvalidInputError) as error:
         raise InvalidInputError(f"{path}: {error}") from None
-    return ModelConfig(architecture, eos_token_ids, config.shardex_block_count)
+    return ModelConfig(architecture, eos_token_ids, config.shardex_block_count, text_settings)
 
 
 def describe_missing_files(directory: Path) -> str:
@@ -114,28 +131,61 @@ def read_json(path: Path, value_type: type[ValueT]) -> ValueT:
         raise InvalidInputError(f"{path}: {error}") from None
 
 
-def _check_settings(settings: dict[str, Any]) -> None:
+def _extract_text_settings(settings: dict[str, Any]) -> dict[str, Any] | None:
+    if settings.get("model_type") != "gemma3":
+        return None
+    inherited_names = ("eos_token_id", "quantization_config", "torch_dtype", "dtype", "shardex_block_count")
+    return {
+        **msgspec.convert(settings.get("text_config"), dict[str, Any]),
+        **{name: settings[name] for name in inherited_names if settings.get(name) is not None},
+        "model_type": "gemma3_text",
+        "architectures": ["Gemma3ForCausalLM"],
+    }
+
+
+def _find_family(settings: dict[str, Any]) -> Family:
     if (quantization := settings.get("quantization_config")) is not None:
         method = quantization.get("quant_method") if isinstance(quantization, dict) else None
         name = str(method or "quantized")[:50].upper()
         raise InvalidInputError(f"the {name} format (quantization_config) is not supported: {_UNQUANTIZED_ADVICE}")
-    for name, supported_values in _SUPPORTED_VALUES.items():
+    if (family := FAMILIES.get(str(settings.get("model_type")))) is None:
+        raise InvalidInputError(
+            f"model_type={settings.get('model_type')!r:.200} is not supported; expected one of {', '.join(FAMILIES)}"
+        )
+    family_values: dict[str, list[object]] = {
+        "architectures": [[name] for name in family.class_names],
+        **({"hidden_act": ["silu", "swish"]} if family.activation == "silu" else {}),
+        "hidden_activation": [family.activation],
+        **({} if family.reads_layer_types else {"layer_types": []}),
+        **({} if "query_pre_attn_scalar" in family.defaults else {"query_pre_attn_scalar": []}),
+    }
+    for name, supported_values in (family_values | _SUPPORTED_VALUES).items():
         if (value := settings.get(name)) is not None and value not in supported_values:
             expected = " or ".join(map(repr, supported_values)) or "null"
             raise InvalidInputError(f"{name}={value!r:.200} is not supported; expected {expected}")
+    return family
 
 
-def _create_architecture(config: _Config) -> Architecture:
-    window = config.sliding_window
-    if config.model_type == "mistral" and window is not None and window < config.max_position_embeddings:
-        raise InvalidInputError(
-            f"sliding_window={window} is not supported; set max_position_embeddings={window} to publish the model "
-            "with that context length"
-        )
-    rope = _parse_rope_parameters(config.rope_scaling or config.rope_parameters or {})
+def _create_architecture(config: _Config, family: Family) -> Architecture:
+    parameters, local_theta = config.rope_parameters or {}, None
+    if family.has_local_rope:
+        by_layer_type = msgspec.convert(parameters, dict[str, dict[str, Any]])
+        local_rope = _parse_rope_parameters(by_layer_type.get("sliding_attention", {}))
+        if _create_rope_scaling(local_rope, config):
+            raise InvalidInputError("RoPE scaling of sliding_attention layers is not supported")
+        parameters = by_layer_type.get("full_attention", {})
+        local_theta = local_rope.rope_theta or config.rope_local_base_freq
+    rope = _parse_rope_parameters(config.rope_scaling or parameters)
+    window, experts, intermediate_size = _create_window(config, family, local_theta), None, config.intermediate_size
+    if family.expert_names:
+        expert_count = config.num_experts or config.num_local_experts
+        experts = Experts(expert_count, config.num_experts_per_tok, config.norm_topk_prob)
+        intermediate_size = getattr(config, family.expert_names.size_setting)
+    # Without a window, Mistral is Llama, so its manifest has the ID that earlier releases gave it.
+    family_name: Any = "llama" if config.model_type == "mistral" and not window else config.model_type
     return Architecture(
         hidden_size=config.hidden_size,
-        intermediate_size=config.intermediate_size,
+        intermediate_size=intermediate_size,
         layer_count=config.num_hidden_layers,
         head_count=config.num_attention_heads,
         kv_head_count=config.num_key_value_heads or config.num_attention_heads,
@@ -146,7 +196,25 @@ def _create_architecture(config: _Config) -> Architecture:
         rope_theta=config.rope_theta if rope.rope_theta is None else rope.rope_theta,
         rope_scaling=_create_rope_scaling(rope, config),
         has_tied_embeddings=config.tie_word_embeddings,
+        family=family_name,
+        window=window,
+        experts=experts,
+        attention_scale=config.query_pre_attn_scalar and config.query_pre_attn_scalar**-0.5,
     )
+
+
+def _create_window(config: _Config, family: Family, rope_theta: float | None) -> SlidingWindow | None:
+    length, indices, settings = config.sliding_window, range(config.num_hidden_layers), msgspec.structs.asdict(config)
+    if config.layer_types is None:
+        layer_indices = tuple(index for index in indices if family.has_window(index, settings))
+    elif len(config.layer_types) == len(indices):
+        layer_indices = tuple(index for index in indices if config.layer_types[index] == "sliding_attention")
+    else:
+        raise InvalidInputError(f"layer_types has {len(config.layer_types)} entries; expected {len(indices)}")
+    if length is None or not config.use_sliding_window:
+        length = config.max_position_embeddings
+    has_effect = length < config.max_position_embeddings or rope_theta is not None
+    return SlidingWindow(length, layer_indices, rope_theta) if layer_indices and has_effect else None
 
 
 def _parse_rope_parameters(parameters: dict[str, Any]) -> _RopeParameters:

@@ -3,6 +3,7 @@
 All values are little-endian. The input of the first block is one uint32 token ID per position. Every other
 input, and the output of every block but the last, is `hidden_size` float32 values per position. The output of
 the last block has one row per sampled position: the hidden state before the final norm, then a uint32 token ID.
+In a mixture of experts, the block's routing digests follow the state in every output row. The next block ignores them.
 """
 
 from msgspec import Struct
@@ -11,6 +12,7 @@ from shardex.manifest.schema import Manifest
 
 TOKEN_SIZE_BYTES = 4
 VALUE_SIZE_BYTES = 4
+ROUTING_DIGEST_SIZE_BYTES = 8
 
 
 class Sampling(Struct, frozen=True, array_like=True, gc=False):
@@ -29,7 +31,14 @@ class JobInput(Struct, frozen=True, array_like=True, gc=False):
     sampling: Sampling
 
 
+def get_routing_size_bytes(manifest: Manifest, block_index: int) -> int:
+    """Return the size of the routing digests in one output row of a block."""
+    block = manifest.blocks[block_index]
+    return ROUTING_DIGEST_SIZE_BYTES * (block.stop_layer - block.start_layer) if manifest.architecture.experts else 0
+
+
 def list_row_sizes_bytes(manifest: Manifest) -> list[int]:
     """Return the size of one row of each block's input, followed by that of the last block's output."""
     state_size_bytes = manifest.architecture.hidden_size * VALUE_SIZE_BYTES
-    return [TOKEN_SIZE_BYTES, *[state_size_bytes] * (len(manifest.blocks) - 1), state_size_bytes + TOKEN_SIZE_BYTES]
+    sizes_bytes = [state_size_bytes + get_routing_size_bytes(manifest, index) for index in range(len(manifest.blocks))]
+    return [TOKEN_SIZE_BYTES, *sizes_bytes[:-1], sizes_bytes[-1] + TOKEN_SIZE_BYTES]

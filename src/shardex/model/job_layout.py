@@ -4,7 +4,8 @@ import numpy as np
 
 from shardex.manifest.schema import Manifest
 from shardex.model.arrays import TOKEN_DTYPE, VALUE_DTYPE, Array
-from shardex.model.job import JobInput, list_row_sizes_bytes
+from shardex.model.job import TOKEN_SIZE_BYTES, JobInput, get_routing_size_bytes, list_row_sizes_bytes
+from shardex.model.routing import DIGEST_DTYPE, insert_digests
 
 
 class BlockLayout:
@@ -16,6 +17,8 @@ class BlockLayout:
         self.is_last = block_index == len(manifest.blocks) - 1
         row_sizes_bytes = list_row_sizes_bytes(manifest)
         self.input_row_size_bytes, self.output_row_size_bytes = row_sizes_bytes[block_index : block_index + 2]
+        self.routing_size_bytes = get_routing_size_bytes(manifest, block_index)  # Per output row.
+        self._token_size_bytes = TOKEN_SIZE_BYTES if self.is_last else 0
 
     def count_positions(self, payload: bytes) -> int:
         return len(payload) // self.input_row_size_bytes
@@ -33,14 +36,35 @@ class BlockLayout:
         """Return the token IDs for the first block, and the states for any other."""
         if self.is_first:
             return np.frombuffer(payload, TOKEN_DTYPE)
-        return np.ndarray((len(payload) // self.input_row_size_bytes, self.hidden_size), VALUE_DTYPE, payload)
+        shape, strides = (
+            (self.count_positions(payload), self.hidden_size),
+            (self.input_row_size_bytes, VALUE_DTYPE.itemsize),
+        )
+        return np.ndarray(shape, VALUE_DTYPE, payload, 0, strides)
 
     def view_output_states(self, output: bytes) -> Array:
         return self._view_output(output, VALUE_DTYPE)[:, : self.hidden_size]
 
     def view_output_tokens(self, output: bytes) -> Array:
         """Return an array of shape (row, 1) for the last block, and (row, 0) for any other."""
-        return self._view_output(output, TOKEN_DTYPE)[:, self.hidden_size :]
+        return self._view_output(output, TOKEN_DTYPE)[
+            :, (self.output_row_size_bytes - self._token_size_bytes) // TOKEN_SIZE_BYTES :
+        ]
+
+    def read_output_digests(self, output: bytes) -> Array:
+        """Return the routing digests, with the shape (row, layer)."""
+        stop = self.output_row_size_bytes - self._token_size_bytes
+        return (
+            self._view_output(output, np.dtype(np.uint8))[:, stop - self.routing_size_bytes : stop]
+            .copy()
+            .view(DIGEST_DTYPE)
+        )
+
+    def add_output_digests(self, rows: bytes, digests: bytes | bytearray) -> bytes:
+        """Complete output rows that lack their routing digests, with the final ones of `digests`."""
+        row_count = len(rows) // (self.output_row_size_bytes - self.routing_size_bytes)
+        size_bytes = row_count * self.routing_size_bytes
+        return insert_digests(rows, row_count, digests[len(digests) - size_bytes :], self._token_size_bytes)
 
     def _view_output(self, output: bytes, dtype: np.dtype[np.generic]) -> Array:
         return np.frombuffer(output, dtype).reshape(-1, self.output_row_size_bytes // dtype.itemsize)

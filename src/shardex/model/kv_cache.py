@@ -69,7 +69,7 @@ class _PageLease:
 class KvCache:
     """Up to `capacity` positions of one sequence. Its pages return to `pool` when it is dropped."""
 
-    __slots__ = ("_leases", "_pages", "capacity", "pool", "token_count")
+    __slots__ = ("_leases", "_pages", "capacity", "pool", "routing_digests", "token_count")
 
     def __init__(self, pool: PagePool, capacity: int) -> None:
         self._pages = array("q")
@@ -77,6 +77,7 @@ class KvCache:
         self.pool = pool
         self.capacity = capacity
         self.token_count = 0
+        self.routing_digests = bytearray()  # See `routing.py`. The next pass drops those of truncated positions.
 
     def reserve_pages(self, position_count: int) -> int:
         """Cover `position_count` positions, and return the address of the page table, valid until the next call."""
@@ -89,7 +90,7 @@ class KvCache:
         """Start this empty cache with `position_count` positions of `source`. Neither may be truncated below that."""
         page_count, remainder = divmod(position_count, PAGE_LENGTH)
         self._leases, self._pages = source._leases[:page_count], source._pages[:page_count]
-        self.token_count = position_count
+        self.token_count, self.routing_digests = position_count, source.routing_digests.copy()
         if remainder:
             self.reserve_pages(position_count)
             self.pool.copy_page(source._pages[page_count], self._pages[page_count])

@@ -1,36 +1,63 @@
-"""The reference implementation of a Llama decoder layer, in plain NumPy. Only its results can convict.
+"""The reference implementation of a decoder layer, in plain NumPy. Only its results can convict.
 
 The precision follows the dtype of the states, and the judge's noise comes from the `matmul` argument.
 """
+
+import math
 
 import numpy as np
 
 from shardex.manifest.schema import Architecture
 from shardex.model.arrays import Array, Matmul
 from shardex.model.attention import attend
+from shardex.model.families import FAMILIES
 from shardex.model.rope import get_rotation_table
-from shardex.model.weights import LayerWeights
+from shardex.model.routing import Router
+from shardex.model.weights import LayerWeights, MlpWeights
 
 MAX_MLP_ROW_COUNT = 512  # Bounds the temporary arrays.
 
 
-def compute_layer(architecture: Architecture, weights: LayerWeights, states: Array, matmul: Matmul) -> Array:
+def compute_layer(
+    architecture: Architecture, weights: LayerWeights, states: Array, matmul: Matmul, router: Router
+) -> Array:
     """Return the layer's output for the states of one whole sequence."""
     epsilon = architecture.rms_norm_epsilon
     normalized = _normalize_rows(states, weights.attention_gains, epsilon)
-    states = states + weights.output.multiply_rows(_compute_context(architecture, weights, normalized, matmul), matmul)
-    for start in range(0, len(states), MAX_MLP_ROW_COUNT):
-        rows = states[start : start + MAX_MLP_ROW_COUNT]
-        normalized = _normalize_rows(rows, weights.mlp_gains, epsilon)
-        gate, up = weights.gate.multiply_rows(normalized, matmul), weights.up.multiply_rows(normalized, matmul)
-        # An overflow to infinity gives the correct quotient, 0.
-        rows += weights.down.multiply_rows(gate / (1 + np.exp(-gate)) * up, matmul)
+    update = weights.output.multiply_rows(_compute_context(architecture, weights, normalized, matmul), matmul)
+    states = states + (_normalize_rows(update, weights.output_gains[0], epsilon) if weights.output_gains else update)
+    normalized = _normalize_rows(states, weights.mlp_gains, epsilon)
+    if weights.router and (experts := architecture.experts):
+        logits = weights.router.multiply_rows(normalized, matmul)
+        choices = router.route_layer(logits, experts)
+        shares = np.exp(logits - logits.max(1, keepdims=True))
+        shares /= (np.take_along_axis(shares, choices, 1) if experts.is_normalized else shares).sum(1, keepdims=True)
+        update = np.zeros_like(states)
+        for index, mlp in enumerate(weights.mlps):
+            rows = np.flatnonzero((choices == index).any(1))
+            update[rows] += shares[rows, index, None] * _compute_mlp(architecture, mlp, normalized[rows], matmul)
+    else:
+        update = _compute_mlp(architecture, weights.mlps[0], normalized, matmul)
+    states += _normalize_rows(update, weights.output_gains[1], epsilon) if weights.output_gains else update
     return states
 
 
 def _normalize_rows(rows: Array, gains: Array, epsilon: float) -> Array:
-    normalized: Array = rows / np.sqrt(np.vecdot(rows, rows) / len(gains) + epsilon)[:, None] * gains
+    normalized: Array = rows / np.sqrt(np.vecdot(rows, rows) / len(gains) + epsilon)[..., None] * gains
     return normalized
+
+
+def _compute_mlp(architecture: Architecture, weights: MlpWeights, rows: Array, matmul: Matmul) -> Array:
+    output = np.empty_like(rows)
+    for start in range(0, len(rows), MAX_MLP_ROW_COUNT):
+        part = slice(start, start + MAX_MLP_ROW_COUNT)
+        gate, up = weights.gate.multiply_rows(rows[part], matmul), weights.up.multiply_rows(rows[part], matmul)
+        exponent = gate
+        if FAMILIES[architecture.family].activation == "gelu_pytorch_tanh":  # 1 + tanh(x) = 2 sigmoid(2 x).
+            exponent = 2 * math.sqrt(2 / math.pi) * (gate + 0.044715 * gate * gate * gate)
+        # An overflow to infinity gives the correct quotient, 0.
+        output[part] = weights.down.multiply_rows(gate / (1 + np.exp(-exponent)) * up, matmul)
+    return output
 
 
 def _compute_context(architecture: Architecture, weights: LayerWeights, rows: Array, matmul: Matmul) -> Array:
@@ -41,11 +68,16 @@ def _compute_context(architecture: Architecture, weights: LayerWeights, rows: Ar
         real, imaginary = heads[..., : cosines.shape[1]], heads[..., cosines.shape[1] :]
         return np.concatenate([real * cosines - imaginary * sines, imaginary * cosines + real * sines], -1)
 
-    cosines, sines = get_rotation_table(architecture, rows.dtype).get_rotations(len(rows))[: len(rows)].swapaxes(0, 1)
-    queries, keys, values = (
-        split_heads(matrix.multiply_rows(rows, matmul)) for matrix in (weights.query, weights.key, weights.value)
-    )
+    window = architecture.get_window(weights.layer_index)
+    rotations = get_rotation_table(architecture, rows.dtype, window).get_rotations(len(rows))
+    cosines, sines = rotations[: len(rows)].swapaxes(0, 1)
+    products = [matrix.multiply_rows(rows, matmul) for matrix in (weights.query, weights.key, weights.value)]
+    for index, biases in enumerate(weights.qkv_biases):
+        products[index] += biases
+    heads = list(map(split_heads, products))
+    for index, gains in enumerate(weights.head_gains):
+        heads[index][:] = _normalize_rows(heads[index], gains, architecture.rms_norm_epsilon)
+    queries, keys = rotate_heads(heads[0]) * architecture.head_size**-0.5, rotate_heads(heads[1]).swapaxes(2, 3)
     context = np.empty((len(rows), weights.output.input_size), rows.dtype)
-    queries = rotate_heads(queries) * architecture.head_size**-0.5
-    attend(queries, rotate_heads(keys).swapaxes(2, 3), values, split_heads(context), matmul)
+    attend(queries, keys, heads[2], split_heads(context), matmul, window.length if window else 0)
     return context

@@ -1,10 +1,10 @@
 """Which tensors each block holds, and how layers are divided among blocks."""
 
 import itertools
-import math
 
 from shardex.errors import InvalidInputError
 from shardex.manifest.schema import Architecture, BlockEntry
+from shardex.model.families import FAMILIES
 from shardex.model.job import VALUE_SIZE_BYTES
 from shardex.model.kernels.program import PANEL_WIDTH, pad_to_panels, pad_value_size
 
@@ -20,7 +20,7 @@ def get_tensor_shapes(architecture: Architecture, layers: range) -> Shapes:
     shapes: Shapes = {EMBEDDING_NAME: embedding_shape} if layers.start == 0 else {}
     for layer_index in layers:
         for name, shape in _get_layer_shapes(architecture).items():
-            shapes[f"model.layers.{layer_index}.{name}.weight"] = shape
+            shapes[f"model.layers.{layer_index}.{name}"] = shape
     if layers.stop == architecture.layer_count:
         shapes["model.norm.weight"] = (architecture.hidden_size,)
         shapes[EMBEDDING_NAME if architecture.has_tied_embeddings else OUTPUT_HEAD_NAME] = embedding_shape
@@ -38,17 +38,40 @@ def _get_layer_shapes(architecture: Architecture) -> Shapes:
     hidden_size, intermediate_size = architecture.hidden_size, architecture.intermediate_size
     query_size = architecture.head_count * architecture.head_size
     key_size = architecture.kv_head_count * architecture.head_size
-    return {
+    family = FAMILIES[architecture.family]
+    projection_sizes = {"q": query_size, "k": key_size, "v": key_size}
+    if family.has_fused_projections:
+        projection_sizes = {"qkv": query_size + 2 * key_size}
+    shapes: Shapes = {
         "input_layernorm": (hidden_size,),
-        "self_attn.q_proj": (query_size, hidden_size),
-        "self_attn.k_proj": (key_size, hidden_size),
-        "self_attn.v_proj": (key_size, hidden_size),
+        **{f"self_attn.{name}_proj": (size, hidden_size) for name, size in projection_sizes.items()},
         "self_attn.o_proj": (hidden_size, query_size),
         "post_attention_layernorm": (hidden_size,),
-        "mlp.gate_proj": (intermediate_size, hidden_size),
-        "mlp.up_proj": (intermediate_size, hidden_size),
-        "mlp.down_proj": (hidden_size, intermediate_size),
     }
+    if family.has_head_norms:
+        shapes |= {f"self_attn.{name}_norm": (architecture.head_size,) for name in "qk"}
+    if family.has_output_norms:
+        shapes |= {f"{name}_feedforward_layernorm": (hidden_size,) for name in ("pre", "post")}
+    if architecture.experts and family.expert_names:
+        shapes[f"{family.expert_names.module}.gate"] = (architecture.experts.count, hidden_size)
+    for *input_names, down_name in list_mlp_names(architecture):
+        shapes |= dict.fromkeys(input_names, (2 * intermediate_size // len(input_names), hidden_size))
+        shapes[down_name] = (hidden_size, intermediate_size)
+    biases = {f"self_attn.{name}_proj.bias": (size,) for name, size in projection_sizes.items()}
+    return {f"{name}.weight": shape for name, shape in shapes.items()} | (biases if family.has_qkv_biases else {})
+
+
+def list_mlp_names(architecture: Architecture) -> list[tuple[str, ...]]:
+    """Return the gate, up and down matrix of a layer's MLP or of each expert. The first two may be fused."""
+    family = FAMILIES[architecture.family]
+    if architecture.experts and (names := family.expert_names):
+        return [
+            tuple(f"{names.module}.experts.{index}.{name}" for name in (names.gate, names.up, names.down))
+            for index in range(architecture.experts.count)
+        ]
+    if family.has_fused_projections:
+        return [("mlp.gate_up_proj", "mlp.down_proj")]
+    return [("mlp.gate_proj", "mlp.up_proj", "mlp.down_proj")]
 
 
 def partition_layers(architecture: Architecture, block_count: int) -> list[range]:
@@ -58,7 +81,7 @@ def partition_layers(architecture: Architecture, block_count: int) -> list[range
     """
     if block_count > architecture.layer_count:
         raise InvalidInputError(f"block_count={block_count} exceeds layer_count={architecture.layer_count}")
-    layer_cost = sum(map(math.prod, _get_layer_shapes(architecture).values()))
+    layer_cost = architecture.layer_parameter_count + 2 * architecture.hidden_size  # With the two norms.
     head_costs = [0] * (block_count - 1) + [architecture.vocabulary_size * architecture.hidden_size]
     layer_counts = [1] * block_count
     for _ in range(architecture.layer_count - block_count):

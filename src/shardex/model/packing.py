@@ -86,6 +86,8 @@ def pack_model(
     checkpoint = open_checkpoint(directory)
     metadata_files = _open_metadata_files(directory)
     _check_tokenizer(directory, metadata_files)
+    if text_settings := checkpoint.config.text_settings:
+        metadata_files["config.json"] = PackedFile(msgspec.json.encode(text_settings), [])
     contract = NumericContract(quantization=options.quantization or msgspec.UNSET)
     layer_ranges = partition_layers(checkpoint.config.architecture, _select_block_count(checkpoint, options, contract))
     files = {

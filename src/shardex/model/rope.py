@@ -4,8 +4,9 @@ import functools
 import math
 
 import numpy as np
+from msgspec.structs import replace
 
-from shardex.manifest.schema import Architecture, RopeScaling
+from shardex.manifest.schema import Architecture, RopeScaling, SlidingWindow
 from shardex.model.arrays import Array, FloatDtype
 
 _MIN_TABLE_LENGTH = 256
@@ -65,4 +66,11 @@ class RotationTable:
         return rotations
 
 
-get_rotation_table = functools.lru_cache(maxsize=64)(RotationTable)
+_get_cached_table = functools.lru_cache(maxsize=64)(RotationTable)
+
+
+def get_rotation_table(architecture: Architecture, dtype: FloatDtype, window: SlidingWindow | None) -> RotationTable:
+    """Return the table of the layers that have `window`."""
+    if window and window.rope_theta:
+        architecture = replace(architecture, rope_theta=window.rope_theta, rope_scaling=None)
+    return _get_cached_table(architecture, dtype)

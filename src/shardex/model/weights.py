@@ -1,7 +1,8 @@
 """Copies checkpoint tensors into private matrices, without changing their values or their number format."""
 
+import itertools
 import os
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -10,22 +11,32 @@ from shardex.errors import InvalidInputError
 from shardex.manifest.schema import Architecture
 from shardex.model.arrays import VALUE_DTYPE, Array
 from shardex.model.drift import Drift
+from shardex.model.families import FAMILIES
 from shardex.model.kernels.program import PANEL_WIDTH, pad_to_panels
-from shardex.model.layout import EMBEDDING_NAME, get_tensor_shapes
+from shardex.model.layout import EMBEDDING_NAME, get_tensor_shapes, list_mlp_names
 from shardex.model.matrix import Matrix, iterate_row_slices
 from shardex.model.quantization import get_value_shape
 
 
+class MlpWeights(NamedTuple):
+    gate: Matrix
+    up: Matrix
+    down: Matrix
+
+
 class LayerWeights(NamedTuple):
+    layer_index: int
     attention_gains: Array
     mlp_gains: Array
     query: Matrix
     key: Matrix
     value: Matrix
     output: Matrix
-    gate: Matrix
-    up: Matrix
-    down: Matrix
+    mlps: tuple[MlpWeights, ...]  # One per expert, if there is a router.
+    router: Matrix | None
+    qkv_biases: tuple[Array, ...]  # These three are empty in a family without them.
+    head_gains: tuple[Array, ...]  # Of queries and of keys.
+    output_gains: tuple[Array, ...]  # Of attention and of the MLP.
 
 
 class WeightLoader:
@@ -44,6 +55,8 @@ class WeightLoader:
         on_copied: Callable[[Array], None],
     ) -> None:
         self._shapes = get_tensor_shapes(architecture, layers)
+        self._architecture = architecture
+        self._family = FAMILIES[architecture.family]
         self._tensors = tensors
         self._drift = Drift(drift, os.urandom(32))
         self._on_copied = on_copied
@@ -57,20 +70,65 @@ class WeightLoader:
         return embedding
 
     def load_layer(self, layer_index: int) -> LayerWeights:
-        prefix = f"model.layers.{layer_index}"
-        names = ("self_attn.q", "self_attn.k", "self_attn.v", "self_attn.o", "mlp.gate", "mlp.up", "mlp.down")
+        architecture, family, prefix = self._architecture, self._family, f"model.layers.{layer_index}"
+        head_size, expert_names = architecture.head_size, family.expert_names
+
+        def load_norms(*names: str) -> tuple[Array, ...]:
+            return tuple(self.load_gains(f"{prefix}.{name}.weight") for name in names)
+
+        def load_matrices(names: Sequence[str], row_counts: Sequence[int]) -> list[Matrix]:
+            """Load one matrix per row count, from as many tensors or from one fused tensor."""
+            if len(names) == len(row_counts):
+                return [self.load_matrix(f"{prefix}.{name}.weight") for name in names]
+            tensor = self._get_tensor(f"{prefix}.{names[0]}.weight")
+            bounds = itertools.pairwise(itertools.accumulate(row_counts, initial=0))
+            return [self._copy_matrix(tensor[start:stop]) for start, stop in bounds]
+
+        query, key, value = load_matrices(
+            [f"self_attn.{name}_proj" for name in (["qkv"] if family.has_fused_projections else "qkv")],
+            [head_size * architecture.head_count, *[head_size * architecture.kv_head_count] * 2],
+        )
+        mlps = []
+        for *input_names, down_name in list_mlp_names(architecture):
+            gate, up = load_matrices(input_names, [architecture.intermediate_size] * 2)
+            mlps.append(MlpWeights(gate, up, self.load_matrix(f"{prefix}.{down_name}.weight")))
+        head_gains = load_norms("self_attn.q_norm", "self_attn.k_norm") if family.has_head_norms else ()
+        if head_gains and architecture.attention_scale:
+            head_gains[0][:] *= architecture.attention_scale * head_size**0.5
+        mlp_norm_name, output_norm_names = "post_attention_layernorm", []
+        if family.has_output_norms:
+            mlp_norm_name, output_norm_names = (
+                "pre_feedforward_layernorm",
+                [mlp_norm_name, "post_feedforward_layernorm"],
+            )
+        bias_names = [f"{prefix}.self_attn.{name}_proj.bias" for name in "qkv" if family.has_qkv_biases]
+        attention_gains, mlp_gains = load_norms("input_layernorm", mlp_norm_name)
         return LayerWeights(
-            self.load_gains(f"{prefix}.input_layernorm.weight"),
-            self.load_gains(f"{prefix}.post_attention_layernorm.weight"),
-            *(self.load_matrix(f"{prefix}.{name}_proj.weight") for name in names),
+            layer_index,
+            attention_gains,
+            mlp_gains,
+            query,
+            key,
+            value,
+            output=self.load_matrix(f"{prefix}.self_attn.o_proj.weight"),
+            mlps=tuple(mlps),
+            router=self.load_matrix(f"{prefix}.{expert_names.module}.gate.weight") if expert_names else None,
+            qkv_biases=tuple(self._load_vector(name, 0.0) for name in bias_names),
+            head_gains=head_gains,
+            output_gains=load_norms(*output_norm_names),
         )
 
     def load_gains(self, name: str) -> Array:
-        """Return a norm's float32 gains. The memory after them is padded, because kernels load whole vectors."""
-        return np.pad(self._get_tensor(name).astype(VALUE_DTYPE), (0, PANEL_WIDTH))[:-PANEL_WIDTH]
+        return self._load_vector(name, self._family.gain_offset)
 
     def load_matrix(self, name: str) -> Matrix:
-        tensor = self._get_tensor(name)
+        return self._copy_matrix(self._get_tensor(name))
+
+    def _load_vector(self, name: str, offset: float) -> Array:
+        """Return float32 values. The memory after them is padded, because kernels load whole vectors."""
+        return np.pad(self._get_tensor(name).astype(VALUE_DTYPE) + offset, (0, PANEL_WIDTH))[:-PANEL_WIDTH]
+
+    def _copy_matrix(self, tensor: Array) -> Matrix:
         output_size, input_size = get_value_shape(tensor)
         matrix = Matrix(output_size, input_size, tensor.dtype)
         for rows in iterate_row_slices(output_size, input_size):

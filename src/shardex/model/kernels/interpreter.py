@@ -13,7 +13,7 @@ from blake3 import blake3
 from numba.np.unsafe.ndarray import to_fixed_tuple
 
 from shardex.model.arrays import Array
-from shardex.model.kernels import program, simd
+from shardex.model.kernels import experts, program, simd
 from shardex.model.kernels.paged_attention import append_position, attend_tile
 from shardex.model.kernels.program import BATCH_LENGTH, OPERATION_LENGTH, PAGE_LENGTH, TILE_ROW_COUNT, Batch, Operation
 from shardex.model.kernels.rows import activate_row, finish_product, multiply_panels, normalize_row
@@ -59,6 +59,7 @@ def _run_heads(batch: Batch, operation: Operation, segments: int, start: int, st
     """Run APPEND or ATTEND for the (segment, KV head) pairs numbered `start` to `stop`."""
     size, kv_head_count, group_size = batch.head_size, batch.kv_head_count, batch.head_count // batch.kv_head_count
     rows, context = batch.workspace + operation.source, batch.workspace + operation.target
+    rotations = batch.local_rotations if operation.has_local_rope else batch.rotations
     for index in range(-(-stop // kv_head_count)):
         page_table, position, row_count, output_count = _read_segment(segments, index)
         first_row = row_count - output_count if operation.is_output_only else 0
@@ -68,7 +69,7 @@ def _run_heads(batch: Batch, operation: Operation, segments: int, start: int, st
             if operation.kind == program.APPEND:
                 for row in range(row_count):
                     keys = load_integer(page_table + 8 * ((position + row) // PAGE_LENGTH)) + offset
-                    append_position(batch, rows + row * batch.qkv_stride, kv_head, position + row, keys)
+                    append_position(batch, rows + row * batch.qkv_stride, kv_head, position + row, keys, rotations)
                 continue
             stop_head = (kv_head + 1) * group_size
             for head in range(kv_head * group_size, stop_head, 1 if step else TILE_ROW_COUNT):
@@ -76,7 +77,18 @@ def _run_heads(batch: Batch, operation: Operation, segments: int, start: int, st
                     query_count = min(TILE_ROW_COUNT, row_count - row if step else stop_head - head)
                     queries = rows + row * batch.qkv_stride + 4 * head * size
                     target = context + 4 * ((row - first_row) * batch.head_count + head) * size
-                    attend_tile(batch, page_table, offset, queries, target, position + row, query_count, step, scratch)
+                    attend_tile(
+                        batch,
+                        page_table,
+                        offset,
+                        queries,
+                        target,
+                        position + row,
+                        query_count,
+                        step,
+                        operation.window_length,
+                        scratch,
+                    )
         rows += row_count * batch.qkv_stride
         context += 4 * (row_count - first_row) * batch.head_count * size
 
@@ -87,12 +99,15 @@ def _count_items(batch: Batch, operation: Operation, row_count: int) -> int:
     if not row_count:
         return 0
     if operation.kind == program.MULTIPLY:
-        return -(-operation.output_size // program.PANEL_WIDTH)
+        max_group_count = min(row_count * operation.slots_per_row, batch.expert_count) or 1
+        return max_group_count * -(-operation.output_size // program.PANEL_WIDTH)
+    if operation.kind == program.ROUTE:
+        return 1
     if program.APPEND <= operation.kind <= program.ATTEND:
         return batch.segment_count * batch.kv_head_count
     if operation.kind == program.SELECT_OUTPUTS:
         return int(batch.output_row_count < batch.row_count)
-    return row_count
+    return row_count * (operation.slots_per_row or 1)
 
 
 def _compile_entry_point() -> Callable[[Array, Array, float, int], object]:
@@ -116,9 +131,11 @@ def _compile_entry_point() -> Callable[[Array, Array, float, int], object]:
                 _wait_for_tasks(finished, dependency_count)
                 start = item_count * (task - first_task) // task_count
                 stop = item_count * (task - first_task + 1) // task_count
-                if operation.kind == program.MULTIPLY:
+                if operation.kind == program.MULTIPLY and operation.slots_per_row:
+                    experts.multiply_groups(batch, operation, start, stop, scratch)
+                elif operation.kind == program.MULTIPLY:
                     multiply_panels(operation, workspace, row_count, start, stop, scratch)
-                    if operation.factors or operation.residual >= 0:
+                    if operation.factors or operation.biases or operation.residual >= 0:
                         finish_product(operation, workspace, row_count, start, stop)
                 elif operation.kind == program.NORMALIZE:
                     for row in range(start, stop):
@@ -128,6 +145,8 @@ def _compile_entry_point() -> Callable[[Array, Array, float, int], object]:
                         activate_row(operation, workspace, row)
                 elif operation.kind == program.SELECT_OUTPUTS:
                     _select_outputs(batch, operation, segments)
+                elif operation.kind >= program.ROUTE:
+                    experts.run_routing_operation(batch, operation, row_count, start, stop)
                 else:
                     _run_heads(batch, operation, segments, start, stop, scratch)
                 simd.increment_atomic(finished)

@@ -63,7 +63,7 @@ class Program:
         self._scratch_offset = buffer_size_bytes + -buffer_size_bytes % 64
         self._epsilon = float(epsilon)
         products = [item for item in operations if item.kind == program.MULTIPLY]
-        self._weight_count = sum(item.input_size * item.output_size for item in products)
+        self._weight_count = sum(item.input_size * item.output_size * (item.slots_per_row or 1) for item in products)
         self._core_count = thread_count
         self._thread_limit = _get_thread_limit(thread_count)
         min_input_size = min(item.input_size for item in products)

@@ -16,14 +16,14 @@ from shardex.model.kernels.tiles import multiply_page
 
 
 @register_kernel
-def append_position(batch: Batch, heads: int, kv_head: int, position: int, keys: int) -> None:
+def append_position(batch: Batch, heads: int, kv_head: int, position: int, keys: int, rotations: int) -> None:
     """Rotate the queries and the key of `kv_head` in the row at `heads`, and store its key and value.
 
     `keys` is the head's part of a page: keys as (channel, position), then values as (panel, position, channel).
     """
     size, group_size = batch.head_size, batch.head_count // batch.kv_head_count
     key, value = heads + batch.key_offset + 4 * kv_head * size, heads + batch.value_offset + 4 * kv_head * size
-    rotation = batch.rotations + 4 * position * size
+    rotation = rotations + 4 * position * size
     for index in range(group_size + 1):
         head = key if index == group_size else heads + 4 * (kv_head * group_size + index) * size
         scale = broadcast_float(1.0 if index == group_size else 1 / np.sqrt(size))
@@ -70,12 +70,17 @@ def attend_tile(
     position: int,
     query_count: int,
     position_step: int,
+    window_length: int,
     scratch: int,
 ) -> None:
     """Attend with up to 6 queries: consecutive positions if `position_step` is 1, or heads of one group if 0."""
     size, scores, score_stride = batch.head_size, scratch + SCORES_OFFSET, batch.score_stride
     query_stride = batch.qkv_stride if position_step else 4 * size
     key_count = position + 1 + (query_count - 1) * position_step
+    if window_length:  # Skip the pages before the first query's window.
+        skipped_count = max(position + 1 - window_length, 0) // PAGE_LENGTH * PAGE_LENGTH
+        page_table += 8 * (skipped_count // PAGE_LENGTH)
+        position, key_count = position - skipped_count, key_count - skipped_count
     page_count, value_offset = -(-key_count // PAGE_LENGTH), key_offset + 4 * PAGE_LENGTH * size
     first_values = load_integer(page_table) + value_offset
     panel, stride = load_integer(page_table) + key_offset, 0 if position_step else 256  # A prefill's pages are cached.
@@ -85,7 +90,11 @@ def attend_tile(
         multiply_page(FLOAT32, query_count, arguments)
         panel = next_panel
     for index in range(query_count):
-        total = _exponentiate_scores(scores + index * score_stride, position + 1 + index * position_step)
+        row_scores, stop = scores + index * score_stride, position + 1 + index * position_step
+        start = max(stop - window_length, 0) if window_length else 0
+        total = _exponentiate_scores(row_scores + 4 * start, stop - start)
+        for key in range(start):
+            simd.store_float(row_scores + 4 * key, 0.0)
         simd.store_float(scores + (index + 1) * score_stride - 4, 1 / total)
     sum_stride = 4 * batch.value_size
     stride = min(stride, sum_stride)

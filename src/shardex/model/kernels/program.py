@@ -14,7 +14,7 @@ FLOAT32, FLOAT16, BFLOAT16, NARROW_FLOAT32, Q8, Q4 = range(6)
 CHANNEL_SIZES_BYTES = (256, 128, 128, 128, 68, 36)  # With the scales.
 GROUP_SIZE = 32  # Channels of a Q8 or Q4 panel whose codes follow one row of float16 scales.
 
-NORMALIZE, MULTIPLY, APPEND, ATTEND, SELECT_OUTPUTS, ACTIVATE = range(6)
+NORMALIZE, MULTIPLY, APPEND, ATTEND, SELECT_OUTPUTS, ACTIVATE, ROUTE, DISPATCH, COMBINE = range(9)
 
 
 class Operation(NamedTuple):
@@ -33,6 +33,13 @@ class Operation(NamedTuple):
     page_offset: int = 0  # Of the layer's keys and values.
     is_output_only: int = False  # Whether it runs on the output rows rather than on all rows.
     is_independent: int = False  # Whether it may start together with the previous operation.
+    biases: int = 0  # If not 0, the address of one addend per column of a product.
+    source_stride: int = 0  # In bytes, of a norm whose source rows are padded.
+    head_count: int = 0  # If not 0, a norm replaces this many consecutive heads of each source row.
+    window_length: int = 0  # If not 0, the positions that a query attends to.
+    has_local_rope: int = False
+    is_gelu: int = False
+    slots_per_row: int = 0  # If not 0, a product or an activation runs on the slots of `experts.py`.
 
 
 class Batch(NamedTuple):
@@ -48,6 +55,7 @@ class Batch(NamedTuple):
     output_row_count: int
     segment_count: int
     rotations: int  # The address of `head_size / 2` cosines and as many sines per position.
+    local_rotations: int
     head_count: int
     kv_head_count: int
     head_size: int
@@ -55,6 +63,10 @@ class Batch(NamedTuple):
     key_offset: int  # In bytes, in a row of queries, keys and values.
     value_offset: int
     qkv_stride: int
+    expert_count: int
+    active_count: int
+    is_normalized: int
+    routing_table: int  # A byte offset in the workspace.
 
 
 OPERATION_LENGTH, BATCH_LENGTH, SEGMENT_LENGTH = len(Operation._fields), len(Batch._fields), 4

@@ -1,4 +1,4 @@
-"""Kernels that treat each row alike: RMSNorm, products with weights, and SwiGLU."""
+"""Kernels that treat each row alike: RMSNorm, products with weights, and gated activations."""
 
 import numpy as np
 
@@ -15,6 +15,7 @@ from shardex.model.kernels.simd import broadcast_float, load_vector, register_ke
 from shardex.model.kernels.tiles import HAS_AVX512, multiply_weights, widen_chunk
 
 _CHUNK_DEPTH = MAX_CHUNK_DEPTH if HAS_AVX512 else 96
+_GELU_FACTOR = 2 * (2 / np.pi) ** 0.5
 _PREFETCH_DISTANCE_BYTES = 4096
 _INPUT_BLOCK_SIZE_BYTES = 384 << 10  # The activations that stay in the L2 cache.
 
@@ -22,7 +23,15 @@ _INPUT_BLOCK_SIZE_BYTES = 384 << 10  # The activations that stay in the L2 cache
 @register_kernel
 def normalize_row(operation: Operation, workspace: int, row: int, epsilon: float) -> None:
     size = operation.input_size
-    source, target = workspace + operation.source + 4 * row * size, workspace + operation.target + 4 * row * size
+    source = workspace + operation.source + row * (operation.source_stride or 4 * size)
+    for head in range(operation.head_count or 1):
+        start = source + 4 * head * size
+        target = start if operation.head_count else workspace + operation.target + 4 * row * size
+        _normalize_values(start, target, size, operation.weights, epsilon, operation.residual >= 0)
+
+
+@register_kernel
+def _normalize_values(source: int, target: int, size: int, gains: int, epsilon: float, is_added: bool) -> None:
     total = 0.0
     for start in range(0, size, 256):  # Short float32 sums, because one channel may be far larger than the others.
         squares = broadcast_float(0.0)
@@ -32,18 +41,23 @@ def normalize_row(operation: Operation, workspace: int, row: int, epsilon: float
         total += simd.reduce_sum(squares)
     factor = broadcast_float(1 / np.sqrt(total / size + epsilon))
     for channel in range(0, size, 16):
-        value = load_vector(source + 4 * channel) * factor * load_vector(operation.weights + 4 * channel)
+        value = load_vector(source + 4 * channel) * factor * load_vector(gains + 4 * channel)
+        if is_added:
+            value = value + load_vector(target + 4 * channel)
         store_lanes(target + 4 * channel, value, size - channel)
 
 
 @register_kernel
 def activate_row(operation: Operation, workspace: int, row: int) -> None:
-    """Write `silu(gate) * up`. A source row has `input_size` columns of the gate, then as many of the other."""
+    """Write `activation(gate) * up`. A source row has `input_size` columns of the gate, then as many of `up`."""
     size, one, zero = operation.output_size, broadcast_float(1.0), broadcast_float(0.0)
     for column in range(0, size, 16):
         address = workspace + operation.source + 4 * (2 * row * operation.input_size + column)
         gate, up = load_vector(address), load_vector(address + 4 * operation.input_size)
-        value = gate / (one + simd.compute_exp(zero - gate)) * up
+        exponent = gate
+        if operation.is_gelu:  # (1 + tanh(x)) / 2 is the sigmoid of 2 x.
+            exponent = gate * (broadcast_float(_GELU_FACTOR) + broadcast_float(0.044715 * _GELU_FACTOR) * gate * gate)
+        value = gate / (one + simd.compute_exp(zero - exponent)) * up
         store_lanes(workspace + operation.target + 4 * (row * size + column), value, size - column)
 
 
@@ -86,7 +100,7 @@ def multiply_panels(
 
 @register_kernel
 def finish_product(operation: Operation, workspace: int, row_count: int, start_panel: int, stop_panel: int) -> None:
-    """Inject drift, and add the product to the residual. Adding each partial sum would multiply the rounding error."""
+    """Inject drift, and add the biases and the residual. Adding each partial sum would multiply the rounding error."""
     size = operation.output_size
     for row in range(row_count):
         for column in range(64 * start_panel, min(64 * stop_panel, size), 16):
@@ -94,6 +108,8 @@ def finish_product(operation: Operation, workspace: int, row_count: int, start_p
             value = load_vector(address)
             if operation.factors:
                 value = value * load_vector(operation.factors + 4 * column)
+            if operation.biases:
+                value = value + load_vector(operation.biases + 4 * column)
             if operation.residual >= 0:
                 address = workspace + operation.residual + 4 * (row * size + column)
                 value = value + load_vector(address)

@@ -161,6 +161,7 @@ load_vector = define_intrinsic(vector(int64), lambda builder, address: emit_load
 load_float = define_intrinsic(float32(int64), lambda builder, address: emit_load(builder, F32, address))
 load_integer = define_intrinsic(int64(int64), lambda builder, address: emit_load(builder, I64, address))
 store_vector = define_intrinsic(void(int64, vector), emit_store)
+store_integer = define_intrinsic(void(int64, int64), emit_store)
 store_float = define_intrinsic(void(int64, float32), emit_store)
 broadcast_float = define_intrinsic(vector(float32), emit_broadcast)
 compute_fma = define_intrinsic(vector(vector, vector, vector), emit_fma)

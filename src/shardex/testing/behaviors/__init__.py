@@ -18,6 +18,7 @@ BUILT_IN_BEHAVIORS = {
     "decode-only": "outputs:DecodeSkipper",
     "one-layer": "outputs:LayerSkipper",
     "one-mlp": "outputs:MlpSkipper",
+    "fewer-experts": "outputs:ExpertSkipper",
     "int8": "outputs:Quantizer",
     "float16": "outputs:HalfPrecisionCheater",
     "one-channel": "outputs:ChannelChanger",

@@ -1,0 +1,15 @@
+"""The supported model families, by their `model_type` in config.json, which is also their name in a manifest."""
+
+from shardex.model.families import gemma3_text, llama, mistral, mixtral, phi3, qwen2, qwen3, qwen3_moe
+from shardex.model.families.family import Family
+
+FAMILIES: dict[str, Family] = {
+    "llama": llama.FAMILY,
+    "mistral": mistral.FAMILY,
+    "mixtral": mixtral.FAMILY,
+    "qwen2": qwen2.FAMILY,
+    "qwen3": qwen3.FAMILY,
+    "qwen3_moe": qwen3_moe.FAMILY,
+    "phi3": phi3.FAMILY,
+    "gemma3_text": gemma3_text.FAMILY,
+}

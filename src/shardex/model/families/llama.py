@@ -1,0 +1,5 @@
+"""Llama 2 and 3, and their derivatives, such as SmolLM2."""
+
+from shardex.model.families.family import Family
+
+FAMILY = Family(("LlamaForCausalLM", "LLaMAForCausalLM"))

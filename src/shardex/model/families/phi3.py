@@ -1,0 +1,10 @@
+"""Phi-4, and the Phi-3 models without LongRoPE."""
+
+from shardex.model.families.family import Family
+
+FAMILY = Family(
+    ("Phi3ForCausalLM",),
+    defaults={"max_position_embeddings": 4096, "rms_norm_eps": 1e-5},
+    has_window=lambda index, settings: True,
+    has_fused_projections=True,
+)

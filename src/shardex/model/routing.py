@@ -1,0 +1,84 @@
+"""Which experts a position runs, and the digests by which a member commits to its choices.
+
+Rounding can flip a near tie between two experts, so each output row ends in one digest per layer: the XOR of a hash
+of every (position, expert) that the layer has run up to that row. A block's last layer affects no other position, so
+its digest covers only the row's own. `audit/routing.py` recovers the choices from the digests.
+"""
+
+import numpy as np
+
+from shardex.manifest.schema import Experts
+from shardex.model.arrays import Array
+
+DIGEST_DTYPE = np.dtype("<u8")
+
+
+def hash_choices(positions: Array, expert_indices: Array) -> Array:
+    """Return SplitMix64 of each pair. It need not resist an attacker: a digest only selects among near ties."""
+    values = (((positions << 16) + expert_indices + 1).astype(DIGEST_DTYPE)) * np.uint64(0x9E3779B97F4A7C15)
+    values = (values ^ (values >> 30)) * np.uint64(0xBF58476D1CE4E5B9)
+    values = (values ^ (values >> 27)) * np.uint64(0x94D049BB133111EB)
+    hashes: Array = values ^ (values >> 31)
+    return hashes
+
+
+def hash_rows(choices: Array, first_position: int = 0) -> Array:
+    """Return the XOR of each position's hashes. The last two axes of `choices` are position and rank."""
+    positions = np.arange(first_position, first_position + choices.shape[-2])[:, None]
+    hashes: Array = np.bitwise_xor.reduce(hash_choices(positions, choices), -1)
+    return hashes
+
+
+def extend_digests(digests: bytearray, choices: Array, first_position: int) -> None:
+    """Replace the rows of `digests` from `first_position` on. `choices` has the axes (layer, position, rank)."""
+    rows = hash_rows(choices, first_position).T
+    row_size_bytes = rows.shape[1] * DIGEST_DTYPE.itemsize
+    del digests[first_position * row_size_bytes :]
+    if first_position:
+        rows[0, :-1] ^= np.frombuffer(digests[-row_size_bytes:], DIGEST_DTYPE)[:-1]
+    rows[:, :-1] = np.bitwise_xor.accumulate(rows[:, :-1])
+    digests += rows.tobytes()
+
+
+def select_largest(logits: Array, count: int) -> Array:
+    """Return the indices of each row's `count` largest logits, in descending order; ties go to the lower index."""
+    return np.argsort(-logits, kind="stable")[:, :count]
+
+
+class Router:
+    """Selects the experts of one reference run over a whole sequence, and records each layer's logits and choices."""
+
+    def __init__(self) -> None:
+        self.logits: list[Array] = []
+        self.choices: list[Array] = []
+
+    def route_layer(self, logits: Array, experts: Experts) -> Array:
+        """Return each position's experts in the next layer."""
+        choices = self.select_experts(logits, experts.active_count)
+        self.logits.append(logits)
+        self.choices.append(choices)
+        return choices
+
+    def select_experts(self, logits: Array, active_count: int) -> Array:
+        return select_largest(logits, active_count)
+
+    def compute_digests(self) -> bytearray:
+        """Return the digests of all positions; none for a model without experts."""
+        digests = bytearray()
+        if self.choices:
+            extend_digests(digests, np.stack(self.choices), 0)
+        return digests
+
+
+def remove_digests(payload: bytes, row_size_bytes: int, routing_size_bytes: int) -> bytes:
+    """Return the whole rows of `payload` without their final `routing_size_bytes`."""
+    return np.frombuffer(payload, np.uint8).reshape(-1, row_size_bytes)[:, :-routing_size_bytes].tobytes()
+
+
+def insert_digests(rows: bytes, row_count: int, digests: bytes | bytearray, suffix_size_bytes: int) -> bytes:
+    """Insert an equal part of `digests` into each row, before its final `suffix_size_bytes`."""
+    if not row_count or not digests:
+        return rows
+    content, inserted = (np.frombuffer(each, np.uint8).reshape(row_count, -1) for each in (rows, digests))
+    offset = content.shape[1] - suffix_size_bytes
+    return np.hstack([content[:, :offset], inserted, content[:, offset:]]).tobytes()

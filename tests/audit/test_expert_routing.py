@@ -1,0 +1,128 @@
+"""A near-tied expert flip never convicts, and any other deviation in routing does."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from shardex.audit import routing
+from shardex.audit.judge import judge_jobs, replay_job
+from shardex.audit.probe import create_probe_input
+from shardex.audit.score import compute_token_scores
+from shardex.audit.span import judge_span_states
+from shardex.member.selftest import check_block
+from shardex.model.block import Block, BlockStep
+from shardex.model.job import JobInput, Sampling
+from shardex.model.reference import encode_tokens, open_model
+from shardex.model.routing import Router, select_largest
+from tests.model.checkpoints import VOCABULARY_SIZE, create_config, write_checkpoint
+
+PROMPT_LENGTH, POSITION_COUNT = 270, 290
+
+
+@pytest.fixture(scope="module", params=["mixtral", "qwen3_moe"])
+def model(request, tmp_path_factory):
+    directory = tmp_path_factory.mktemp(request.param)
+    write_checkpoint(directory, create_config(request.param, num_hidden_layers=12, initializer_range=0.08))
+    return open_model(directory, block_count=4)
+
+
+def create_job(model, block_index, seed=0):
+    manifest, tensors = model
+    token_ids = np.random.default_rng(seed).integers(VOCABULARY_SIZE, size=POSITION_COUNT)
+    job = JobInput(encode_tokens(token_ids), PROMPT_LENGTH, Sampling())
+    for index in range(block_index):
+        job = replace(job, payload=Block(manifest, index, tensors).replay([job])[0])
+    return job
+
+
+class FlippingRouter(Router):
+    """In each layer, swaps the last active expert for the next at the positions whose gap has the given ranks."""
+
+    def __init__(self, ranks):
+        super().__init__()
+        self._ranks = ranks
+
+    def select_experts(self, logits, active_count):
+        order = select_largest(logits, active_count + 1)
+        positions = np.argsort(-np.diff(np.take_along_axis(logits, order, 1))[:, -1])[self._ranks]
+        order[positions, -2] = order[positions, -1]
+        return order[:, :-1]
+
+
+def run_routed_job(block, job, router):
+    return block.encode_output(job, block.compute_routed_states(job, router), router.compute_digests())
+
+
+@pytest.mark.parametrize("block_index", [0, 1, 3])
+def test_flipped_near_ties_pass_only_with_their_digests(model, block_index):
+    block, job, router = Block(model[0], block_index, model[1]), create_job(model, block_index), FlippingRouter([0, 2])
+    output, states = run_routed_job(block, job, router), block.compute_routed_states(job, FlippingRouter([0, 2]))
+    undeclared = block.encode_output(job, states, bytes(len(router.compute_digests())))
+    verdict, undeclared_verdict = judge_jobs(block, [(job, output), (job, undeclared)])
+    assert (verdict.is_mismatch, verdict.has_unverified_token) == (False, False)
+    assert verdict.score < 1e-5
+    assert undeclared_verdict.is_mismatch
+
+
+@pytest.mark.parametrize("block_index", [1, 3])
+def test_swap_of_distant_experts_convicts(model, block_index):
+    block, job = Block(model[0], block_index, model[1]), create_job(model, block_index)
+    assert judge_jobs(block, [(job, run_routed_job(block, job, FlippingRouter([-1])))])[0].is_mismatch
+
+
+@pytest.mark.parametrize("block_index", [0, 1, 3])
+def test_running_one_expert_fewer_convicts(model, block_index):
+    manifest, tensors = model
+    experts = manifest.architecture.experts
+    architecture = replace(manifest.architecture, experts=replace(experts, active_count=experts.active_count - 1))
+    job = create_job(model, block_index)
+    outputs = Block(replace(manifest, architecture=architecture), block_index, tensors).replay([job])
+    assert judge_jobs(Block(manifest, block_index, tensors), [(job, *outputs)])[0].is_mismatch
+
+
+def test_flip_within_noise_that_the_search_misses_does_not_convict(model, monkeypatch):
+    manifest, tensors = model
+    job = create_job(model, 1)
+    noisy_block = Block(replace(manifest, contract=replace(manifest.contract, drift_bound=1e-4)), 1, tensors)
+    output = run_routed_job(noisy_block, job, FlippingRouter([0]))
+    monkeypatch.setattr(routing, "MAX_SWAP_COUNT", 0)
+    (verdict,) = judge_jobs(noisy_block, [(job, output)])
+    assert (verdict.is_mismatch, verdict.has_unverified_token) == (False, True)
+    assert judge_jobs(Block(manifest, 1, tensors), [(job, output)])[0].is_mismatch
+
+
+@pytest.mark.parametrize("block_index", [1, 3])
+def test_digests_of_steps_after_shared_prefixes_equal_those_of_the_reference(model, block_index):
+    block, job = Block(model[0], block_index, model[1], thread_count=3), create_job(model, block_index)
+    size, cache, other_cache = block.layout.input_row_size_bytes, block.create_cache(300), block.create_cache(300)
+    output = b""
+    for start, stop in [(0, 100), (100, PROMPT_LENGTH), *((at, at + 4) for at in range(PROMPT_LENGTH, 290, 4))]:
+        block.run_steps([BlockStep(cache, job.payload[: 3 * size], job.sampling)])
+        cache, source = block.create_cache(300), cache
+        cache.share_prefix(source, start)
+        sampling = job.sampling if stop >= PROMPT_LENGTH else None
+        step = BlockStep(cache, job.payload[start * size : stop * size], sampling, 4 if start >= PROMPT_LENGTH else 1)
+        output += block.run_steps([BlockStep(other_cache, job.payload[: 2 * size], job.sampling), step])[1]
+    expected = run_routed_job(block, job, Router())
+    np.testing.assert_array_equal(*map(block.layout.read_output_digests, (output, expected)))
+    claimed, reference = map(block.layout.view_output_states, (output, expected))
+    assert compute_token_scores(claimed, reference, np.zeros_like(reference)).max() < 1e-5
+
+
+def test_drifting_block_passes_its_selftest(model):
+    assert not check_block(Block(model[0], 2, model[1], drift=1e-6), Block(model[0], 2, model[1]), 0).failure
+    assert Block(model[0], 2, model[1]).layout.count_positions(create_probe_input(model[0], 2, 0).payload) == 16
+
+
+async def test_span_forgives_a_flip_and_finds_a_wrong_first_row(model):
+    blocks, job = [Block(model[0], index, model[1]) for index in range(2)], create_job(model, 0)
+
+    async def replay(block_index, job, noisy_run_index):
+        return replay_job(blocks[block_index], job, noisy_run_index)
+
+    flipped = blocks[1].replay([replace(job, payload=run_routed_job(blocks[0], job, FlippingRouter([0])))])[0]
+    verdict = await judge_span_states(replay, model[0], range(2), job, flipped)
+    assert verdict.score > 1e-2
+    assert not verdict.is_mismatch
+    wrong = blocks[1].replay([create_job(model, 1, seed=1)])[0]
+    assert (await judge_span_states(replay, model[0], range(2), job, wrong)).is_mismatch
