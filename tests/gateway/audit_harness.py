@@ -44,6 +44,7 @@ class Member:
         self.withheld_indices = set()
         self.is_wrong = False
         self.reply_delay_s = 0.01
+        self.transfer_duration_s = 0.0  # The transport does not count it toward the timeout.
         self.fetch_count = self.running_fetch_count = 0
         self.released_ids = []
         self.expiries = []
@@ -161,7 +162,7 @@ class Harness:
         member.fetch_count += 1
         member.running_fetch_count += 1
         try:
-            await asyncio.sleep(min(member.reply_delay_s, timeout_s))
+            await asyncio.sleep(min(member.reply_delay_s, timeout_s) + member.transfer_duration_s)
         finally:
             member.running_fetch_count -= 1
         is_lost = request.edge_index in member.withheld_indices or request.ticket_id in member.released_ids

@@ -65,11 +65,21 @@ async def test_honest_members_without_their_edge_are_paused_then_pass_and_are_wi
 
 
 @simulate
+async def test_ends_of_an_overdue_edge_are_paused_only_until_it_arrives(harness, gateway):
+    harness.members[0].transfer_duration_s = harness.members[1].transfer_duration_s = 10
+    harness.verdict_delay_s = 100
+    await gateway.run_request("a")
+    for delay_s, expected_ids in ((1, []), (3, ["a", "b"]), (8, [])):
+        await asyncio.sleep(delay_s)
+        assert gateway.list_paused_ids() == expected_ids
+
+
+@simulate
 async def test_suspension_ends_when_a_slow_uplink_delivers_the_edge(harness, gateway):
     request = await suspend_pair(harness, gateway)
     assert (await harness.cooperative.reader.get_request(request.request_id)).tainted
     await asyncio.sleep(RELEASE_TIMEOUT_S)
-    harness.members[2].withheld_indices, harness.members[2].reply_delay_s = set(), 10
+    harness.members[2].withheld_indices, harness.members[2].transfer_duration_s = set(), 10
     gateway.members[2].session_key = b"reconnected"
     await asyncio.sleep(25)
     assert (await harness.list_ids("suspensions"), await harness.list_ids("convictions")) == ([], ["b"])

@@ -16,27 +16,21 @@ MAX_RETRY_DELAY_S = 600.0
 # These count the delays between rounds, not elapsed time, so a pause of the gateway does not consume them.
 INNER_EDGE_TIMEOUT_S = 3.0
 OUTER_EDGE_TIMEOUT_S = 15.0  # Members must have time to redial a restarted gateway.
-SUSPENDED_TIMEOUT_FACTOR = 16  # A suspended member runs no jobs, so the check can wait for a slow uplink.
 
 
 @dataclasses.dataclass(frozen=True)
 class LoadEdge:
-    """Result: whether any holder supplied the committed bytes. The driver keeps the last two loaded edges."""
+    """Result: whether any holder supplied the committed bytes. The driver keeps the last two loaded edges.
+
+    Until `ResolveJob`, the gateway gives no job to the ends of an edge that is missing or overdue.
+    """
 
     edge_index: int
-    timeout_factor: int = 1
 
 
 @dataclasses.dataclass(frozen=True)
 class JudgeBlocks:
     """Result: the Verdict on the last two loaded edges. A mismatch convicts only if there is one block."""
-
-    block_indices: range
-
-
-@dataclasses.dataclass(frozen=True)
-class PauseMembers:
-    """Each failed to supply an edge. This gateway gives them no job until `ResolveJob`."""
 
     block_indices: range
 
@@ -72,9 +66,7 @@ class WaitForChange:
     timeout_s: float
 
 
-Action = (
-    LoadEdge | JudgeBlocks | PauseMembers | WitnessMembers | SetSuspension | ReadStatus | ResolveJob | WaitForChange
-)
+Action = LoadEdge | JudgeBlocks | WitnessMembers | SetSuspension | ReadStatus | ResolveJob | WaitForChange
 
 
 class RouteStatus(NamedTuple):
@@ -114,24 +106,16 @@ class CheckPolicy:
     def _judge_pending_blocks(self) -> Generator[Action, Any, None]:
         """Split the pending blocks at each available edge, and judge each part."""
         index = min(self._pending_indices)
-        start = yield from self._load_first_edge(range(index, -1, -1))
+        start = yield from _load_first_edge(range(index, -1, -1))
         while index <= max(self._pending_indices, default=-1):
-            stop = yield from self._load_first_edge(range(index + 1, self._block_count + 1))
+            stop = yield from _load_first_edge(range(index + 1, self._block_count + 1))
             span = range(start or 0, stop or self._block_count)
-            if len(span) > 1 and self._drawn_index is not None:
-                yield PauseMembers(span)
             if start is None or stop is None:  # An outer edge was lost with a gateway.
                 if self._total_delay_s >= OUTER_EDGE_TIMEOUT_S:
                     self._set_outcome(set(span) - self._suspended_indices, Outcome.EXCUSED)
             elif self._should_judge(span):
                 yield from self._judge_span(span)
             start, index = stop, span.stop
-
-    def _load_first_edge(self, edge_indices: range) -> Generator[Action, Any, int | None]:
-        for edge_index in edge_indices:
-            if (yield LoadEdge(edge_index, SUSPENDED_TIMEOUT_FACTOR if self._suspended_indices else 1)):
-                return edge_index
-        return None
 
     def _should_judge(self, span: range) -> bool:
         if self._pending_indices.isdisjoint(span) or span in self._mismatched_spans:
@@ -177,3 +161,10 @@ class CheckPolicy:
         for index in self._pending_indices.intersection(block_indices):
             self._pending_indices.remove(index)
             self._outcomes[index] = outcome
+
+
+def _load_first_edge(edge_indices: range) -> Generator[Action, Any, int | None]:
+    for edge_index in edge_indices:
+        if (yield LoadEdge(edge_index)):
+            return edge_index
+    return None

@@ -10,7 +10,7 @@ from shardex.audit import policy
 from shardex.errors import RevokedError
 from shardex.gateway.auditing.byte_budget import EvidenceBudgets
 from shardex.gateway.auditing.checker import Checker
-from shardex.gateway.auditing.evidence import RouteEvidence
+from shardex.gateway.auditing.evidence import RouteEvidence, compute_overdue_delay_s
 from shardex.ledger.batch import get_check_id
 from shardex.ledger.records import Disposition, JobRecord, Outcome
 from shardex.node.runtime import Node
@@ -58,8 +58,9 @@ class CheckDriver:
             self._resolve_job(Outcome.EXCUSED, has_remainder=False)
 
     def release_windows(self) -> None:
-        for member in self._route.members.values():
-            member.lag.resolve_check(get_check_id(self._receipt))
+        self._route.members[self._receipt.block_index].lag.resolve_check(get_check_id(self._receipt))
+        for edge_index in range(len(self._route.members) + 1):
+            self._set_pause(edge_index, False)
 
     async def _run_policy(self, block_index: int | None, suspended_indices: Set[int]) -> None:
         actions = policy.CheckPolicy(block_index, self._route.model.layout.block_count, suspended_indices).run()
@@ -77,16 +78,13 @@ class CheckDriver:
     async def _perform_action(self, action: policy.Action) -> object:
         members, checked_index = self._route.members, self._receipt.block_index
         match action:
-            case policy.LoadEdge(edge_index, timeout_factor):
-                return await self._load_edge(edge_index, timeout_factor)
+            case policy.LoadEdge(edge_index):
+                return await self._load_edge(edge_index)
             case policy.JudgeBlocks(span):
                 disposition = self._disposition if checked_index in span else Disposition.ESCALATION
                 return await self._checker.judge_blocks(self._route, span, self._edges, disposition)
             case policy.ReadStatus():
                 return await self._read_status()
-            case policy.PauseMembers(span):
-                for index in span:
-                    members[index].lag.block_until_resolved(get_check_id(self._receipt))
             case policy.WitnessMembers(span):
                 for index in span:
                     update = functools.partial(start_witness_period, self._registry, members[index].member_id)
@@ -100,7 +98,7 @@ class CheckDriver:
                 await self._wait_for_change(timeout_s)
         return None
 
-    async def _load_edge(self, edge_index: int, timeout_factor: int) -> bool:
+    async def _load_edge(self, edge_index: int) -> bool:
         if self._reservation is None:
             self._round_snapshot = self._get_snapshot()
             self._reservation = contextlib.AsyncExitStack()
@@ -108,10 +106,24 @@ class CheckDriver:
             size_bytes = self._route.estimate_memory_bytes()
             await self._reservation.enter_async_context(budget.reserve_bytes(self._receipt.manifest_id, size_bytes))
         self._edges = dict(list(self._edges.items())[-1:])
-        edge = await self._route.load_edge(edge_index, self._receipt.block_index, timeout_factor)
+        delay_s = compute_overdue_delay_s(self._route.get_edge_size_bytes(edge_index))
+        timer = asyncio.get_running_loop().call_later(delay_s, self._set_pause, edge_index, True)
+        try:
+            edge = await self._route.load_edge(edge_index, self._receipt.block_index)
+        finally:
+            timer.cancel()
+        self._set_pause(edge_index, edge is None)
         if edge is not None:
             self._edges[edge_index] = edge
         return edge is not None
+
+    def _set_pause(self, edge_index: int, is_paused: bool) -> None:
+        for index in self._route.list_holder_indices(edge_index):
+            window = self._route.members[index].lag
+            if is_paused and not self.is_resolved:
+                window.block_until_resolved((self, edge_index))
+            else:
+                window.resolve_check((self, edge_index))
 
     async def _release_edges(self) -> None:
         self._edges = {}

@@ -10,7 +10,6 @@ from shardex.gateway.committed import Model
 from shardex.gateway.routing.directory import Directory, MemberState
 from shardex.ledger.receipt import Receipt, SignedReceipt, compute_digest, sign_receipt, verify_receipt
 from shardex.tasks import start_task
-from shardex.transport.connection import MIN_BYTES_PER_S
 from shardex.trust.identity import Identity
 
 FETCH_TIMEOUT_S = 2.0
@@ -18,11 +17,17 @@ SIGNATURE_TIMEOUT_S = 0.5
 # The other end of an edge is also asked if the first is slower than this.
 _HEDGE_DELAY_S = 0.25
 _HEDGE_BYTES_PER_S = 4 << 20
+_SLOW_UPLINK_BYTES_PER_S = 5e5
 _MAX_INLINE_HASH_SIZE_BYTES = 4 << 20
 
 
 def compute_fetch_timeout_s(size_bytes: int) -> float:
-    return FETCH_TIMEOUT_S + size_bytes / MIN_BYTES_PER_S
+    """The transport does not count the time in which the transfer progresses."""
+    return FETCH_TIMEOUT_S + size_bytes / _HEDGE_BYTES_PER_S
+
+
+def compute_overdue_delay_s(size_bytes: int) -> float:
+    return FETCH_TIMEOUT_S + size_bytes / _SLOW_UPLINK_BYTES_PER_S
 
 
 def compute_hedge_delay_s(size_bytes: int) -> float:
@@ -51,16 +56,19 @@ class RouteEvidence:
         """Return the most that a check holds at once: one edge, and both ends' copies of the next."""
         return 3 * max(map(self.get_edge_size_bytes, range(self.model.layout.block_count + 1)))
 
-    async def load_edge(self, edge_index: int, checked_index: int, timeout_factor: int) -> bytes | None:
+    def list_holder_indices(self, edge_index: int) -> list[int]:
+        return [index for index in (edge_index - 1, edge_index) if index in self.receipts]
+
+    async def load_edge(self, edge_index: int, checked_index: int) -> bytes | None:
         """Return the gateway's copy or either end's. The end nearer to block `checked_index` is asked first."""
-        indices = [index for index in (edge_index - 1, edge_index) if index in self.receipts]
+        indices = self.list_holder_indices(edge_index)
         if self._read_edge and (edge := await self._verify_edge(edge_index, await self._read_edge(edge_index))):
             return edge
         hedge_delay_s = compute_hedge_delay_s(self.get_edge_size_bytes(edge_index))
         fetches = []
         try:
             for index in sorted(indices, key=lambda index: abs(index - checked_index)):
-                fetches.append(start_task(self._fetch_edge(index, edge_index, timeout_factor)))
+                fetches.append(start_task(self._fetch_edge(index, edge_index)))
                 finished, _ = await asyncio.wait(fetches, timeout=hedge_delay_s, return_when=asyncio.FIRST_COMPLETED)
                 if any(fetch.result() for fetch in finished):
                     break
@@ -72,10 +80,10 @@ class RouteEvidence:
             for task in fetches:  # The slower copy must not outlive the check's memory reservation.
                 task.cancel()
 
-    async def _fetch_edge(self, block_index: int, edge_index: int, timeout_factor: int) -> bytes | None:
+    async def _fetch_edge(self, block_index: int, edge_index: int) -> bytes | None:
         size_bytes = self.get_edge_size_bytes(edge_index)
         request = FetchEdge(self.receipts[block_index].ticket_id, edge_index, size_bytes)
-        timeout_s = timeout_factor * compute_fetch_timeout_s(size_bytes)
+        timeout_s = compute_fetch_timeout_s(size_bytes)
         try:
             edge = await self.members[block_index].call(request, timeout_s, size_bytes)
         except ShardexError:

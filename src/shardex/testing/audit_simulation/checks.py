@@ -7,10 +7,11 @@ from shardex.audit import policy
 from shardex.audit.verdict import Verdict
 from shardex.gateway.auditing.auditor import MIN_PASSED_CHECK_COUNT_FOR_BATCHING
 from shardex.gateway.auditing.check_batches import compute_batch_interval_s
-from shardex.gateway.auditing.evidence import compute_fetch_timeout_s, compute_hedge_delay_s
+from shardex.gateway.auditing.evidence import compute_fetch_timeout_s, compute_hedge_delay_s, compute_overdue_delay_s
 from shardex.ledger.records import Disposition, Outcome
 from shardex.registry.suspensions import compute_witness_period
 from shardex.testing.audit_simulation.world import Attempt, Member, Process, World
+from shardex.transport.flow_control import MIN_PROGRESS_BYTES_PER_S
 
 ROUND_TRIP_S = 0.04
 COMMIT_DELAY_S = 0.1
@@ -69,15 +70,12 @@ class Check:
     def _perform_action(self, action: policy.Action) -> Generator[float, None, object]:
         world, members = self._world, self.attempt.members
         match action:
-            case policy.LoadEdge(edge_index, timeout_factor):
-                return (yield from self._load_edge(edge_index, timeout_factor))
+            case policy.LoadEdge(edge_index):
+                return (yield from self._load_edge(edge_index))
             case policy.JudgeBlocks(span):
                 return (yield from self._judge_blocks(span))
             case policy.ReadStatus():
                 return self._get_status()
-            case policy.PauseMembers(span):
-                for index in span:
-                    self._windows[index].block_until_resolved(self)
             case policy.WitnessMembers(span):
                 for member in members[span.start : span.stop]:
                     period = compute_witness_period(member.witness_period, world.now_s)
@@ -101,8 +99,9 @@ class Check:
         self.is_resolved = True
         self._world.result.counts[f"checks {outcome.name.lower()}"] += 1
         self._windows[self._block_index].passed_check_count += outcome == Outcome.PASSED
-        for window in self._windows:
-            window.resolve_check(self)
+        self._windows[self._block_index].resolve_check(self)
+        for edge_index in range(len(self._windows) + 1):
+            self._set_pause(edge_index, False)
         if outcome == Outcome.CONVICTED:
             self._convict_member(self.attempt.members[self._block_index])
 
@@ -117,30 +116,45 @@ class Check:
             {index for index, member in members if self in member.suspending_checks},
         )
 
-    def _load_edge(self, edge_index: int, timeout_factor: int) -> Generator[float, None, bool]:
-        """Ask one end, and the other after the hedge delay. An uplink sends one edge at a time."""
-        world, attempt = self._world, self.attempt
-        if edge_index in attempt.relayed_indices:
+    def _load_edge(self, edge_index: int) -> Generator[float, None, bool]:
+        if edge_index in self.attempt.relayed_indices:
             return True
-        size_bytes = attempt.token_count * world.scenario.row_size_bytes
-        timeout_s = timeout_factor * compute_fetch_timeout_s(size_bytes)
-        indices = [index for index in (edge_index - 1, edge_index) if 0 <= index < len(attempt.members)]
-        start_s, success_s, failure_s = world.now_s, math.inf, world.now_s
+        size_bytes = self.attempt.token_count * self._world.scenario.row_size_bytes
+        is_supplied, duration_s = self._fetch_edge(edge_index, size_bytes)
+        if duration_s > (overdue_delay_s := compute_overdue_delay_s(size_bytes)):
+            yield overdue_delay_s
+            self._set_pause(edge_index, True)
+            duration_s -= overdue_delay_s
+        yield duration_s
+        self._set_pause(edge_index, not is_supplied)
+        return is_supplied
+
+    def _set_pause(self, edge_index: int, is_paused: bool) -> None:
+        for window in self._windows[max(0, edge_index - 1) : edge_index + 1]:
+            is_blocking = is_paused and not self.is_resolved
+            (window.block_until_resolved if is_blocking else window.resolve_check)((self, edge_index))
+
+    def _fetch_edge(self, edge_index: int, size_bytes: int) -> tuple[bool, float]:
+        """Ask one end, and the other after the hedge delay. Return whether either supplies the edge, and the time."""
+        members, now_s = self.attempt.members, self._world.now_s
+        indices = [index for index in (edge_index - 1, edge_index) if 0 <= index < len(members)]
+        start_s, success_s, failure_s = now_s, math.inf, now_s
         for index in sorted(indices, key=lambda index: abs(index - self._block_index)):
-            member, end_s = attempt.members[index], start_s + timeout_s
+            member = members[index]
             if start_s >= success_s:
                 break
             if member.outage_count or self.has_lost_edge(index):
                 end_s = start_s + ROUND_TRIP_S
-            elif not self._is_withholding(member):
+            elif self._is_withholding(member):  # It sends wrong bytes, as slowly as the transport allows.
+                end_s = start_s + compute_fetch_timeout_s(size_bytes) + size_bytes / MIN_PROGRESS_BYTES_PER_S
+            else:  # An uplink sends one edge at a time.
                 sent_at_s = max(start_s, member.uplink_free_at_s) + size_bytes / member.uplink_bytes_per_s
-                member.uplink_free_at_s = max(member.uplink_free_at_s, min(sent_at_s, end_s, success_s))
-                if sent_at_s + ROUND_TRIP_S <= end_s:
-                    success_s = min(success_s, sent_at_s + ROUND_TRIP_S)
+                member.uplink_free_at_s = max(member.uplink_free_at_s, min(sent_at_s, success_s))
+                end_s = sent_at_s + ROUND_TRIP_S
+                success_s = min(success_s, end_s)
             failure_s = max(failure_s, end_s)
             start_s = min(end_s, start_s + compute_hedge_delay_s(size_bytes))
-        yield (failure_s if success_s == math.inf else success_s) - world.now_s
-        return success_s < math.inf
+        return success_s < math.inf, (failure_s if success_s == math.inf else success_s) - now_s
 
     def _is_withholding(self, member: Member) -> bool:
         world, strategy = self._world, self._world.scenario.strategy
