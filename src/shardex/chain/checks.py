@@ -7,7 +7,7 @@ from shardex.audit.verdict import Verdict
 from shardex.chain.layout import ChainLayout
 from shardex.ledger.receipt import Receipt, compute_digest
 from shardex.model.job import JobInput
-from shardex.transport.messages import Request
+from shardex.transport.messages import Message, Request
 
 
 class FetchEdge(Request[bytes]):
@@ -54,6 +54,20 @@ class RunScreen(Request[ScreenResult]):
 
 class GetBacklog(Request[dict[str, float]]):
     """Gateway to replica: the age in seconds of its oldest unanswered job, by manifest ID."""
+
+
+class ReserveTransfer(Request[bool]):
+    """Gateway to replica, before a large call. OverloadedError if the replica has no memory to receive it."""
+
+    transfer_id: int
+    manifest_id: str
+    size_bytes: int
+
+
+class EndTransfer(Message):
+    """Gateway to replica: the call has ended, or will not be made."""
+
+    transfer_id: int
 
 
 class JudgeJobs(Request[list[Verdict]]):

@@ -21,6 +21,7 @@ from shardex.cluster.description import (
     read_cluster_file,
     write_cluster_file,
 )
+from shardex.cluster.limits import compute_member_limits
 from shardex.cluster.members import list_member_settings, needs_invitation, start_members
 from shardex.cluster.operator import Operator
 from shardex.cluster.options import LocalClusterOptions, save_options
@@ -30,10 +31,9 @@ from shardex.cluster.services import provision_services, start_store
 from shardex.coordinator.placement.model import MIN_HOLDER_COUNT
 from shardex.errors import InvalidInputError, RevokedError, UnavailableError
 from shardex.model.hub import resolve_model_directory
-from shardex.model.packing import MIN_BLOCK_COUNT, PackingOptions
+from shardex.model.packing import PackingOptions
 from shardex.model.standin import get_standin_name, write_standin
 from shardex.node.publishing import publish_model
-from shardex.node.resources import measure_core_count
 from shardex.node.runtime import Node, open_node
 from shardex.registry.access import add_api_key, generate_api_key
 from shardex.registry.records import ServiceRecord, Settings
@@ -168,10 +168,9 @@ class LocalCluster:
         return options.member_count
 
     def _get_member_settings(self) -> dict[str, Any]:
-        # One stream keeps one member of a chain busy at a time, so the chains divide the cores.
-        chain_count = max(self._count_members() // MIN_BLOCK_COUNT, 1)
+        manifests = [manifest.content for manifest in self.registry.list_current_manifests()]
         return {
-            "max_cores": max(measure_core_count() // chain_count, 1),
+            **compute_member_limits(self._count_members(), manifests),
             "member_niceness": 0,
             **self.options.node_settings,
             "coordinators": self.operator.config.coordinators,

@@ -3,6 +3,7 @@
 from pathlib import Path
 from typing import Any
 
+from shardex.cluster.limits import compute_service_limits
 from shardex.cluster.operator import Operator
 from shardex.cluster.options import LocalClusterOptions
 from shardex.cluster.processes import LOOPBACK_HOST, NodeGroup, PortAllocator
@@ -54,7 +55,8 @@ def provision_services(
         for index in range(count):
             directory = group.get_directory(role, index)
             saved = _read_saved_config(directory)
-            settings = {**options.node_settings, "listen_port": ports.allocate_port(saved.get("listen_port", 0))}
+            settings = compute_service_limits(role, count) | options.node_settings
+            settings["listen_port"] = ports.allocate_port(saved.get("listen_port", 0))
             if role == Role.GATEWAY:
                 settings["api_port"] = ports.allocate_port(saved.get("api_port", 0))
                 settings["cell"] = index % options.cell_count

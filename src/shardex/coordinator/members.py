@@ -11,6 +11,7 @@ from shardex.clock import get_monotonic_s
 from shardex.coordinator.admission import AdmissionService
 from shardex.coordinator.member_rows import MemberRowWriter
 from shardex.coordinator.placement.model import estimate_block_costs
+from shardex.node.config import RUNTIME_MEMORY_BYTES
 from shardex.node.messages import Assignment, AssignmentChanged, ReportMember
 from shardex.registry.records import Capacity, MemberRecord, ServiceRecord
 from shardex.registry.registry import Registry
@@ -127,7 +128,8 @@ class MemberService:
         costs = [cost for manifest in manifests for cost in estimate_block_costs(manifest)]
         if any(cost.memory_bytes <= capacity.memory_bytes and cost.disk_bytes <= capacity.disk_bytes for cost in costs):
             return "no block is assigned yet; if this lasts, the blocks that need members exceed --memory or --disk"
-        memory_mib, disk_mib = (math.ceil(size_bytes / 2**20) for size_bytes in min(costs)[:2])
+        memory_mib = math.ceil((min(costs).memory_bytes + RUNTIME_MEMORY_BYTES) / 2**20)
+        disk_mib = math.ceil(min(costs).disk_bytes / 2**20)
         return f"no block fits; the smallest needs --memory {memory_mib}MiB and --disk {disk_mib}MiB"
 
 

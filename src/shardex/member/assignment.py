@@ -152,7 +152,7 @@ def measure_capacity(node: Node) -> Capacity:
     """Offer the configured limits or, without them, half of the machine's memory and half of its disk."""
     config = node.config
     return Capacity(
-        memory_bytes=config.get_memory_limit_bytes(),
+        memory_bytes=config.get_usable_memory_bytes(),
         disk_bytes=config.measure_member_disk_bytes(node.data_directory),
         core_count=config.get_core_count(),
         is_outbound_only=node.address is None,

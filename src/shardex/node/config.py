@@ -1,6 +1,7 @@
 """A node's configuration. Flags override SHARDEX_NODE_* variables, which override config.toml."""
 
 import difflib
+import functools
 import ipaddress
 import json
 import os
@@ -23,11 +24,13 @@ from shardex.trust.identity import Role
 MEMBER_DRAIN_TIMEOUT_S = 60.0  # Launchers and deploy/shardex@.service wait longer than this before SIGKILL.
 CONFIG_FILE_NAME = "config.toml"
 ENVIRONMENT_PREFIX = "SHARDEX_NODE_"
-# Loading holds a 16-bit file beside its float32 weights; later that third of the memory holds KV caches.
-WEIGHT_SHARE_OF_MEMORY = 2 / 3
+RUNTIME_MEMORY_BYTES = 320 << 20  # The interpreter, the compiled kernels, their workspace and a file being loaded.
+WEIGHT_SHARE_OF_MEMORY = 2 / 3  # Of a member's usable memory. The rest holds KV caches.
+DEFAULT_MAX_JOB_MEMORY_BYTES = 2 << 30
 _WILDCARD_HOSTS = ("0.0.0.0", "::")
 _SIZE_PATTERN = re.compile(r"(\d+(?:\.\d+)?) ?(?:([KMGT])(i?))?B?")
 _API_URL_PATTERN = re.compile(r"https?://[^/\s]+(/\S*)?")
+_get_machine_memory_bytes = functools.cache(measure_memory_bytes)  # Each job asks.
 
 Port = Annotated[int, Meta(ge=0, le=65535)]
 PositiveInt = Annotated[int, Meta(gt=0)]
@@ -49,7 +52,7 @@ class NodeConfig(Struct, frozen=True, kw_only=True, omit_defaults=True):
     metrics_port: Port | None = None
 
     max_memory_bytes: PositiveInt | None = None
-    max_job_memory_bytes: PositiveInt = 2 << 30  # KV caches and queued steps.
+    max_job_memory_bytes: PositiveInt = DEFAULT_MAX_JOB_MEMORY_BYTES  # KV caches and queued steps.
     max_spool_bytes: PositiveInt = 8 << 30  # Evidence on disk, at members and gateways.
     max_cores: Annotated[int, Meta(ge=1, le=1024)] | None = None  # By default, all of the machine or cgroup.
     member_niceness: Annotated[int, Meta(ge=0, le=19)] = 10  # Other programs get 90% of a contended core.
@@ -98,16 +101,17 @@ class NodeConfig(Struct, frozen=True, kw_only=True, omit_defaults=True):
 
     def get_memory_limit_bytes(self) -> int:
         """By default a member, which shares a volunteer's machine, takes half of the memory, and a service 3/4."""
-        return self.max_memory_bytes or measure_memory_bytes() * (2 if self.role == Role.MEMBER else 3) // 4
+        return self.max_memory_bytes or _get_machine_memory_bytes() * (2 if self.role == Role.MEMBER else 3) // 4
+
+    def get_usable_memory_bytes(self) -> int:
+        return max(0, self.get_memory_limit_bytes() - RUNTIME_MEMORY_BYTES)
 
     def get_core_count(self) -> int:
         return self.max_cores or measure_core_count()
 
     def get_job_memory_limit_bytes(self) -> int:
         """Jobs may use the part of `max_memory_bytes` that placement does not fill with weights."""
-        if self.max_memory_bytes is None:
-            return self.max_job_memory_bytes
-        return min(self.max_job_memory_bytes, round(self.max_memory_bytes * (1 - WEIGHT_SHARE_OF_MEMORY)))
+        return min(self.max_job_memory_bytes, round(self.get_usable_memory_bytes() * (1 - WEIGHT_SHARE_OF_MEMORY)))
 
     def get_advertised_host(self) -> str:
         return self.advertised_host or self.listen_host

@@ -21,15 +21,10 @@ _MAX_BACKFILL_SHARE = 1 / 16  # Of the pool's memory.
 class _Entry:
     manifest: VerifiedManifest
     size_bytes: int
-    loading_bytes: int  # Needed in addition until `block` is set.
     block: Block | None = None
     holder_count: int = 0
     used_at_s: float = 0.0
     loading_lock: asyncio.Lock = dataclasses.field(default_factory=asyncio.Lock)
-
-    @property
-    def reserved_bytes(self) -> int:
-        return self.size_bytes + (0 if self.block else self.loading_bytes)
 
 
 class BlockPool:
@@ -55,7 +50,7 @@ class BlockPool:
         self._node.trust.require(manifest)
         key, block_entry = (manifest.manifest_id, block_index), manifest.content.blocks[block_index]
         size_bytes = compute_loaded_size_bytes(manifest.content.architecture, block_entry)
-        entry = _Entry(manifest, size_bytes, block_entry.file.size_bytes)
+        entry = _Entry(manifest, size_bytes)
         is_large = size_bytes + working_bytes > _MAX_BACKFILL_SHARE * self._max_size_bytes
         # While a large holder delays the waiters anyway, a small one that fits may pass them.
         if is_large or not self._large_holder_count or not self._free_memory(key, entry, working_bytes):
@@ -71,7 +66,6 @@ class BlockPool:
             async with entry.loading_lock:
                 if entry.block is None:
                     entry.block = await load_block(self._node, manifest, block_index)
-                    self._was_released.set()
             self._node.trust.require(manifest)
             yield entry.block
         finally:
@@ -92,14 +86,14 @@ class BlockPool:
     def _free_memory(self, key: BlockKey, new_entry: _Entry, working_bytes: int) -> bool:
         """Return whether another holder of `key` may start. If so, drop as many idle blocks as it needs."""
         entries = {key: new_entry} | self._entries
-        used_bytes = self._working_bytes + working_bytes + sum(entry.reserved_bytes for entry in entries.values())
+        used_bytes = self._working_bytes + working_bytes + sum(entry.size_bytes for entry in entries.values())
         if (excess_bytes := used_bytes - self._max_size_bytes) <= 0:
             return True
         idle_keys = [other for other, entry in entries.items() if other != key and not entry.holder_count]
-        idle_bytes = sum(entries[other].reserved_bytes for other in idle_keys)
+        idle_bytes = sum(entries[other].size_bytes for other in idle_keys)
         if idle_bytes < excess_bytes and any(entry.holder_count for entry in entries.values()):
             return False
         for idle_key in sorted(idle_keys, key=lambda other: entries[other].used_at_s):
             if excess_bytes > 0:
-                excess_bytes -= self._entries.pop(idle_key).reserved_bytes
+                excess_bytes -= self._entries.pop(idle_key).size_bytes
         return True

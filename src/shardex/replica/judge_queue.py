@@ -31,6 +31,11 @@ MIN_BATCH_DELAY_S = 0.003
 BATCH_DELAY_SHARE = 0.1  # Of the time for which the model's queue was empty.
 MAX_BATCH_JOB_COUNT = 64
 MAX_BATCH_SIZE_BYTES = 2 << 20  # A larger job is a batch by itself.
+# A block this large divides each pass among all cores, and may have to be loaded for each batch. So it takes larger
+# batches, of which one runs while another loads. See journal/real-size.md.
+LARGE_BLOCK_SIZE_BYTES = 256 << 20
+LARGE_BLOCK_CONCURRENT_BATCH_COUNT = 2
+LARGE_BLOCK_MAX_BATCH_SIZE_BYTES = 128 << 20
 MAX_CACHED_VERDICT_COUNT = 4096
 # A smaller batch runs on the event loop, for about 4 ms, or 35 times that to convict. See journal/audit-cost.md.
 MAX_INLINE_MULTIPLICATION_COUNT = 100_000_000
@@ -59,9 +64,11 @@ def compute_claim_key(*fields: object) -> bytes:
 
 
 class _ModelQueue:
-    def __init__(self, thread_count: int) -> None:
+    def __init__(self, manifest: VerifiedManifest, thread_count: int) -> None:
+        is_large = max(block.file.size_bytes for block in manifest.content.blocks) >= LARGE_BLOCK_SIZE_BYTES
+        self.max_batch_size_bytes = LARGE_BLOCK_MAX_BATCH_SIZE_BYTES if is_large else MAX_BATCH_SIZE_BYTES
         self.claims: dict[int, collections.deque[Claim]] = {}  # By block index, in round-robin order.
-        self.batch_slots = asyncio.Semaphore(thread_count)
+        self.batch_slots = asyncio.Semaphore(LARGE_BLOCK_CONCURRENT_BATCH_COUNT if is_large else thread_count)
         self.emptied_at_s = 0.0
         self.queued_at_s: dict[bytes, float] = {}  # Of unanswered claims, by key, oldest first.
         # Of unanswered calls. A retry counts again, because it holds its own copy of the tensors.
@@ -81,7 +88,8 @@ class JudgeQueue:
         # Each model waits for one slot at a time, so the semaphore's FIFO order is round robin over the models.
         self._core_slots = asyncio.Semaphore(thread_count)
         self._executor = ThreadPoolExecutor(thread_count + MAX_EXTRA_THREAD_COUNT, "judge")
-        self._queues: dict[str, _ModelQueue] = collections.defaultdict(lambda: _ModelQueue(thread_count))
+        self._queues: dict[str, _ModelQueue] = {}
+        self._thread_count = thread_count
         self._tasks: set[asyncio.Task[None]] = set()
         self._pending: dict[bytes, asyncio.Future[Any]] = {}
         self._finished: collections.OrderedDict[bytes, Verdict] = collections.OrderedDict()
@@ -90,7 +98,10 @@ class JudgeQueue:
         """Return one result per claim. Raise OverloadedError, having queued none of them, if they do not fit."""
         if not claims:
             return []
-        queue, job_count = self._queues[claims[0].manifest.manifest_id], len(claims)
+        manifest = claims[0].manifest
+        if manifest.manifest_id not in self._queues:
+            self._queues[manifest.manifest_id] = _ModelQueue(manifest, self._thread_count)
+        queue, job_count = self._queues[manifest.manifest_id], len(claims)
         # A call of any size must be able to fit, and must leave capacity for other models.
         size_bytes = min(sum(claim.size_bytes for claim in claims), self._max_size_bytes // 2)
         self._check_capacity(queue, job_count, size_bytes)
@@ -157,7 +168,7 @@ class JudgeQueue:
             await self._core_slots.acquire()
             block_index = next(iter(queue.claims))
             claims = queue.claims.pop(block_index)
-            task = self._start_task(self._run_batch(_take_batch(claims)))
+            task = self._start_task(self._run_batch(_take_batch(claims, queue.max_batch_size_bytes)))
             task.add_done_callback(lambda _: queue.batch_slots.release())
             self._start_task(self._release_core_slot(task))
             if claims:
@@ -204,10 +215,10 @@ def compute_batch_delay_s(idle_s: float) -> float:
     return min(MAX_BATCH_DELAY_S, max(MIN_BATCH_DELAY_S, BATCH_DELAY_SHARE * idle_s))
 
 
-def _take_batch(queue: collections.deque[Claim]) -> list[Claim]:
+def _take_batch(queue: collections.deque[Claim], max_size_bytes: int) -> list[Claim]:
     batch = [queue.popleft()]
     size_bytes = batch[0].size_bytes
-    while queue and len(batch) < MAX_BATCH_JOB_COUNT and size_bytes + queue[0].size_bytes <= MAX_BATCH_SIZE_BYTES:
+    while queue and len(batch) < MAX_BATCH_JOB_COUNT and size_bytes + queue[0].size_bytes <= max_size_bytes:
         if queue[0].compute_results != batch[0].compute_results:
             break
         size_bytes += queue[0].size_bytes

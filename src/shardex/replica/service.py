@@ -4,7 +4,15 @@ import contextlib
 import functools
 
 from shardex.accounting.service import serve_archive
-from shardex.chain.checks import GetBacklog, JudgeJobs, JudgeProbe, JudgeTokens, ReplayBlock
+from shardex.chain.checks import (
+    EndTransfer,
+    GetBacklog,
+    JudgeJobs,
+    JudgeProbe,
+    JudgeTokens,
+    ReplayBlock,
+    ReserveTransfer,
+)
 from shardex.node.evidence import ReadEvidence, answer_read
 from shardex.node.replication import ReplicateModel
 from shardex.node.runtime import Node
@@ -13,24 +21,29 @@ from shardex.replica.chunk_audit import ChunkAuditor
 from shardex.replica.judge_queue import JudgeQueue
 from shardex.replica.judging import Judge
 from shardex.replica.seeding import Seeder
+from shardex.replica.transfer_budget import TransferBudget
 from shardex.tasks import run_periodically, run_together
 from shardex.trust.identity import Role
 
 _BLOCK_SWEEP_INTERVAL_S = 5.0
-# The remainder is for the interpreter and for messages that are being received.
+_MIN_QUEUE_SIZE_BYTES = 8 << 20
+# A queued tensor is in memory twice: decoded, and in its message.
 _BLOCK_SHARE_OF_MEMORY, _QUEUE_SHARE_OF_MEMORY = 3 / 4, 1 / 8
 
 
 async def run_replica(node: Node) -> None:
     """Serve until cancelled."""
     seeder = Seeder(node)
-    memory_bytes = node.config.get_memory_limit_bytes()
+    memory_bytes = node.config.get_usable_memory_bytes()
     blocks = BlockPool(node, int(_BLOCK_SHARE_OF_MEMORY * memory_bytes))
-    max_queued_bytes = int(_QUEUE_SHARE_OF_MEMORY * memory_bytes)
+    max_queued_bytes = max(_MIN_QUEUE_SIZE_BYTES, int(_QUEUE_SHARE_OF_MEMORY * memory_bytes))
+    transfers = TransferBudget(max_queued_bytes)
     with contextlib.closing(JudgeQueue(blocks.hold_block, node.config.get_core_count(), max_queued_bytes)) as queue:
         judge = Judge(node, queue)
         node.endpoint.on_request(ReplicateModel, seeder.answer_publisher, Role.PUBLISHER)
         node.endpoint.on_request(GetBacklog, judge.answer_backlog, Role.GATEWAY)
+        node.endpoint.on_request(ReserveTransfer, transfers.answer_reservation, Role.GATEWAY)
+        node.endpoint.on_message(EndTransfer, transfers.handle_end, Role.GATEWAY)
         node.endpoint.on_request(JudgeJobs, judge.answer_jobs, Role.GATEWAY)
         node.endpoint.on_request(JudgeProbe, judge.answer_probe, Role.COORDINATOR)
         node.endpoint.on_request(ReplayBlock, judge.answer_replay, Role.GATEWAY)

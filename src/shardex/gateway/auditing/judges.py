@@ -14,10 +14,17 @@ from msgspec.structs import replace
 from shardex.audit.evidence import Evidence
 from shardex.audit.span import judge_span_states, replay_span
 from shardex.audit.verdict import Verdict
-from shardex.chain.checks import GetBacklog, JudgeJobs, JudgeTokens, ReplayBlock
+from shardex.chain.checks import EndTransfer, GetBacklog, JudgeJobs, JudgeTokens, ReplayBlock, ReserveTransfer
 from shardex.chain.layout import MIN_MULTIPLICATIONS_PER_S
 from shardex.clock import get_monotonic_s
-from shardex.errors import InvalidInputError, RevokedError, ShardexError, UnauthorizedError, UnavailableError
+from shardex.errors import (
+    InvalidInputError,
+    OverloadedError,
+    RevokedError,
+    ShardexError,
+    UnauthorizedError,
+    UnavailableError,
+)
 from shardex.gateway.committed import Model
 from shardex.gateway.prober import PROBE_INTERVAL_S, ServiceProber
 from shardex.ledger.receipt import Receipt
@@ -39,9 +46,12 @@ ResultT = TypeVar("ResultT")
 
 MAX_CONCURRENT_CALL_COUNT = 64  # Per model.
 MIN_VERDICT_TIMEOUT_S = 2.0
+MAX_UNRESERVED_SIZE_BYTES = 4 << 20
+BACKLOG_STEP_S = 5.0  # The second holder must load the block, so a smaller difference of backlogs is ignored.
 _MAX_TIMEOUT_DOUBLING_COUNT = 6
 _MAX_TIMEOUT_EXTENSION_FACTOR = 8
 _RETRY_INTERVAL_S = 0.5
+_transfer_ids = itertools.count()
 
 
 class Judges:
@@ -116,13 +126,17 @@ class Judges:
             if self._trust.is_revoked(model.manifest):
                 break
             replica_ids = list_holders(self._registry, manifest_id, block_index)
-            for replica_id in sorted(replica_ids, key=self._failing_ids.__contains__):
+            for replica_id in sorted(replica_ids, key=lambda each: self._rank_replica(each, manifest_id)):
                 scale = 2 ** min(round_index, _MAX_TIMEOUT_DOUBLING_COUNT)
                 result = await self._call_replica(replica_id, manifest_id, request, size_bytes, scale * timeout_s)
                 if result is not None:
                     return result
             await asyncio.sleep(_RETRY_INTERVAL_S)
         raise RevokedError(f"manifest_id={manifest_id} is revoked")
+
+    def _rank_replica(self, replica_id: str, manifest_id: str) -> tuple[bool, float]:
+        backlog_s = self.prober.responses.get(replica_id, {}).get(manifest_id, 0.0)
+        return replica_id in self._failing_ids, backlog_s // BACKLOG_STEP_S
 
     async def _call_replica(
         self, replica_id: str, manifest_id: str, request: Request[ResultT], size_bytes: int, timeout_s: float
@@ -132,8 +146,10 @@ class Judges:
             if connection is None or replica_id in self.prober.unresponsive_ids:
                 return None
             try:
-                call = asyncio.create_task(_send_call(connection, request, size_bytes, timeout_s))
+                call = asyncio.create_task(_send_call(connection, manifest_id, request, size_bytes, timeout_s))
                 return await self._wait_for_reply(call, (replica_id, manifest_id), timeout_s)
+            except OverloadedError:
+                return None
             except ShardexError as error:
                 if isinstance(error, UnauthorizedError) and _is_witnessed(request):
                     raise RevokedError(f"the receipt's witness is no longer a gateway: {error}") from None
@@ -165,9 +181,18 @@ class Judges:
         self._pool.set_addresses(addresses)
 
 
-async def _send_call(connection: Connection, request: Request[ResultT], size_bytes: int, timeout_s: float) -> ResultT:
+async def _send_call(
+    connection: Connection, manifest_id: str, request: Request[ResultT], size_bytes: int, timeout_s: float
+) -> ResultT:
     timeout_s *= _MAX_TIMEOUT_EXTENSION_FACTOR
-    return await connection.call(request, timeout_s)
+    if size_bytes <= MAX_UNRESERVED_SIZE_BYTES:
+        return await connection.call(request, timeout_s)
+    transfer_id = next(_transfer_ids)
+    try:
+        await connection.call(ReserveTransfer(transfer_id, manifest_id, size_bytes), timeout_s)
+        return await connection.call(request, timeout_s)
+    finally:
+        connection.send(EndTransfer(transfer_id))
 
 
 def _is_witnessed(request: object) -> bool:

@@ -1,0 +1,47 @@
+"""Divides one machine's memory and cores among the nodes of a local co-op."""
+
+from collections.abc import Sequence
+from typing import Any
+
+from shardex.chain.layout import ChainLayout
+from shardex.manifest.schema import Manifest
+from shardex.model.packing import MIN_BLOCK_COUNT
+from shardex.node.config import DEFAULT_MAX_JOB_MEMORY_BYTES
+from shardex.node.resources import measure_core_count, measure_memory_bytes
+from shardex.trust.identity import Role
+
+# The remainder is for the members' interpreters, the coordinators, the store and other programs.
+MEMORY_SHARES = {Role.MEMBER: 1 / 2, Role.REPLICA: 1 / 4, Role.GATEWAY: 1 / 8}
+# Gateways batch jobs on few of a block's members, so members are never all full at once.
+MIN_JOB_MEMORY_BYTES = 256 << 20
+
+
+def compute_service_limits(role: Role, node_count: int) -> dict[str, Any]:
+    """Return the configuration keys of each of `node_count` services of `role`."""
+    if role not in MEMORY_SHARES:
+        return {}
+    return {
+        "max_memory_bytes": int(MEMORY_SHARES[role] * measure_memory_bytes() / node_count),
+        "max_cores": max(1, measure_core_count() // node_count),
+    }
+
+
+def compute_member_limits(member_count: int, manifests: Sequence[Manifest]) -> dict[str, Any]:
+    """Jobs divide what the weights leave of the members' share, but one job of a whole context always fits."""
+    block_sizes_bytes = [block.file.size_bytes for manifest in manifests for block in manifest.blocks] or [0]
+    share_bytes = int(MEMORY_SHARES[Role.MEMBER] * measure_memory_bytes() / max(1, member_count))
+    free_bytes = share_bytes - sum(block_sizes_bytes) // len(block_sizes_bytes)
+    job_memory_bytes = max(free_bytes, MIN_JOB_MEMORY_BYTES, *map(_compute_largest_job_bytes, manifests))
+    chain_count = max(1, member_count // MIN_BLOCK_COUNT)  # One stream keeps one member of a chain busy at a time.
+    return {
+        "max_job_memory_bytes": min(job_memory_bytes, DEFAULT_MAX_JOB_MEMORY_BYTES),
+        "max_cores": max(1, measure_core_count() // chain_count),
+    }
+
+
+def _compute_largest_job_bytes(manifest: Manifest) -> int:
+    layout, length = ChainLayout(manifest), manifest.architecture.context_length
+    overhead_bytes = 1 << 20
+    return overhead_bytes + max(
+        layout.compute_job_memory_bytes(index, length, length) for index in range(layout.block_count)
+    )
