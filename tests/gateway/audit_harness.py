@@ -66,6 +66,7 @@ class Gateway:
         node = SimpleNamespace(
             registry=self.registry, trust=trust, endpoint=mock.Mock(), node_id=gateway_id, identity=Identity.generate()
         )
+        node.config = SimpleNamespace(get_usable_memory_bytes=lambda: 0)
         self.directory = Directory(node.endpoint, self.registry, trust, 0)
         self.members = [self.directory.get_member(member_id) for member_id in MEMBER_IDS]
         for state, member in zip(self.members, harness.members, strict=True):

@@ -28,7 +28,8 @@ from shardex.model.job import Sampling
 from shardex.node.runtime import Node
 from shardex.tasks import run_periodically, run_together, start_task
 
-EVIDENCE_BUDGET_BYTES = 48 << 20  # Encoding and encrypting a call to a replica make further copies.
+MIN_EVIDENCE_BUDGET_BYTES = 48 << 20
+EVIDENCE_SHARE_OF_MEMORY = 1 / 16  # Encoding and encrypting a call to a replica make further copies.
 MIN_PASSED_CHECK_COUNT_FOR_BATCHING = 64
 UPDATE_INTERVAL_S = 1.0
 _DRAIN_POLL_INTERVAL_S = 0.05
@@ -66,7 +67,8 @@ class Auditor:
         self._judges = Judges(node.endpoint, node.registry, node.trust)
         self.replica_prober = self._judges.prober
         self._checker = Checker(directory, self._epochs, self._judges, writer, node.identity)
-        self._budgets = EvidenceBudgets(EVIDENCE_BUDGET_BYTES)
+        budget_bytes = int(EVIDENCE_SHARE_OF_MEMORY * node.config.get_usable_memory_bytes())
+        self._budgets = EvidenceBudgets(max(MIN_EVIDENCE_BUDGET_BYTES, budget_bytes))
         self._releases = Releases(directory, node.registry, writer)
         self._batches = CheckBatches()
         self._attempts: dict[bytes, _OpenAttempt] = {}  # By ticket ID.
