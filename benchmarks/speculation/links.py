@@ -1,7 +1,7 @@
 """Emulates home links inside a network namespace, with a TUN device. It needs neither netem nor a change in programs.
 
-A packet to REMOTE_HOST waits for its flow's bandwidth and the delay, and returns with its addresses swapped, which keeps
-its checksums. So a server that listens on LOCAL_HOST is reached over the link at REMOTE_HOST.
+A packet to REMOTE_HOST waits for its flow's bandwidth and the delay, and returns with its addresses swapped, which
+keeps its checksums. So a server that listens on LOCAL_HOST is reached over the link at REMOTE_HOST.
 """
 
 import contextlib

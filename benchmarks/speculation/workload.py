@@ -61,7 +61,5 @@ def pin_process(pid: int, cores: list[int]) -> None:
 
 def print_rates(name: str, results: list[Result], suffix: str = "") -> None:
     rates = [result.token_count / result.duration_s for result in results]
-    cells = [
-        f"{each.case.kind}@{each.case.temperature:g}={rate:.1f}" for each, rate in zip(results, rates, strict=True)
-    ]
+    cells = [f"{case.kind}@{case.temperature:g}={count / duration_s:.1f}" for case, count, duration_s in results]
     print(f"{name}: median {statistics.median(rates):.2f} tokens/s;", *cells, suffix, flush=True)
