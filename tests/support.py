@@ -9,6 +9,8 @@ import time
 from pathlib import Path
 from typing import NamedTuple
 
+import aiohttp
+
 from shardex.cluster.description import CLUSTER_FILE_NAME, ClusterDescription, read_cluster_file
 
 COMMAND = [sys.executable, "-m", "shardex"]
@@ -22,6 +24,18 @@ async def wait_until(condition, timeout_s=90):
             if result := await result if inspect.isawaitable(result) else result:
                 return result
             await asyncio.sleep(0.05)
+
+
+async def fetch_metric(cluster, name):
+    """Return the first gateway's metric whose name ends with `name`."""
+    headers = {"Authorization": f"Bearer {cluster.description.admin_key}"}
+    async with (
+        aiohttp.ClientSession(headers=headers) as session,
+        session.get(f"{cluster.description.api_urls[0]}/metrics") as response,
+    ):
+        samples = [line.split() for line in (await response.text()).splitlines() if line.startswith("shardex_")]
+    (value,) = (sample[-1] for sample in samples if sample[0].endswith(name))
+    return float(value)
 
 
 def run_shardex(*arguments, expected_status=0):

@@ -253,3 +253,12 @@ def test_working_memory_estimate_is_an_upper_bound(model, block_index, position_
     finally:
         tracemalloc.stop()
     assert peak_bytes < estimate_working_memory_bytes(case.manifest, block_index, position_count)
+
+
+@for_each_block
+def test_resumed_job_answers_for_its_own_rows_and_for_no_inherited_one(model, block_index):
+    case = Case(model, block_index)
+    case.job = replace(case.job, is_resumed=True)
+    inherited_count = 0 if block_index == LAST else case.job.prompt_token_count - 1
+    assert not case.judge(case.alter_state(slice(inherited_count), np.negative)).is_mismatch
+    assert case.judge(case.alter_state(inherited_count, np.negative)).is_mismatch

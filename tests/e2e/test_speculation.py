@@ -3,23 +3,16 @@
 import asyncio
 import contextlib
 
-import aiohttp
 import pytest
 
 from shardex.cluster.api_client import ApiClient, ApiError
-from tests.support import run_shardex, wait_until
+from tests.support import fetch_metric, run_shardex, wait_until
 
 BODY = {"model": "standin-0", "prompt": [5, 6, 7] * 4, "max_tokens": 150, "ignore_eos": True, "return_token_ids": True}
 
 
 async def fetch_draft_counts(cluster):
-    headers = {"Authorization": f"Bearer {cluster.description.admin_key}"}
-    async with (
-        aiohttp.ClientSession(headers=headers) as session,
-        session.get(f"{cluster.description.api_urls[0]}/metrics") as response,
-    ):
-        lines = [line.split() for line in (await response.text()).splitlines() if line.startswith("shardex_")]
-    return [float(value) for kind in ("sent", "accepted") for name, value in lines if f"drafts_{kind}_total" in name]
+    return [await fetch_metric(cluster, f"drafts_{kind}_total") for kind in ("sent", "accepted")]
 
 
 @pytest.mark.parametrize("relay_all_edges", [False, True])

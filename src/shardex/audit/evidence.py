@@ -20,7 +20,7 @@ class Evidence(Struct, frozen=True, array_like=True, gc=False):
 
     def create_job_input(self) -> JobInput:
         receipt = self.signed_receipt.receipt
-        return JobInput(self.input, receipt.prompt_token_count, receipt.sampling)
+        return JobInput(self.input, receipt.prompt_token_count, receipt.sampling, receipt.is_resumed)
 
 
 class _FileHeader(Struct):

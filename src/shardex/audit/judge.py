@@ -42,6 +42,7 @@ def judge_jobs(block: Block, claims: Sequence[tuple[JobInput, bytes]], has_exact
     """
     if block.drift:
         raise ValueError(f"the judge needs a block with drift=0, not drift={block.drift}")
+    claims = [(job, block.layout.drop_inherited_rows(job, edge)) for job, edge in claims]
     verdicts = [_check_form(block, job, output) for job, output in claims]
     replays = iter(
         block.compute_states([job for (job, _), verdict in zip(claims, verdicts, strict=True) if not verdict])

@@ -11,11 +11,12 @@ from shardex.transport.messages import Message, Request
 
 
 class FetchEdge(Request[bytes]):
-    """Gateway to the member at either end of an edge: its first `size_bytes`. NotFoundError if they are not held."""
+    """Gateway to the member at either end of an edge: `size_bytes` of it. NotFoundError if they are not held."""
 
     ticket_id: bytes
     edge_index: int
     size_bytes: int
+    offset_bytes: int = 0
 
 
 class SignReceipt(Request[bytes]):

@@ -6,7 +6,7 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from shardex.chain.commitments import DIGEST_SIZE_BYTES
-from shardex.chain.ticket import SealedTicket, TicketId
+from shardex.chain.ticket import SealedTicket, Ticket, TicketId
 from shardex.manifest.limits import MAX_BLOCK_COUNT
 from shardex.transport.messages import Message, NodeAddress, Request
 
@@ -76,6 +76,22 @@ class ExpireJobs(Message):
 
     max_age_s: float
     retained_ids: list[bytes]  # Tickets with a suspension, which may last indefinitely.
+
+
+class FetchPrefix(Request[bytes]):
+    """Member to gateway: rows of an edge of the ticket that the member's job resumes. Each row is supplied once."""
+
+    ticket_id: TicketId
+    edge_index: Count
+    position: Count
+    token_count: Count
+
+
+class PreparePrefix(Request[None]):
+    """Gateway to member: rebuild and retain the cached positions of `ticket`, which another member still runs."""
+
+    ticket: Ticket
+    block_index: int
 
 
 class JobProgress(Struct, frozen=True, array_like=True, gc=False):

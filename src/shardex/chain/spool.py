@@ -142,15 +142,15 @@ class Spool:
                 self.release_ticket(ticket_id)
         self.close_segment()
 
-    async def read_edge(self, ticket_id: bytes, edge_index: int, size_bytes: int) -> bytes:
-        """Return the first `size_bytes` of an edge, not yet verified. Raise NotFoundError if they are not held."""
+    async def read_edge(self, ticket_id: bytes, edge_index: int, size_bytes: int, offset_bytes: int = 0) -> bytes:
+        """Return `size_bytes` of an edge, not yet verified. Raise NotFoundError if they are not held."""
         entry = self._entries.get(ticket_id)
         extents = _apply_discards(extent[1:] for extent in entry.extents if extent[0] == edge_index) if entry else []
         with contextlib.suppress(OSError):  # The ticket may be released during the read.
             if size_bytes <= _MAX_INLINE_READ_SIZE_BYTES:
-                tensor = _read_extents(extents, size_bytes)
+                tensor = _read_extents(extents, offset_bytes, size_bytes)
             else:
-                tensor = await asyncio.to_thread(_read_extents, extents, size_bytes)
+                tensor = await asyncio.to_thread(_read_extents, extents, offset_bytes, size_bytes)
             if len(tensor) == size_bytes:
                 return tensor
         raise NotFoundError(f"the spool lacks {size_bytes} bytes of edge_index={edge_index} of {ticket_id.hex()}")
@@ -229,11 +229,14 @@ def _apply_discards(extents: Iterable[tuple[_Segment, int, int]]) -> list[tuple[
     return kept
 
 
-def _read_extents(extents: list[tuple[_Segment, int, int]], size_bytes: int) -> bytes:
+def _read_extents(extents: list[tuple[_Segment, int, int]], offset_bytes: int, size_bytes: int) -> bytes:
     parts = []
     for segment, group in itertools.groupby(extents, operator.itemgetter(0)):
         with segment.path.open("rb", buffering=0) as file:
             for _, offset, extent_size_bytes in group:
-                parts.append(os.pread(file.fileno(), min(extent_size_bytes, size_bytes), offset))
-                size_bytes -= len(parts[-1])
+                if offset_bytes < extent_size_bytes and size_bytes:
+                    read_size_bytes = min(extent_size_bytes - offset_bytes, size_bytes)
+                    parts.append(os.pread(file.fileno(), read_size_bytes, offset + offset_bytes))
+                    size_bytes -= len(parts[-1])
+                offset_bytes = max(0, offset_bytes - extent_size_bytes)
     return b"".join(parts)

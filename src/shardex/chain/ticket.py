@@ -46,6 +46,8 @@ class Ticket(Struct, frozen=True, array_like=True):
     prefix_ticket_id: bytes = b""
     first_token_timeout_s: float = 0.0  # From the job's start. Members run the prompt with the earliest deadline.
     max_decode_wait_s: float = 0.0  # How long a member may compute prompts while a decode step of this job waits.
+    # The job continues the failed `prefix_ticket_id` at its last position. A member without that prefix rebuilds it.
+    is_resumed: bool = False
 
     def create_receipt(self, block_index: int, token_count: int, input_digest: bytes, output_digest: bytes) -> Receipt:
         return Receipt(
@@ -59,6 +61,7 @@ class Ticket(Struct, frozen=True, array_like=True):
             input_digest,
             output_digest,
             self.ticket_id,
+            self.is_resumed,
         )
 
 

@@ -72,6 +72,12 @@ def _add_metrics(node: Node, engine: Engine) -> None:
     add("step_latency_seconds", "Recent mean time from a step to its token.", lambda: engine.admission.mean_latency_s)
     add("running_attempts", "Requests that are in a chain.", lambda: len(engine.chains.attempts))
     add("failovers_total", "Attempts that failed and were rerouted.", lambda: engine.chains.failover_count)
+    resumption = engine.chains.resumption
+    add(
+        "resumptions_total",
+        "Failovers in which the healthy members kept their caches.",
+        lambda: resumption.resumed_count,
+    )
     draft_counts = engine.chains.speculation.counts
     add("drafts_sent_total", "Draft tokens sent into chains.", lambda: draft_counts.sent_count)
     add("drafts_accepted_total", "Draft tokens that the chain confirmed.", lambda: draft_counts.accepted_count)

@@ -22,6 +22,8 @@ class Receipt(Struct, frozen=True, array_like=True, gc=False):
     input_digest: bytes
     output_digest: bytes
     salt: bytes = b""  # Of both digests. Empty in a receipt of format version 1.
+    # The job continues a failed one, whose receipts vouch for the outputs before position `prompt_token_count - 1`.
+    is_resumed: bool = False
 
 
 class SignedReceipt(Struct, frozen=True, array_like=True, gc=False):
@@ -49,5 +51,7 @@ def verify_receipt(signed: SignedReceipt) -> None:
 
 
 def _encode_receipt(receipt: Receipt) -> bytes:
-    """Return the signed bytes. An empty salt is omitted, because format version 1 has no such field."""
-    return _encoder.encode(receipt if receipt.salt else msgspec.structs.astuple(receipt)[:-1])
+    """Return the signed bytes. Trailing defaults are omitted, because format version 1 has no such fields."""
+    if receipt.is_resumed:
+        return _encoder.encode(receipt)
+    return _encoder.encode(msgspec.structs.astuple(receipt)[: -1 if receipt.salt else -2])

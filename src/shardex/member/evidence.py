@@ -20,7 +20,9 @@ class EvidenceServer:
         node.endpoint.on_request(SignReceipt, self._sign_receipt, Role.GATEWAY)
 
     async def _read_edge(self, _: Connection, request: FetchEdge) -> bytes:
-        stored = await self._spool.read_edge(request.ticket_id, request.edge_index, request.size_bytes)
+        stored = await self._spool.read_edge(
+            request.ticket_id, request.edge_index, request.size_bytes, request.offset_bytes
+        )
         tensor = self._behavior.alter_evidence(request, stored)
         if tensor is None:
             raise NotFoundError(f"edge_index={request.edge_index} was withheld")

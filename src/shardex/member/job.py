@@ -1,5 +1,6 @@
 """A member's state for one running job."""
 
+import asyncio
 import collections
 from collections.abc import Callable
 from typing import NamedTuple
@@ -57,6 +58,7 @@ class Job:
         self.branch = 0
         self.received_count = self.computed_count = ticket.cached_token_count
         self.is_restoring = ticket.cached_token_count > 0  # No step runs until the digests cover the cached positions.
+        self.progress: asyncio.Event | None = None  # Set when a cached step is rebuilt, and when the job ends.
         self.active_at_s = get_monotonic_s()
         self._input_hasher: Hasher = blake3(ticket.ticket_id)
         self._output_hasher: Hasher = blake3(ticket.ticket_id)
@@ -74,7 +76,7 @@ class Job:
         if remaining_prompt_count > 0:
             limit = min(remaining_prompt_count, layout.prefill_step_token_count)
         else:
-            limit = min(1, self.ticket.max_token_count - self.received_count)
+            limit = 0 if self.is_restoring else min(1, self.ticket.max_token_count - self.received_count)
         if step.position != self.received_count or not 0 < token_count <= limit:
             raise InvalidInputError(
                 f"step has position={step.position} and token_count={token_count}; "
@@ -89,6 +91,12 @@ class Job:
     def commit_prefix(self, edge_index: int, part: bytes) -> None:
         """Add the next bytes of the cached positions to an edge's digest."""
         (self._input_hasher if edge_index == self.loaded.block_index else self._output_hasher).update(part)
+
+    def complete_cached_step(self) -> None:
+        """Drop the oldest pending step, which only rebuilt the cache."""
+        self.computed_count += self.pending_steps.popleft().token_count
+        if self.progress:
+            self.progress.set()
 
     def create_block_step(self, cache: KvCache) -> BlockStep:
         """Describe the oldest pending step to the block."""
@@ -130,4 +138,6 @@ class Job:
         if (cache := self.cache) is not None:
             self.cache = None
             self.pending_steps.clear()
+            if self.progress:
+                self.progress.set()
             self._handle_end(self, cache)

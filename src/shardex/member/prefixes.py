@@ -38,7 +38,8 @@ class Prefixes:
         """Keep an ended job's `cache`, in place of the previous turn of its conversation."""
         ticket, loaded = job.ticket, job.loaded
         previous = self._prefixes.get(ticket.prefix_ticket_id)
-        if previous and ticket.cached_token_count > previous.prompt_token_count:
+        may_be_repeated = ticket.is_resumed and job.computed_count <= ticket.prompt_token_count
+        if previous and ticket.cached_token_count > previous.prompt_token_count and not may_be_repeated:
             self._evict_prefix(ticket.prefix_ticket_id)
         size_bytes = loaded.layout.compute_job_memory_bytes(loaded.block_index, job.received_count, 0)
         expires_at_s = get_monotonic_s() + RETENTION_S
@@ -46,18 +47,19 @@ class Prefixes:
         self.size_bytes += size_bytes
 
     def get_cache(self, job: Job) -> KvCache | None:
-        """Return the cache that `job` extends."""
+        """Return the cache that `job` extends. That of a resumed job may lack some of the cached positions."""
         prefix = self._prefixes.get(job.ticket.prefix_ticket_id)
-        if prefix and prefix.loaded is job.loaded and prefix.cache.token_count >= job.ticket.cached_token_count:
+        min_token_count = 0 if job.ticket.is_resumed else job.ticket.cached_token_count
+        if prefix and prefix.loaded is job.loaded and prefix.cache.token_count >= min_token_count:
             self._prefixes.move_to_end(job.ticket.prefix_ticket_id)
             return prefix.cache
         return None
 
     async def copy_edges(self, job: Job) -> None:
-        """Add the cached positions to a running job's evidence and digests, or raise a ShardexError."""
+        """Add the positions in its cache to a running job's evidence and digests, or raise a ShardexError."""
         ticket, (_, block_index, _, layout) = job.ticket, job.loaded
         for edge_index in range(block_index, min(block_index + 2, layout.block_count)):  # The last edge has no prefix.
-            size_bytes = ticket.cached_token_count * layout.row_sizes_bytes[edge_index]
+            size_bytes = job.computed_count * layout.row_sizes_bytes[edge_index]
             edge = await self._spool.read_edge(ticket.prefix_ticket_id, edge_index, size_bytes)
             for start in range(0, size_bytes, _COPY_SIZE_BYTES):
                 if not job.is_running:

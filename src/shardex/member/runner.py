@@ -5,7 +5,17 @@ import logging
 from typing import NamedTuple
 
 from shardex.chain.layout import BlockKey
-from shardex.chain.messages import EndJob, FailureCause, JobFailed, JobProgress, QueryProgress, ReleaseJobs, Step, Steps
+from shardex.chain.messages import (
+    EndJob,
+    FailureCause,
+    JobFailed,
+    JobProgress,
+    PreparePrefix,
+    QueryProgress,
+    ReleaseJobs,
+    Step,
+    Steps,
+)
 from shardex.chain.outbox import StepOutbox
 from shardex.chain.spool import EdgePart, Spool
 from shardex.chain.ticket import SealedTicket, Ticket, TicketVerifier
@@ -15,6 +25,7 @@ from shardex.member.behavior import Behavior
 from shardex.member.job import Job, LoadedBlock
 from shardex.member.links import Links
 from shardex.member.prefixes import Prefixes
+from shardex.member.rebuilding import rebuild_cache
 from shardex.member.speculative_job import SpeculativeJob
 from shardex.model.block import KvCache
 from shardex.node.runtime import Node
@@ -61,6 +72,7 @@ class JobRunner:
         node.endpoint.on_message(Steps, self._handle_steps, Role.GATEWAY, Role.MEMBER)
         node.endpoint.on_message(EndJob, self._handle_end, Role.GATEWAY)
         node.endpoint.on_message(ReleaseJobs, self._handle_release, Role.GATEWAY)
+        node.endpoint.on_request(PreparePrefix, self._prepare_prefix, Role.GATEWAY)
         node.endpoint.on_request(QueryProgress, self._report_progress, Role.GATEWAY)
 
     def fail_broken_jobs(self) -> None:
@@ -127,8 +139,10 @@ class JobRunner:
                 job.fail(FailureCause.LINK, "there is no link to the next member")
                 return None
             job.destination = destination
+        if ticket.is_resumed and (failed_job := self.jobs.get(ticket.prefix_ticket_id)):
+            failed_job.end()  # This step overtook its EndJob.
         prefix_cache = self.prefixes.get_cache(job) if job.is_restoring else None
-        if job.is_restoring and prefix_cache is None:
+        if job.is_restoring and prefix_cache is None and not ticket.is_resumed:
             job.fail(FailureCause.NO_PREFIX, "the prefix was evicted")
             return None
         try:
@@ -140,21 +154,42 @@ class JobRunner:
         job.block = self._behavior.start_job(job)
         job.cache = job.block.create_cache(ticket.max_token_count)
         if prefix_cache is not None:
-            job.cache.share_prefix(prefix_cache, ticket.cached_token_count)
-            start_task(self._restore_evidence(job))
+            job.cache.share_prefix(prefix_cache, min(prefix_cache.token_count, ticket.cached_token_count))
+        if job.is_restoring:
+            start_task(self._restore_prefix(job))
         self.job_count += 1
         return job
 
-    async def _restore_evidence(self, job: Job) -> None:
+    async def _restore_prefix(self, job: Job) -> None:
+        job.computed_count = job.cache.token_count if job.cache else 0
         try:
             await self.prefixes.copy_edges(job)
+            await rebuild_cache(job, self._spool, self._batcher.add_job)
         except ShardexError as error:
             if job.is_running:
                 job.fail(FailureCause.NO_PREFIX, str(error))
         job.is_restoring = False
         self.prefixes.make_room(self._node.config.get_job_memory_limit_bytes() - self.reserved_bytes, 0)
-        if job.pending_steps:
+        if job.pending_steps and job.is_running:
             self._batcher.add_job(job)
+
+    async def _prepare_prefix(self, gateway: Connection, request: PreparePrefix) -> None:
+        """Run a job that has only cached positions. It is retained like any other, and commits to nothing."""
+        ticket, session = request.ticket, self._sessions.get(gateway.peer_id)
+        loaded = self._blocks.get((ticket.manifest_id, request.block_index))
+        if loaded is None or session is None or ticket.ticket_id in self.jobs:
+            raise UnavailableError(f"this member cannot take over block_index={request.block_index}")
+        self._node.trust.require(loaded.manifest)
+        job = Job(ticket, b"", loaded, gateway, self._remove_job)
+        self._reserve_resources(job)
+        self.jobs[ticket.ticket_id] = job
+        job.cache, job.computed_count = job.block.create_cache(ticket.max_token_count), 0
+        try:
+            await rebuild_cache(job, self._spool, self._batcher.add_job)
+        finally:
+            job.end()
+            session.unreleased_ids.discard(ticket.ticket_id)
+            self.prefixes.release_ticket(ticket.ticket_id)
 
     def _check_route(self, ticket: Ticket, gateway_id: str, sender_id: str, index: int) -> None:
         if ticket.member_ids[index : index + 1] != [self._node.identity.node_id]:
@@ -197,6 +232,9 @@ class JobRunner:
         results = []
         for job, computed_output in zip(jobs, outputs, strict=True):
             if job.cache is None:  # It ended while a thread computed the batch.
+                continue
+            if job.is_restoring:
+                job.complete_cached_step()
                 continue
             step_input = job.pending_steps[0].step.payload
             output = behavior.alter_output(job, step_input, computed_output)

@@ -22,6 +22,7 @@ from shardex.gateway.routing.prefix_sharing import Prefix, PrefixSharing
 from shardex.gateway.routing.route_queue import RouteQueue
 from shardex.gateway.routing.router import PACED_TURN_DURATION_S, TURN_DURATION_S, Route, Router
 from shardex.gateway.running.attempt import Attempt
+from shardex.gateway.running.resumption import Resumption
 from shardex.gateway.running.speculative_attempt import SpeculativeAttempt
 from shardex.node.runtime import Node
 from shardex.transport.connection import Connection
@@ -58,6 +59,7 @@ class Chains:
         self.trust = node.trust
         self.speculation = Speculation(node)
         self.prefixes = PrefixSharing(node, directory)
+        self.resumption = Resumption(node, router)
         self._outbox = StepOutbox()
         # Only the process that relayed an edge reads its copy.
         shutil.rmtree(node.data_directory / "spool", ignore_errors=True)
@@ -79,10 +81,12 @@ class Chains:
         previous_members: Sequence[MemberState],
         failure_count: int,
         handle_token: Callable[[Attempt, int], bool],
+        source: Attempt | None = None,
     ) -> Attempt:
         """Continue `request` after `generated_ids`. The caller must call `close_attempt` once it has ended.
 
-        `failure_count` is the number of failed attempts since the last token.
+        `failure_count` is the number of failed attempts since the last token. `source` is the attempt that committed
+        that token, if the new one may reuse its members' KV caches.
         """
         manifest_id = model.manifest.manifest_id
         is_failover = bool(previous_members)
@@ -112,7 +116,12 @@ class Chains:
                 return None
             if prefix and prefix.members != route.members:
                 prefix = None
-            return self._start_attempt(model, request, generated_ids, route, prefix, handle_token)
+            if not (source and self.resumption.can_resume(source, route.members)):
+                return self._start_attempt(model, request, generated_ids, route, prefix, handle_token)
+            prefix = Prefix(source.ticket.ticket_id, source.committed_count, route.members)
+            attempt = self._start_attempt(model, request, generated_ids, route, prefix, handle_token)
+            self.resumption.start_resumed(source, attempt)
+            return attempt
 
         return await self._route_queues[manifest_id, is_failover].start_in_order(start_if_routed)
 
@@ -120,7 +129,8 @@ class Chains:
         ticket = attempt.ticket
         if not attempt.committed_count:
             self.prefixes.forget_prefix(ticket.prefix_ticket_id)
-        elif ticket.is_retained and attempt.ended.done() and attempt.ended.result() is None:
+        # A later turn would make a resumed job's member answer for the outputs that it inherited.
+        elif ticket.is_retained and not ticket.is_resumed and attempt.ended.done() and attempt.ended.result() is None:
             token_ids = request.prompt_token_ids + generated_ids
             self.prefixes.announce_prefix(request, ticket, token_ids[: attempt.committed_count])
         del self.attempts[ticket.ticket_id]
@@ -180,6 +190,7 @@ class Chains:
             is_retained=self.prefixes.is_worth_retaining(model, request.max_position_count),
             cached_token_count=prefix.token_count if prefix else 0,
             prefix_ticket_id=prefix.ticket_id if prefix else b"",
+            is_resumed=bool(prefix and generated_ids),
             first_token_timeout_s=reservation.timeout_s,
             max_decode_wait_s=max(batch_interval_s, reservation.schedule.base_latency_s) / model.layout.block_count,
         )

@@ -21,6 +21,8 @@ logger = logging.getLogger(__name__)
 # The ledger would refuse the record of more attempts, which would drop their checks and their charges.
 MAX_ATTEMPT_COUNT = MAX_BATCH_JOB_COUNT // MAX_BLOCK_COUNT
 MAX_FAILURE_COUNT = 8  # Attempts that fail without a token in between.
+# A neighbour may report a broken link before the gateway sees the member go, so one retry may reach it again.
+MAX_RESUMPTION_FAILURE_COUNT = 1
 INTERIM_RECORD_INTERVAL_S = 25.0  # Bounds what a crash of the gateway leaves unpaid.
 FAILOVER_RECORD_DELAY_S = 1.0  # A failed attempt's checks do not wait for a request that runs this much longer.
 FULL_VERIFICATION_TIMEOUT_S = 120.0
@@ -74,7 +76,7 @@ class Generation:
 
     async def _run_attempts(self, billing: Billing) -> None:
         failure_count = 0
-        error = self._abort_error
+        error, source = self._abort_error, None
         for _ in range(MAX_ATTEMPT_COUNT):
             if (
                 self._abort_error
@@ -85,9 +87,13 @@ class Generation:
             if error:
                 logger.debug("request_id=%s fails over: %s", self.request.request_id, error)
                 self._chains.failover_count += 1
-            previous_members = self._attempt.members if self._attempt else []
+            previous_members = self._chains.resumption.get_preferred_members(self._attempt) if self._attempt else []
+            if self._attempt and self._is_resumable(self._attempt):
+                source = self._attempt
+            elif not 0 < failure_count <= MAX_RESUMPTION_FAILURE_COUNT:
+                source = None
             self._attempt = attempt = await self._chains.start_attempt(
-                self._model, self.request, self.token_ids, previous_members, failure_count, self._handle_token
+                self._model, self.request, self.token_ids, previous_members, failure_count, self._handle_token, source
             )
             if self._abort_error:
                 attempt.end(self._abort_error)
@@ -108,11 +114,17 @@ class Generation:
         assert error
         raise error
 
+    def _is_resumable(self, attempt: Attempt) -> bool:
+        is_current = 0 < attempt.committed_count == len(self.request.prompt_token_ids) + len(self.token_ids) - 1
+        return is_current and attempt.ticket.is_retained and not self.request.is_fully_verified
+
     def _handle_token(self, attempt: Attempt, token_id: int) -> bool:
         self._chains.trust.require(self.request.manifest)
         latency_s, interval_s = get_monotonic_s() - attempt.issued_at_s, attempt.ticket.batch_interval_s
         self._chains.admission.record_token(self.request, attempt.is_first_token, latency_s, interval_s)
         self.token_ids.append(token_id)
+        if attempt.ticket.is_retained and not self.request.is_fully_verified:
+            self._chains.resumption.start_due_handover(attempt)
         return self._on_token(token_id)
 
     async def _verify_tokens(self, attempt: Attempt) -> VerificationError | None:

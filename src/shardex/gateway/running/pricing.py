@@ -30,7 +30,8 @@ def price_attempts(request: GenerationRequest, attempts: Sequence[CommittedAttem
     credit_per_token = request.manifest.content.credit_per_token
     ranges = itertools.pairwise([0, *reversed(kept_counts)])
     return [
-        count_billed_positions(stop - start, attempt.ticket.cached_token_count) * credit_per_token
+        count_billed_positions(stop - start, 0 if attempt.ticket.is_resumed else attempt.ticket.cached_token_count)
+        * credit_per_token
         for attempt, (start, stop) in zip(attempts, ranges, strict=True)
     ]
 

@@ -1,0 +1,56 @@
+"""After a failure only the replacement computes the earlier positions, and a leaving member hands over first."""
+
+import os
+import random
+import signal
+
+import pytest
+
+from shardex.cluster.api_client import ApiClient
+from tests.support import fetch_metric, wait_until
+
+SETTINGS = {"min_prefix_multiplication_count": 1}
+PROMPT = random.Random(0).choices(range(3, 1000), k=700)
+BODY = {"model": "standin-0", "prompt": PROMPT, "ignore_eos": True, "return_token_ids": True, "seed": 1}
+BODY |= {"max_tokens": 1500, "temperature": 0.1}
+
+
+async def stream_with_signals(cluster, client, signals):
+    """Return the tokens and the jobs. `signals` maps a token count to a block index and the signal for its member."""
+    # The stream reuses this request's prefix, and therefore has its route.
+    jobs = (await client.post_json("/v1/completions", {**BODY, "max_tokens": 1}))["shardex"]["jobs"]
+    pids, token_ids = {node.id: node.pid for node in cluster.description.nodes}, []
+    async for event in client.stream_events("/v1/completions", BODY):
+        token_ids += [token_id for choice in event["choices"] for token_id in choice.get("token_ids") or []]
+        for token_count in [count for count in signals if count <= len(token_ids)]:
+            block_index, signal_number = signals.pop(token_count)
+            os.kill(pids[jobs[block_index]["member_id"]], signal_number)
+    return token_ids, event["shardex"]["jobs"]
+
+
+@pytest.mark.parametrize(
+    ("drafting", "signals"),
+    [
+        ("off", {50: (0, signal.SIGKILL), 500: (2, signal.SIGKILL)}),
+        ("lookup", {50: (3, signal.SIGKILL), 500: (1, signal.SIGTERM)}),
+    ],
+)
+async def test_stream_resumes_with_the_same_tokens_and_price(start_cluster, drafting, signals):
+    cluster = await start_cluster(member_count=8, drift=0.0, node_settings={**SETTINGS, "drafting": drafting})
+    async with ApiClient(cluster.description.api_urls, cluster.description.admin_key) as client:
+        token_ids, jobs = await stream_with_signals(cluster, client, dict(signals))
+        assert await fetch_metric(cluster, "failovers_total") == await fetch_metric(cluster, "resumptions_total") >= 2
+        assert len(jobs) == 12
+        expected = await client.post_json("/v1/completions", BODY)
+        assert token_ids == expected["choices"][0]["token_ids"]
+        assert sum(job["credit"] for job in jobs) == 4 * (700 + 1499 - 688 + 688 // 10)
+        await wait_until(lambda: are_checks_resolved(client))
+        assert not {"suspended", "convicted"} & set((await list_states(client)).values())
+
+
+async def are_checks_resolved(client):
+    return not (await client.get_json("/v1/audits"))["oldest_unresolved_s"]
+
+
+async def list_states(client):
+    return {member["id"]: member["state"] for member in (await client.get_json("/v1/members"))["data"]}

@@ -1,0 +1,92 @@
+"""What a replacement may read through the gateway, and when a failover may reuse caches."""
+
+import asyncio
+import math
+from unittest import mock
+
+import pytest
+
+from shardex.chain.messages import FetchPrefix
+from shardex.errors import NotFoundError, UnavailableError
+from shardex.gateway.routing.directory import MemberState
+from shardex.gateway.running.resumption import Resumption
+
+TICKET_ID = b"t" * 16
+
+
+def create_member(name):
+    member = MemberState(name)
+    member.connection = mock.Mock(
+        call=mock.AsyncMock(side_effect=lambda request, *_: name.encode() * request.size_bytes)
+    )
+    return member
+
+
+class Failover:
+    """Member "r" replaces "b", the second of "abcd", after 300 positions."""
+
+    def __init__(self, model):
+        self.source = mock.Mock(model=model, committed_count=300, members=[*map(create_member, "abcd")])
+        self.source.ticket.ticket_id = TICKET_ID
+        self.members = [self.source.members[0], create_member("r"), *self.source.members[2:]]
+        self.attempt = mock.Mock(members=self.members, ended=asyncio.get_running_loop().create_future())
+        node = mock.Mock()
+        self.resumption = Resumption(node, mock.Mock())
+        self.resumption.start_resumed(self.source, self.attempt)
+        self._handler = node.endpoint.on_request.call_args.args[1]
+
+    async def fetch_holder(self, edge_index=1, position=0, token_count=100, member_id="r", ticket_id=TICKET_ID):
+        request = FetchPrefix(ticket_id, edge_index, position, token_count)
+        return (await self._handler(mock.Mock(peer_id=member_id), request))[:1].decode()
+
+
+async def test_rows_come_from_the_healthy_end_of_an_edge_or_else_from_the_replaced_one(model):
+    failover = Failover(model)
+    assert [await failover.fetch_holder(edge_index) for edge_index in (1, 2)] == ["a", "c"]
+    failover.members[2].connection.call.side_effect = UnavailableError("timeout")
+    assert await failover.fetch_holder(2, 100) == "b"
+
+
+@pytest.mark.parametrize(
+    "arguments",
+    [
+        {"member_id": "b"},
+        {"ticket_id": b"other"},
+        {"edge_index": 0},
+        {"edge_index": 3},
+        {"member_id": "d", "edge_index": 4},
+        {"position": 201},
+        {"token_count": 129},
+        {"token_count": 0},
+    ],
+)
+async def test_member_reads_only_the_committed_rows_of_its_own_edges(model, arguments):
+    with pytest.raises(NotFoundError, match="may not read"):
+        await Failover(model).fetch_holder(**arguments)
+
+
+async def test_rows_are_supplied_once_and_only_while_the_attempt_runs(model):
+    failover = Failover(model)
+    await failover.fetch_holder()
+    with pytest.raises(NotFoundError, match="may not read"):
+        await failover.fetch_holder(position=99)
+    failover.attempt.ended.set_result(None)
+    await asyncio.sleep(0)
+    with pytest.raises(NotFoundError, match="may not read"):
+        await failover.fetch_holder(position=100)
+
+
+@pytest.mark.parametrize(
+    ("index", "attribute", "value", "expected"),
+    [
+        (3, "connection", None, True),
+        (2, "connection", None, False),  # Both ends of an edge are lost.
+        (1, "is_convicted", True, False),
+        (3, "witnessed_until_s", math.inf, False),
+    ],
+)
+async def test_failover_recomputes_every_block_if_caches_cannot_be_reused(model, index, attribute, value, expected):
+    failover = Failover(model)
+    failover.source.members[1].connection = None
+    setattr(failover.source.members[index], attribute, value)
+    assert failover.resumption.can_resume(failover.source, failover.members) == expected
