@@ -20,6 +20,7 @@ from shardex.cluster.local import LocalClusterOptions, start_local_cluster
 from shardex.testing.cheater_trial import CONTROL_BEHAVIOR, MemberOutcome, TrialResult, list_violations, run_trial
 
 JOB_HORIZON = 2000  # From P4.
+MIN_SKIPPED_SHARE = 0.025  # Five standard deviations below 5% of JOB_HORIZON. P4 does not cover rarer skips.
 REPLICA_BUDGETS = {"replica": 0.08, "screen": 0.005}
 GATEWAY_COUNT = 2
 CONCURRENCY = 16
@@ -41,7 +42,14 @@ STRATEGIES = (*SKIPPING_STRATEGIES, *COALITION_STRATEGIES)
 
 
 def is_decided(member: MemberOutcome) -> bool:
-    return member.is_excluded or member.job_count_from_first_skip > JOB_HORIZON
+    """A member that finds no occasion to skip, such as a colluder without a neighbour, is not waited for."""
+    return member.is_excluded or (member.job_count_from_first_skip or member.job_count) > JOB_HORIZON
+
+
+def classify_cheater(member: MemberOutcome) -> str:
+    if member.job_count_from_first_skip <= JOB_HORIZON:
+        return member.state if member.is_excluded else "undecided"
+    return "missed" if member.skipped_count >= MIN_SKIPPED_SHARE * member.job_count_from_first_skip else "rare"
 
 
 async def run_strategy(strategy: str, mode: str, arguments: argparse.Namespace) -> TrialResult:
@@ -94,17 +102,19 @@ def list_cheaters(trials: list[TrialResult]) -> list[MemberOutcome]:
 
 def describe_skipping(name: str, trials: list[TrialResult]) -> list[object]:
     cheaters = list_cheaters(trials)
-    outcomes = collections.Counter(
-        "missed" if member.job_count_from_first_skip > JOB_HORIZON else member.state for member in cheaters
-    )
+    outcomes = collections.Counter(map(classify_cheater, cheaters))
     job_counts = [member.job_count_from_first_skip for member in cheaters]
-    wrong_counts = [member.wrong_answer_count for member in cheaters]
     return [
-        *(name, len(cheaters), outcomes["convicted"], outcomes["suspended"], outcomes["missed"]),
-        sum(not is_decided(member) for member in cheaters),
+        *(name, len(cheaters), *(outcomes[each] for each in ("convicted", "suspended", "missed", "rare", "undecided"))),
         f"{statistics.median(job_counts):.0f} / {max(job_counts):,}",
-        f"{statistics.mean(wrong_counts):.1f} / {max(wrong_counts)}",
+        format_values([member.wrong_answer_count - member.late_wrong_count for member in cheaters]),
+        format_values([member.late_wrong_count for member in cheaters if member.state == "convicted"]),
+        format_values([member.exclusion_delay_s for member in cheaters if member.state == "convicted"]),
     ]
+
+
+def format_values(values: list[float]) -> str:
+    return f"{statistics.mean(values):.1f} / {max(values):.3g}" if values else ""
 
 
 def describe_coalition(name: str, trials: list[TrialResult]) -> list[object]:
@@ -126,13 +136,13 @@ def print_report(arguments: argparse.Namespace) -> None:
     trials = {path.stem: msgspec.json.decode(path.read_bytes(), type=TrialResult) for path in paths}
     groups = collections.defaultdict(list)
     for stem, trial in trials.items():
-        strategy, mode, _ = stem.split(".")
+        strategy, mode, _ = stem.rsplit(".", 2)
         for name in (strategy, f"{mode} mode", "all") if strategy in SKIPPING_STRATEGIES else (strategy,):
             groups[name].append(trial)
     names = (*SKIPPING_STRATEGIES, "replica mode", "screen mode", "all")
     print_table(
-        "Strategy | Cheaters | Convicted | Suspended | Missed | Undecided | Jobs, median / max | "
-        "Wrong answers, mean / max",
+        "Strategy | Cheaters | Convicted | Suspended | Missed | Under 2.5% | Undecided | Jobs, median / max | "
+        "Wrong answers up to the draw, mean / max | Later | Seconds from the draw to the last job",
         [describe_skipping(name, groups[name]) for name in names if list_cheaters(groups[name])],
     )
     print_table(
@@ -141,7 +151,8 @@ def print_report(arguments: argparse.Namespace) -> None:
     )
     violations = [f"{stem}: {violation}" for stem, trial in trials.items() for violation in list_violations(trial)]
     print(
-        f"{len(trials)} co-ops; {sum(trial.completed_count for trial in trials.values()):,} requests completed and "
+        f"{len(trials)} co-ops; {sum(trial.completed_count for trial in trials.values()):,} requests completed, "
+        f"{sum(trial.refused_count for trial in trials.values()):,} refused and "
         f"{sum(trial.failed_count for trial in trials.values()):,} failed; {len(violations)} violations"
     )
     if violations:

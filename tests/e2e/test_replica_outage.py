@@ -100,7 +100,7 @@ async def test_replica_outage_delays_checks_and_drops_none(start_cluster, signal
     outcome_counts = {outcome.name: metrics[f"shardex_checks_{outcome.name.lower()}_total"] for outcome in Outcome}
     opened_count = await count_opened_checks(cluster)
     print(f"opened {opened_count}, resolved {outcome_counts}, oldest {result.max_unresolved_s:.1f} s")
-    print(f"{result.completed_count} requests completed and {result.failed_count} refused or failed; {result.audits}")
+    print(f"{result.completed_count} requests completed and {result.failed_count} failed; {result.audits}")
     assert outcome_counts["PASSED"] + outcome_counts["CONVICTED"] == opened_count
     assert outcome_counts["EXCUSED"] == 0
     assert list_cheater_states(result.members) == expected_states

@@ -219,7 +219,7 @@ async def test_leaving_members_serve_ten_jobs_each(start_cluster):
 
 async def test_requester_pays_nothing_for_an_answer_that_fails_full_verification(start_cluster):
     cluster = await start_cluster(member_count=16, behaviors=((16, "skip=1"),))
-    body = {"model": "standin-0", "prompt": [5] * 8, "max_tokens": 2, "verification": "full"}
+    body = {"model": "standin-0", "prompt": [5] * 8, "max_tokens": 50, "ignore_eos": True, "verification": "full"}
     async with ApiClient(cluster.description.api_urls, cluster.description.api_key) as client:
         with pytest.raises(ApiError, match="HTTP 50"):
             await client.post_json("/v1/completions", body)

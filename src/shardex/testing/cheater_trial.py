@@ -7,9 +7,11 @@ from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
 
+import aiohttp
 import msgspec
 from msgspec import Struct
 
+from shardex.audit.evidence import decode_evidence_file
 from shardex.clock import get_monotonic_s
 from shardex.cluster.api_client import ApiClient, ApiError
 from shardex.cluster.description import ClusterDescription, NodeDescription
@@ -17,7 +19,7 @@ from shardex.ledger.views import AuditView
 from shardex.model.job import Sampling
 from shardex.model.reference import ReferenceModel
 from shardex.model.standin import CONTEXT_LENGTH, VOCABULARY_SIZE
-from shardex.testing.behaviors.job_log import read_entries
+from shardex.testing.behaviors.job_log import JobLogEntry, read_entries
 from shardex.testing.workloads import Arrival, create_prompt, create_request_body, generate_arrivals
 from shardex.trust.identity import Role
 
@@ -48,6 +50,9 @@ class MemberOutcome(Struct):
     acknowledged_credit: int
     wrong_answer_count: int = 0  # Of the requests with a paid job on which it deviated. Set when the trial ends.
     untainted_count: int = 0  # Those of its wrong answers that the ledger does not mark as tainted.
+    # If it was convicted: its wrong answers after the job in the evidence, and the time from that job to its last.
+    late_wrong_count: int = 0
+    exclusion_delay_s: float = 0.0
 
     @property
     def is_excluded(self) -> bool:
@@ -67,6 +72,7 @@ class TrialResult(Struct):
     max_unresolved_s: float
     is_conserved: bool
     completed_count: int
+    refused_count: int  # With HTTP 429.
     failed_count: int
     duration_s: float
     mispriced_count: int  # Answers whose jobs were not paid exactly once for each position of each block.
@@ -78,7 +84,7 @@ class _Trial:
     def __init__(self, description: ClusterDescription, admin: ApiClient, seed: int) -> None:
         self.answers: list[_Answer] = []
         self.acknowledged_credits: collections.Counter[str] = collections.Counter()
-        self.failed_count = self.mispriced_count = 0
+        self.refused_count = self.failed_count = self.mispriced_count = 0
         self.max_unresolved_s = 0.0
         self.is_stopping = False
         self._description = description
@@ -94,8 +100,9 @@ class _Trial:
                 body = create_request_body(arrival, name, VOCABULARY_SIZE, temperature=0.0) | {"stream": False}
                 try:
                     self._record_answer(arrival, await client.post_json("/v1/completions", body), prices[name])
-                except ApiError:
-                    self.failed_count += 1
+                except ApiError as error:
+                    self.refused_count += error.status == 429
+                    self.failed_count += error.status != 429
                     await asyncio.sleep(_REFUSAL_DELAY_S)
 
     def _record_answer(self, arrival: Arrival, response: dict[str, Any], credit_per_token: int) -> None:
@@ -111,9 +118,14 @@ class _Trial:
         """Add each wrong answer to the `members` that deviated on it. Return the count of those with no such member."""
         directories = {node.id: Path(node.data_dir) for node in self._description.nodes}
         members_by_seed = collections.defaultdict(list)
+        late_seeds = {}
         for member in members:
-            for seed in {entry.seed for entry in read_entries(directories[member.member_id]) if entry.is_skipped}:
+            entries = read_entries(directories[member.member_id])
+            for seed in {entry.seed for entry in entries if entry.is_skipped}:
                 members_by_seed[seed].append(member)
+            late_entries = await self._list_entries_from_evidence(member, entries)
+            late_seeds[member.member_id] = {entry.seed for entry in late_entries[1:]}
+            member.exclusion_delay_s = late_entries[-1].time_s - late_entries[0].time_s if late_entries else 0.0
         references = [ReferenceModel(Path(model.directory)) for model in self._description.models]
         unexplained_count, control_interval = 0, 1 + len(self.answers) // _CONTROL_ANSWER_COUNT
         for index, answer in enumerate(self.answers):
@@ -129,7 +141,18 @@ class _Trial:
             for member in cheaters:
                 member.wrong_answer_count += 1
                 member.untainted_count += not is_tainted
+                member.late_wrong_count += arrival.seed in late_seeds[member.member_id]
         return unexplained_count
+
+    async def _list_entries_from_evidence(self, member: MemberOutcome, entries: list[JobLogEntry]) -> list[JobLogEntry]:
+        """Return the member's log from the job that convicted it onward."""
+        if member.state != "convicted":
+            return []
+        url = f"{self._description.api_urls[0]}/v1/members/{member.member_id}/evidence"
+        headers = {"Authorization": f"Bearer {self._description.admin_key}"}
+        async with aiohttp.request("GET", url, headers=headers, raise_for_status=True) as response:
+            ticket_id = decode_evidence_file(await response.read()).evidence.signed_receipt.receipt.ticket_id
+        return list(itertools.dropwhile(lambda entry: entry.ticket_id != ticket_id.hex(), entries))
 
     async def read_spent_credit(self) -> int:
         async with ApiClient(self._description.api_urls, self._description.api_key) as client:
@@ -192,6 +215,7 @@ async def run_trial(
             max_unresolved_s=trial.max_unresolved_s,
             is_conserved=(await admin.get_json("/v1/ledger"))["is_conserved"],
             completed_count=len(trial.answers),
+            refused_count=trial.refused_count,
             failed_count=trial.failed_count,
             duration_s=duration_s,
             mispriced_count=trial.mispriced_count,
