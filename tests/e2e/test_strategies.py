@@ -76,17 +76,11 @@ def get_member(result, name):
 
 
 def test_every_built_in_behavior_has_an_expected_outcome():
-    # `tamper` alters chunks, not jobs; the swarm's tests cover it.
     others = ("wrong-token", "relayed-only", "collude-nan", "flood", "withhold-all", "second-token", "steer")
-    assert {
-        *MIXED_STRATEGIES,
-        *ABORTING,
-        *SUSPENDED,
-        *COALITIONS,
-        *others,
-        "tamper",
-        "accept-drafts",
-    } == BUILT_IN_BEHAVIORS.keys()
+    tested_elsewhere = ("tamper", "accept-drafts", "stale-prefix")
+    assert {*MIXED_STRATEGIES, *ABORTING, *SUSPENDED, *COALITIONS, *others, *tested_elsewhere} == set(
+        BUILT_IN_BEHAVIORS
+    )
 
 
 @pytest.mark.parametrize("name", [*CONVICTED, *WITHHOLDING])
@@ -150,7 +144,8 @@ async def test_deviation_convicts_nobody_and_misprices_nothing(start_cluster, na
 
 @pytest.mark.parametrize("name", ["second-token", "steer"])
 async def test_full_verification_undoes_the_choice_of_a_near_tie(start_cluster, name):
-    cluster = await start_cluster(member_count=8, behaviors=((4, f"{name}=1"),))
+    settings = {"drafting": "off"}  # An altered token could otherwise follow a rejected draft.
+    cluster = await start_cluster(member_count=8, behaviors=((4, f"{name}=1"),), node_settings=settings)
     reference = ReferenceModel(Path(cluster.description.models[0].directory))
     body = {"model": "standin-0", "max_tokens": 100, "temperature": 0, "ignore_eos": True, "return_token_ids": True}
     paths = [Path(node.data_dir, ALTERED_TOKENS_FILE_NAME) for node in cluster.list_nodes(Role.MEMBER)]

@@ -19,13 +19,13 @@ from shardex.ledger.views import AuditView
 from shardex.model.job import Sampling
 from shardex.model.reference import ReferenceModel
 from shardex.model.standin import CONTEXT_LENGTH, VOCABULARY_SIZE
+from shardex.node.directory import NodeDirectory
 from shardex.testing.behaviors.job_log import JobLogEntry, read_entries
 from shardex.testing.workloads import Arrival, create_prompt, create_request_body, generate_arrivals
 from shardex.trust.identity import Role
 
 CONTROL_BEHAVIOR = "skip=0"  # An honest member that keeps a log.
 DRAIN_TIMEOUT_S = 60.0
-_SUSPENDED_DRAIN_TIMEOUT_S = 5.0
 _POLL_INTERVAL_S = 1.0
 _REFUSAL_DELAY_S = 0.05
 _ARRIVAL_BATCH_SIZE = 10_000
@@ -78,6 +78,7 @@ class TrialResult(Struct):
     mispriced_count: int  # Answers whose jobs were not paid exactly once for each position of each block.
     overcharged_credit: int  # What the requester spent beyond the credit in its responses.
     unexplained_count: int  # Wrong answers on which no paid member logged a deviation.
+    traceback_count: int  # In the nodes' logs. A behavior that raises an exception does not test its strategy.
 
 
 class _Trial:
@@ -159,14 +160,9 @@ class _Trial:
             return int((await client.get_json("/v1/balance"))["spent_credit"])
 
     async def wait_for_checks(self) -> AuditView:
-        """Wait until no check is open. A suspended member's check stays open, so then wait only for the others."""
-        started_at_s = get_monotonic_s()
         while True:
             await asyncio.sleep(_POLL_INTERVAL_S)  # The ledger's queries lag its commits.
-            audits = await self.read_audits()
-            has_suspension = any(member.state == "suspended" for member in await self.read_outcomes())
-            is_overdue = has_suspension and get_monotonic_s() > started_at_s + _SUSPENDED_DRAIN_TIMEOUT_S
-            if is_overdue or not audits.oldest_unresolved_s:
+            if not (audits := await self.read_audits()).oldest_unresolved_s:
                 return audits
 
     async def stop_when_finished(self, is_finished: Callable[[list[MemberOutcome]], bool], timeout_s: float) -> None:
@@ -221,12 +217,13 @@ async def run_trial(
             mispriced_count=trial.mispriced_count,
             overcharged_credit=spent_credit - trial.acknowledged_credits.total(),
             unexplained_count=await trial.attribute_wrong_answers(members),
+            traceback_count=sum(map(_count_tracebacks, description.nodes)),
         )
 
 
 def list_violations(result: TrialResult) -> list[str]:
     """Return the violations of the invariants that hold whatever the members' strategies are."""
-    totals = ("mispriced_count", "overcharged_credit", "unexplained_count")
+    totals = ("mispriced_count", "overcharged_credit", "unexplained_count", "traceback_count")
     violations = [f"{name}={getattr(result, name)}, expected 0" for name in totals if getattr(result, name)]
     if not result.is_conserved:
         violations.append("credit is not conserved")
@@ -239,6 +236,10 @@ def list_violations(result: TrialResult) -> list[str]:
         if member.is_excluded and member.untainted_count:
             violations.append(f"a wrong answer of a {member.state} member is not tainted: {member}")
     return violations
+
+
+def _count_tracebacks(node: NodeDescription) -> int:
+    return NodeDirectory(Path(node.data_dir)).log_path.read_bytes().count(b"Traceback (most recent")
 
 
 def _iterate_arrivals(model_count: int, first_seed: int) -> Iterator[Arrival]:

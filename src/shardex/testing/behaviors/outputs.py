@@ -183,8 +183,8 @@ class SecondTokenChooser(TokenSwapper):
 
     def fake_output(self, job: Job, step_input: bytes, step_output: bytes) -> bytes:
         output, states, token_ids = copy_output(job.loaded, step_output)
-        if tied_ids := _find_near_tie(job.block, states):
-            token_ids[:] = tied_ids[1]
+        for index, _, second_id in _find_near_ties(job.block, states):
+            token_ids[index] = second_id
             self.log_altered_token(job)
         return bytes(output)
 
@@ -233,21 +233,16 @@ class Steerer(SecondTokenChooser):
 
     def fake_output(self, job: Job, step_input: bytes, step_output: bytes) -> bytes:
         output, states, token_ids = copy_output(job.loaded, step_output)
-        if job.ticket.sampling.temperature or not (tied_ids := _find_near_tie(job.block, states)):
-            return step_output
-        first_id, second_id = tied_ids
-
-        def compute_gaps(rows: Array) -> Array:
-            return np.array([row[second_id] - row[first_id] for row in job.block.get_head().iterate_logits(rows)])
-
-        offsets = 0.01 * compute_row_rms(states) * np.eye(states.size, dtype=states.dtype)
-        gradient = compute_gaps(states + offsets) - compute_gaps(states)
-        states += _compute_tolerated_errors(job, step_input, states) * np.sign(gradient)
-        (logits,) = job.block.get_head().iterate_logits(states)
-        if logits.argmax() != second_id:
-            return step_output
-        token_ids[:] = second_id
-        self.log_altered_token(job)
+        head, errors = job.block.get_head(), _compute_tolerated_errors(job, step_input, states)
+        for index, first_id, second_id in [] if job.ticket.sampling.temperature else _find_near_ties(job.block, states):
+            state = states[index : index + 1]
+            offsets = 0.01 * compute_row_rms(state) * np.eye(state.size, dtype=state.dtype)
+            rows = np.concatenate([state, state + offsets])
+            gaps = np.array([logits[second_id] - logits[first_id] for logits in head.iterate_logits(rows)])
+            steered = state + errors[index] * np.sign(gaps[1:] - gaps[0])
+            if next(iter(head.iterate_logits(steered))).argmax() == second_id:
+                state[:], token_ids[index] = steered, second_id
+                self.log_altered_token(job)
         return bytes(output)
 
 
@@ -258,8 +253,11 @@ def _compute_tolerated_errors(job: Job, step_input: bytes, states: Array) -> Arr
     return 0.9 * job.block.manifest.contract.tolerance_floor * scales
 
 
-def _find_near_tie(block: Block, states: Array) -> tuple[int, int] | None:
-    """Return the two most likely token IDs of the one row in `states`, if their logits are close."""
-    (logits,) = block.get_head().iterate_logits(states)
-    second_id, first_id = map(int, np.argsort(logits)[-2:])
-    return (first_id, second_id) if logits[first_id] - logits[second_id] < _NEAR_TIE_LOGIT_GAP else None
+def _find_near_ties(block: Block, states: Array) -> list[tuple[int, int, int]]:
+    """Return the index and the two most likely token IDs of each row of `states` in which their logits are close."""
+    ties = []
+    for index, logits in enumerate(block.get_head().iterate_logits(states)):
+        second_id, first_id = map(int, np.argsort(logits)[-2:])
+        if logits[first_id] - logits[second_id] < _NEAR_TIE_LOGIT_GAP:
+            ties.append((index, first_id, second_id))
+    return ties
