@@ -12,9 +12,9 @@ WORKER_COUNT ?= $(shell count=$$(nproc 2>/dev/null || echo 2); echo $$((count < 
 # Otherwise each of the tests' thousands of processes would compile its modules again.
 unexport PYTHONDONTWRITEBYTECODE
 # The reference model's matrices are small; more BLAS threads only spin against the nodes under test.
-test soak: export OPENBLAS_NUM_THREADS := 1
+test soak week: export OPENBLAS_NUM_THREADS := 1
 
-.PHONY: demo test lint format soak etcd pin clean
+.PHONY: demo test lint format soak week etcd pin clean
 
 demo: .venv/runtime.stamp
 	$(BIN)/shardex demo
@@ -36,6 +36,12 @@ format: .venv/dev.stamp
 
 soak: .venv/runtime.stamp etcd
 	$(BIN)/shardex faults run --output-dir build/soak-$$(date +%Y%m%d-%H%M%S) --fault-count 200 $(SOAK_ARGS)
+
+# Seven outages for each of 36 members, and 92 slowdowns.
+week: .venv/runtime.stamp etcd
+	$(BIN)/shardex faults run --output-dir build/week-$$(date +%Y%m%d-%H%M%S) --members 36 --fault-count 276 \
+		--concurrency 5 --rate 40 --role member \
+		$(addprefix --kind=,pause kill power-cut shared-outage slow-cpu slow-uplink) $(or $(SOAK_ARGS),--honest)
 
 etcd:
 	tools/install-etcd

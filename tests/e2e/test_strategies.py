@@ -5,6 +5,7 @@ The strategies deviate on half of their jobs here, so that the test is short. `b
 
 import asyncio
 import contextlib
+import re
 from pathlib import Path
 
 import pytest
@@ -43,7 +44,6 @@ NOT_CONVICTED = (
     *("silent-screen", "accuse", "misquote", "misquote-direct", "equivocate", "equivocate-direct", "nan", "perturb"),
     *("replay-tag", "corrupt-tag", "duplicate-step"),
 )
-COALITIONS = ("repeat", "repeat-unsigned", "repeat-leave", "repeat-withhold", "repeat-quit", "repeat-misquote")
 MIXED_STRATEGIES = (*CONVICTED, *WITHHOLDING, *NOT_CONVICTED)
 SPECIFICATIONS = {name: f"{name}=0.5" for name in MIXED_STRATEGIES} | {"sleeper": "sleeper=0.5,30"}
 HONEST_MEMBER_COUNT = 12
@@ -75,12 +75,9 @@ def get_member(result, name):
     return member
 
 
-def test_every_built_in_behavior_has_an_expected_outcome():
-    others = ("wrong-token", "relayed-only", "collude-nan", "flood", "withhold-all", "second-token", "steer")
-    tested_elsewhere = ("tamper", "accept-drafts", "stale-prefix")
-    assert {*MIXED_STRATEGIES, *ABORTING, *SUSPENDED, *COALITIONS, *others, *tested_elsewhere} == set(
-        BUILT_IN_BEHAVIORS
-    )
+def test_every_built_in_behavior_is_in_a_test():
+    sources = "".join(path.read_text() for path in Path(__file__).parents[1].rglob("test_*.py"))
+    assert [name for name in BUILT_IN_BEHAVIORS if not re.search(f'[":]{name}["=]', sources)] == []
 
 
 @pytest.mark.parametrize("name", [*CONVICTED, *WITHHOLDING])
