@@ -1,56 +1,10 @@
 """The keys and values of a block's sequences, in pages that are reused."""
 
-import ctypes
-import mmap
 from array import array
-
-import numpy as np
 
 from shardex.errors import InvalidInputError
 from shardex.model.kernels.program import PAGE_LENGTH
-
-_MIN_SLAB_SIZE_BYTES = 4 << 20
-_MIN_RETAINED_SIZE_BYTES = 12 << 20
-
-
-class PagePool:
-    """Pages, named by their addresses. A few free ones stay resident, since the first write to memory is slow.
-
-    It uses only atomic list operations and no lock, because the garbage collector may release a cache at any time.
-    """
-
-    def __init__(self, page_size_bytes: int) -> None:
-        self._page_size_bytes = page_size_bytes + -page_size_bytes % mmap.PAGESIZE
-        self._max_retained_count = -(-_MIN_RETAINED_SIZE_BYTES // self._page_size_bytes)
-        self._locations: dict[int, tuple[mmap.mmap, int]] = {}
-        self._resident_pages: list[int] = []
-        self._unbacked_pages: list[int] = []
-
-    def acquire_page(self) -> int:
-        while True:
-            try:
-                return (self._resident_pages or self._unbacked_pages).pop()
-            except IndexError:
-                self._add_slab()
-
-    def release_page(self, address: int) -> None:
-        if len(self._resident_pages) < self._max_retained_count:
-            self._resident_pages.append(address)
-            return
-        slab, offset = self._locations[address]
-        slab.madvise(mmap.MADV_DONTNEED, offset, self._page_size_bytes)
-        self._unbacked_pages.append(address)
-
-    def copy_page(self, source_address: int, target_address: int) -> None:
-        ctypes.memmove(target_address, source_address, self._page_size_bytes)
-
-    def _add_slab(self) -> None:
-        offsets = range(0, _MIN_SLAB_SIZE_BYTES, self._page_size_bytes)
-        slab = mmap.mmap(-1, len(offsets) * self._page_size_bytes, flags=mmap.MAP_PRIVATE)
-        address = np.frombuffer(slab, np.uint8).ctypes.data
-        for offset in reversed(offsets):
-            self._locations[address + offset] = slab, offset
-            self._unbacked_pages.append(address + offset)
+from shardex.model.page_pool import PagePool
 
 
 class _PageLease:

@@ -1,0 +1,84 @@
+"""The memory of a block's KV caches, as pages of one size that are named by their addresses."""
+
+import ctypes
+import heapq
+import mmap
+import threading
+from typing import cast
+
+from shardex.model.arrays import Array, allocate_pages
+
+# Memory is acquired and returned in huge pages, which are faster to read and 7 times cheaper to fault in.
+_GRANULE_SHIFT = 21
+_GRANULE_SIZE_BYTES = 1 << _GRANULE_SHIFT
+_MIN_ARENA_SIZE_BYTES = 32 << 20
+_MAX_SPARE_GRANULE_COUNT = 6
+_MAX_IDLE_GRANULE_COUNT = 2  # While no page is in use.
+
+
+class PagePool:
+    """Thread-safe. The lowest free page is used first, so that the pages in use share few granules."""
+
+    def __init__(self, page_size_bytes: int) -> None:
+        self._page_size_bytes = page_size_bytes
+        self._free_pages: list[int] = []  # A heap.
+        self._released_pages: list[int] = []  # Not yet in the heap.
+        self._arenas: dict[int, Array] = {}  # By granule.
+        self._page_counts: dict[int, int] = {}  # Of the pages in use that overlap each resident granule.
+        self._spare_granules: set[int] = set()  # Those whose count is 0.
+        self._lock = threading.Lock()
+
+    @property
+    def resident_size_bytes(self) -> int:
+        return len(self._page_counts) * _GRANULE_SIZE_BYTES
+
+    def acquire_page(self) -> int:
+        with self._lock:
+            if self._released_pages:
+                self._reclaim_pages()
+            if not self._free_pages:
+                self._add_arena()
+            address = heapq.heappop(self._free_pages)
+            for granule in self._list_granules(address):
+                self._page_counts[granule] = self._page_counts.get(granule, 0) + 1
+                self._spare_granules.discard(granule)
+            return address
+
+    def release_page(self, address: int) -> None:
+        """Never blocks, because the garbage collector may call it while this thread holds the lock."""
+        self._released_pages.append(address)
+        if self._lock.acquire(blocking=False):
+            try:
+                self._reclaim_pages()
+            finally:
+                self._lock.release()
+
+    def copy_page(self, source_address: int, target_address: int) -> None:
+        ctypes.memmove(target_address, source_address, self._page_size_bytes)
+
+    def _list_granules(self, address: int) -> range:
+        return range(address >> _GRANULE_SHIFT, (address + self._page_size_bytes - 1 >> _GRANULE_SHIFT) + 1)
+
+    def _reclaim_pages(self) -> None:
+        while self._released_pages:
+            address = self._released_pages.pop()
+            heapq.heappush(self._free_pages, address)
+            for granule in self._list_granules(address):
+                self._page_counts[granule] -= 1
+                if not self._page_counts[granule]:
+                    self._spare_granules.add(granule)
+        is_idle = len(self._spare_granules) == len(self._page_counts)
+        while len(self._spare_granules) > (_MAX_IDLE_GRANULE_COUNT if is_idle else _MAX_SPARE_GRANULE_COUNT):
+            granule = max(self._spare_granules)
+            self._spare_granules.remove(granule)
+            del self._page_counts[granule]
+            arena = self._arenas[granule]
+            mapping = cast(mmap.mmap, cast(memoryview, arena.base).obj)
+            mapping.madvise(mmap.MADV_DONTNEED, (granule << _GRANULE_SHIFT) - arena.ctypes.data, _GRANULE_SIZE_BYTES)
+
+    def _add_arena(self) -> None:
+        size_bytes = max(_MIN_ARENA_SIZE_BYTES // self._page_size_bytes, 8) * self._page_size_bytes
+        arena = allocate_pages(size_bytes + 2 * _GRANULE_SIZE_BYTES, is_dense=True)
+        start = arena.ctypes.data + -arena.ctypes.data % _GRANULE_SIZE_BYTES
+        self._free_pages = list(range(start, start + size_bytes, self._page_size_bytes))
+        self._arenas |= {granule: arena for address in self._free_pages for granule in self._list_granules(address)}

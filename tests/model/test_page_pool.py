@@ -1,0 +1,29 @@
+"""The page pool never hands out or frees memory that is in use, and returns the rest."""
+
+import ctypes
+import random
+
+import pytest
+
+from shardex.model.page_pool import PagePool
+
+
+@pytest.mark.parametrize("page_size_bytes", [8704, 65536, 688_128, 3_670_016])
+def test_pages_keep_their_content_and_an_idle_pool_is_small(page_size_bytes):
+    pool, generator, marks = PagePool(page_size_bytes), random.Random(0), {}
+
+    def view_ends(address):
+        return [ctypes.c_int64.from_address(address + offset) for offset in (0, page_size_bytes - 8)]
+
+    for round_index in range(6):
+        while len(marks) * page_size_bytes < 40 << 20:
+            address = pool.acquire_page()
+            assert address not in marks
+            marks[address] = generator.getrandbits(63)
+            for end in view_ends(address):
+                end.value = marks[address]
+        for address in generator.sample(sorted(marks), len(marks) * (round_index + 5) // 10):
+            assert [end.value for end in view_ends(address)] == [marks.pop(address)] * 2
+            pool.release_page(address)
+    assert not marks
+    assert pool.resident_size_bytes <= 4 << 20
