@@ -16,6 +16,7 @@ from shardex.model.arrays import BFLOAT16_DTYPE, VALUE_DTYPE, Array
 from shardex.model.block import Block, BlockStep
 from shardex.model.layout import get_tensor_shapes
 from shardex.model.quantization import Q4_DTYPE, Q8_DTYPE, quantize_values
+from shardex.model.wire import encode_states
 
 # Hidden size, intermediate size, layers per block, heads and KV heads.
 SHAPES = {
@@ -43,7 +44,7 @@ def create_block(shape_name: str, format_name: str, thread_count: int) -> tuple[
     architecture = Architecture(*sizes, 64, 8192, 1e-5, 1e4)
     bounds = itertools.pairwise([0, 1, layer_count + 1, layer_count + 2])
     entries = tuple(BlockEntry(*pair, FileEntry("", ())) for pair in bounds)
-    manifest = Manifest(1, shape_name, "", architecture, NumericContract(), entries, (), (), 1)
+    manifest = Manifest(1, shape_name, "", architecture, NumericContract(wire_dtype="int16"), entries, (), (), 1)
     shapes = get_tensor_shapes(architecture, range(1, layer_count + 1))
     tensors = {name: create_tensor(shape, FORMATS[format_name]) for name, shape in shapes.items()}
     return Block(manifest, 1, tensors, thread_count=thread_count), sum(tensor.nbytes for tensor in tensors.values())
@@ -51,7 +52,7 @@ def create_block(shape_name: str, format_name: str, thread_count: int) -> tuple[
 
 def measure_pass(block: Block, stream_count: int, cached_count: int, row_count: int, duration_s: float) -> float:
     def create_payload(count: int) -> bytes:
-        return np.random.default_rng().standard_normal((count, block.layout.hidden_size), VALUE_DTYPE).tobytes()
+        return encode_states(np.random.default_rng().standard_normal((count, block.layout.hidden_size)), "int16")
 
     payload = create_payload(row_count)
     steps = [BlockStep(block.create_cache(cached_count + row_count), payload) for _ in range(stream_count)]

@@ -60,7 +60,7 @@ def escalate_job(block: Block, job: JobInput, output: bytes) -> None:
     """Judge an honest output under a floor that rounding error exceeds."""
     judge = copy.copy(block)
     judge.manifest = replace(block.manifest, contract=replace(block.manifest.contract, tolerance_floor=1e-12))
-    states = block.layout.view_output_states(output) * np.float32(1 + 1e-6)
+    states = block.layout.read_output_states(output) * np.float32(1 + 1e-6)
     (verdict,) = judge_jobs(judge, [(job, block.encode_output(job, states))])
     if verdict.is_mismatch:
         raise RuntimeError(f"expected an acquittal: {verdict.reason}")

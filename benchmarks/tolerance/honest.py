@@ -24,7 +24,7 @@ import torch
 
 from benchmarks.tolerance.inputs import BLOCK_COUNT, FAMILIES, SEARCHED_FAMILIES, Model
 from benchmarks.tolerance.members import Member, create_members
-from benchmarks.tolerance.remote import start_remote_member
+from benchmarks.tolerance.remote import CPU_FEATURES, start_remote_member
 from shardex.audit.judge import judge_jobs
 from shardex.audit.score import do_outputs_agree
 from shardex.model.arrays import REFERENCE_DTYPE, VALUE_DTYPE
@@ -55,12 +55,12 @@ class CountingBlock(Block):
 
     noisy_run_counts: list[int]
 
-    def compute_states(self, jobs, dtype=VALUE_DTYPE, matmul=None):
+    def compute_routed_states(self, job, router, dtype=VALUE_DTYPE, matmul=np.matmul):
         if dtype == REFERENCE_DTYPE:
             self.noisy_run_counts.append(0)
-        elif matmul:
+        elif matmul is not np.matmul:
             self.noisy_run_counts[-1] += 1
-        return super().compute_states(jobs, dtype, matmul)
+        return super().compute_routed_states(job, router, dtype, matmul)
 
 
 def compare_members(judge: CountingBlock, members: dict[str, Member], jobs: Sequence[JobInput]) -> Tally:
@@ -86,7 +86,7 @@ def compare_members(judge: CountingBlock, members: dict[str, Member], jobs: Sequ
 
 
 def measure_family(
-    model: Model, block_index: int, family: str, comparison_count: int, seed: int, blas_kernels: Sequence[str] = ()
+    model: Model, block_index: int, family: str, comparison_count: int, seed: int, cpu_names: Sequence[str] = ()
 ) -> Tally:
     generator = np.random.default_rng([seed, block_index, FAMILIES.index(family)])
     members = create_members(model.blocks[block_index], model.tensors, generator)
@@ -94,8 +94,8 @@ def measure_family(
     create_jobs = model.create_job_source(block_index, family, generator)
     tally = Tally()
     with contextlib.ExitStack() as stack:
-        for kernel in blas_kernels:
-            members[kernel] = stack.enter_context(start_remote_member(model.directory, judge, kernel))
+        for name in cpu_names:
+            members[name] = stack.enter_context(start_remote_member(model.directory, judge, name))
         while (remaining_count := comparison_count - tally.counts["comparisons"]) > 0:
             jobs = create_jobs(min(BATCH_JOB_COUNT, -(-remaining_count // len(members))))
             tally.add(compare_members(judge, members, jobs))
@@ -113,9 +113,9 @@ def plan_tasks(comparison_count: int, seed_count: int) -> Iterator[tuple[int, st
 load_model = functools.cache(Model)
 
 
-def run_task(directory: Path, blas_kernels: Sequence[str], task: tuple[int, str, int, int]) -> Tally:
+def run_task(directory: Path, wire_dtype: str, cpu_names: Sequence[str], task: tuple[int, str, int, int]) -> Tally:
     torch.set_num_threads(1)
-    return measure_family(load_model(directory), *task, blas_kernels)
+    return measure_family(load_model(directory, wire_dtype), *task, cpu_names)
 
 
 def main() -> None:
@@ -123,11 +123,12 @@ def main() -> None:
     parser.add_argument("model_directory", type=Path)
     parser.add_argument("--comparison-count", type=int, default=100_000)
     parser.add_argument("--seed-count", type=int, default=1, help="searches per block and searched family")
-    parser.add_argument("--blas-kernels", nargs="*", default=[], help="OpenBLAS core types that this processor runs")
+    parser.add_argument("--cpu-names", nargs="*", choices=CPU_FEATURES, default=[], help="more compilation targets")
+    parser.add_argument("--wire-dtype", choices=["int16", "float32"], default="int16")
     parser.add_argument("--process-count", type=int, default=len(os.sched_getaffinity(0)))
     arguments = parser.parse_args()
     tasks = list(plan_tasks(arguments.comparison_count, arguments.seed_count))
-    run = functools.partial(run_task, arguments.model_directory, arguments.blas_kernels)
+    run = functools.partial(run_task, arguments.model_directory, arguments.wire_dtype, arguments.cpu_names)
     tallies: dict[str, Tally] = defaultdict(Tally)
     with ProcessPoolExecutor(arguments.process_count, multiprocessing.get_context("spawn")) as executor:
         for (_, family, _, _), tally in zip(tasks, executor.map(run, tasks), strict=True):

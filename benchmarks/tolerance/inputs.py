@@ -10,10 +10,12 @@ import torch
 from tokenizers import Tokenizer
 
 from benchmarks.tolerance.members import TransformersBlock
+from shardex.manifest.schema import WireDtype
 from shardex.model.arrays import Array
 from shardex.model.block import Block
 from shardex.model.job import JobInput, Sampling
 from shardex.model.reference import encode_tokens, open_model
+from shardex.model.wire import encode_states
 
 BLOCK_COUNT = 4
 SEARCHED_FAMILIES = ("zero_update", "amplification")
@@ -23,9 +25,9 @@ FAMILIES = ("natural", "one_token", "long", "scaled", "repeated", "one_hot", "ma
 class Model:
     """A model's blocks without drift, and a source of its jobs."""
 
-    def __init__(self, directory: Path, search_step_count: int = 200) -> None:
+    def __init__(self, directory: Path, wire_dtype: WireDtype = "int16", search_step_count: int = 200) -> None:
         self.directory = directory
-        self.manifest, self.tensors = open_model(directory, BLOCK_COUNT)
+        self.manifest, self.tensors = open_model(directory, BLOCK_COUNT, wire_dtype)
         self.blocks = [Block(self.manifest, index, self.tensors) for index in range(BLOCK_COUNT)]
         self._search_step_count = search_step_count
         tokenizer = Tokenizer.from_file(str(directory / "tokenizer.json"))
@@ -46,7 +48,9 @@ class Model:
         elif family == "amplification":
             rows = search_amplification(TransformersBlock(block, self.tensors), rows[:4], self._search_step_count)
         vary = functools.partial(_vary_rows, family, rows, generator)
-        return lambda count: [_create_job(*_encode_rows(vary()), generator) for _ in range(count)]
+        return lambda count: [
+            _create_job(*_encode_rows(vary(), block.layout.input_dtype), generator) for _ in range(count)
+        ]
 
     def _create_natural_jobs(self, block_index: int, lengths: Array, generator: np.random.Generator) -> list[JobInput]:
         """Run prose, or random tokens, through the blocks before `block_index`."""
@@ -66,10 +70,10 @@ def _create_job(payload: bytes, length: int, generator: np.random.Generator) -> 
     return JobInput(payload, prompt_token_count, Sampling(temperature, top_p, int(generator.integers(1 << 63))))
 
 
-def _encode_rows(rows: Array) -> tuple[bytes, int]:
+def _encode_rows(rows: Array, wire_dtype: WireDtype) -> tuple[bytes, int]:
     """Scale any row that is outside the default admissible range to just inside it."""
     rms = np.sqrt(np.mean(np.square(rows, dtype=np.float64), -1, keepdims=True))
-    return (rows * (rms.clip(1.001e-6, 0.999e4) / rms)).astype(np.float32).tobytes(), len(rows)
+    return encode_states(rows * (rms.clip(1.001e-6, 0.999e4) / rms), wire_dtype), len(rows)
 
 
 def _vary_rows(family: str, rows: Array, generator: np.random.Generator) -> Array:

@@ -1,4 +1,4 @@
-"""A member in a child process that has its own BLAS kernels. It imports neither PyTorch nor transformers.
+"""A member in a child process that has kernels for another processor. It imports neither PyTorch nor transformers.
 
 It reads pickled jobs from its parent on stdin, and writes their outputs to stdout.
 """
@@ -15,13 +15,16 @@ from shardex.model.block import Block
 from shardex.model.job import JobInput
 from shardex.model.reference import open_model
 
+CPU_FEATURES = {"haswell": "+avx2,+fma,+f16c", "sandybridge": "+avx", "generic": ""}
+
 
 @contextlib.contextmanager
 def start_remote_member(
-    directory: Path, block: Block, blas_kernel: str
+    directory: Path, block: Block, cpu_name: str
 ) -> Iterator[Callable[[Sequence[JobInput]], list[bytes]]]:
     command = [sys.executable, __file__, directory, str(len(block.manifest.blocks)), str(block.block_index)]
-    environment = os.environ | {"OPENBLAS_CORETYPE": blas_kernel}
+    command.append(block.manifest.contract.wire_dtype)
+    environment = os.environ | {"NUMBA_CPU_NAME": cpu_name, "NUMBA_CPU_FEATURES": CPU_FEATURES[cpu_name]}
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, env=environment) as process:
 
         def replay_jobs(jobs: Sequence[JobInput]) -> list[bytes]:
@@ -33,8 +36,8 @@ def start_remote_member(
 
 
 def main() -> None:
-    directory, block_count, block_index = sys.argv[1:]
-    manifest, tensors = open_model(Path(directory), int(block_count))
+    directory, block_count, block_index, wire_dtype = sys.argv[1:]
+    manifest, tensors = open_model(Path(directory), int(block_count), wire_dtype)
     block = Block(manifest, int(block_index), tensors)
     while sys.stdin.buffer.peek(1):
         pickle.dump(block.replay(pickle.load(sys.stdin.buffer)), sys.stdout.buffer)

@@ -105,7 +105,7 @@ def test_digests_of_steps_after_shared_prefixes_equal_those_of_the_reference(mod
         output += block.run_steps([BlockStep(other_cache, job.payload[: 2 * size], job.sampling), step])[1]
     expected = run_routed_job(block, job, Router())
     np.testing.assert_array_equal(*map(block.layout.read_output_digests, (output, expected)))
-    claimed, reference = map(block.layout.view_output_states, (output, expected))
+    claimed, reference = map(block.layout.read_output_states, (output, expected))
     assert compute_token_scores(claimed, reference, np.zeros_like(reference)).max() < 1e-5
 
 

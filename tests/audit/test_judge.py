@@ -18,16 +18,21 @@ from shardex.model.block import Block
 from shardex.model.job import JobInput, Sampling
 from shardex.model.reference import open_model
 from shardex.model.standin import write_standin
+from shardex.model.wire import encode_states
 
 FIRST, MIDDLE, LAST = 0, 1, 3
 for_each_block = pytest.mark.parametrize("block_index", [FIRST, MIDDLE, LAST])
 
 
-@pytest.fixture(scope="module")
-def model(tmp_path_factory):
+@pytest.fixture(scope="module", params=["float32", "int16"])
+def model(tmp_path_factory, request):
     directory = tmp_path_factory.mktemp("standin")
     write_standin(directory, "tiny", 0)
-    return open_model(directory, 4)
+    return open_model(directory, 4, request.param)
+
+
+def encode_rows(model, rows):
+    return encode_states(rows, model[0].contract.wire_dtype)
 
 
 class Case:
@@ -47,10 +52,9 @@ class Case:
         return do_outputs_agree(self.manifest, self.block.block_index, self.job, output, screen_output)
 
     def alter_state(self, index, function):
-        output = bytearray(self.output)
-        states = self.block.layout.view_output_states(output)
+        states = self.block.layout.read_output_states(self.output).copy()
         states[index] = function(states[index])
-        return bytes(output)
+        return self.block.layout.replace_output_states(self.output, states)
 
     def assert_detected(self, output):
         assert self.judge(output).is_mismatch
@@ -128,9 +132,9 @@ def test_job_aborted_before_its_first_token_passes(model):
     assert case.is_passed_by_screen(b"")
 
 
-@pytest.mark.parametrize("value", [1e-42, 1e9, np.nan])
+@pytest.mark.parametrize("value", [1e-25, 1e9, np.nan])
 def test_commitment_to_an_inadmissible_input_convicts_and_implicates_the_producer(model, value):
-    case = Case(model, MIDDLE, JobInput(np.full((2, 128), value, np.float32).tobytes(), 2, Sampling()))
+    case = Case(model, MIDDLE, JobInput(encode_rows(model, np.full((2, 128), value, np.float32)), 2, Sampling()))
     verdict = case.judge(b"any output")
     assert (verdict.is_mismatch, verdict.has_unverified_token) == (True, True)
 
@@ -138,7 +142,7 @@ def test_commitment_to_an_inadmissible_input_convicts_and_implicates_the_produce
 def test_framing_by_an_input_that_only_rounding_puts_outside_the_range(model):
     contract = model[0].contract
     for rms in (contract.max_input_rms * 1.00001, contract.min_input_rms / 1.00001):
-        case = Case(model, MIDDLE, JobInput(np.full((2, 128), rms, np.float32).tobytes(), 2, Sampling()))
+        case = Case(model, MIDDLE, JobInput(encode_rows(model, np.full((2, 128), rms, np.float32)), 2, Sampling()))
         verdict = case.judge(b"any output")
         assert (verdict.is_mismatch, verdict.has_unverified_token) == (False, True)
 
@@ -149,13 +153,15 @@ def zero_update_case(model):
     generator = np.random.default_rng(0)
     rows = generator.standard_normal((6, 128), np.float32)
     rows[:2] = search_zero_update(Block(model[0], MIDDLE, model[1]), rows[:2])
-    return Case(model, MIDDLE, JobInput(rows.tobytes(), 6, Sampling()))
+    return Case(model, MIDDLE, JobInput(encode_rows(model, rows), 6, Sampling()))
 
 
 def test_framing_by_zero_update_input(zero_update_case):
     verdict = zero_update_case.judge(zero_update_case.output)
-    assert verdict.score > 0.1  # No fixed threshold could pass this and detect skipped work.
-    assert (verdict.is_mismatch, verdict.has_unverified_token) == (False, True)
+    assert not verdict.is_mismatch
+    if not zero_update_case.block.layout.is_output_rounded:  # Otherwise the rounding allowance covers the error.
+        assert verdict.score > 0.1  # No fixed threshold could pass this and detect skipped work.
+        assert verdict.has_unverified_token
 
 
 def test_cheat_behind_an_ill_conditioned_token(zero_update_case):
@@ -174,7 +180,7 @@ def test_weights_that_overflow_do_not_convict(model):
     name = "model.layers.1.mlp.down_proj.weight"
     with np.errstate(over="ignore"):
         case = Case((manifest, {**tensors, name: np.sign(tensors[name]) * np.float32(3e38)}), MIDDLE)
-    assert not np.isfinite(case.block.layout.view_output_states(case.output)).all()
+    assert not np.isfinite(case.block.layout.read_output_states(case.output)).all()
     verdict = case.judge(case.output)
     assert (verdict.is_mismatch, verdict.has_unverified_token) == (False, True)
 
@@ -192,7 +198,8 @@ def test_probes_are_admissible_and_depend_on_the_seed(model, block_index):
 
 
 def test_probe_bytes_are_part_of_the_protocol(model):
-    assert blake3(create_probe_input(model[0], MIDDLE, 0).payload).hexdigest(8) == "9159132dade78269"
+    digests = {"float32": "9159132dade78269", "int16": "564033fd673385ce"}
+    assert blake3(create_probe_input(model[0], MIDDLE, 0).payload).hexdigest(8) == digests[model[0].contract.wire_dtype]
 
 
 def test_overflow_at_a_later_position_does_not_convict_for_an_earlier_one(model):
@@ -204,8 +211,8 @@ def test_overflow_at_a_later_position_does_not_convict_for_an_earlier_one(model)
     rows = np.ones((2, 128), np.float32)
     rows[0, :64] = 0
     with np.errstate(over="ignore"):
-        case = Case((manifest, {**tensors, name: weights}), MIDDLE, JobInput(rows.tobytes(), 2, Sampling()))
-    assert np.isnan(case.block.layout.view_output_states(case.output)[0]).all()
+        case = Case((manifest, {**tensors, name: weights}), MIDDLE, JobInput(encode_rows(model, rows), 2, Sampling()))
+    assert np.isnan(case.block.layout.read_output_states(case.output)[0]).all()
     assert not case.judge(case.output).is_mismatch
 
 
@@ -244,7 +251,7 @@ def test_first_token_with_zero_embedding_passes_every_block(model):
 @pytest.mark.parametrize(("block_index", "position_count"), [(MIDDLE, 8), (MIDDLE, 600), (LAST, 1)])
 def test_working_memory_estimate_is_an_upper_bound(model, block_index, position_count):
     states = np.random.default_rng(0).standard_normal((position_count, 128), np.float32)
-    case = Case(model, block_index, JobInput(states.tobytes(), 1, Sampling(0.8, 0.9, 1)))
+    case = Case(model, block_index, JobInput(encode_rows(model, states), 1, Sampling(0.8, 0.9, 1)))
     output = case.alter_state(-1, lambda state: state * 1.01)
     tracemalloc.start()
     try:

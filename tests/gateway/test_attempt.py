@@ -15,6 +15,7 @@ from shardex.gateway.running.attempt import Attempt
 from shardex.ledger.receipt import compute_digest
 from shardex.member.job import Job, LoadedBlock
 from shardex.model.job import Sampling
+from shardex.model.wire import encode_states
 
 TICKET_ID = b"t" * 16
 PROMPT = [1, 2, 3]
@@ -38,7 +39,7 @@ class Chain:
         self.jobs = []
         for index, member in enumerate(self.members):
             _, job_key = TicketVerifier(member.session_key).verify_ticket(self.sent_steps[0].ticket, index)
-            loaded = LoadedBlock(model.manifest, index, None, model.layout)
+            loaded = LoadedBlock(model.manifest, index, mock.Mock(spec=["is_admissible"]), model.layout)
             self.jobs.append(Job(ticket, job_key, loaded, mock.Mock(), None))
 
     def add_step(self, _connection, _edge_index, step, _is_prefill):
@@ -53,7 +54,8 @@ class Chain:
         step = self.sent_steps.pop()
         for index, job in enumerate(self.jobs):
             job.accept_step(step)
-            output = np.full((job.pending_steps[0].token_count, 128), index + 1, np.float32).tobytes()
+            states = np.full((job.pending_steps[0].token_count, 128), index + 1)
+            output = encode_states(states, "float32" if job.loaded.is_last else "int16")
             if job.loaded.is_last:
                 output = output[:512] + TOKEN_ID.to_bytes(4, "little")
             tensors = step.payload, output
@@ -144,7 +146,7 @@ async def test_malformed_token_fails_the_attempt(create_chain, field, value):
 
 async def test_nan_on_a_relayed_edge_is_not_forwarded(create_chain):
     chain = create_chain(is_relayed=True)
-    payload = np.full((3, 128), np.nan, np.float32).tobytes()
+    payload = encode_states(np.full((3, 128), np.nan), "int16")
     chain.run_step(1, lambda step_input, _: (step_input, payload), lambda step: setattr(step, "payload", payload))
     assert "outside the manifest's range" in str(chain.attempt.ended.result())
     assert chain.sent_steps == []

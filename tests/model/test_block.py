@@ -50,7 +50,7 @@ def split_steps(block, job, chunk_size):
 def assert_outputs_close(block, actual, expected):
     layout = block.layout
     assert len(actual) == len(expected) > 0
-    np.testing.assert_allclose(layout.view_output_states(actual), layout.view_output_states(expected), atol=3e-5)
+    np.testing.assert_allclose(layout.read_output_states(actual), layout.read_output_states(expected), atol=3e-5)
     np.testing.assert_array_equal(layout.view_output_tokens(actual), layout.view_output_tokens(expected))
 
 
@@ -149,6 +149,7 @@ def test_admissible_range_of_states(blocks, row_count, value, expected):
     rows = np.ones((row_count, 256), np.float32)
     rows[row_count // 2] = value
     assert is_admissible(blocks[MIDDLE].manifest, MIDDLE, rows.tobytes()) is expected
+    assert blocks[MIDDLE].is_admissible(rows.tobytes()) is expected
 
 
 def test_admissible_lengths_tokens_and_parameters(blocks):

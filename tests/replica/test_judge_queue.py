@@ -108,7 +108,7 @@ async def test_verdict_cache_stays_below_300_bytes_per_entry_of_its_limit(model,
     assert size_bytes < 300 * judge_queue.MAX_CACHED_VERDICT_COUNT
 
 
-@pytest.mark.parametrize(("max_job_count", "max_size_bytes"), [(4, 1 << 30), (100, 70_000)])
+@pytest.mark.parametrize(("max_job_count", "max_size_bytes"), [(4, 1 << 30), (100, 37_000)])
 @pytest.mark.parametrize("seeds", [(0, 1, 2), (0, 0, 0)])  # Retries hold memory too.
 async def test_full_queue_refuses_only_the_busy_model_and_recovers(
     model, monkeypatch, max_job_count, max_size_bytes, seeds

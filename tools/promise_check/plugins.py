@@ -18,6 +18,7 @@ from shardex.member.job import Job, LoadedBlock
 from shardex.model.block import Block
 from shardex.node.runtime import Node
 from shardex.tasks import start_task
+from shardex.testing.behaviors.cheater import copy_output
 from shardex.transport.connection import Connection
 
 
@@ -63,8 +64,10 @@ class RangeFramer(Attacker):
     def alter_output(self, job: Job, step_input: bytes, step_output: bytes) -> bytes | None:
         if not self.is_attacker:
             return step_output
-        signs = np.random.default_rng().choice([-1.0, 1.0], len(step_output) // 4)
-        return (signs * job.loaded.manifest.content.contract.max_input_rms * (1 - 1e-6)).astype(np.float32).tobytes()
+        output, states, _ = copy_output(job.loaded, step_output)
+        signs = np.random.default_rng().choice([-1.0, 1.0], states.shape)
+        states[:] = signs * job.loaded.manifest.content.contract.max_input_rms * (1 - 1e-6)
+        return bytes(output)
 
 
 class OverflowScreener(Attacker):
@@ -73,7 +76,9 @@ class OverflowScreener(Attacker):
     def alter_screen(self, loaded: LoadedBlock, request: RunScreen, output: bytes) -> bytes | None:
         if not self.is_attacker or loaded.is_last:
             return output
-        return np.full(len(output) // 4, 3e38, np.float32).tobytes()
+        altered, states, _ = copy_output(loaded, output)
+        states[:] = 3e38
+        return bytes(altered)
 
 
 class StatusFlooder(Attacker):

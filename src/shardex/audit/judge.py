@@ -105,13 +105,13 @@ def _check_form(block: Block, job: JobInput, output: bytes) -> Verdict | None:
 
 
 def _judge_job(block: Block, job: JobInput, output: bytes, replayed: Array, has_exact_tokens: bool) -> Verdict:
-    claimed = block.layout.view_output_states(output)
+    claimed = block.layout.read_output_states(output)
     inputs = block.embed_input(job.payload)[block.layout.get_first_output_position(job) :]
-    scores = compute_token_scores(claimed, replayed, inputs)
+    scores = compute_token_scores(claimed, replayed, inputs, block.layout.is_output_rounded)
     digests = block.layout.read_output_digests(output)
     if digests.size and scores.max() > block.manifest.contract.tolerance_floor:  # A near tie may have flipped.
         replayed = block.compute_routed_states(job, ClaimedRouter(digests, block.layout.get_first_output_position(job)))
-        scores = compute_token_scores(claimed, replayed, inputs)
+        scores = compute_token_scores(claimed, replayed, inputs, block.layout.is_output_rounded)
     max_score = float(scores.max(initial=0))
     if max_score <= block.manifest.contract.tolerance_floor:
         verdict = Verdict(False, False, max_score, "")
@@ -135,12 +135,13 @@ def _judge_adaptively(block: Block, job: JobInput, claimed: Array, inputs: Array
     payload = job.payload[: (first_position + len(claimed)) * block.layout.input_row_size_bytes]
     job, router = replace(job, payload=payload), ClaimedRouter(digests, first_position)
     reference = block.compute_routed_states(job, router, REFERENCE_DTYPE)
-    scores = compute_token_scores(claimed, reference, inputs)
+    scores = compute_token_scores(claimed, reference, inputs, block.layout.is_output_rounded)
     tolerances = np.full(len(scores), contract.tolerance_floor)
     drift = Drift(contract.drift_bound, blake3(payload).digest())
     for bias_sign in BIAS_SIGNS:
         if not find_outliers(scores, tolerances).any():
             break  # Tolerances only grow, so further runs cannot convict.
+        # Noisy runs are not rounded to int16: the allowance would hide their error, but not all of a member's.
         noisy_router = PinnedRouter(router)
         noisy = block.compute_routed_states(job, noisy_router, matmul=NoisyMatmul(drift, bias_sign))
         tolerances[router.count_decided_rows(noisy_router, TOLERANCE_FACTOR) :] = np.inf
@@ -173,7 +174,7 @@ def _check_tokens(block: Block, job: JobInput, output: bytes, has_exact_tokens: 
         return None
     head = block.get_head()
     token_ids = block.layout.view_output_tokens(output)[:, 0].tolist()
-    states = block.layout.view_output_states(output)
+    states = block.layout.read_output_states(output)
     if has_exact_tokens:
         row = head.find_wrong_token(job, states, token_ids)
     else:

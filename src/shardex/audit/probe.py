@@ -4,9 +4,10 @@ import numpy as np
 from blake3 import blake3
 
 from shardex.manifest.schema import Manifest
-from shardex.model.arrays import TOKEN_DTYPE, VALUE_DTYPE
+from shardex.model.arrays import TOKEN_DTYPE
 from shardex.model.job import JobInput, Sampling, get_routing_size_bytes
 from shardex.model.routing import insert_digests
+from shardex.model.wire import encode_states
 
 PROBE_TOKEN_COUNT = 16
 
@@ -22,7 +23,7 @@ def create_probe_input(manifest: Manifest, block_index: int, seed: int) -> JobIn
     else:
         # Uniform values in [-amplitude, amplitude) have an RMS of 0.58 * amplitude.
         amplitude = min(max(1.0, 4 * contract.min_input_rms), contract.max_input_rms)
-        payload = ((integers * 2.0**-31 - 1) * amplitude).astype(VALUE_DTYPE).tobytes()
+        payload = encode_states(((integers * 2.0**-31 - 1) * amplitude).reshape(token_count, -1), contract.wire_dtype)
         payload = insert_digests(
             payload, token_count, bytes(token_count * get_routing_size_bytes(manifest, block_index - 1)), 0
         )

@@ -7,6 +7,7 @@ from shardex.model.admissibility import is_job_admissible
 from shardex.model.arrays import FLOAT32_ROUNDOFF, Array, run_unchecked
 from shardex.model.job import JobInput
 from shardex.model.job_layout import BlockLayout
+from shardex.model.wire import compute_rounding_bounds
 
 # Rounding the residual stream costs this share of its magnitude, however small the block's update is.
 _ROUNDING_ALLOWANCE = 8 * FLOAT32_ROUNDOFF
@@ -16,22 +17,27 @@ _MAX_TILE_VALUE_COUNT = 1 << 16  # Bounds the temporary arrays.
 _MIN_BOUNDED_ERROR, _MAX_BOUNDED_UPDATE = 1e-18, 1e37
 
 
-def compute_token_scores(claimed: Array, reference: Array, inputs: Array) -> Array:
+def compute_token_scores(claimed: Array, reference: Array, inputs: Array, rounded_count: int = 0) -> Array:
     """Return, per row, the RMS error of `claimed` relative to the update `reference - inputs`.
 
     Each channel has its own scale, so that one massive channel cannot hide the others. A row with a
-    non-finite value, or one that overflows, scores infinity.
+    non-finite value, or one that overflows, scores infinity. The first `rounded_count` of `claimed` and
+    `reference` were decoded from int16, so the error of that rounding is allowed in full.
     """
     row_count = max(1, _MAX_TILE_VALUE_COUNT // reference.shape[1])
     tiles = [slice(start, start + row_count) for start in range(0, max(1, len(reference)), row_count)]
-    return np.concatenate([_compute_tile_scores(claimed[tile], reference[tile], inputs[tile]) for tile in tiles])
+    return np.concatenate(
+        [_compute_tile_scores(claimed[tile], reference[tile], inputs[tile], rounded_count) for tile in tiles]
+    )
 
 
 @np.errstate(all="ignore")
-def _compute_tile_scores(claimed: Array, reference: Array, inputs: Array) -> Array:
+def _compute_tile_scores(claimed: Array, reference: Array, inputs: Array, rounded_count: int) -> Array:
     channel_count = reference.shape[1]
     allowance = np.maximum(np.abs(inputs), np.abs(reference))
     allowance *= _ROUNDING_ALLOWANCE
+    for states in (claimed, reference)[:rounded_count]:
+        allowance += compute_rounding_bounds(states)
     excess = np.abs(claimed - reference)
     excess -= allowance
     np.maximum(excess, 0, out=excess)
@@ -77,10 +83,13 @@ def do_outputs_agree(manifest: Manifest, block_index: int, job: JobInput, output
         layout.view_output_tokens(output), layout.view_output_tokens(screen_output)
     ):
         return False
-    reference = layout.view_output_states(screen_output)
+    reference = layout.read_output_states(screen_output)
     if layout.is_first:
         inputs = np.zeros_like(reference)
     else:
-        inputs = layout.view_input(job.payload)[layout.get_first_output_position(job) :]
-    claimed = layout.view_output_states(output)
+        inputs = layout.read_input(job.payload)[layout.get_first_output_position(job) :]
+    claimed = layout.read_output_states(output)
+    if layout.is_output_rounded:
+        scores = compute_token_scores(claimed, reference, inputs, rounded_count=2)
+        return bool(scores.max(initial=0) <= manifest.contract.tolerance_floor)
     return run_unchecked(are_scores_within, claimed, reference, inputs, manifest.contract.tolerance_floor)

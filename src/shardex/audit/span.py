@@ -43,19 +43,21 @@ async def judge_span_states(
         return Verdict(is_mismatch, True, 0.0, "an input in the span is inadmissible")
     if len(output) != len(replayed):
         return Verdict(True, False, math.inf, f"the output has {len(output)} bytes; expected {len(replayed)}")
-    reference = layout.view_output_states(replayed)
+    reference = layout.read_output_states(replayed)
     if not np.isfinite(reference).all():
         return Verdict(False, True, math.inf, "the span's weights overflow float32 on this input")
     first_position = layout.get_first_output_position(last_job)
-    inputs = np.zeros_like(reference) if layout.is_first else layout.view_input(last_job.payload)[first_position:]
+    inputs = np.zeros_like(reference) if layout.is_first else layout.read_input(last_job.payload)[first_position:]
 
-    async def compute_scores(content: bytes) -> Array:
+    async def compute_scores(content: bytes, rounded_count: int = 0) -> Array:
         if len(content) != len(replayed):  # Noise made an inner edge inadmissible, or experts nearly tie.
             return np.full(len(reference), np.inf)
-        return await asyncio.to_thread(compute_token_scores, layout.view_output_states(content), reference, inputs)
+        return await asyncio.to_thread(
+            compute_token_scores, layout.read_output_states(content), reference, inputs, rounded_count
+        )
 
     floor = min(SPAN_FLOOR_FACTOR * manifest.contract.tolerance_floor, MAX_TOLERANCE)
-    scores = await compute_scores(output)
+    scores = await compute_scores(output, rounded_count=2 * layout.is_output_rounded)
     if manifest.architecture.experts and (scores > floor).any():
         # A near tie between experts excuses every later row, so only the first differing row can decide.
         row_count = int((scores > floor).argmax()) + 1

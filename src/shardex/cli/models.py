@@ -10,7 +10,7 @@ from rich.console import Console
 from shardex.cli.options import ClusterOption, JsonOption, print_json, run_async
 from shardex.cluster.client import open_client_node, open_publisher_node
 from shardex.cluster.description import read_cluster_file
-from shardex.manifest.schema import Quantization, VerifiedManifest
+from shardex.manifest.schema import Quantization, VerifiedManifest, WireDtype
 from shardex.model.hub import resolve_model_directory
 from shardex.model.packing import PackingOptions
 from shardex.node.export import export_model
@@ -31,6 +31,9 @@ def run_publish(
     draft_model: Annotated[
         str | None, typer.Option(metavar="HUB_NAME_OR_PATH", help="A small model with the same tokenizer, for drafts.")
     ] = None,
+    wire_dtype: Annotated[
+        WireDtype | None, typer.Option(help="Of activations between members. Default: int16; with experts, float32.")
+    ] = None,
     is_immediate: Annotated[
         bool, typer.Option("--immediate", help="Retire the name's previous manifest before this one is servable.")
     ] = False,
@@ -47,7 +50,11 @@ def run_publish(
                     directory,
                     default_name if name is None else name,
                     PackingOptions(
-                        block_count, credit_per_token, quantization=quantization, draft_directory=draft_directory
+                        block_count,
+                        credit_per_token,
+                        wire_dtype=wire_dtype,
+                        quantization=quantization,
+                        draft_directory=draft_directory,
                     ),
                     lambda phase, completed, total: bar.update(
                         task_id, description=phase, completed=completed, total=total

@@ -138,6 +138,7 @@ class LocalCluster:
     async def _publish_models(self, model_directories: dict[str, Path]) -> None:
         directory = self.operator.path / PUBLISHER_DIRECTORY_NAME
         async with open_node(await provision_publisher(self.operator, self.registry, directory), directory) as node:
+            await self.registry.refresh()
             logger.info("Publishing %d model(s)", len(model_directories))
             results = await asyncio.gather(
                 *(self._publish_model(node, name, path) for name, path in model_directories.items())
@@ -146,10 +147,13 @@ class LocalCluster:
         await self.registry.refresh()
 
     async def _publish_model(self, node: Node, name: str, directory: Path) -> ModelDescription | None:
-        options = PackingOptions()
+        # Another contract would give another manifest, which a revocation of the earlier one would not cover.
+        model = self.registry.models.rows.get(name)
+        previous = self.registry.get_manifest(model.manifest_id) if model else None
+        options = PackingOptions(wire_dtype=previous.content.contract.wire_dtype if previous else None)
         if self.options.draft_model and name in self.options.models:
             draft_directory = await asyncio.to_thread(resolve_model_directory, self.options.draft_model)
-            options = PackingOptions(draft_directory=draft_directory)
+            options = options._replace(draft_directory=draft_directory)
         try:
             manifest = await publish_model(node, directory, name, options, is_immediate=True)
         except RevokedError as error:

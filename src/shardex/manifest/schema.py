@@ -9,6 +9,7 @@ MANIFEST_FORMAT_VERSION = 1
 CHUNK_SIZE_BYTES = 1 << 20
 MAX_SHARD_SIZE_BYTES = 1 << 30
 
+WireDtype = Literal["float32", "int16"]
 Quantization = Literal["q8", "q4"]
 
 
@@ -78,7 +79,7 @@ class NumericContract(Record, frozen=True):
     """The arithmetic that a member promises, and the inputs for which it promises it."""
 
     compute_dtype: Literal["float32"] = "float32"
-    wire_dtype: Literal["float32"] = "float32"
+    wire_dtype: WireDtype = "float32"  # Of inner edges; see `model/wire.py`.
     drift_bound: float = 1e-6
     tolerance_floor: float = 1e-4
     min_input_rms: float = 1e-6

@@ -15,7 +15,6 @@ from shardex.chain.ticket import Ticket
 from shardex.clock import get_monotonic_s
 from shardex.errors import InvalidInputError
 from shardex.manifest.schema import VerifiedManifest
-from shardex.model.admissibility import is_admissible
 from shardex.model.block import Block, BlockStep, KvCache
 from shardex.transport.connection import Connection
 
@@ -70,7 +69,7 @@ class Job:
 
     def accept_step(self, step: Step) -> None:
         """Queue `step`. Raise InvalidInputError if it is not a valid continuation."""
-        manifest, block_index, _, layout = self.loaded
+        _, block_index, block, layout = self.loaded
         token_count = len(step.payload) // layout.row_sizes_bytes[block_index]
         remaining_prompt_count = self.ticket.prompt_token_count - self.received_count
         if remaining_prompt_count > 0:
@@ -82,7 +81,7 @@ class Job:
                 f"step has position={step.position} and token_count={token_count}; "
                 f"expected position={self.received_count} and 1 to {limit} tokens"
             )
-        if not is_admissible(manifest.content, block_index, step.payload):
+        if not block.is_admissible(step.payload):
             raise InvalidInputError(f"the input at position={step.position} is outside the manifest's range")
         self.received_count += token_count
         self.pending_steps.append(PendingStep(step, token_count))

@@ -35,7 +35,9 @@ def check_block(block: Block, reference_block: Block, first_seed: int) -> Selfte
         router = ClaimedRouter(block.layout.read_output_digests(output), first_position)
         reference = reference_block.compute_routed_states(job, router, REFERENCE_DTYPE)
         inputs = reference_block.embed_input(job.payload)[first_position:]
-        scores = compute_token_scores(block.layout.view_output_states(output), reference, inputs)
+        scores = compute_token_scores(
+            block.layout.read_output_states(output), reference, inputs, block.layout.is_output_rounded
+        )
         max_score = max(max_score, float(scores.max()))
     floor = block.manifest.contract.tolerance_floor
     failure = next((verdict.reason for verdict in judge_jobs(reference_block, claims) if verdict.is_mismatch), "")

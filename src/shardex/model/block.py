@@ -8,22 +8,25 @@ from msgspec import Struct
 
 from shardex.errors import InvalidInputError, TooLargeError
 from shardex.manifest.schema import Manifest
+from shardex.model.admissibility import is_admissible
 from shardex.model.arrays import VALUE_DTYPE, Array, FloatDtype, Matmul, run_unchecked
 from shardex.model.executor import MAX_PASS_ROW_COUNT, Executor, Segment
 from shardex.model.families import FAMILIES
 from shardex.model.head import Head
 from shardex.model.job import VALUE_SIZE_BYTES, JobInput, Sampling
 from shardex.model.job_layout import BlockLayout
+from shardex.model.kernels.launch import load_kernels
 from shardex.model.kv_cache import KvCache
 from shardex.model.layer import compute_layer
 from shardex.model.quantization import widen_values
 from shardex.model.routing import Router
 from shardex.model.weights import WeightLoader
+from shardex.model.wire import encode_states
 
 __all__ = ["Block", "BlockStep", "KvCache"]
 
-# The next positions of one sequence: (cache, payload, index of the first row that needs an output).
-_Extension = tuple[KvCache, bytes, int]
+# The next positions of one sequence, and their payload. Unlike a segment of a pass, it may have any length.
+_Extension = tuple[Segment, bytes]
 
 
 class BlockStep(Struct, gc=False):
@@ -66,8 +69,22 @@ class Block:
         self._embedding = loader.load_embedding() if self.layout.is_first and not is_head_embedding else None
         self._has_scaled_embedding = FAMILIES[architecture.family].has_scaled_embedding
         self._layers = [loader.load_layer(index) for index in layers]
-        self._executor = Executor(architecture, self._layers, thread_count)
+        self._executor = Executor(architecture, self.layout, self._layers, thread_count)
         self._head = Head(manifest, loader, drift, thread_count) if self.layout.is_last else None
+        layout, contract = self.layout, manifest.contract
+        is_int16, rms_limits = layout.input_dtype == "int16", (contract.min_input_rms, contract.max_input_rms)
+        self._check_rows = load_kernels().check_rows
+        self._check_arguments = (layout.input_row_size_bytes, layout.hidden_size, is_int16, *rms_limits)
+        # Whether the executor takes a payload as it is.
+        self._is_input_direct = is_int16 or (not layout.is_first and not layout.routing_size_bytes)
+
+    def is_admissible(self, payload: bytes) -> bool:
+        """The compiled equivalent of `admissibility.is_admissible`."""
+        layout = self.layout
+        row_count, remainder = divmod(len(payload), layout.input_row_size_bytes)
+        if layout.is_first or remainder or not 0 < row_count <= self.manifest.architecture.context_length:
+            return is_admissible(self.manifest, self.block_index, payload)
+        return self._check_rows(payload, *self._check_arguments) > 0
 
     def create_cache(self, capacity: int) -> KvCache:
         """Return an empty cache for `capacity` positions."""
@@ -81,33 +98,35 @@ class Block:
 
         Raise InvalidInputError, and change no cache, if a step is not whole rows or does not fit its cache.
         """
-        extensions, samples = [], []
+        segments, samples, total_row_count = [], [], 0
         for step in steps:
-            row_count = self._count_step_rows(step)
-            if self._head is None:
-                extensions.append((step.cache, step.payload, 0))
-            elif step.sampling is None:
-                extensions.append((step.cache, step.payload, row_count))
-            elif 0 < step.sampled_row_count <= row_count:
-                extensions.append((step.cache, step.payload, row_count - step.sampled_row_count))
+            row_count = output_count = self._count_step_rows(step)
+            if self._head:
+                output_count = 0 if step.sampling is None else step.sampled_row_count
+            if self._head and step.sampling is not None:
+                if not 0 < output_count <= row_count:
+                    raise InvalidInputError(f"sampled_row_count={output_count} is not in [1, {row_count}]")
                 stop = step.cache.token_count + row_count
-                samples += [(step.sampling, position) for position in range(stop - step.sampled_row_count, stop)]
-            else:
-                raise InvalidInputError(f"sampled_row_count={step.sampled_row_count} is not in [1, {row_count}]")
+                samples += [(step.sampling, position) for position in range(stop - output_count, stop)]
+            segments.append((step.cache, row_count, output_count))
+            total_row_count += row_count
         if len(steps) > 1 and len({step.cache for step in steps}) < len(steps):
             raise InvalidInputError("two steps of one batch have the same cache")
-        outputs = self._extend_sequences(extensions, len(steps))
+        payloads = [step.payload for step in steps]
+        if total_row_count <= MAX_PASS_ROW_COUNT:
+            outputs = self._run_pass(b"".join(payloads), segments, is_encoded=True)
+        else:
+            outputs = self._extend_sequences(zip(segments, payloads, strict=True), len(steps), is_encoded=True)
         if self._head and samples:
-            rows = iter(run_unchecked(self._head.sample_rows, self._view_states(b"".join(outputs)), samples))
-            state_size_bytes = self.layout.hidden_size * VALUE_SIZE_BYTES
-            outputs = [b"".join(itertools.islice(rows, len(output) // state_size_bytes)) for output in outputs]
+            rows = iter(self._head.sample_rows(b"".join(outputs), samples))
+            outputs = [b"".join(itertools.islice(rows, output_count)) for _, _, output_count in segments]
         if self.layout.routing_size_bytes:
             return list(map(self.layout.add_output_digests, outputs, (step.cache.routing_digests for step in steps)))
         return outputs
 
     def compute_next_logits(self, steps: Sequence[BlockStep]) -> list[Array]:
         """Run steps of different requests through a last block, and return the logits of each step's final row."""
-        extensions = [(step.cache, step.payload, self._count_step_rows(step) - 1) for step in steps]
+        extensions = [((step.cache, self._count_step_rows(step), 1), step.payload) for step in steps]
         states = self._view_states(b"".join(self._extend_sequences(extensions, len(steps))))
         return list(self.get_head().iterate_logits(states))
 
@@ -118,9 +137,9 @@ class Block:
     def encode_output(self, job: JobInput, states: Array, routing_digests: bytes | bytearray = b"") -> bytes:
         """Return a job's output, given the states of its output rows and the digests of all its positions."""
         if self._head is None:
-            return self.layout.add_output_digests(states.tobytes(), routing_digests)
+            return self.layout.add_output_digests(encode_states(states, self.layout.output_dtype), routing_digests)
         samples = [(job.sampling, job.prompt_token_count - 1 + row) for row in range(len(states))]
-        rows = run_unchecked(self._head.sample_rows, states, samples)
+        rows = self._head.sample_rows(encode_states(states, "float32"), samples)
         return self.layout.add_output_digests(b"".join(rows), routing_digests)
 
     def compute_states(
@@ -156,7 +175,7 @@ class Block:
 
     def embed_input(self, payload: bytes) -> Array:
         """Return the states that enter the block's first layer."""
-        rows = self.layout.view_input(payload)
+        rows = self.layout.read_input(payload)
         if not self.layout.is_first:
             return rows
         if self._embedding is None:
@@ -172,7 +191,7 @@ class Block:
         def create_extension(job: JobInput) -> _Extension:
             cache = self.create_cache(layout.count_positions(job.payload))
             digests.append(cache.routing_digests)
-            return cache, job.payload, layout.get_first_output_position(job)
+            return (cache, cache.capacity, layout.count_output_rows(job)), job.payload
 
         outputs = self._extend_sequences(map(create_extension, jobs), len(jobs))
         return list(zip((self._view_states(output).copy() for output in outputs), digests, strict=True))
@@ -190,19 +209,24 @@ class Block:
     def _view_states(self, content: bytes) -> Array:
         return np.frombuffer(content, VALUE_DTYPE).reshape(-1, self.layout.hidden_size)
 
-    def _extend_sequences(self, extensions: Iterable[_Extension], sequence_count: int) -> list[bytes]:
-        """Return the states of each extension's output rows."""
+    def _run_pass(self, payload: bytes, segments: Sequence[Segment], is_encoded: bool) -> list[bytes]:
+        """Return the states of each segment's output rows, as on the wire if `is_encoded` and otherwise as float32."""
+        memory = self._executor.run_pass(
+            payload if self._is_input_direct else self.embed_input(payload).tobytes(), segments
+        )
+        offset, size_bytes = 0, self.layout.hidden_size * VALUE_SIZE_BYTES
+        if is_encoded:
+            offset, size_bytes = self._executor.encoded_offset, self.layout.output_state_size_bytes
+        return [memory[offset : (offset := offset + count * size_bytes)].tobytes() for _, _, count in segments]
+
+    def _extend_sequences(
+        self, extensions: Iterable[_Extension], sequence_count: int, is_encoded: bool = False
+    ) -> list[bytes]:
+        """Like `_run_pass`, for any number of rows."""
         parts: list[list[bytes]] = [[] for _ in range(sequence_count)]
-        state_size_bytes = self.layout.hidden_size * VALUE_SIZE_BYTES
         for indices, payload, segments in self._plan_passes(extensions):
-            states = (
-                self.embed_input(payload).tobytes()
-                if self.layout.input_row_size_bytes != state_size_bytes or self.layout.is_first
-                else payload
-            )
-            output, offset = self._executor.run_pass(states, segments), 0
-            for index, (_, _, row_count) in zip(indices, segments, strict=True):
-                parts[index].append(bytes(output[offset : (offset := offset + row_count * state_size_bytes)]))
+            for index, output in zip(indices, self._run_pass(payload, segments, is_encoded), strict=True):
+                parts[index].append(output)
         return [b"".join(sequence_parts) for sequence_parts in parts]
 
     def _plan_passes(self, extensions: Iterable[_Extension]) -> Iterator[tuple[list[int], bytes, list[Segment]]]:
@@ -212,8 +236,8 @@ class Block:
         payloads: list[bytes] = []
         segments: list[Segment] = []
         pass_row_count = 0
-        for index, (cache, payload, first_output_row) in enumerate(extensions):
-            row_count = len(payload) // row_size_bytes
+        for index, ((cache, row_count, output_count), payload) in enumerate(extensions):
+            first_output_row = row_count - output_count
             for start in range(0, row_count, MAX_PASS_ROW_COUNT):
                 stop = min(start + MAX_PASS_ROW_COUNT, row_count)
                 if pass_row_count + stop - start > MAX_PASS_ROW_COUNT:

@@ -10,17 +10,20 @@ from shardex.manifest.schema import Architecture, Experts
 from shardex.model.arrays import VALUE_DTYPE, Array
 from shardex.model.families import FAMILIES
 from shardex.model.job import VALUE_SIZE_BYTES
+from shardex.model.job_layout import BlockLayout
 from shardex.model.kernels import program
 from shardex.model.kernels.launch import Program
 from shardex.model.kernels.program import PAGE_LENGTH, Operation, pad_to_panels
-from shardex.model.kv_cache import KvCache, PagePool
+from shardex.model.kv_cache import KvCache
 from shardex.model.layout import compute_kv_size_bytes
 from shardex.model.matrix import Matrix
+from shardex.model.page_pool import PagePool
 from shardex.model.rope import get_rotation_table
 from shardex.model.routing import extend_digests
 from shardex.model.weights import LayerWeights
 
 MAX_PASS_ROW_COUNT = 256
+_OVERREAD_COUNT = 8  # The positions of a rotation table that one vector load may span.
 
 # Consecutive rows of a pass that continue one sequence: (cache, row_count, output_row_count).
 # Only the last `output_row_count` rows need an output from the block; the others only extend the cache.
@@ -50,13 +53,17 @@ def _create_adjacent_products(
 
 
 class Executor:
-    def __init__(self, architecture: Architecture, layers: Sequence[LayerWeights], thread_count: int) -> None:
+    """Its input is int16 rows if the layout's is, and otherwise float32 states."""
+
+    def __init__(
+        self, architecture: Architecture, layout: BlockLayout, layers: Sequence[LayerWeights], thread_count: int
+    ) -> None:
         self._architecture = architecture
         self._layers = tuple(layers)  # The operations hold their addresses, and those of the next list.
         self._expert_tables: list[Array] = []
-        self._row_size_bytes = VALUE_SIZE_BYTES * architecture.hidden_size
-        self._rotation_table = get_rotation_table(architecture, VALUE_DTYPE, None)
-        self._local_rotation_table = get_rotation_table(architecture, VALUE_DTYPE, architecture.window)
+        is_decoded = layout.input_dtype == "int16"
+        self._row_size_bytes = layout.input_row_size_bytes if is_decoded else layout.input_state_size_bytes
+        self._rotations: tuple[int, tuple[int, ...], list[Array]] = (0, (), [])  # See `_extend_rotations`.
         head_size, kv_head_count = architecture.head_size, architecture.kv_head_count
         query_width, key_width = (
             pad_to_panels(count * head_size) for count in (architecture.head_count, kv_head_count)
@@ -73,7 +80,13 @@ class Executor:
         widths = (
             state_width,
             max(state_width, query_width, mlp_width),
-            max(state_width, query_width + 2 * key_width, 2 * mlp_width, pad_to_panels(experts.count)),
+            max(
+                state_width,
+                self._row_size_bytes // VALUE_SIZE_BYTES,
+                query_width + 2 * key_width,
+                2 * mlp_width,
+                pad_to_panels(experts.count),
+            ),
             experts.active_count * max(state_width, mlp_width),
             experts.active_count * max(state_width, 2 * mlp_width),
             2 * experts.active_count * len(layers),
@@ -87,7 +100,9 @@ class Executor:
             *self._qkv_offsets,
             *(experts.count, experts.active_count, experts.is_normalized, table),
         )
-        operations: list[Operation] = []
+        hidden_size, input_offset = architecture.hidden_size, self._outputs if is_decoded else 0
+        decoding = Operation(program.DECODE, input_offset, 0, hidden_size, source_stride=self._row_size_bytes)
+        operations = [decoding] if is_decoded else []
         for index, layer in enumerate(layers):
             page_offset, is_last = index * layer_page_size_bytes, index == len(layers) - 1
             window = architecture.get_window(layer.layer_index)
@@ -110,10 +125,20 @@ class Executor:
                 ),
             ]
             operations += [operation._replace(is_output_only=is_last) for operation in output_operations]
-        self._program = Program(operations, size_bytes, architecture.rms_norm_epsilon, thread_count)
+        self.encoded_offset = self._inputs if layout.output_dtype == "int16" else 0
+        if self.encoded_offset:
+            stride = layout.output_state_size_bytes
+            operations.append(
+                Operation(program.ENCODE, 0, self._inputs, hidden_size, output_stride=stride, is_output_only=True)
+            )
+        self._program = Program(operations, size_bytes, architecture.rms_norm_epsilon, thread_count, input_offset)
 
     def run_pass(self, states: bytes, segments: Sequence[Segment]) -> memoryview:
-        """Extend the caches by `states`. The result starts with the output rows, until this thread's next pass."""
+        """Extend the caches by `states`.
+
+        Until this thread's next pass, the result has the float32 output rows at offset 0, and their wire encoding at
+        `encoded_offset`.
+        """
         fields: list[int] = []
         total_row_count = total_output_count = max_key_count = 0
         for cache, row_count, output_row_count in segments:
@@ -126,25 +151,32 @@ class Executor:
             fields += (cache.reserve_pages(key_count), key_count - row_count, row_count, output_row_count)
             total_row_count += row_count
             total_output_count += output_row_count
-            max_key_count = max(max_key_count, key_count)
+            if key_count > max_key_count:
+                max_key_count = key_count
         if total_row_count > MAX_PASS_ROW_COUNT or len(states) != total_row_count * self._row_size_bytes:
             raise InvalidInputError(
                 f"{len(states)} bytes are not {total_row_count} of at most {MAX_PASS_ROW_COUNT} rows"
             )
-        rotations = self._rotation_table.get_rotations(max_key_count + 8)  # A vector load spans up to 8 positions.
-        address = rotations.ctypes.data
-        attention_fields = (address, address, *self._batch_fields)
-        if self._local_rotation_table is not self._rotation_table:
-            local_rotations = self._local_rotation_table.get_rotations(max_key_count + 8)
-            attention_fields = (address, local_rotations.ctypes.data, *self._batch_fields)
+        rotations = self._rotations  # This reference keeps the tables alive during the pass.
+        if max_key_count > rotations[0]:
+            rotations = self._rotations = self._extend_rotations(max_key_count)
         output = self._program.run_pass(
-            states, total_row_count, total_output_count, attention_fields, fields, max_key_count
+            states, total_row_count, total_output_count, rotations[1], fields, max_key_count
         )
         if self._active_count:
             self._record_choices(output, segments)
         for cache, row_count, _ in segments:
             cache.token_count += row_count
         return output
+
+    def _extend_rotations(self, position_count: int) -> tuple[int, tuple[int, ...], list[Array]]:
+        """Return the number of covered positions, the header's fields from `rotations` on, and the tables."""
+        tables = [
+            get_rotation_table(self._architecture, VALUE_DTYPE, window).get_rotations(position_count + _OVERREAD_COUNT)
+            for window in (None, self._architecture.window)
+        ]
+        fields = (*(table.ctypes.data for table in tables), *self._batch_fields)
+        return min(map(len, tables)) - _OVERREAD_COUNT, fields, tables
 
     def _record_choices(self, workspace: memoryview, segments: Sequence[Segment]) -> None:
         """Extend each cache's routing digests. The last layer has routed only the output rows."""

@@ -2,16 +2,17 @@
 
 import functools
 import math
+import struct
 from collections.abc import Iterator, Sequence
 
 import numpy as np
 
 from shardex.manifest.schema import Manifest
-from shardex.model.arrays import FLOAT32_ROUNDOFF, REFERENCE_DTYPE, VALUE_DTYPE, Array
+from shardex.model.arrays import FLOAT32_ROUNDOFF, REFERENCE_DTYPE, VALUE_DTYPE, Array, run_unchecked
 from shardex.model.executor import create_norm_operation, create_product_operation
 from shardex.model.job import TOKEN_SIZE_BYTES, VALUE_SIZE_BYTES, JobInput, Sampling
 from shardex.model.kernels.launch import Program
-from shardex.model.kernels.program import pad_to_panels
+from shardex.model.kernels.program import SELECT_TOKEN, Operation, pad_to_panels
 from shardex.model.layout import EMBEDDING_NAME, OUTPUT_HEAD_NAME
 from shardex.model.matrix import iterate_row_slices
 from shardex.model.sampling import is_token_plausible, sample_exact_token
@@ -19,6 +20,7 @@ from shardex.model.weights import WeightLoader
 
 MAX_BATCH_ROW_COUNT = 64  # Bounds the memory of the logits.
 _MARGIN_FACTOR = 8
+_RESULT_FORMAT = struct.Struct("=ff")  # See `edges.select_greedy_token`.
 
 
 class Head:
@@ -37,30 +39,54 @@ class Head:
         self._logit_width = pad_to_panels(architecture.vocabulary_size)
         self._normalized_offset = VALUE_SIZE_BYTES * MAX_BATCH_ROW_COUNT * self._hidden_size
         self._logit_offset = 2 * self._normalized_offset
+        self._result_offset = self._logit_offset + VALUE_SIZE_BYTES * MAX_BATCH_ROW_COUNT * self._logit_width
+        # By the Cauchy-Schwarz inequality, this times the norm of a normalized state bounds the error of its logits.
+        self._margin_factor = np.array([self._relative_error * self._max_row_norm], VALUE_DTYPE)
         operations = [
             create_norm_operation(self._gains, self._normalized_offset),
             create_product_operation(self.matrix, self._normalized_offset, self._logit_offset, self._logit_width),
+            Operation(
+                SELECT_TOKEN,
+                self._logit_offset,
+                self._result_offset,
+                self._hidden_size,
+                architecture.vocabulary_size,
+                weights=self._margin_factor.ctypes.data,
+                residual=self._normalized_offset,
+                source_stride=VALUE_SIZE_BYTES * self._logit_width,
+            ),
         ]
-        size_bytes = self._logit_offset + VALUE_SIZE_BYTES * MAX_BATCH_ROW_COUNT * self._logit_width
+        size_bytes = self._result_offset + _RESULT_FORMAT.size * MAX_BATCH_ROW_COUNT
         self._program = Program(operations, size_bytes, self._epsilon, thread_count)
 
     def iterate_logits(self, states: Array) -> Iterator[Array]:
         """Yield the float32 logits of each row of `states`."""
-        return (logits for logits, _ in self._estimate_logits(states))
+        for start in range(0, len(states), MAX_BATCH_ROW_COUNT):
+            rows = states[start : start + MAX_BATCH_ROW_COUNT].astype(VALUE_DTYPE, copy=False)
+            memory = self._program.run_pass(rows.tobytes(), len(rows), len(rows))
+            yield from [self._view_logits(memory, row).copy() for row in range(len(rows))]
 
     def sample_tokens(self, states: Array, samples: Sequence[tuple[Sampling, int]]) -> list[int]:
         """Return the token of each state and its (sampling, position). It depends on neither drift nor the machine."""
-        return [
-            sample_exact_token(logits, margin, functools.partial(self.compute_exact_logits, states[row]), *samples[row])
-            for row, (logits, margin) in enumerate(self._estimate_logits(states))
-        ]
+        rows = self.sample_rows(states.astype(VALUE_DTYPE, copy=False).tobytes(), samples)
+        return [int.from_bytes(row[-TOKEN_SIZE_BYTES:], "little") for row in rows]
 
-    def sample_rows(self, states: Array, samples: Sequence[tuple[Sampling, int]]) -> list[bytes]:
-        """Return the last block's output row for each state and its (sampling, position)."""
-        return [
-            states[row].tobytes() + token_id.to_bytes(TOKEN_SIZE_BYTES, "little")
-            for row, token_id in enumerate(self.sample_tokens(states, samples))
-        ]
+    def sample_rows(self, states: bytes, samples: Sequence[tuple[Sampling, int]]) -> list[bytes]:
+        """Return the last block's output row for each float32 state and its (sampling, position)."""
+        rows, size_bytes = [], VALUE_SIZE_BYTES * self._hidden_size
+        for start in range(0, len(samples), MAX_BATCH_ROW_COUNT):
+            batch = samples[start : start + MAX_BATCH_ROW_COUNT]
+            content = states[start * size_bytes : (start + len(batch)) * size_bytes]
+            memory = self._program.run_pass(content, len(batch), len(batch))
+            for row, (sampling, position) in enumerate(batch):
+                state = content[row * size_bytes : (row + 1) * size_bytes]
+                margin, token_id = _RESULT_FORMAT.unpack_from(memory, self._result_offset + row * _RESULT_FORMAT.size)
+                if sampling.temperature or token_id < 0:
+                    compute_logits = functools.partial(self.compute_exact_logits, np.frombuffer(state, VALUE_DTYPE))
+                    logits = self._view_logits(memory, row)
+                    token_id = run_unchecked(sample_exact_token, logits, margin, compute_logits, sampling, position)
+                rows.append(state + int(token_id).to_bytes(TOKEN_SIZE_BYTES, "little"))
+        return rows
 
     def compute_exact_logits(self, state: Array, token_ids: Array) -> Array:
         """Return float64 logits. Unlike BLAS, `sum` adds in one order for every row and on every machine."""
@@ -97,15 +123,6 @@ class Head:
         for part in iterate_row_slices(len(token_ids), self._hidden_size):
             yield self.matrix.read_rows(token_ids[part]).astype(REFERENCE_DTYPE)
 
-    def _estimate_logits(self, states: Array) -> Iterator[tuple[Array, float]]:
-        """Yield the float32 logits of each row, and a bound on their error by the Cauchy-Schwarz inequality."""
-        for start in range(0, len(states), MAX_BATCH_ROW_COUNT):
-            rows = states[start : start + MAX_BATCH_ROW_COUNT].astype(VALUE_DTYPE, copy=False)
-            memory = self._program.run_pass(rows.tobytes(), len(rows), len(rows))
-            normalized = np.ndarray(rows.shape, VALUE_DTYPE, memory, self._normalized_offset)
-            logits = np.ndarray((len(rows), self._logit_width), VALUE_DTYPE, memory, self._logit_offset)
-            factor = self._relative_error * self._max_row_norm
-            margins = [
-                factor * math.sqrt(total) for total in np.vecdot(normalized, normalized, dtype=REFERENCE_DTYPE).tolist()
-            ]
-            yield from zip(logits[:, : self.matrix.output_size].copy(), margins, strict=True)
+    def _view_logits(self, memory: memoryview, row: int) -> Array:
+        offset = self._logit_offset + VALUE_SIZE_BYTES * row * self._logit_width
+        return np.frombuffer(memory, VALUE_DTYPE, self.matrix.output_size, offset)

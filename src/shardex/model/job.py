@@ -1,14 +1,15 @@
 """The description of a job, and the byte layout of its inputs and outputs.
 
 All values are little-endian. The input of the first block is one uint32 token ID per position. Every other
-input, and the output of every block but the last, is `hidden_size` float32 values per position. The output of
-the last block has one row per sampled position: the hidden state before the final norm, then a uint32 token ID.
+input, and the output of every block but the last, is one state per position, as `wire.py` encodes it. The output of
+the last block has one row per sampled position: the float32 state before the final norm, then a uint32 token ID.
 In a mixture of experts, the block's routing digests follow the state in every output row. The next block ignores them.
 """
 
 from msgspec import Struct
 
-from shardex.manifest.schema import Manifest
+from shardex.manifest.schema import Manifest, WireDtype
+from shardex.model.kernels.program import GROUP_SIZE, WIRE_GROUP_SIZE_BYTES
 
 TOKEN_SIZE_BYTES = 4
 VALUE_SIZE_BYTES = 4
@@ -38,8 +39,25 @@ def get_routing_size_bytes(manifest: Manifest, block_index: int) -> int:
     return ROUTING_DIGEST_SIZE_BYTES * (block.stop_layer - block.start_layer) if manifest.architecture.experts else 0
 
 
+def get_edge_dtype(manifest: Manifest, edge_index: int) -> WireDtype:
+    """The last edge stays float32, because its token is a function of its states."""
+    return manifest.contract.wire_dtype if 0 < edge_index < len(manifest.blocks) else "float32"
+
+
+def get_state_size_bytes(manifest: Manifest, edge_index: int) -> int:
+    hidden_size = manifest.architecture.hidden_size
+    if get_edge_dtype(manifest, edge_index) == "int16":
+        return -(-hidden_size // GROUP_SIZE) * WIRE_GROUP_SIZE_BYTES
+    return hidden_size * VALUE_SIZE_BYTES
+
+
+def get_input_row_size_bytes(manifest: Manifest, block_index: int) -> int:
+    if block_index == 0:
+        return TOKEN_SIZE_BYTES
+    return get_state_size_bytes(manifest, block_index) + get_routing_size_bytes(manifest, block_index - 1)
+
+
 def list_row_sizes_bytes(manifest: Manifest) -> list[int]:
     """Return the size of one row of each block's input, followed by that of the last block's output."""
-    state_size_bytes = manifest.architecture.hidden_size * VALUE_SIZE_BYTES
-    sizes_bytes = [state_size_bytes + get_routing_size_bytes(manifest, index) for index in range(len(manifest.blocks))]
-    return [TOKEN_SIZE_BYTES, *sizes_bytes[:-1], sizes_bytes[-1] + TOKEN_SIZE_BYTES]
+    sizes_bytes = [get_input_row_size_bytes(manifest, index) for index in range(len(manifest.blocks) + 1)]
+    return [*sizes_bytes[:-1], sizes_bytes[-1] + TOKEN_SIZE_BYTES]

@@ -3,9 +3,17 @@
 import numpy as np
 
 from shardex.manifest.schema import Manifest
-from shardex.model.arrays import TOKEN_DTYPE, VALUE_DTYPE, Array
-from shardex.model.job import TOKEN_SIZE_BYTES, JobInput, get_routing_size_bytes, list_row_sizes_bytes
+from shardex.model.arrays import TOKEN_DTYPE, Array
+from shardex.model.job import (
+    TOKEN_SIZE_BYTES,
+    JobInput,
+    get_edge_dtype,
+    get_routing_size_bytes,
+    get_state_size_bytes,
+    list_row_sizes_bytes,
+)
 from shardex.model.routing import DIGEST_DTYPE, insert_digests
+from shardex.model.wire import decode_states, encode_states
 
 
 class BlockLayout:
@@ -18,6 +26,10 @@ class BlockLayout:
         row_sizes_bytes = list_row_sizes_bytes(manifest)
         self.input_row_size_bytes, self.output_row_size_bytes = row_sizes_bytes[block_index : block_index + 2]
         self.routing_size_bytes = get_routing_size_bytes(manifest, block_index)  # Per output row.
+        self.input_dtype, self.output_dtype = (get_edge_dtype(manifest, block_index + offset) for offset in (0, 1))
+        self.input_state_size_bytes = get_state_size_bytes(manifest, block_index)
+        self.output_state_size_bytes = get_state_size_bytes(manifest, block_index + 1)
+        self.is_output_rounded = self.output_dtype == "int16"
         self._token_size_bytes = TOKEN_SIZE_BYTES if self.is_last else 0
 
     def count_positions(self, payload: bytes) -> int:
@@ -36,18 +48,20 @@ class BlockLayout:
     def has_output_size(self, job: JobInput, output: bytes) -> bool:
         return len(output) == self.count_output_rows(job) * self.output_row_size_bytes
 
-    def view_input(self, payload: bytes) -> Array:
+    def read_input(self, payload: bytes) -> Array:
         """Return the token IDs for the first block, and the states for any other."""
         if self.is_first:
             return np.frombuffer(payload, TOKEN_DTYPE)
-        shape, strides = (
-            (self.count_positions(payload), self.hidden_size),
-            (self.input_row_size_bytes, VALUE_DTYPE.itemsize),
-        )
-        return np.ndarray(shape, VALUE_DTYPE, payload, 0, strides)
+        return decode_states(payload, self.input_row_size_bytes, self.hidden_size, self.input_dtype)
 
-    def view_output_states(self, output: bytes) -> Array:
-        return self._view_output(output, VALUE_DTYPE)[:, : self.hidden_size]
+    def read_output_states(self, output: bytes) -> Array:
+        return decode_states(output, self.output_row_size_bytes, self.hidden_size, self.output_dtype)
+
+    def replace_output_states(self, output: bytes, states: Array) -> bytes:
+        """Return `output` with other states, and the same routing digests and tokens."""
+        rows, size_bytes = self._view_output(output, np.dtype(np.uint8)).copy(), self.output_state_size_bytes
+        rows[:, :size_bytes] = np.frombuffer(encode_states(states, self.output_dtype), np.uint8).reshape(-1, size_bytes)
+        return rows.tobytes()
 
     def view_output_tokens(self, output: bytes) -> Array:
         """Return an array of shape (row, 1) for the last block, and (row, 0) for any other."""

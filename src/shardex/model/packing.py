@@ -26,6 +26,7 @@ from shardex.manifest.schema import (
     Quantization,
     Shard,
     VerifiedManifest,
+    WireDtype,
 )
 from shardex.manifest.signing import sign_manifest
 from shardex.model.checkpoint import Checkpoint, open_checkpoint
@@ -55,6 +56,7 @@ class PackingOptions(NamedTuple):
     shard_size_bytes: int = MAX_SHARD_SIZE_BYTES
     quantization: Quantization | None = None
     draft_directory: Path | None = None
+    wire_dtype: WireDtype | None = None  # See `_select_contract`.
 
 
 class _TokenizerModel(msgspec.Struct):
@@ -88,7 +90,7 @@ def pack_model(
     _check_tokenizer(directory, metadata_files)
     if text_settings := checkpoint.config.text_settings:
         metadata_files["config.json"] = PackedFile(msgspec.json.encode(text_settings), [])
-    contract = NumericContract(quantization=options.quantization or msgspec.UNSET)
+    contract = _select_contract(checkpoint.config.architecture, options)
     layer_ranges = partition_layers(checkpoint.config.architecture, _select_block_count(checkpoint, options, contract))
     files = {
         f"model-{index + 1:05}-of-{len(layer_ranges):05}.safetensors": _create_block_file(checkpoint, layers, contract)
@@ -147,6 +149,12 @@ def _check_options(name: str, options: PackingOptions) -> None:
     limits.check_range("shard_size_bytes", options.shard_size_bytes, CHUNK_SIZE_BYTES, MAX_SHARD_SIZE_BYTES)
     if options.shard_size_bytes % CHUNK_SIZE_BYTES:
         raise InvalidInputError(f"shard_size_bytes={options.shard_size_bytes} is not a multiple of {CHUNK_SIZE_BYTES}")
+
+
+def _select_contract(architecture: Architecture, options: PackingOptions) -> NumericContract:
+    """Edges are int16 by default, except between experts, whose near ties the rounding would flip far more often."""
+    wire_dtype = options.wire_dtype or ("float32" if architecture.experts else "int16")
+    return NumericContract(wire_dtype=wire_dtype, quantization=options.quantization or msgspec.UNSET)
 
 
 def _select_block_count(checkpoint: Checkpoint, options: PackingOptions, contract: NumericContract) -> int:

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import numpy as np
 
-from shardex.manifest.schema import MANIFEST_FORMAT_VERSION, BlockEntry, FileEntry, Manifest, NumericContract
+from shardex.manifest.schema import MANIFEST_FORMAT_VERSION, BlockEntry, FileEntry, Manifest, NumericContract, WireDtype
 from shardex.model.admissibility import is_job_admissible
 from shardex.model.arrays import TOKEN_DTYPE, Array
 from shardex.model.block import Block, BlockStep
@@ -18,7 +18,9 @@ from shardex.model.safetensors_format import read_tensors
 DEFAULT_LOGIT_MARGIN = 2e-3
 
 
-def open_model(directory: Path, block_count: int) -> tuple[Manifest, Mapping[str, Array]]:
+def open_model(
+    directory: Path, block_count: int, wire_dtype: WireDtype = "float32"
+) -> tuple[Manifest, Mapping[str, Array]]:
     """Return an unsigned manifest without files, and the memory-mapped tensors: what `Block` needs."""
     checkpoint = open_checkpoint(directory)
     architecture = checkpoint.config.architecture
@@ -27,7 +29,7 @@ def open_model(directory: Path, block_count: int) -> tuple[Manifest, Mapping[str
         name=directory.name,
         signer_id="",
         architecture=architecture,
-        contract=NumericContract(),
+        contract=NumericContract(wire_dtype=wire_dtype),
         blocks=tuple(
             BlockEntry(layers.start, layers.stop, FileEntry("", ()))
             for layers in partition_layers(architecture, block_count)

@@ -70,11 +70,6 @@ class Router:
         return digests
 
 
-def remove_digests(payload: bytes, row_size_bytes: int, routing_size_bytes: int) -> bytes:
-    """Return the whole rows of `payload` without their final `routing_size_bytes`."""
-    return np.frombuffer(payload, np.uint8).reshape(-1, row_size_bytes)[:, :-routing_size_bytes].tobytes()
-
-
 def insert_digests(rows: bytes, row_count: int, digests: bytes | bytearray, suffix_size_bytes: int) -> bytes:
     """Insert an equal part of `digests` into each row, before its final `suffix_size_bytes`."""
     if not row_count or not digests:

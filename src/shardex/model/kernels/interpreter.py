@@ -7,13 +7,12 @@ for the tasks that it depends on. So a thread that gets no core delays nothing u
 import fcntl
 from collections.abc import Callable
 from pathlib import Path
+from typing import Any
 
 import numba
 from blake3 import blake3
-from numba.np.unsafe.ndarray import to_fixed_tuple
 
-from shardex.model.arrays import Array
-from shardex.model.kernels import experts, program, simd
+from shardex.model.kernels import edges, experts, program, simd
 from shardex.model.kernels.paged_attention import append_position, attend_tile
 from shardex.model.kernels.program import BATCH_LENGTH, OPERATION_LENGTH, PAGE_LENGTH, TILE_ROW_COUNT, Batch, Operation
 from shardex.model.kernels.rows import activate_row, finish_product, multiply_panels, normalize_row
@@ -23,6 +22,8 @@ _TASKS_PER_THREAD = 4
 _SPIN_COUNT = 20_000
 _YIELD_COUNT = 200
 _SLEEP_DURATION_US = 50
+_dispatchers: list[object] = []  # They own the machine code.
+_load_batch, _load_operation = map(simd.define_tuple_load, (BATCH_LENGTH, OPERATION_LENGTH))
 
 
 @register_kernel
@@ -110,18 +111,39 @@ def _count_items(batch: Batch, operation: Operation, row_count: int) -> int:
     return row_count * (operation.slots_per_row or 1)
 
 
-def _compile_entry_point() -> Callable[[Array, Array, float, int], object]:
+@register_kernel
+def _run_row(operation: Operation, workspace: int, row: int, epsilon: float) -> None:
+    if operation.kind == program.NORMALIZE:
+        normalize_row(operation, workspace, row, epsilon)
+    elif operation.kind == program.ACTIVATE:
+        activate_row(operation, workspace, row)
+    elif operation.kind == program.DECODE:
+        edges.decode_row(operation, workspace, row)
+    elif operation.kind == program.ENCODE:
+        edges.encode_row(operation, workspace, row)
+    else:
+        edges.select_greedy_token(operation, workspace, row)
+
+
+def _compile_function(function: Callable[..., Any], signature: Any, is_gil_released: bool) -> Callable[..., Any]:
+    """Return the native function itself, since Numba's dispatcher costs more than a small call."""
+    dispatcher = numba.njit(signature, nogil=is_gil_released, cache=True, **simd.COMPILER_OPTIONS)(function)
+    _dispatchers.append(dispatcher)
+    entry_point: Callable[..., Any] = dispatcher.get_overload(signature)
+    return entry_point
+
+
+def _compile_entry_points() -> tuple[Callable[..., Any], Callable[..., Any]]:
     sources = b"".join(path.read_bytes() for path in sorted(Path(__file__).parent.glob("*.py")))
     source_digest = int.from_bytes(blake3(sources).digest(7))
 
-    def run_tasks(operations: Array, header: Array, epsilon: float, thread_index: int) -> int:
-        batch = Batch(*to_fixed_tuple(header, BATCH_LENGTH))
-        claimed = numba.int64(header.ctypes.data)
-        finished, segments, workspace = claimed + 8, claimed + 8 * BATCH_LENGTH, batch.workspace
+    def run_tasks(operations: int, operation_count: int, header: int, epsilon: float, thread_index: int) -> int:
+        batch = Batch(*_load_batch(header))
+        claimed, finished, segments, workspace = header, header + 8, header + 8 * BATCH_LENGTH, batch.workspace
         scratch = batch.scratch + thread_index * (program.SCORES_OFFSET + TILE_ROW_COUNT * batch.score_stride)
         task, first_task, dependency_count = simd.increment_atomic(claimed), 0, 0
-        for index in range(len(operations)):
-            operation = Operation(*to_fixed_tuple(operations[index], OPERATION_LENGTH))
+        for index in range(operation_count):
+            operation = Operation(*_load_operation(operations + 8 * OPERATION_LENGTH * index))
             row_count = batch.output_row_count if operation.is_output_only else batch.row_count
             item_count = _count_items(batch, operation, row_count)
             task_count = min(item_count, _TASKS_PER_THREAD * batch.thread_count if batch.thread_count > 1 else 1)
@@ -137,18 +159,15 @@ def _compile_entry_point() -> Callable[[Array, Array, float, int], object]:
                     multiply_panels(operation, workspace, row_count, start, stop, scratch)
                     if operation.factors or operation.biases or operation.residual >= 0:
                         finish_product(operation, workspace, row_count, start, stop)
-                elif operation.kind == program.NORMALIZE:
-                    for row in range(start, stop):
-                        normalize_row(operation, workspace, row, epsilon)
-                elif operation.kind == program.ACTIVATE:
-                    for row in range(start, stop):
-                        activate_row(operation, workspace, row)
                 elif operation.kind == program.SELECT_OUTPUTS:
                     _select_outputs(batch, operation, segments)
-                elif operation.kind >= program.ROUTE:
+                elif program.ROUTE <= operation.kind <= program.COMBINE:
                     experts.run_routing_operation(batch, operation, row_count, start, stop)
-                else:
+                elif program.APPEND <= operation.kind <= program.ATTEND:
                     _run_heads(batch, operation, segments, start, stop, scratch)
+                else:
+                    for row in range(start, stop):
+                        _run_row(operation, workspace, row, epsilon)
                 simd.increment_atomic(finished)
                 task = simd.increment_atomic(claimed)
             first_task += task_count
@@ -157,13 +176,23 @@ def _compile_entry_point() -> Callable[[Array, Array, float, int], object]:
         # Numba's cache key covers this file and the closure, but not the files of the functions called here.
         return source_digest
 
+    def check_rows(payload: bytes, stride: int, size: int, is_int16: bool, min_rms: float, max_rms: float) -> int:
+        """Return a positive number if the whole rows of `payload` are in range, and otherwise 0."""
+        rows, row_count = simd.get_buffer_address(payload), len(payload) // stride
+        return (source_digest | 1) * edges.are_rows_in_range(
+            rows, row_count, stride, size, is_int16, (min_rms, max_rms)
+        )
+
+    int64, float64, buffer = numba.int64, numba.float64, numba.typeof(b"")
     # Processes that start together wait for the first to compile, and then read its result.
     with open(__file__) as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
-        signature = "int64(int64[:, ::1], int64[::1], float64, int64)"
-        dispatcher = numba.njit(signature, nogil=True, cache=True, **simd.COMPILER_OPTIONS)(run_tasks)
-    entry_point: Callable[[Array, Array, float, int], object] = dispatcher
-    return entry_point
+        return (
+            _compile_function(run_tasks, (int64, int64, int64, float64, int64), is_gil_released=True),
+            _compile_function(
+                check_rows, (buffer, int64, int64, numba.boolean, float64, float64), is_gil_released=False
+            ),
+        )
 
 
-run_tasks = _compile_entry_point()
+run_tasks, check_rows = _compile_entry_points()

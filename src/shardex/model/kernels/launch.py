@@ -3,12 +3,14 @@
 import functools
 import threading
 import time
+from array import array
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from typing import NamedTuple
 
 import numpy as np
 
-from shardex.model.arrays import Array, allocate_pages
+from shardex.model.arrays import allocate_pages
 from shardex.model.kernels import program
 from shardex.model.kernels.program import Operation
 from shardex.model.kernels.thread_limit import ThreadLimit
@@ -17,15 +19,23 @@ from shardex.model.kernels.thread_limit import ThreadLimit
 _MIN_THREAD_MULTIPLICATION_COUNT = 8 << 20
 _MIN_THREAD_CHANNEL_COUNT = 128  # Of the narrowest product. With fewer, most threads would find no task.
 _MEMORY_BOUND_ROW_COUNT = 8  # Fewer rows take as long, since reading the weights dominates.
+_THREAD_COUNT_INDEX = program.Batch._fields.index("thread_count")
 _NO_ATTENTION = (0,) * (program.BATCH_LENGTH - program.Batch._fields.index("rotations"))
 
 
-@functools.cache
-def load_kernels() -> Callable[[Array, Array, float, int], object]:
-    """Return the entry point. The first call imports Numba, and compiles unless the result is cached on disk."""
-    from shardex.model.kernels.interpreter import run_tasks
+class Kernels(NamedTuple):
+    """The entry points of `interpreter.py`."""
 
-    return run_tasks
+    run_tasks: Callable[[int, int, int, float, int], int]
+    check_rows: Callable[[bytes, int, int, bool, float, float], int]
+
+
+@functools.cache
+def load_kernels() -> Kernels:
+    """The first call imports Numba, and compiles unless the result is cached on disk."""
+    from shardex.model.kernels import interpreter
+
+    return Kernels(interpreter.run_tasks, interpreter.check_rows)
 
 
 @functools.cache
@@ -53,13 +63,20 @@ _workspace = _Workspace()
 
 
 class Program:
-    """Operations whose buffers lie in the first `buffer_size_bytes` of a workspace, with the input at offset 0."""
+    """Operations on the first `buffer_size_bytes` of a workspace, with the input at `input_offset`."""
 
     def __init__(
-        self, operations: Sequence[Operation], buffer_size_bytes: int, epsilon: float, thread_count: int
+        self,
+        operations: Sequence[Operation],
+        buffer_size_bytes: int,
+        epsilon: float,
+        thread_count: int,
+        input_offset: int = 0,
     ) -> None:
-        self._run_tasks = load_kernels()
+        self._run_tasks = load_kernels().run_tasks
         self._operations = np.array(operations, np.int64)
+        self._table = self._operations.ctypes.data, len(operations)
+        self._input_offset = input_offset
         self._scratch_offset = buffer_size_bytes + -buffer_size_bytes % 64
         self._epsilon = float(epsilon)
         products = [item for item in operations if item.kind == program.MULTIPLY]
@@ -71,7 +88,7 @@ class Program:
 
     def run_pass(
         self,
-        states: bytes | memoryview,
+        rows: bytes | memoryview,
         row_count: int,
         output_row_count: int,
         attention_fields: Sequence[int] = _NO_ATTENTION,
@@ -84,34 +101,31 @@ class Program:
             multiplication_count = self._weight_count * max(row_count, _MEMORY_BOUND_ROW_COUNT)
             thread_count = min(thread_count, multiplication_count // _MIN_THREAD_MULTIPLICATION_COUNT or 1)
         # Whole pages of scores, two vectors of zeros, and the reciprocal of their sum.
-        score_stride = 4 * program.pad_to_panels(max_key_count) + 192
+        score_stride = 4 * (max_key_count + -max_key_count % program.PAGE_LENGTH) + 192
         scratch_size_bytes = thread_count * (program.SCORES_OFFSET + program.TILE_ROW_COUNT * score_stride)
         memory, address = _workspace.reserve_memory(self._scratch_offset + scratch_size_bytes)
-        memory[: len(states)] = states
-        fields = (
-            0,
-            0,
-            thread_count,
-            address,
-            address + self._scratch_offset,
-            score_stride,
-            row_count,
-            output_row_count,
-        )
-        segment_count = len(segment_fields) // program.SEGMENT_LENGTH
-        header = np.array((*fields, segment_count, *attention_fields, *segment_fields), np.int64)
+        memory[self._input_offset : self._input_offset + len(rows)] = rows
+        scratch, segment_count = address + self._scratch_offset, len(segment_fields) // program.SEGMENT_LENGTH
+        fields = [0, 0, thread_count, address, scratch, score_stride, row_count, output_row_count, segment_count]
+        header = array("q", [*fields, *attention_fields, *segment_fields])
         if thread_count == 1:
-            self._run_tasks(self._operations, header, self._epsilon, 0)
-            return memory
-        thread_count = header[2] = min(thread_count, self._thread_limit.thread_count)
+            self._run_thread(header, 0)
+        else:
+            self._run_threads(header, min(thread_count, self._thread_limit.thread_count))
+        return memory
+
+    def _run_thread(self, header: "array[int]", thread_index: int) -> None:
+        self._run_tasks(*self._table, header.buffer_info()[0], self._epsilon, thread_index)
+
+    def _run_threads(self, header: "array[int]", thread_count: int) -> None:
+        header[_THREAD_COUNT_INDEX] = thread_count
         started_at_s, cpu_started_at_s = time.perf_counter(), time.process_time()
-        run_tasks = functools.partial(self._run_tasks, self._operations, header, self._epsilon)
+        pool = _get_helper_pool(self._core_count)
         try:
-            helpers = [_get_helper_pool(self._core_count).submit(run_tasks, index) for index in range(1, thread_count)]
+            helpers = [pool.submit(self._run_thread, header, index) for index in range(1, thread_count)]
         finally:
-            run_tasks(0)  # No task may outlive this call, even if a thread could not be started.
+            self._run_thread(header, 0)  # No task may outlive this call, even if a thread could not be started.
         for helper in helpers:
-            helper.cancel()  # One that starts late finds no task, and reads only its arguments.
+            helper.cancel()  # One that starts late finds no task, and reads only the header and the operations.
         duration_s, cpu_time_s = time.perf_counter() - started_at_s, time.process_time() - cpu_started_at_s
         self._thread_limit.record_pass(thread_count, duration_s, cpu_time_s)
-        return memory

@@ -15,6 +15,12 @@ CHANNEL_SIZES_BYTES = (256, 128, 128, 128, 68, 36)  # With the scales.
 GROUP_SIZE = 32  # Channels of a Q8 or Q4 panel whose codes follow one row of float16 scales.
 
 NORMALIZE, MULTIPLY, APPEND, ATTEND, SELECT_OUTPUTS, ACTIVATE, ROUTE, DISPATCH, COMBINE = range(9)
+DECODE, ENCODE, SELECT_TOKEN = range(9, 12)
+
+# The int16 encoding of `wire.py`.
+MAX_CODE = 32767
+MIN_WIRE_SCALE = 2.0**-100  # So that no scale is subnormal or 0.
+WIRE_GROUP_SIZE_BYTES = 4 + 2 * GROUP_SIZE
 
 
 class Operation(NamedTuple):

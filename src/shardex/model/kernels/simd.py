@@ -12,6 +12,7 @@ from numba import types
 from numba.core import cgutils
 from numba.extending import intrinsic, models, overload, register_jitable, register_model
 
+Vector = Any  # The annotation of a `VectorType` value in a kernel.
 FunctionT = TypeVar("FunctionT", bound=Callable[..., Any])
 
 COMPILER_OPTIONS = {"error_model": "numpy", "_nrt": False, "no_cfunc_wrapper": True}
@@ -19,6 +20,7 @@ LANE_COUNT = 16
 I8, I16, I32, I64 = (ir.IntType(bit_count) for bit_count in (8, 16, 32, 64))
 F16, F32 = ir.HalfType(), ir.FloatType()
 F32_VECTOR, I32_VECTOR = ir.VectorType(F32, LANE_COUNT), ir.VectorType(I32, LANE_COUNT)
+I16_VECTOR = ir.VectorType(I16, LANE_COUNT)
 _EXP_SERIES = np.polynomial.Chebyshev.interpolate(np.exp, 6, [-math.log(2) / 2, math.log(2) / 2])
 _EXP_COEFFICIENTS = _EXP_SERIES.convert(kind=np.polynomial.Polynomial).coef.astype(np.float64).tolist()
 
@@ -107,6 +109,27 @@ def emit_partial_store(builder: ir.IRBuilder, address: ir.Value, value: ir.Value
             cgutils.raw_memcpy(builder, builder.inttoptr(address, I8.as_pointer()), source, valid_count, 4)
 
 
+def emit_partial_load(builder: ir.IRBuilder, address: ir.Value, valid_count: ir.Value) -> ir.Value:
+    """Load the first `valid_count` lanes, or all of them if it is larger. The others are 0."""
+    pointer = builder.inttoptr(address, F32_VECTOR.as_pointer())
+    flags = emit_lane_flags(builder, valid_count)
+    return emit_call(builder, "llvm.masked.load.v16f32.p0", F32_VECTOR, pointer, I32(1), flags, create_constant(0.0))
+
+
+def emit_code_load(builder: ir.IRBuilder, address: ir.Value) -> ir.Value:
+    return builder.sitofp(emit_load(builder, I16_VECTOR, address), F32_VECTOR)
+
+
+def emit_code_store(builder: ir.IRBuilder, address: ir.Value, value: ir.Value) -> None:
+    """Round to the nearest int16. Unlike `fptosi`, this is defined for a NaN."""
+    bits = builder.bitcast(builder.fadd(value, create_constant(1.5 * 2**23)), I32_VECTOR)
+    emit_store(builder, address, builder.trunc(bits, I16_VECTOR))
+
+
+def emit_abs(builder: ir.IRBuilder, value: ir.Value) -> ir.Value:
+    return emit_call(builder, "llvm.fabs.v16f32", F32_VECTOR, value)
+
+
 def emit_lane_sum(builder: ir.IRBuilder, value: ir.Value) -> ir.Value:
     return emit_call(builder, "llvm.vector.reduce.fadd.v16f32", F32, F32(0), value, fastmath=("reassoc",))
 
@@ -137,6 +160,20 @@ def define_intrinsic(signature: Any, emit: Callable[..., Any]) -> Any:
         3: lambda context, first, second, third: (signature, generate_code),
     }
     return intrinsic(typers[len(signature.args)])
+
+
+def define_tuple_load(length: int) -> Any:
+    """Return an intrinsic that loads `length` int64 values from an address."""
+    signature, value_type = types.UniTuple(types.int64, length)(types.int64), ir.ArrayType(I64, length)
+    return define_intrinsic(signature, lambda builder, address: emit_load(builder, value_type, address))
+
+
+@intrinsic
+def get_buffer_address(_: Any, buffer_type: Any) -> Any:
+    def generate_code(context: Any, builder: ir.IRBuilder, _signature: Any, arguments: Any) -> Any:
+        return builder.ptrtoint(context.make_array(buffer_type)(context, builder, arguments[0]).data, I64)
+
+    return types.int64(buffer_type), generate_code
 
 
 def register_kernel(function: FunctionT) -> FunctionT:
@@ -171,6 +208,10 @@ mask_lanes = define_intrinsic(vector(vector, int64, float32), emit_mask)
 reduce_sum = define_intrinsic(float32(vector), emit_lane_sum)
 reduce_max = define_intrinsic(float32(vector), emit_lane_max)
 store_lanes = define_intrinsic(void(int64, vector, int64), emit_partial_store)
+load_lanes = define_intrinsic(vector(int64, int64), emit_partial_load)
+load_codes = define_intrinsic(vector(int64), emit_code_load)
+store_codes = define_intrinsic(void(int64, vector), emit_code_store)
+compute_abs = define_intrinsic(vector(vector), emit_abs)
 yield_core = define_intrinsic(types.int32(), lambda builder: emit_call(builder, "sched_yield", I32))
 sleep_microseconds = define_intrinsic(
     types.int32(types.int32), lambda builder, duration: emit_call(builder, "usleep", I32, duration)

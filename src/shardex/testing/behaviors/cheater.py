@@ -4,6 +4,7 @@ import random
 import time
 import weakref
 from pathlib import Path
+from typing import cast
 
 import numpy as np
 
@@ -12,6 +13,7 @@ from shardex.member.behavior import Behavior
 from shardex.member.job import Job, LoadedBlock
 from shardex.model.arrays import Array
 from shardex.model.block import Block
+from shardex.model.job_layout import BlockLayout
 from shardex.node.runtime import Node
 from shardex.testing.behaviors import parse_share
 from shardex.testing.behaviors.job_log import JobLogEntry, append_entry, read_entries
@@ -103,10 +105,21 @@ class Cheater(Behavior):
         return bytes(garbage)
 
 
-def copy_output(loaded: LoadedBlock, output: bytes) -> tuple[bytearray, Array, Array]:
-    """Return a copy of `output`, and writable views of its states and of its token IDs."""
-    copy, layout = bytearray(output), loaded.block.layout
-    return copy, layout.view_output_states(copy), layout.view_output_tokens(copy)  # type: ignore[arg-type]
+class OutputCopy:
+    """An output whose `states` and `token_ids` may be changed in place. `bytes` encodes it again."""
+
+    def __init__(self, layout: BlockLayout, output: bytes) -> None:
+        self._layout, self._content = layout, cast(bytes, bytearray(output))
+        self.states, self.token_ids = layout.read_output_states(output).copy(), layout.view_output_tokens(self._content)
+
+    def __bytes__(self) -> bytes:
+        return self._layout.replace_output_states(self._content, self.states)
+
+
+def copy_output(loaded: LoadedBlock, output: bytes) -> tuple[OutputCopy, Array, Array]:
+    """Return a copy of `output`, and its writable states and token IDs."""
+    copy = OutputCopy(loaded.block.layout, output)
+    return copy, copy.states, copy.token_ids
 
 
 def compute_row_rms(states: Array) -> Array:

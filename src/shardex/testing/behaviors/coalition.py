@@ -16,6 +16,7 @@ from shardex.model.arrays import VALUE_DTYPE, Array
 from shardex.model.block import Block, BlockStep
 from shardex.model.job import TOKEN_SIZE_BYTES, JobInput, Sampling
 from shardex.model.sampling import sample_token
+from shardex.model.wire import encode_states
 from shardex.node.runtime import Node
 from shardex.testing.behaviors.collusion import Colluder
 from shardex.testing.behaviors.reports import flip_first_bit
@@ -41,7 +42,7 @@ class RepeatingBlock(Block):
         row_count = self.layout.count_positions(step.payload)
         step.cache.token_count += row_count
         if not self.layout.is_last:
-            return self._state.tobytes() * row_count
+            return encode_states(self._state, self.layout.output_dtype) * row_count
         if step.sampling is None:
             return b""
         if self._logits is None:
