@@ -52,6 +52,8 @@ async def measure_modes(arguments: argparse.Namespace, cluster: LocalCluster, li
         # The plain answers come from one batch without delay. Meanwhile the draft model loads, and members link.
         await run_case(clients["all"], name, cases[0], 8)
         answers = await asyncio.gather(*(run_case(clients["off"], name, each, arguments.token_count) for each in cases))
+        while (await clients["off"].get_json("/v1/audits"))["oldest_unresolved_s"]:
+            await asyncio.sleep(0.2)
         links.set_conditions(arguments.round_trip_ms, arguments.mbit_per_s)
         results: dict[str, list[Result]] = {mode: [] for mode in arguments.modes}
         differing_counts = dict.fromkeys(arguments.modes, 0)
@@ -70,7 +72,7 @@ async def measure_modes(arguments: argparse.Namespace, cluster: LocalCluster, li
 
 async def measure_coop(arguments: argparse.Namespace, links: Links) -> None:
     settings = {"listen_host": "0.0.0.0", "advertised_host": REMOTE_HOST, "max_cores": arguments.core_count}
-    settings |= {"first_token_deadline_s": 60, "token_interval_s": 5}  # So that the batch of plain answers is admitted.
+    settings |= {"first_token_deadline_s": 600, "token_interval_s": 5}  # Admits the batch of plain answers.
     settings |= {"min_prefix_multiplication_count": 1 << 60}  # A mode must not reuse another's prefix.
     with tempfile.TemporaryDirectory() as directory:
         options = LocalClusterOptions(

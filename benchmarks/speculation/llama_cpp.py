@@ -83,7 +83,7 @@ def measure_server(arguments: argparse.Namespace, links: Links, draft_count: int
 def main() -> None:
     parser = workload.create_parser(__doc__)
     parser.add_argument("prefix", type=Path, help="Holds llama.cpp's bin/ and lib/.")
-    parser.add_argument("--draft-counts", type=int, nargs="+", default=[0, 5])
+    parser.add_argument("--draft-counts", type=int, nargs="+", default=[0, 4])
     parser.add_argument("--min-draft-probability", type=float, default=0.0)
     parser.add_argument("--remote-head", action="store_true", help="As by default; logits then cross a link.")
     parser.add_argument("--log", default=os.devnull)
