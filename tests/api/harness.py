@@ -47,6 +47,8 @@ class ScriptedEngine:
         self.has_chain = True
         self.admission = AdmissionControl(Deadlines())
         self.step_duration_s = 0.0
+        self.writer = SimpleNamespace(get_failure_duration_s=lambda: 0.0)
+        self.auditor = SimpleNamespace(replica_prober=SimpleNamespace(unresponsive_ids=set(), responses={}))
         self._request_numbers = itertools.count()
 
     def is_servable(self, manifest_id: str) -> bool:
@@ -57,6 +59,7 @@ class ScriptedEngine:
 
     async def generate(self, request: GenerationRequest, on_token, discard_output=None) -> RequestRecord:
         self.requests.append(request)
+        request.on_started()
         token_count = 0
         try:
             for step in self.scripts.pop(0) if self.scripts else itertools.repeat(500):
@@ -120,6 +123,7 @@ async def start_gateway(registry: Registry, model: PackedModel, **settings: obje
         registry=registry,
         trust=TrustState(),
         metrics=NodeMetrics(),
+        link=SimpleNamespace(pool=SimpleNamespace(connections={})),
         swarm=SimpleNamespace(fetch=lambda *_: asyncio.sleep(0), release=lambda *_: None),
         cache=SimpleNamespace(read_file=lambda _, file: model.files[file.path].read(0, file.size_bytes)),
     )

@@ -1,5 +1,7 @@
 """What OpenAI clients send beyond one plain prompt."""
 
+import asyncio
+
 import aiohttp
 import pytest
 from openai import AsyncOpenAI
@@ -52,6 +54,16 @@ async def test_streamed_tool_call_returns_as_history(monkeypatch, gateway, model
         completion = await sdk.chat.completions.create(messages=messages, **options)
     assert completion.choices[0].message.content == reply[:-20]
     assert "'arguments': {'x': 1}" in tokenizer.decode_tokens(gateway.engine.requests[1].prompt_token_ids)
+
+
+async def test_headers_follow_admission_without_a_token(monkeypatch, gateway):
+    monkeypatch.setattr(streaming, "KEEPALIVE_INTERVAL_S", 3600)
+    gateway.engine.scripts = [[BLOCK, 400]]
+    body = {**BODY, "stream": True}
+    async with asyncio.timeout(30), aiohttp.request("POST", gateway.url + PATH, json=body, headers=HEADERS) as response:
+        assert response.status == 200
+        gateway.engine.unblocked.set()
+        assert (await response.read()).endswith(b"[DONE]\n\n")
 
 
 async def test_slow_prefill_gets_keepalives(monkeypatch, gateway):

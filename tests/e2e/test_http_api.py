@@ -44,7 +44,7 @@ BAD_BODIES = {
     "prompt_beyond_context": (encode_body(prompt="ba " * 9000), 400, "context length, 8192"),
     "output_beyond_context": (encode_body(max_tokens=8190), 400, "context length, 8192"),
     "long_full_verification": (encode_body(max_tokens=4000, verification="full"), 400, "full verification"),
-    "unknown_parameter": (encode_body(min_p=0.1), 400, "min_p"),
+    "unknown_parameter": (encode_body(typical_p=0.1), 400, "typical_p"),
     "unknown_model": (encode_body(model="../standin-0"), 404, "../standin-0"),
 }
 

@@ -6,7 +6,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from shardex.model.job import Sampling
-from shardex.model.sampling import is_token_plausible, sample_token
+from shardex.model.sampling import is_token_plausible, sample_exact_token, sample_token
 
 PROBABILITIES = np.array([0.05, 0.4, 0.15, 0.3, 0.1])
 LOGITS = np.log(PROBABILITIES).astype(np.float32)
@@ -65,3 +65,18 @@ def test_other_tokens_are_plausible_only_at_rare_ties(sampling):
         for token_id in range(-1, 41)
     )
     assert 100 <= plausible_count <= 101
+
+
+@pytest.mark.parametrize("seed", range(48))
+def test_cut_offs_depend_only_on_the_exact_logits(seed):
+    generator = np.random.default_rng(seed)
+    logits = generator.normal(size=60).round(1)  # With exact ties.
+    top_k, min_p = int(generator.choice([0, 1, 5, 59, 60, 99])), [None, 0.05, 0.5, 1.0][seed % 4]
+    sampling = Sampling(generator.uniform(0.3, 2), generator.choice([0.6, 1]), seed, top_k, min_p)
+    kept_ids = np.argsort(-logits, kind="stable")[: top_k or None]
+    kept_ids = kept_ids[np.exp((logits[kept_ids] - logits.max()) / sampling.temperature) >= (min_p or 0)]
+    masked = np.where(np.isin(np.arange(60), kept_ids), logits, -np.inf)
+    expected = sample_token(masked, Sampling(sampling.temperature, sampling.top_p, seed), 0)
+    estimates = logits + generator.uniform(-0.2, 0.2, 60)
+    assert sample_exact_token(estimates, 0.2, logits.__getitem__, sampling, 0) == expected
+    assert sample_token(logits, sampling, 0) == expected

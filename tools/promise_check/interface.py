@@ -26,7 +26,7 @@ _INVALID_CHANGES: list[tuple[Json, int]] = [
     *(({"max_tokens": count}, 400) for count in (0, -1, CONTEXT_LENGTH, 2**63, "4")),
     *(({"temperature": value}, 400) for value in (-1, 3, float("nan"), float("inf"))),
     *(({"stop": stop}, 400) for stop in (["a"] * 5, [1], "x" * 300)),
-    *(({key: value}, 400) for key, value in {"top_p": -1, "seed": 2**64, "n": 129, "logprobs": 0, "x": 1}.items()),
+    *(({key: value}, 400) for key, value in {"top_p": -1, "seed": 2**64, "n": 129, "logprobs": 21, "x": 1}.items()),
     ({"verification": "none"}, 400),
     ({"verification": "full", "max_tokens": 4000}, 400),
 ]

@@ -7,6 +7,7 @@ from shardex.audit.verdict import Verdict
 from shardex.chain.layout import ChainLayout
 from shardex.ledger.receipt import Receipt, compute_digest
 from shardex.model.job import JobInput
+from shardex.model.selection import SelectedToken, Selection
 from shardex.transport.messages import Message, Request
 
 
@@ -93,6 +94,14 @@ class JudgeTokens(Request[Verdict]):
     block_index: int
     job: JobInput  # Its payload is ignored.
     output: bytes
+
+
+class SelectTokens(Request[list[SelectedToken]]):
+    """Gateway to replica: the result of `model.selection.select_token` for each of up to 64 final float32 states."""
+
+    manifest_id: str
+    states: bytes
+    selections: list[Selection]
 
 
 class RunProbe(Request[bytes]):

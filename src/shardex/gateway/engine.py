@@ -30,6 +30,7 @@ from shardex.trust.identity import Role
 DEMAND_REPORT_INTERVAL_S = 5.0
 LEDGER_TIMEOUT_S = 20.0  # As long as a trust lease, so no outage that the co-op survives fails a request.
 MAX_FULLY_VERIFIED_REQUEST_COUNT = 32  # Per gateway.
+MAX_SELECTING_REQUEST_COUNT = 256  # Per gateway. Their tokens may each need a replica.
 _CANCELLATION_MESSAGE = "the client disconnected, or the gateway is stopping"
 
 
@@ -45,6 +46,8 @@ class Engine:
         self.chains = Chains(node, self.directory, self._router, self.auditor, self.admission)
         count = MAX_FULLY_VERIFIED_REQUEST_COUNT
         self._full_verifications = ConcurrencyLimiter(count, count, "requests with verification='full'")
+        count = MAX_SELECTING_REQUEST_COUNT
+        self._selections = ConcurrencyLimiter(count, count, "requests with penalties, biases, a schema or logprobs")
         self._waiters: dict[Generation, asyncio.Future[RequestRecord | ShardexError]] = {}
         self._buffered_request_ids: set[str] = set()  # Their clients have received no token.
         self._models: dict[str, Model] = {}
@@ -81,9 +84,9 @@ class Engine:
         """
         self._node.trust.require(request.manifest)
         generation = Generation(request, self._get_model(request.manifest), self.chains, on_token, discard_output)
-        if not request.is_fully_verified:
+        if not (request.is_fully_verified or request.selector):
             return await self._await_generation(generation, discard_output is not None)
-        async with self._full_verifications.hold_slot():
+        async with (self._full_verifications if request.is_fully_verified else self._selections).hold_slot():
             return await self._await_generation(generation, discard_output is not None)
 
     async def _await_generation(self, generation: Generation, is_buffered: bool) -> RequestRecord:

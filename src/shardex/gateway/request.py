@@ -1,7 +1,9 @@
 """What the HTTP API asks of the engine."""
 
+from collections.abc import Callable
 from dataclasses import dataclass
 
+from shardex.gateway.selector import TokenSelector
 from shardex.manifest.schema import VerifiedManifest
 from shardex.model.job import Sampling
 
@@ -19,6 +21,8 @@ class GenerationRequest:
     max_tokens: int
     sampling: Sampling
     is_fully_verified: bool = False
+    selector: TokenSelector | None = None
+    on_started: Callable[[], None] | None = None  # Called once it is admitted, funded and routed.
 
     @property
     def max_job_credit(self) -> int:

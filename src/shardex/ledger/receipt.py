@@ -40,14 +40,20 @@ def compute_digest(tensor_bytes: bytes, salt: bytes = b"") -> bytes:
 
 def sign_receipt(receipt: Receipt, identity: Identity) -> SignedReceipt:
     """Sign as the job's member or, with any other identity, as its witness."""
-    signature = identity.sign(_SIGNATURE_DOMAIN, _encode_receipt(receipt))
+    signature = identity.sign(_SIGNATURE_DOMAIN, _encode_receipt(_trim_sampling(receipt)))
     return SignedReceipt(receipt, signature, None if identity.node_id == receipt.member_id else identity.node_id)
+
+
+def _trim_sampling(receipt: Receipt) -> Receipt:
+    """Drop `top_k` and `min_p` from the signed bytes if they are unused, because format version 1 lacks them."""
+    fields = msgspec.structs.astuple(receipt.sampling)
+    return msgspec.structs.replace(receipt, sampling=fields[:3]) if fields[3:] == (0, None) else receipt
 
 
 def verify_receipt(signed: SignedReceipt) -> None:
     """Raise VerificationError unless the signature is valid. The caller decides whether it trusts the witness."""
     signer_id = signed.witness_id or signed.receipt.member_id
-    verify_signature(signer_id, _SIGNATURE_DOMAIN, _encode_receipt(signed.receipt), signed.signature)
+    verify_signature(signer_id, _SIGNATURE_DOMAIN, _encode_receipt(_trim_sampling(signed.receipt)), signed.signature)
 
 
 def _encode_receipt(receipt: Receipt) -> bytes:

@@ -22,6 +22,8 @@ class Sampling(Struct, frozen=True, array_like=True, gc=False):
     temperature: float = 0.0
     top_p: float = 1.0
     seed: int = 0  # In [0, 2**64).
+    top_k: int = 0  # If not 0, only this many tokens are candidates.
+    min_p: float | None = None  # If set, only the tokens with at least this share of the largest probability are.
 
 
 class JobInput(Struct, frozen=True, array_like=True, gc=False):

@@ -41,7 +41,7 @@ from shardex.trust.identity import Identity
 
 logger = logging.getLogger(__name__)
 
-METADATA_FILE_NAMES = ("config.json", "generation_config.json", *TOKENIZER_FILE_PATHS)
+METADATA_FILE_NAMES = ("config.json", *TOKENIZER_FILE_PATHS)
 DRAFT_FILE_NAME = "draft-model.weights"  # A safetensors file, under a suffix that `fetch` does not export.
 MIN_BLOCK_COUNT = 4
 # Without an explicit block count, a model gets the fewest blocks whose mean size is at most this.
@@ -184,9 +184,16 @@ def _check_tokenizer(directory: Path, files: dict[str, PackedFile]) -> None:
         if name.endswith(".json"):
             read_json(directory / name, dict[str, msgspec.Raw])
     try:
-        ModelTokenizer({path: file.read(0, file.size_bytes) for path, file in files.items()}).check_chat_template()
+        tokenizer = ModelTokenizer({path: file.read(0, file.size_bytes) for path, file in files.items()})
+        tokenizer.check_chat_template()
     except InvalidInputError as error:
         raise InvalidInputError(f"{directory}: {error}") from None
+    if tokenizer.sampling_defaults.repetition_penalty not in (None, 1):
+        logger.warning(
+            "%s: with repetition_penalty in generation_config.json, replicas select the tokens of default requests, "
+            "which is slower; remove it unless the model needs it",
+            directory,
+        )
 
 
 def _open_draft_model(draft_directory: Path, directory: Path) -> tuple[Architecture, PackedFile]:

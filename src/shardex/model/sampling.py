@@ -22,18 +22,28 @@ _MASS_ROUNDING_ERROR = 1e-9  # Of a float64 sum of probabilities.
 
 
 def is_valid_sampling(sampling: Sampling) -> bool:
-    return 0 <= sampling.temperature <= MAX_TEMPERATURE and 0 < sampling.top_p <= 1 and 0 <= sampling.seed < 1 << 64
+    return (
+        0 <= sampling.temperature <= MAX_TEMPERATURE
+        and 0 < sampling.top_p <= 1
+        and 0 <= sampling.seed < 1 << 64
+        and sampling.top_k >= 0
+        and (sampling.min_p is None or 0 < sampling.min_p <= 1)
+    )
 
 
 def sample_token(logits: Array, sampling: Sampling, position: int) -> int:
     """Return the token that follows `position`.
 
     It has the largest key among the tokens of the nucleus: those whose more probable tokens total less than top_p.
-    A key is a logit plus noise, and ties go to the lower ID.
+    A key is a logit plus noise, and ties go to the lower ID. `top_k` and `min_p` are applied before `top_p`.
     """
     if not sampling.temperature:
         return int(logits.argmax())
-    return _select_token(logits, logits + draw_noise(len(logits), sampling, position), sampling)
+    keys = logits + draw_noise(len(logits), sampling, position)
+    if sampling.top_k or sampling.min_p:
+        token_ids = _find_candidates(logits.astype(np.float64), 0, lambda ids: logits[ids].astype(np.float64), sampling)
+        return int(token_ids[_select_token(logits[token_ids], keys[token_ids], sampling)])
+    return _select_token(logits, keys, sampling)
 
 
 def sample_exact_token(
@@ -46,6 +56,40 @@ def sample_exact_token(
     if not margin < _MAX_MARGIN:
         return sample_token(compute_logits(np.arange(len(estimates))), sampling, position)
     noise = draw_noise(len(estimates), sampling, position) if sampling.temperature else None
+    if noise is None or not (sampling.top_k or sampling.min_p):
+        return _select_exact_token(estimates, margin, compute_logits, noise, sampling)
+    token_ids = _find_candidates(estimates.astype(np.float64), margin, compute_logits, sampling)
+    index = _select_exact_token(
+        estimates[token_ids], margin, lambda indices: compute_logits(token_ids[indices]), noise[token_ids], sampling
+    )
+    return int(token_ids[index])
+
+
+def _find_candidates(
+    estimates: Array, margin: float, compute_logits: Callable[[Array], Array], sampling: Sampling
+) -> Array:
+    """Return the sorted IDs that `top_k` and `min_p` keep. Only logits near a cut-off are computed."""
+    is_kept = np.ones(len(estimates), bool)
+    if np.isnan(estimates).any():
+        return np.flatnonzero(is_kept)
+    if 0 < sampling.top_k < len(estimates):
+        cutoff = np.partition(estimates, -sampling.top_k)[-sampling.top_k]
+        is_kept = estimates > cutoff + 2 * margin
+        near_ids = np.flatnonzero((estimates >= cutoff - 2 * margin) & ~is_kept)
+        order = np.argsort(-compute_logits(near_ids), kind="stable")
+        is_kept[near_ids[order[: sampling.top_k - np.count_nonzero(is_kept)]]] = True
+    if sampling.min_p:
+        max_logit = compute_logits(np.flatnonzero(estimates >= estimates.max() - 2 * margin)).max()
+        cutoff = max_logit + sampling.temperature * math.log(sampling.min_p)
+        is_kept &= estimates >= cutoff - margin
+        if len(near_ids := np.flatnonzero(is_kept & (estimates < cutoff + margin))):
+            is_kept[near_ids] = compute_logits(near_ids) >= cutoff
+    return np.flatnonzero(is_kept)
+
+
+def _select_exact_token(
+    estimates: Array, margin: float, compute_logits: Callable[[Array], Array], noise: Array | None, sampling: Sampling
+) -> int:
     if noise is None or sampling.top_p == 1:
         keys = estimates if noise is None else estimates + noise
         (token_ids,) = (keys >= keys.item(keys.argmax()) - 2 * margin).nonzero()
@@ -95,7 +139,10 @@ def _select_token(logits: Array, keys: Array, sampling: Sampling) -> int:
 
 
 def is_token_plausible(token_id: int, logits: Array, sampling: Sampling, position: int, margin: float) -> bool:
-    """Return False only if no logits within `margin` of `logits` make `sample_token` return `token_id`."""
+    """Return False only if no logits within `margin` of `logits` make `sample_token` return `token_id`.
+
+    With `top_k` or `min_p`, which version 1 receipts do not have, the margin is not applied to those cut-offs.
+    """
     if not 0 <= token_id < len(logits):
         return False
     if token_id == sample_token(logits, sampling, position):

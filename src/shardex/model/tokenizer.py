@@ -1,8 +1,13 @@
 """Conversion between text and token IDs, as transformers does it."""
 
+import codecs
+import logging
+import re
 from collections.abc import Mapping, Sequence
-from typing import NoReturn
+from typing import Annotated, NoReturn
 
+import msgspec
+from llguidance import LLTokenizer
 from tokenizers import Tokenizer, models
 
 from shardex.errors import InvalidInputError
@@ -10,14 +15,32 @@ from shardex.model.chat_template import render_template
 from shardex.model.tokenizer_config import TokenizerConfig
 
 TOKENIZER_FILE_PATHS = (
+    "generation_config.json",
     "tokenizer.json",
     "tokenizer_config.json",
     "special_tokens_map.json",
     "added_tokens.json",
     "chat_template.jinja",
 )
+logger = logging.getLogger(__name__)
+# Byte-level BPE spells a printable byte as itself, and the others as consecutive characters from U+0100.
+_PRINTABLE_BYTES = (*range(0x21, 0x7F), *range(0xA1, 0xAD), *range(0xAE, 0x100))
+_BYTES_BY_CHARACTER = {chr(byte): byte for byte in _PRINTABLE_BYTES} | {
+    chr(0x100 + index): byte for index, byte in enumerate(sorted(set(range(0x100)).difference(_PRINTABLE_BYTES)))
+}
 _CHUNK_LENGTH = 1 << 14
 _MAX_BOUNDARY_TOKEN_COUNT = 256  # The allowance for the tokens that splitting a text at one index adds.
+
+
+class SamplingDefaults(msgspec.Struct, frozen=True):
+    """The settings of generation_config.json that replace an omitted parameter, as in vLLM."""
+
+    temperature: Annotated[float, msgspec.Meta(ge=0, le=100)] | None = None
+    top_p: Annotated[float, msgspec.Meta(ge=0, le=1)] | None = None
+    top_k: Annotated[int, msgspec.Meta(ge=-1, lt=1 << 31)] | None = None
+    min_p: Annotated[float, msgspec.Meta(ge=0, le=1)] | None = None
+    repetition_penalty: Annotated[float, msgspec.Meta(ge=0.01, le=100)] | None = None
+    max_new_tokens: Annotated[int, msgspec.Meta(ge=1)] | None = None
 
 
 class ContextLengthError(InvalidInputError):
@@ -32,7 +55,7 @@ def _raise_tokenizer_error(error: BaseException, description: str) -> NoReturn:
 
 
 class ModelTokenizer:
-    """A model's tokenizer and chat template. The encode methods block, release the GIL and are thread-safe."""
+    """A tokenizer, chat template and sampling defaults. Encoding blocks, releases the GIL and is thread-safe."""
 
     def __init__(self, files: Mapping[str, bytes]) -> None:
         """`files` maps those of TOKENIZER_FILE_PATHS that the model has to their content.
@@ -49,9 +72,19 @@ class ModelTokenizer:
                 self._config.configure_tokenizer(self._tokenizer)
         except BaseException as error:
             _raise_tokenizer_error(error, "files are malformed")
+        self.sampling_defaults = SamplingDefaults()
+        try:
+            self.sampling_defaults = msgspec.json.decode(
+                files.get("generation_config.json", b"{}").removeprefix(codecs.BOM_UTF8), type=SamplingDefaults
+            )
+        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+            logger.warning("ignoring the sampling defaults in generation_config.json: %s", error)
+        self._grammar_tokenizers: dict[tuple[int, tuple[int, ...]], LLTokenizer] = {}
         self._tokenizer.no_truncation()
         self._tokenizer.no_padding()
         added_tokens = self._tokenizer.get_added_tokens_decoder()
+        self._added_ids = set(added_tokens)
+        self._is_byte_level = "ByteLevel" in repr(self._tokenizer.decoder)
         self.special_texts: dict[int, str] = {
             token_id: token.content for token_id, token in added_tokens.items() if token.special
         }
@@ -104,6 +137,31 @@ class ModelTokenizer:
 
     def encode_chat(self, messages: Sequence[Mapping[str, object]], **variables: object) -> list[int]:
         return self.encode_text(self.render_chat(messages, **variables), add_special_tokens=False)
+
+    def get_grammar_tokenizer(self, vocabulary_size: int, eos_token_ids: tuple[int, ...]) -> LLTokenizer:
+        """Return the vocabulary as llguidance indexes it. The first call blocks for up to a second."""
+        self.require_vocabulary()
+        if (key := (vocabulary_size, eos_token_ids)) not in self._grammar_tokenizers:
+            stop_ids = sorted(token_id for token_id in {*eos_token_ids, self.eos_token_id} if token_id is not None)
+            if not stop_ids:
+                raise InvalidInputError("the model has no end-of-sequence token, so its output cannot be constrained")
+            try:
+                self._grammar_tokenizers[key] = LLTokenizer(self._tokenizer.to_str(), vocabulary_size, stop_ids)
+            except BaseException as error:
+                _raise_tokenizer_error(error, "does not support constrained decoding")
+        return self._grammar_tokenizers[key]
+
+    def get_token_bytes(self, token_id: int) -> bytes:
+        """Return the bytes that a token adds in the middle of a text, or its ID if it has no text."""
+        if (token := self._tokenizer.id_to_token(token_id)) is None:
+            return b"token_id:%d" % token_id
+        if token_id in self._added_ids:
+            return str(token).encode()
+        if self._is_byte_level and set(token) <= _BYTES_BY_CHARACTER.keys():
+            return bytes(map(_BYTES_BY_CHARACTER.__getitem__, token))
+        if re.fullmatch(r"<0x[0-9A-F]{2}>", token):
+            return bytes.fromhex(token[3:5])
+        return str(token).replace("\u2581", " ").encode()
 
     def decode_tokens(self, token_ids: list[int]) -> str:
         """Return the text of `token_ids`, without special tokens."""

@@ -12,6 +12,7 @@ from shardex.chain.checks import (
     JudgeTokens,
     ReplayBlock,
     ReserveTransfer,
+    SelectTokens,
 )
 from shardex.node.evidence import ReadEvidence, answer_read
 from shardex.node.replication import ReplicateModel
@@ -21,6 +22,7 @@ from shardex.replica.chunk_audit import ChunkAuditor
 from shardex.replica.judge_queue import JudgeQueue
 from shardex.replica.judging import Judge
 from shardex.replica.seeding import Seeder
+from shardex.replica.selecting import TokenSelectionService
 from shardex.replica.transfer_budget import TransferBudget
 from shardex.tasks import run_periodically, run_together
 from shardex.trust.identity import Role
@@ -49,9 +51,12 @@ async def run_replica(node: Node) -> None:
         node.endpoint.on_request(ReplayBlock, judge.answer_replay, Role.GATEWAY)
         node.endpoint.on_request(JudgeTokens, judge.answer_tokens, Role.GATEWAY)
         node.endpoint.on_request(ReadEvidence, functools.partial(answer_read, node), Role.GATEWAY)
+        selection = TokenSelectionService(node, blocks.hold_block)
+        node.endpoint.on_request(SelectTokens, selection.answer_selections, Role.GATEWAY)
         ChunkAuditor(node)
         serve_archive(node.endpoint, node.data_directory)
         node.metrics.add("judged_jobs_total", "Jobs and probes replayed.", lambda: queue.judged_count)
+        node.metrics.add("selected_tokens_total", "Tokens selected or scored.", lambda: selection.selected_count)
         node.metrics.add("mismatches_total", "Jobs judged wrong.", lambda: judge.mismatch_count)
         node.metrics.add("judge_queue_jobs", "Jobs that await a verdict.", lambda: queue.queued_count)
         node.metrics.add("judge_queue_bytes", "Tensors that await a verdict.", lambda: queue.queued_size_bytes)

@@ -1,5 +1,6 @@
 """POST /v1/completions and POST /v1/chat/completions."""
 
+import asyncio
 import dataclasses
 import functools
 from collections.abc import Callable
@@ -24,6 +25,7 @@ from shardex.gateway.api.parameters import (
 )
 from shardex.gateway.api.prompts import PromptEncoder, check_token_ids, resolve_max_tokens
 from shardex.gateway.api.responses import REQUEST_ID_KEY, ResponseEncoder
+from shardex.gateway.api.selectors import create_selector_factory, needs_selector
 from shardex.gateway.api.streaming import stream_tokens
 from shardex.gateway.api.tokenizer_cache import TokenizerCache
 from shardex.gateway.engine import Engine
@@ -43,9 +45,12 @@ class _Completion:
     received_at_s: float
     encoder: ResponseEncoder
     choice_index: int
+    echo_text: str
 
     def create_output(self) -> OutputBuffer:
-        return OutputBuffer(self.parameters, self.request, self.tokenizer, self.encoder, self.choice_index)
+        return OutputBuffer(
+            self.parameters, self.request, self.tokenizer, self.encoder, self.choice_index, self.echo_text
+        )
 
 
 class CompletionRoutes:
@@ -108,6 +113,25 @@ class CompletionRoutes:
         self._require_capacity(manifest.manifest_id, caller.account_id)
         tokenizer = await self._tokenizers.get_tokenizer(manifest)
         prompts = await self._encode_prompts(parameters, caller, manifest, tokenizer)
+        selectors = None
+        if needs_selector(parameters, tokenizer):
+            create_factory = functools.partial(create_selector_factory, parameters, tokenizer, manifest.content)
+            selectors = (
+                await self._prompt_encoder.run_in_thread(caller.account_id, create_factory)
+                if parameters.is_constrained
+                else create_factory()
+            )
+        echo_texts = [""] * len(prompts)
+        if parameters.echo and isinstance(parameters, CompletionParameters):
+            echo_texts = [
+                each if isinstance(each, str) else tokenizer.decode_tokens(each) for each in parameters.get_prompts()
+            ]
+        admitted = asyncio.get_running_loop().create_future()
+
+        def handle_start() -> None:
+            if not admitted.done():
+                admitted.set_result(None)
+
         request_id, sample_count = request[REQUEST_ID_KEY], parameters.n or 1
         prompt_token_count = sum(len(token_ids) for token_ids, _ in prompts)
         encoder = ResponseEncoder(parameters, request_id, prompt_token_count, len(prompts) * sample_count)
@@ -116,15 +140,20 @@ class CompletionRoutes:
 
         def create_completion(index: int) -> _Completion:
             prompt_index, sample_index = divmod(index, sample_count)
+            sampling = parameters.create_sampling(sample_index, tokenizer.sampling_defaults)
             generation_request = GenerationRequest(
                 self._engine.create_request_id() if index else request_id,
                 caller.account_id,
                 manifest,
                 *prompts[prompt_index],
-                parameters.create_sampling(sample_index),
+                sampling,
                 is_fully_verified,
+                selectors and selectors.create_selector(prompts[prompt_index][0], sampling),
+                handle_start,
             )
-            return _Completion(parameters, generation_request, tokenizer, received_at_s, encoder, index)
+            return _Completion(
+                parameters, generation_request, tokenizer, received_at_s, encoder, index, echo_texts[prompt_index]
+            )
 
         async def generate_choice(index: int, on_output: Callable[[OutputBuffer], None]) -> bytes:
             completion = create_completion(index)
@@ -136,16 +165,16 @@ class CompletionRoutes:
         if encoder.choice_count > 1:
             batch = Batch(encoder, generate_choice)
             if parameters.stream:
-                return await stream_tokens(request, batch.take_events, batch.generate_choices)
+                return await stream_tokens(request, batch.take_events, batch.generate_choices, admitted)
             return web.Response(body=await batch.generate_choices(), content_type="application/json")
         completion = create_completion(0)
         if not parameters.stream:
             return web.Response(body=await self._generate_buffered(completion), content_type="application/json")
         if is_buffered:
-            return await stream_tokens(request, bytes, lambda _: self._generate_buffered(completion))
+            return await stream_tokens(request, bytes, lambda _: self._generate_buffered(completion), admitted)
         output = completion.create_output()
         return await stream_tokens(
-            request, output.take_events, functools.partial(self._generate_output, completion, output)
+            request, output.take_events, functools.partial(self._generate_output, completion, output), admitted
         )
 
     def _require_capacity(self, manifest_id: str, account_id: str) -> None:
@@ -172,7 +201,14 @@ class CompletionRoutes:
         for token_ids in await self._prompt_encoder.encode_prompts(
             parameters, tokenizer, caller.account_id, architecture.context_length
         ):
-            prompts.append((token_ids, resolve_max_tokens(parameters, len(token_ids), architecture)))
+            prompts.append(
+                (
+                    token_ids,
+                    resolve_max_tokens(
+                        parameters, len(token_ids), architecture, tokenizer.sampling_defaults.max_new_tokens
+                    ),
+                )
+            )
             check_token_ids(token_ids, architecture)
         output_counts = [max_tokens for _, max_tokens in prompts] * (parameters.n or 1)
         if len(output_counts) > 1 and sum(output_counts) > MAX_BATCH_OUTPUT_TOKEN_COUNT:

@@ -1,7 +1,9 @@
 """Turns the tokens of one generation into response bytes, and decides when it stops."""
 
 import itertools
+from typing import Any
 
+from shardex.gateway.api.logprobs import LogprobEncoder
 from shardex.gateway.api.parameters import ChatParameters, Parameters
 from shardex.gateway.api.responses import ResponseEncoder
 from shardex.gateway.api.tool_calls import ToolCallParser
@@ -21,6 +23,7 @@ class OutputBuffer:
         tokenizer: ModelTokenizer,
         encoder: ResponseEncoder,
         choice_index: int,
+        echo_text: str = "",
     ) -> None:
         self.token_ids: list[int] = []
         self.error: Exception | None = None  # Of the tokenizer; `finish_output` raises it.
@@ -37,9 +40,15 @@ class OutputBuffer:
         self._texts: list[str] = []  # One per token.
         self._sent_count = 0
         self._has_stop_token = False
+        self._echo_text = echo_text
+        self._logprobs: LogprobEncoder | None = None
+        if request.selector and parameters.get_top_logprob_count() is not None:
+            self._logprobs = LogprobEncoder(tokenizer, request.selector.tokens, isinstance(parameters, ChatParameters))
 
     def add_token(self, token_id: int) -> bool:
         """Return whether generation continues. It never raises: the caller is handling a member's message."""
+        if self._parameters.max_tokens == 0:
+            return False
         self._has_stop_token = token_id in self._stop_token_ids
         try:
             text = "" if self._has_stop_token else self._detokenizer.add_token(token_id)
@@ -54,6 +63,16 @@ class OutputBuffer:
         """Return the events of the tokens added since the last call."""
         start, self._sent_count = self._sent_count, len(self.token_ids)
         encode_event, index = self._encoder.encode_token_event, self._choice_index
+        if self._logprobs or self._echo_text:
+            return b"".join(
+                encode_event(
+                    index,
+                    self._take_echo_text() + self._texts[row],
+                    self.token_ids[row],
+                    self._encode_logprobs(row, row + 1),
+                )
+                for row in range(start, self._sent_count)
+            )
         if start == self._sent_count - 1:
             return encode_event(index, self._texts[start], self.token_ids[start])
         return b"".join(map(encode_event, itertools.repeat(index), self._texts[start:], self.token_ids[start:]))
@@ -69,10 +88,27 @@ class OutputBuffer:
             reason = "tool_calls"
         if self._parameters.parallel_tool_calls is False:
             calls = calls[:1]
-        events, token_ids = b"", self.token_ids
+        events, token_ids, logprobs = b"", self.token_ids, None
+        if not (self._parameters.stream and token_ids):
+            logprobs = self._encode_logprobs(0, len(token_ids))
         if self._parameters.stream:
             events, token_ids = self.take_events(), []
         else:
             text = "".join(self._texts) + text
-        choice = self._encoder.create_choice(self._choice_index, text, token_ids, reason, calls)
+        choice = self._encoder.create_choice(
+            self._choice_index, self._take_echo_text() + text, token_ids, reason, calls, logprobs
+        )
         return events + self._encoder.finish_choice(choice, len(self.token_ids), self._request, record)
+
+    def _take_echo_text(self) -> str:
+        text, self._echo_text = self._echo_text, ""
+        return text
+
+    def _encode_logprobs(self, start: int, stop: int) -> dict[str, Any] | None:
+        """Encode output tokens `start` to `stop`. An echoed prompt precedes the first."""
+        if self._logprobs is None:
+            return None
+        prompt_ids = self._request.prompt_token_ids
+        if self._parameters.echo and not start:
+            return self._logprobs.encode_tokens(0, prompt_ids + self.token_ids[:stop])
+        return self._logprobs.encode_tokens(len(prompt_ids) + start, self.token_ids[start:stop])

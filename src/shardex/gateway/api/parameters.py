@@ -7,7 +7,10 @@ import msgspec
 from msgspec import Meta, Struct
 
 from shardex.errors import InvalidInputError
+from shardex.model.grammar import create_json_grammar
 from shardex.model.job import Sampling
+from shardex.model.selection import MAX_TOP_COUNT, Adjustments
+from shardex.model.tokenizer import SamplingDefaults
 
 MAX_BODY_SIZE_BYTES = 1 << 20
 MAX_MESSAGE_COUNT = 1024
@@ -16,6 +19,7 @@ MAX_STOP_STRING_LENGTH = 256
 MAX_STOP_TOKEN_COUNT = 256
 MAX_NAME_LENGTH = 256
 MAX_TOOL_COUNT = 128
+MAX_LOGIT_BIAS_COUNT = 1024
 MAX_CHOICE_COUNT = 128
 MAX_BATCH_OUTPUT_TOKEN_COUNT = 1 << 17
 DEFAULT_COMPLETION_MAX_TOKENS = 16
@@ -24,31 +28,51 @@ DEFAULT_CHAT_MAX_TOKENS = 2048
 # Clients commonly send these parameters with a value that has no effect. That value and null are accepted.
 _NEUTRAL_VALUES: dict[str, object] = {
     "best_of": 1,
-    "echo": False,
     "suffix": "",
-    "frequency_penalty": 0,
-    "presence_penalty": 0,
-    "logit_bias": {},
-    "logprobs": False,
-    "top_logprobs": 0,
-    "repetition_penalty": 1,
-    "min_p": 0,
     "min_tokens": 0,
     "skip_special_tokens": True,
     "modalities": ["text"],
     "reasoning_effort": None,
-    "response_format": {"type": "text"},
 }
 
+_NO_DEFAULTS = SamplingDefaults()
 _Name = Annotated[str, Meta(max_length=MAX_NAME_LENGTH)]
 _StopString = Annotated[str, Meta(max_length=MAX_STOP_STRING_LENGTH)]
-_TokenCount = Annotated[int, Meta(ge=1, lt=1 << 31)]
+_TokenCount = Annotated[int, Meta(ge=0, lt=1 << 31)]
+_Penalty = Annotated[float, Meta(ge=-2, le=2)]
+_TopCount = Annotated[int, Meta(ge=0, le=MAX_TOP_COUNT)]
 
 
 class StreamOptions(Struct, forbid_unknown_fields=True):
     include_usage: bool | None = None
     continuous_usage_stats: bool | None = None  # Ignored, as is the next.
     include_obfuscation: bool | None = None
+
+
+class JsonSchema(Struct):
+    schema: dict[str, Any] = {}
+
+
+class ResponseFormat(Struct):
+    type: Literal["text", "json_object", "json_schema"]
+    json_schema: JsonSchema | None = None
+
+    def __post_init__(self) -> None:
+        if self.type == "json_schema" and self.json_schema is None:
+            raise ValueError("`response_format` lacks `json_schema`")
+
+    def get_schema(self) -> dict[str, Any] | None:
+        if self.type == "json_schema" and self.json_schema:
+            return self.json_schema.schema
+        return None if self.type == "text" else {"type": "object"}
+
+
+class FunctionName(Struct):
+    name: _Name
+
+
+class NamedToolChoice(Struct):
+    function: FunctionName
 
 
 class Parameters(Struct, forbid_unknown_fields=True, kw_only=True):
@@ -58,6 +82,18 @@ class Parameters(Struct, forbid_unknown_fields=True, kw_only=True):
     max_tokens: _TokenCount | None = None
     temperature: Annotated[float, Meta(ge=0, le=2)] | None = None
     top_p: Annotated[float, Meta(ge=0, le=1)] | None = None
+    top_k: Annotated[int, Meta(ge=-1, lt=1 << 31)] | None = None
+    min_p: Annotated[float, Meta(ge=0, le=1)] | None = None
+    repetition_penalty: Annotated[float, Meta(ge=0.01, le=100)] | None = None
+    frequency_penalty: _Penalty | None = None
+    presence_penalty: _Penalty | None = None
+    logit_bias: (
+        Annotated[dict[int, Annotated[float, Meta(ge=-100, le=100)]], Meta(max_length=MAX_LOGIT_BIAS_COUNT)] | None
+    ) = None
+    logprobs: bool | _TopCount | None = None
+    top_logprobs: _TopCount | None = None
+    echo: bool | None = None
+    response_format: ResponseFormat | None = None
     seed: int | None = None
     stop: _StopString | Annotated[list[_StopString], Meta(max_length=MAX_STOP_STRING_COUNT)] | None = None
     stream: bool | None = None
@@ -66,7 +102,7 @@ class Parameters(Struct, forbid_unknown_fields=True, kw_only=True):
     n: Annotated[int, Meta(ge=1, le=MAX_CHOICE_COUNT)] | None = None
     # Not structs, because a template prints each tool with the client's keys, in their order.
     tools: Annotated[list[dict[str, Any]], Meta(max_length=MAX_TOOL_COUNT)] | None = None
-    tool_choice: str | dict[str, Any] | None = None
+    tool_choice: Literal["none", "auto", "required"] | NamedToolChoice | None = None
     parallel_tool_calls: bool | None = None
     ignore_eos: bool = False
     return_token_ids: bool | None = None
@@ -84,17 +120,7 @@ class Parameters(Struct, forbid_unknown_fields=True, kw_only=True):
 
     # These are accepted only with a value that has no effect.
     best_of: int | None = None
-    echo: bool | None = None
     suffix: str | None = None
-    frequency_penalty: float | None = None
-    presence_penalty: float | None = None
-    logit_bias: dict[str, float] | None = None
-    logprobs: bool | int | None = None
-    top_logprobs: int | None = None
-    response_format: dict[str, Any] | None = None
-    repetition_penalty: float | None = None
-    top_k: int | None = None
-    min_p: float | None = None
     min_tokens: int | None = None
     skip_special_tokens: bool | None = None
     modalities: list[str] | None = None
@@ -102,34 +128,83 @@ class Parameters(Struct, forbid_unknown_fields=True, kw_only=True):
 
     def __post_init__(self) -> None:
         for name, neutral_value in _NEUTRAL_VALUES.items():
-            value = getattr(self, name)
-            # logprobs=0 equals False, but asks for the log probability of each sampled token.
-            if value is not None and (value != neutral_value or (neutral_value is False and value is not False)):
+            if getattr(self, name) not in (None, neutral_value):
                 accepted = msgspec.json.encode(neutral_value).decode()
                 raise ValueError(f"parameter `{name}` is not supported; omit it or set it to {accepted}")
-        if self.top_k not in (None, 0, -1):
-            raise ValueError("parameter `top_k` is not supported; omit it or set it to 0")
-        if self.tool_choice not in (None, "none", "auto"):
-            raise ValueError('`tool_choice` supports only "auto" and "none"')
         for tool in self.tools or ():
             if not (isinstance(tool.get("function"), dict) and isinstance(tool["function"].get("name"), str)):
                 raise ValueError("each of `tools` needs a string `function.name`")
         if self.tools and not isinstance(self, ChatParameters):
             raise ValueError("`tools` requires /v1/chat/completions")
+        if self._is_tool_call_required and not self.get_callable_tool_names():
+            raise ValueError("`tool_choice` requires a tool that `tools` does not declare")
+        if self.is_constrained and self.ignore_eos:
+            raise ValueError("`ignore_eos` cannot be combined with `response_format` or a required `tool_choice`")
+        if self.echo and isinstance(self, ChatParameters):
+            raise ValueError("`echo` requires /v1/completions")
+        if self.max_tokens == 0 and not self.echo:
+            raise ValueError("`max_tokens` must be at least 1, unless `echo` is true")
+        if self.top_logprobs and self.get_top_logprob_count() is None:
+            raise ValueError("`top_logprobs` requires `logprobs`")
+        if self.scores_prompt:
+            self.verification = "full"  # Members return no states for the prompt, so the replicas replay it.
         if self.seed is not None and not -(1 << 63) <= self.seed < 1 << 64:
             raise ValueError("`seed` must be a 64-bit integer")
+
+    @property
+    def scores_prompt(self) -> bool:
+        return bool(self.echo) and self.get_top_logprob_count() is not None
+
+    @property
+    def is_constrained(self) -> bool:
+        return self._is_tool_call_required or (self.response_format is not None and self.response_format.type != "text")
+
+    @property
+    def _is_tool_call_required(self) -> bool:
+        return self.tool_choice not in (None, "none", "auto")
+
+    def get_top_logprob_count(self) -> int | None:
+        """Return the number of alternatives per token, or None without log probabilities. `logprobs=0` is not False."""
+        if self.logprobs is None or self.logprobs is False:
+            return None
+        return self.top_logprobs or (0 if self.logprobs is True else self.logprobs)
 
     def get_stop_strings(self) -> list[str]:
         return list(filter(None, [self.stop] if isinstance(self.stop, str) else self.stop)) if self.stop else []
 
     def get_callable_tool_names(self) -> list[str]:
-        return [tool["function"]["name"] for tool in self.tools] if self.tools and self.tool_choice != "none" else []
+        names = [tool["function"]["name"] for tool in self.tools] if self.tools and self.tool_choice != "none" else []
+        if isinstance(self.tool_choice, NamedToolChoice):
+            return [name for name in names if name == self.tool_choice.function.name]
+        return names
 
-    def create_sampling(self, sample_index: int = 0) -> Sampling:
-        temperature = 1.0 if self.temperature is None else self.temperature
+    def create_grammar(self) -> str:
+        """Return the grammar of a request that `is_constrained`."""
+        names, functions = self.get_callable_tool_names(), [tool["function"] for tool in self.tools or ()]
+        schemas = {each["name"]: each.get("parameters") or {} for each in functions if each["name"] in names}
+        if not all(isinstance(schema, dict) for schema in schemas.values()):
+            raise InvalidInputError("`function.parameters` of a tool must be an object")
+        response_format = None if self._is_tool_call_required else self.response_format
+        return create_json_grammar(response_format.get_schema() if response_format else None, schemas)
+
+    def create_adjustments(self, defaults: SamplingDefaults) -> Adjustments:
+        return Adjustments(
+            {token_id: bias for token_id, bias in self.logit_bias.items() if bias} if self.logit_bias else {},
+            self.repetition_penalty or defaults.repetition_penalty or 1.0,
+            self.frequency_penalty or 0.0,
+            self.presence_penalty or 0.0,
+        )
+
+    def create_sampling(self, sample_index: int = 0, defaults: SamplingDefaults = _NO_DEFAULTS) -> Sampling:
+        temperature = defaults.temperature if self.temperature is None else self.temperature
+        top_p = defaults.top_p if self.top_p is None else self.top_p
+        top_k = defaults.top_k if self.top_k is None else self.top_k
         return Sampling(
-            temperature=0.0 if self.top_p == 0 else temperature,  # top_p=0 keeps only the most likely token.
-            top_p=self.top_p or 1.0,
+            # top_p=0 keeps only the most likely token.
+            temperature=0.0 if top_p == 0 else 1.0 if temperature is None else temperature,
+            top_p=top_p or 1.0,
+            top_k=max(top_k or 0, 0),
+            min_p=(defaults.min_p if self.min_p is None else self.min_p) or None,
             seed=secrets.randbits(64) if self.seed is None else (self.seed + sample_index) % (1 << 64),
         )
 
@@ -209,11 +284,11 @@ class ChatParameters(Parameters, kw_only=True):
     chat_template_kwargs: dict[str, Any] | None = None
 
     def __post_init__(self) -> None:
-        super().__post_init__()
         if self.max_completion_tokens is not None:
             if self.max_tokens not in (None, self.max_completion_tokens):
                 raise ValueError("`max_tokens` and `max_completion_tokens` differ; send only one")
             self.max_tokens = self.max_completion_tokens
+        super().__post_init__()
 
 
 BodyT = TypeVar("BodyT")

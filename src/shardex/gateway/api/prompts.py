@@ -4,6 +4,7 @@ import asyncio
 from collections import defaultdict
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from typing import TypeVar
 
 from shardex.errors import InvalidInputError
 from shardex.gateway.api.parameters import (
@@ -18,6 +19,8 @@ from shardex.model.tokenizer import ContextLengthError, ModelTokenizer
 
 MAX_INLINE_TEXT_LENGTH = 512  # Tokenizing this much costs about as much as handing it to a thread.
 THREAD_COUNT = 2
+
+ResultT = TypeVar("ResultT")
 
 
 class PromptEncoder:
@@ -41,7 +44,7 @@ class PromptEncoder:
         if isinstance(parameters, ChatParameters):
             messages = [message.convert_for_template() for message in parameters.messages]
             variables = {**(parameters.chat_template_kwargs or {}), "tools": parameters.tools or None}
-            return await self._run_in_thread(
+            return await self.run_in_thread(
                 account_id, lambda: [encode_text(tokenizer.render_chat(messages, **variables))]
             )
         prompts = parameters.get_prompts()
@@ -51,14 +54,14 @@ class PromptEncoder:
 
         if sum(len(prompt) for prompt in prompts if isinstance(prompt, str)) <= MAX_INLINE_TEXT_LENGTH:
             return encode_all()
-        return await self._run_in_thread(account_id, encode_all)
+        return await self.run_in_thread(account_id, encode_all)
 
     def close(self) -> None:
         self._executor.shutdown(wait=False, cancel_futures=True)
 
-    async def _run_in_thread(self, account_id: str, encode: Callable[[], list[list[int]]]) -> list[list[int]]:
+    async def run_in_thread(self, account_id: str, function: Callable[[], ResultT]) -> ResultT:
         async with self._locks[account_id]:
-            return await asyncio.get_running_loop().run_in_executor(self._executor, encode)
+            return await asyncio.get_running_loop().run_in_executor(self._executor, function)
 
 
 def check_token_ids(token_ids: list[int], architecture: Architecture) -> None:
@@ -70,13 +73,20 @@ def check_token_ids(token_ids: list[int], architecture: Architecture) -> None:
 
 
 def resolve_max_tokens(
-    parameters: ChatParameters | CompletionParameters, prompt_token_count: int, architecture: Architecture
+    parameters: ChatParameters | CompletionParameters,
+    prompt_token_count: int,
+    architecture: Architecture,
+    model_default: int | None = None,
 ) -> int:
     """Return `max_tokens`, or its default, after checking that it fits beside the prompt."""
     limit, limit_name = architecture.context_length, "the model's context length"
     if parameters.verification == "full" and limit > MAX_FULLY_VERIFIED_TOKEN_COUNT:
         limit, limit_name = MAX_FULLY_VERIFIED_TOKEN_COUNT, "the limit of full verification"
     default = DEFAULT_CHAT_MAX_TOKENS if isinstance(parameters, ChatParameters) else DEFAULT_COMPLETION_MAX_TOKENS
+    if parameters.max_tokens == 0:  # One token is generated, and dropped.
+        default = 1
+    elif model_default:
+        default = model_default
     max_tokens = parameters.max_tokens or max(1, min(default, limit - prompt_token_count))
     if prompt_token_count + max_tokens > limit:
         raise ContextLengthError(

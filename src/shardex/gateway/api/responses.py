@@ -58,8 +58,10 @@ class ResponseEncoder:
         if parameters.stream and parameters.stream_options and parameters.stream_options.include_usage:
             self._header["usage"] = None
 
-    def encode_token_event(self, index: int, text: str, token_id: int) -> bytes:
-        return frame_event(_encode_json({**self._header, "choices": [self.create_choice(index, text, [token_id])]}))
+    def encode_token_event(self, index: int, text: str, token_id: int, logprobs: dict[str, Any] | None = None) -> bytes:
+        return frame_event(
+            _encode_json({**self._header, "choices": [self.create_choice(index, text, [token_id], logprobs=logprobs)]})
+        )
 
     def create_choice(
         self,
@@ -68,8 +70,9 @@ class ResponseEncoder:
         token_ids: list[int],
         finish_reason: str | None = None,
         tool_calls: Sequence[dict[str, Any]] = (),
+        logprobs: dict[str, Any] | None = None,
     ) -> dict[str, Any]:
-        choice: dict[str, Any] = {"index": index, "finish_reason": finish_reason, "logprobs": None}
+        choice: dict[str, Any] = {"index": index, "finish_reason": finish_reason, "logprobs": logprobs}
         if self._is_chat:
             message: dict[str, Any] = {"content": text}
             if index not in self._started_indexes:

@@ -11,24 +11,29 @@ from shardex.gateway.api.responses import REQUEST_ID_KEY, EventStreamResponse, f
 
 MAX_WRITE_BUFFER_SIZE_BYTES = 1 << 16  # Beyond it, a slow client's tokens stay in the OutputBuffer.
 KEEPALIVE_INTERVAL_S = 10.0
+# An early first token shares the headers' packet, and a member's refusal is still an HTTP 429.
+HEADER_DELAY_S = 0.5
 _KEEPALIVE_COMMENT = b": keep-alive\n\n"
 
 
 class _KeepaliveTimer:
     def __init__(self, callback: Callable[[], None]) -> None:
         self._callback = callback
-        self._schedule_callback()
+        self._schedule_callback(KEEPALIVE_INTERVAL_S)
 
     def cancel(self) -> None:
         self._handle.cancel()
 
-    def _schedule_callback(self) -> None:
-        self._handle: asyncio.TimerHandle = asyncio.get_running_loop().call_later(
-            KEEPALIVE_INTERVAL_S, self._run_callback
-        )
+    def restart(self, delay_s: float) -> None:
+        if not self._handle.cancelled():
+            self._handle.cancel()
+            self._schedule_callback(delay_s)
+
+    def _schedule_callback(self, delay_s: float) -> None:
+        self._handle: asyncio.TimerHandle = asyncio.get_running_loop().call_later(delay_s, self._run_callback)
 
     def _run_callback(self) -> None:
-        self._schedule_callback()
+        self._schedule_callback(KEEPALIVE_INTERVAL_S)
         self._callback()
 
 
@@ -36,10 +41,12 @@ async def stream_tokens(
     request: web.Request,
     take_events: Callable[[], bytes],
     generate: Callable[[Callable[[], None]], Coroutine[Any, Any, bytes]],
+    admitted: asyncio.Future[None],
 ) -> web.StreamResponse:
     """Run `generate`, which calls its argument whenever `take_events` has a new event, and returns the last events.
 
-    The status line is sent only with the first token or keep-alive, so that an earlier failure is an HTTP error.
+    The status line is sent with the first token, or `HEADER_DELAY_S` after `admitted`. An earlier failure is an HTTP
+    error.
     """
     has_started = asyncio.Event()
     has_events = False
@@ -58,12 +65,14 @@ async def stream_tokens(
             transport.write(b"%x\r\n%b\r\n" % (len(events), events) if is_chunked else events)
 
     timer = _KeepaliveTimer(send_events)
+    admitted.add_done_callback(lambda _: None if has_events else timer.restart(HEADER_DELAY_S))
     task = asyncio.create_task(generate(send_events))
     task.add_done_callback(lambda _: has_started.set())
     try:
         await has_started.wait()
         if not has_events:
             task.result()
+        timer.restart(KEEPALIVE_INTERVAL_S)
         await response.prepare(request)
         if not task.done():
             await response.write(take_events() or _KEEPALIVE_COMMENT)

@@ -24,7 +24,6 @@ from shardex.gateway.committed import CommittedAttempt, Model
 from shardex.gateway.routing.directory import Directory, MemberState
 from shardex.ledger.batch import CheckId, OpenCheck, get_job_check_id
 from shardex.ledger.records import Disposition, JobRecord, Outcome
-from shardex.model.job import Sampling
 from shardex.node.runtime import Node
 from shardex.tasks import run_periodically, run_together, start_task
 
@@ -64,9 +63,9 @@ class Auditor:
         self._writer = writer
         self._get_gateway_count = get_gateway_count
         self._epochs = Epochs(node.registry, directory, node.node_id)
-        self._judges = Judges(node.endpoint, node.registry, node.trust)
-        self.replica_prober = self._judges.prober
-        self._checker = Checker(directory, self._epochs, self._judges, writer, node.identity)
+        self.judges = Judges(node.endpoint, node.registry, node.trust)
+        self.replica_prober = self.judges.prober
+        self._checker = Checker(directory, self._epochs, self.judges, writer, node.identity)
         budget_bytes = int(EVIDENCE_SHARE_OF_MEMORY * node.config.get_usable_memory_bytes())
         self._budgets = EvidenceBudgets(max(MIN_EVIDENCE_BUDGET_BYTES, budget_bytes))
         self._releases = Releases(directory, node.registry, writer)
@@ -96,7 +95,7 @@ class Auditor:
 
     def close(self) -> None:
         self.drop_checks()
-        self._judges.close()
+        self.judges.close()
 
     def count_unresolved_checks(self) -> int:
         return sum(not check.driver.is_resolved for check in self._checks.values())
@@ -188,11 +187,6 @@ class Auditor:
 
     def expedite_checks(self, manifest_id: str) -> None:
         self._batches.start_now(manifest_id)
-
-    async def replay_tokens(
-        self, model: Model, prompt_token_ids: Sequence[int], token_ids: Sequence[int], sampling: Sampling
-    ) -> list[int]:
-        return await self._judges.replay_tokens(model, prompt_token_ids, token_ids, sampling)
 
     def _check_route(self, route: RouteEvidence, jobs: list[JobRecord], is_adopted: bool) -> None:
         tasks = [self._start_check(route, job, is_adopted) for job in jobs]

@@ -2,6 +2,7 @@
 
 import asyncio
 import collections
+import contextlib
 import functools
 import itertools
 import logging
@@ -14,7 +15,15 @@ from msgspec.structs import replace
 from shardex.audit.evidence import Evidence
 from shardex.audit.span import judge_span_states, replay_span
 from shardex.audit.verdict import Verdict
-from shardex.chain.checks import EndTransfer, GetBacklog, JudgeJobs, JudgeTokens, ReplayBlock, ReserveTransfer
+from shardex.chain.checks import (
+    EndTransfer,
+    GetBacklog,
+    JudgeJobs,
+    JudgeTokens,
+    ReplayBlock,
+    ReserveTransfer,
+    SelectTokens,
+)
 from shardex.chain.layout import MIN_MULTIPLICATIONS_PER_S
 from shardex.clock import get_monotonic_s
 from shardex.errors import (
@@ -28,9 +37,10 @@ from shardex.errors import (
 from shardex.gateway.committed import Model
 from shardex.gateway.prober import PROBE_INTERVAL_S, ServiceProber
 from shardex.ledger.receipt import Receipt
-from shardex.model.arrays import TOKEN_DTYPE
+from shardex.model.arrays import TOKEN_DTYPE, Array
 from shardex.model.job import JobInput, Sampling
 from shardex.model.job_layout import BlockLayout
+from shardex.model.selection import SelectedToken, Selection
 from shardex.registry.registry import Registry
 from shardex.registry.replicas import list_holders
 from shardex.transport.connection import Connection
@@ -52,6 +62,8 @@ _MAX_TIMEOUT_DOUBLING_COUNT = 6
 _MAX_TIMEOUT_EXTENSION_FACTOR = 8
 _RETRY_INTERVAL_S = 0.5
 _transfer_ids = itertools.count()
+SELECTION_TIMEOUT_S = 60.0  # A replica may have to load the block first.
+_SELECTION_CALL_TIMEOUT_S = 10.0
 
 
 class Judges:
@@ -102,14 +114,37 @@ class Judges:
         """
         if not token_ids:
             return []
-        payload = np.array([*prompt_token_ids, *token_ids[:-1]], TOKEN_DTYPE).tobytes()
-        job, block_indices = JobInput(payload, len(prompt_token_ids), sampling), range(model.layout.block_count)
+        input_ids = [*prompt_token_ids, *token_ids[:-1]]
+        return (await self.replay_states(model, input_ids, len(prompt_token_ids), sampling))[1]
+
+    async def replay_states(
+        self, model: Model, input_ids: list[int], prompt_token_count: int, sampling: Sampling
+    ) -> tuple[Array, list[int]]:
+        """Return the replicas' own final states and tokens, from position `prompt_token_count - 1` on."""
+        payload = np.array(input_ids, TOKEN_DTYPE).tobytes()
+        job, block_indices = JobInput(payload, prompt_token_count, sampling), range(model.layout.block_count)
         _, output = await replay_span(functools.partial(self._replay_block, model), block_indices, job)
         if not output:
             raise InvalidInputError(f"the prompt is outside the numeric contract of {model.manifest.content.name}")
         layout = BlockLayout(model.manifest.content, block_indices[-1])
-        replayed_token_ids: list[int] = layout.view_output_tokens(output)[:, 0].tolist()
-        return replayed_token_ids
+        return layout.read_output_states(output), layout.view_output_tokens(output)[:, 0].tolist()
+
+    async def select_tokens(self, model: Model, states: bytes, selections: list[Selection]) -> list[SelectedToken]:
+        """Ask a holder of the last block. A stream is waiting, so the call does not queue behind checks."""
+        request, deadline_s = (
+            SelectTokens(model.manifest.manifest_id, states, selections),
+            get_monotonic_s() + SELECTION_TIMEOUT_S,
+        )
+        while get_monotonic_s() < deadline_s:
+            self._trust.require(model.manifest)
+            for replica_id in list_holders(self._registry, request.manifest_id, model.layout.block_count - 1):
+                if (
+                    connection := self._pool.connections.get(replica_id)
+                ) and replica_id not in self.prober.unresponsive_ids:
+                    with contextlib.suppress(ShardexError):
+                        return await connection.call(request, _SELECTION_CALL_TIMEOUT_S)
+            await asyncio.sleep(_RETRY_INTERVAL_S)
+        raise UnavailableError(f"no replica applied the output head within {SELECTION_TIMEOUT_S:g} s")
 
     async def _replay_block(self, model: Model, block_index: int, job: JobInput, noisy_run_index: int | None) -> bytes:
         request = ReplayBlock(model.manifest.manifest_id, block_index, job, noisy_run_index)

@@ -30,6 +30,7 @@ class Speculation:
             or member_job_count > MAX_MEMBER_JOB_COUNT
             or remaining_count < _MIN_REMAINING_TOKEN_COUNT
             or self._node.config.drafting == "off"
+            or request.selector
         ):
             return 0
         return min(_MAX_REJECTED_COUNT, _MAX_REJECTED_COUNT_PER_TOKEN * remaining_count)

@@ -255,7 +255,11 @@ class Attempt:
         self._edge_digests = self._verify_commitments(edge_index, step, token_count)
         self._copies.append_payload(edge_index, step.payload)
         self.committed_count = token_count
+        self._release_token(token_id, step.payload)
+
+    def _release_token(self, token_id: int, row: bytes) -> None:
+        """`row` ends in `token_id`."""
         if self._handle_token(self, token_id) and self.committed_count < self.ticket.max_token_count:
-            self._continue_after(token_bytes)
+            self._continue_after(row[-TOKEN_SIZE_BYTES:])
         else:
             self.end(None)

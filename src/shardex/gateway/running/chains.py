@@ -23,6 +23,7 @@ from shardex.gateway.routing.route_queue import RouteQueue
 from shardex.gateway.routing.router import PACED_TURN_DURATION_S, TURN_DURATION_S, Route, Router
 from shardex.gateway.running.attempt import Attempt
 from shardex.gateway.running.resumption import Resumption
+from shardex.gateway.running.selecting_attempt import SelectingAttempt, SelectToken
 from shardex.gateway.running.speculative_attempt import SpeculativeAttempt
 from shardex.node.runtime import Node
 from shardex.transport.connection import Connection
@@ -82,6 +83,7 @@ class Chains:
         failure_count: int,
         handle_token: Callable[[Attempt, int], bool],
         source: Attempt | None = None,
+        select_token: SelectToken | None = None,
     ) -> Attempt:
         """Continue `request` after `generated_ids`. The caller must call `close_attempt` once it has ended.
 
@@ -117,9 +119,9 @@ class Chains:
             if prefix and prefix.members != route.members:
                 prefix = None
             if not (source and self.resumption.can_resume(source, route.members)):
-                return self._start_attempt(model, request, generated_ids, route, prefix, handle_token)
+                return self._start_attempt(model, request, generated_ids, route, prefix, handle_token, select_token)
             prefix = Prefix(source.ticket.ticket_id, source.committed_count, route.members)
-            attempt = self._start_attempt(model, request, generated_ids, route, prefix, handle_token)
+            attempt = self._start_attempt(model, request, generated_ids, route, prefix, handle_token, select_token)
             self.resumption.start_resumed(source, attempt)
             return attempt
 
@@ -165,6 +167,7 @@ class Chains:
         route: Route,
         prefix: Prefix | None,
         handle_token: Callable[[Attempt, int], bool],
+        select_token: SelectToken | None,
     ) -> Attempt:
         ticket_id = self.auditor.open_attempt(route.members)
         for member in route.members:
@@ -197,6 +200,8 @@ class Chains:
         arguments = model, ticket, route.members, self._outbox, handle_token
         if ticket.max_rejected_count:
             attempt: Attempt = SpeculativeAttempt(*arguments, self.speculation.create_drafter(request, token_ids))
+        elif select_token:
+            attempt = SelectingAttempt(*arguments, select_token)
         else:
             attempt = Attempt(*arguments)
         self.attempts[ticket_id] = attempt

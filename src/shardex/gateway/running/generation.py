@@ -14,6 +14,8 @@ from shardex.gateway.running.billing import Billing
 from shardex.gateway.running.chains import Chains
 from shardex.ledger.records import RequestRecord
 from shardex.manifest.limits import MAX_BLOCK_COUNT
+from shardex.model.job_layout import BlockLayout
+from shardex.model.selection import SelectedToken, Selection
 from shardex.tasks import start_task
 
 logger = logging.getLogger(__name__)
@@ -93,8 +95,17 @@ class Generation:
             elif not 0 < failure_count <= MAX_RESUMPTION_FAILURE_COUNT:
                 source = None
             self._attempt = attempt = await self._chains.start_attempt(
-                self._model, self.request, self.token_ids, previous_members, failure_count, self._handle_token, source
+                self._model,
+                self.request,
+                self.token_ids,
+                previous_members,
+                failure_count,
+                self._handle_token,
+                source,
+                self._select_token if self.request.selector else None,
             )
+            if self.request.on_started:
+                self.request.on_started()
             if self._abort_error:
                 attempt.end(self._abort_error)
             try:
@@ -127,14 +138,43 @@ class Generation:
             self._chains.resumption.start_due_handover(attempt)
         return self._on_token(token_id)
 
+    async def _select_token(self, row: bytes) -> int:
+        selector = self.request.selector
+        assert selector
+        layout = BlockLayout(self.request.manifest.content, self._model.layout.block_count - 1)
+        (state,), plain_token_id = layout.read_output_states(row), layout.view_output_tokens(row).item()
+        try:
+            return await selector.select_token(self._call_replica, state, plain_token_id, self.token_ids)
+        except ShardexError as error:
+            self.abort(error)  # Other members would not help.
+            raise
+
+    async def _call_replica(self, states: bytes, selections: list[Selection]) -> list[SelectedToken]:
+        return await self._chains.auditor.judges.select_tokens(self._model, states, selections)
+
+    async def _replay_tokens(self) -> list[int]:
+        """Return the replicas' own tokens for `token_ids`, at least up to the first that differs."""
+        request, judges = self.request, self._chains.auditor.judges
+        prompt_ids, selector = request.prompt_token_ids, request.selector
+        if selector is None:
+            return await judges.replay_tokens(self._model, prompt_ids, self.token_ids, request.sampling)
+        scored_count = len(prompt_ids) - 1 if selector.scores_prompt else 0
+        states, plain_ids = await judges.replay_states(
+            self._model, prompt_ids + self.token_ids[:-1], len(prompt_ids) - scored_count, request.sampling
+        )
+        await selector.score_prompt(self._call_replica, states[:scored_count])
+        token_ids: list[int] = []
+        for row, token_id in enumerate(self.token_ids, scored_count):
+            token_ids.append(await selector.select_token(self._call_replica, states[row], plain_ids[row], token_ids))
+            if token_ids[-1] != token_id:
+                break
+        return token_ids
+
     async def _verify_tokens(self, attempt: Attempt) -> VerificationError | None:
         """End the output at the replicas' first differing token, if any. Return an error if it must then continue."""
         request = self.request
-        replay = self._chains.auditor.replay_tokens(
-            self._model, request.prompt_token_ids, self.token_ids, request.sampling
-        )
         try:
-            expected_ids = await asyncio.wait_for(replay, FULL_VERIFICATION_TIMEOUT_S)
+            expected_ids = await asyncio.wait_for(self._replay_tokens(), FULL_VERIFICATION_TIMEOUT_S)
         except TimeoutError:
             raise UnavailableError(f"the replicas gave no verdict in {FULL_VERIFICATION_TIMEOUT_S:g} s") from None
         if expected_ids == self.token_ids:

@@ -1,0 +1,56 @@
+"""Log probabilities, in the formats of both completion routes."""
+
+from collections.abc import Mapping, Sequence
+from typing import Any
+
+from shardex.model.selection import SelectedToken
+from shardex.model.tokenizer import ModelTokenizer
+
+
+class LogprobEncoder:
+    """Encodes consecutive ranges of one choice's tokens."""
+
+    def __init__(self, tokenizer: ModelTokenizer, tokens: Mapping[int, SelectedToken], is_chat: bool) -> None:
+        """`tokens` is by position. The first token of a prompt has no entry."""
+        self._tokenizer = tokenizer
+        self._tokens = tokens
+        self._is_chat = is_chat
+        self._text_offset = 0
+
+    def encode_tokens(self, first_position: int, token_ids: Sequence[int]) -> dict[str, Any]:
+        positions = range(first_position, first_position + len(token_ids))
+        if self._is_chat:
+            return {"content": [self._encode_chat_token(self._tokens[position]) for position in positions]}
+        texts, offsets = list(map(self._get_text, token_ids)), []
+        for text in texts:
+            offsets.append(self._text_offset)
+            self._text_offset += len(text)
+        tokens = list(map(self._tokens.get, positions))
+        return {
+            "tokens": texts,
+            "token_logprobs": [token and token.log_probability for token in tokens],
+            "top_logprobs": [token and self._encode_alternatives(token) for token in tokens],
+            "text_offset": offsets,
+        }
+
+    def _encode_chat_token(self, token: SelectedToken) -> dict[str, Any]:
+        def describe_token(token_id: int, log_probability: float) -> dict[str, Any]:
+            content = self._tokenizer.get_token_bytes(token_id)
+            return {"token": self._get_text(token_id), "logprob": log_probability, "bytes": list(content)}
+
+        alternatives = [describe_token(*alternative) for alternative in token.alternatives]
+        return {**describe_token(token.token_id, token.log_probability), "top_logprobs": alternatives}
+
+    def _encode_alternatives(self, token: SelectedToken) -> dict[str, float]:
+        alternatives: dict[str, float] = {}
+        for token_id, log_probability in (*token.alternatives, (token.token_id, token.log_probability)):
+            alternatives.setdefault(self._get_text(token_id), log_probability)
+        return alternatives
+
+    def _get_text(self, token_id: int) -> str:
+        """A token that is not whole characters is spelled as OpenAI spells it, so distinct tokens stay distinct."""
+        content = self._tokenizer.get_token_bytes(token_id)
+        try:
+            return content.decode()
+        except UnicodeDecodeError:
+            return "bytes:" + "".join(f"\\x{byte:02x}" for byte in content)
