@@ -17,10 +17,10 @@ from shardex.manifest.signing import sign_manifest
 from shardex.model.reference import open_model
 from shardex.model.standin import write_standin
 from shardex.node.messages import AssignmentChanged, PublishManifest, ReportMember, UnpublishModel
-from shardex.registry.records import BlockId, Capacity, MemberRecord, PublisherRecord
+from shardex.registry.records import BlockId, Capacity, MemberRecord, PublisherRecord, SuspensionRecord
 from shardex.trust.identity import Identity, Role
 from shardex.trust.revocation import Revocation, RevocationKind
-from tests.support import wait_until
+from tests.support import run_shardex, wait_until
 
 CAPACITY = Capacity(1 << 30, 1 << 30)
 
@@ -161,3 +161,18 @@ async def test_key_in_two_processes_warns_both_until_one_stops(plane):
     await plane.stop_node("copy")
     nodes.pop()
     await wait_until(lambda: has_warning_count(0), 20)
+
+
+async def test_suspended_member_is_told_so_until_it_is_lifted_by_short_id(plane):
+    member = await plane.start_node("member")
+    member.endpoint.on_message(AssignmentChanged, lambda *_: None, Role.COORDINATOR)
+
+    async def has_suspension(is_expected):
+        return (await member.call_coordinator(ReportMember(CAPACITY, []))).is_suspended == is_expected
+
+    async with plane.operator.open_registry() as registry:
+        await registry.suspensions.put(member.node_id, SuspensionRecord(0, frozenset({"ticket/0"})))
+    await wait_until(lambda: has_suspension(True), 20)
+    (plane.directory / "cluster.json").write_text('{"operator_dir": "operator"}')
+    await asyncio.to_thread(run_shardex, "lift-suspension", member.node_id[:12], "--cluster", plane.directory)
+    await wait_until(lambda: has_suspension(False), 20)

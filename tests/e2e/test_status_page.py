@@ -197,6 +197,26 @@ async def test_history_is_not_sent_after_its_model_is_revoked(cluster, pages):
     assert list(map(len, bodies)) == [1, 1]
 
 
+async def test_health_shows_delayed_checks_and_an_unavailable_store(pages):
+    changes = {}
+
+    async def change_status(route):
+        await route.fulfill(json=await (await route.fetch()).json() | changes)
+
+    for page in pages:
+        await page.route("**/v1/status", change_status)
+    problems = [{"description": "A replica is not answering."}, {"description": "The oldest check is 95 s old."}]
+    changes["health"] = {"state": "degraded", "description": problems[0]["description"], "problems": problems}
+    for page in pages:
+        await expect(page.locator("#health .warning")).to_have_text(
+            "A replica is not answering.The oldest check is 95 s old."
+        )
+    changes.update(dict.fromkeys(("member_counts", "credit", "audits")))
+    for page in pages:
+        await expect(page.locator("#summary")).to_contain_text("unknown while the store is unavailable")
+        await page.unroute_all(behavior="ignoreErrors")
+
+
 async def test_health_names_a_paused_gateway_and_a_paused_coordinator(cluster, pages):
     with pause_node(cluster, Role.GATEWAY):
         for page in pages:
