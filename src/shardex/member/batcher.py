@@ -33,6 +33,7 @@ MIN_PREFILL_DURATION_S = 0.001
 MIN_PIPELINED_PARAMETER_COUNT = 1_000_000
 MIN_PIPELINED_JOB_COUNT = 4
 MIN_PIPELINED_PREFILL_TOKEN_COUNT = 128
+MIN_INTERVAL_SHARE = 0.4
 _SPEED_WEIGHT = 0.25
 
 
@@ -68,7 +69,7 @@ class Batcher:
         self._list_gateways = list_gateways
         self._decoding_jobs: dict[Job, None] = {}  # Those with a pending step; an ordered set.
         self._prompts: dict[Job, _Prompt] = {}
-        self._streams: set[Job] = set()  # Jobs past their prompt. `remove_job` removes them from all three.
+        self._streams: dict[Job, float] = {}  # Jobs past their prompt, and when their last turn started.
         self._cost_per_s = INITIAL_COST_PER_S  # Of recent prefill passes.
         self._decode_duration_s = 0.0  # Of the last decode pass.
         self._interval_s = 0.0  # Between turns, as the latest job's ticket asks.
@@ -89,23 +90,26 @@ class Batcher:
             self._is_first_block = job.loaded.block_index == 0
         if not self._is_scheduled:
             self._is_scheduled = True
-            self._loop.call_soon(self._start_turn)
+            self._loop.call_soon(self._run_turn)
 
     def remove_job(self, job: Job) -> None:
         self._decoding_jobs.pop(job, None)
         self._prompts.pop(job, None)
-        self._streams.discard(job)
+        self._streams.pop(job, None)
 
-    def _start_turn(self) -> None:
-        """Let steps accumulate at the head of a paced chain. They then cross every later edge in one frame."""
-        delay_s = self._started_at_s + self._interval_s - get_monotonic_s()
-        if self._is_first_block and delay_s > 0.001:
+    def _wait_for_turn(self) -> None:
+        """Let steps accumulate at the head of a paced chain. They then cross every later edge in one frame.
+
+        A stream that missed this turn does not wait for a whole further interval.
+        """
+        due_at_s = min(self._streams.values(), default=self._started_at_s) + self._interval_s
+        delay_s = max(due_at_s, self._started_at_s + MIN_INTERVAL_SHARE * self._interval_s) - get_monotonic_s()
+        if delay_s > 0.001:
+            self._is_scheduled = True
             gateways = list(self._list_gateways())
             for gateway in gateways:
                 gateway.defer_reading(True)
             self._loop.call_later(delay_s, self._end_wait, gateways)
-        else:
-            self._run_turn()
 
     def _end_wait(self, gateways: list[Connection]) -> None:
         for gateway in gateways:
@@ -114,6 +118,9 @@ class Batcher:
         self._loop.call_soon(self._loop.call_soon, self._run_turn)
 
     def _run_turn(self) -> None:
+        if not self._decoding_jobs and not self._prompts:
+            self._is_scheduled = False
+            return
         self._started_at_s = get_monotonic_s()
         self._continue_turn(self._take_decode_pass(), None)
 
@@ -155,6 +162,8 @@ class Batcher:
         self._is_scheduled = bool(self._decoding_jobs) or any(job.pending_steps for job in self._prompts)
         if self._is_scheduled:
             self._loop.call_soon(self._run_remaining_steps)
+        elif self._is_first_block and self._interval_s:
+            self._wait_for_turn()
 
     def _run_remaining_steps(self) -> None:
         self._continue_turn(self._take_decode_pass(), None)
@@ -176,6 +185,7 @@ class Batcher:
         del jobs[MAX_PASS_TOKEN_COUNT:]
         for job in jobs:
             del waiting_jobs[job]
+            self._streams[job] = self._started_at_s
         steps = [job.create_block_step(job.cache) for job in jobs if job.cache is not None]
         mean_position = sum([job.computed_count for job in jobs]) // len(jobs)
         cost = len(jobs) * layout.compute_step_cost(block_index, mean_position, 1)
@@ -272,7 +282,7 @@ class Batcher:
         for job in completed_jobs:
             if job.computed_count >= job.ticket.prompt_token_count and job in self._prompts:
                 del self._prompts[job]
-                self._streams.add(job)
+                self._streams[job] = self._started_at_s
 
 
 def _compute_pass(current_pass: _Pass) -> tuple[list[bytes] | None, float]:

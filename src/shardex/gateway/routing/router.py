@@ -22,7 +22,7 @@ from shardex.gateway.routing.speed import CANDIDATE_COUNT, MIN_TIMED_PARAMETER_C
 
 TURN_DURATION_S = 2.0
 # A chain that waits for steps wakes up as often for its last few jobs as for many, so its turn far outlasts a request.
-PACED_TURN_DURATION_S = 60.0
+PACED_TURN_DURATION_S = 300.0
 # A holder takes jobs until a decode step over all of them has this many multiplications, or this many rows.
 MAX_BATCH_MULTIPLICATION_COUNT = 48_000_000
 MAX_BATCH_JOB_COUNT = 192

@@ -36,10 +36,12 @@ _MAX_FAILURE_COUNT_PER_ROUTE = 3
 _MAX_PREFIX_MISS_COUNT = 1  # A shorter prefix, such as the system prompt, may still be held.
 # A few busy chains form batches by queueing. Load that is spread over many models does not, and costs one process
 # wake-up per step, so there the first members wait for steps. See journal/batching.md.
-MAX_BATCH_INTERVAL_S = 0.06
-MAX_OVERLOAD_BATCH_INTERVAL_S = 0.1  # Only short outputs ask for it; a batch waits as its oldest job asks.
-_BATCH_INTERVAL_PER_MODEL_S = 0.008
+MAX_BATCH_INTERVAL_S = 0.06  # For short outputs, whose first token matters most.
+MAX_OVERLOAD_BATCH_INTERVAL_S = 0.1
+MAX_STREAM_BATCH_INTERVAL_S = float(__import__("os").environ.get("XI", 0.12))
+MAX_PACED_PARAMETER_COUNT = 8_000_000  # A wake-up is a small part of a larger block's pass.
 _UNPACED_MODEL_COUNT = 3
+_FULLY_PACED_MODEL_COUNT = 10
 
 
 class Chains:
@@ -156,7 +158,7 @@ class Chains:
             model.layout,
             () if should_reroute else previous_members,
             request.is_fully_verified or self._node.config.relay_all_edges,
-            None if should_reroute else self._select_turn_duration_s(),
+            None if should_reroute else self._select_turn_duration_s(model),
         )
 
     def _start_attempt(
@@ -176,7 +178,10 @@ class Chains:
         manifest_id = model.manifest.manifest_id
         self._attempt_counts[manifest_id] += 1
         member_job_count = max([member.lag.running_count for member in route.members])
-        reservation, batch_interval_s = self.admission.get_reservation(request), self._compute_batch_interval_s(request)
+        reservation, batch_interval_s = (
+            self.admission.get_reservation(request),
+            self._compute_batch_interval_s(model, request),
+        )
         ticket = Ticket(
             ticket_id,
             manifest_id,
@@ -187,7 +192,10 @@ class Chains:
             [member.last_sequence for member in route.members],
             route.relayed_edges,
             batch_interval_s,
-            self.speculation.compute_max_rejected_count(
+            # Drafts spend idle time, which a paced chain does not have.
+            0
+            if batch_interval_s
+            else self.speculation.compute_max_rejected_count(
                 request, len(generated_ids), len(self.attempts), member_job_count
             ),
             is_retained=self.prefixes.is_worth_retaining(model, request.max_position_count),
@@ -208,18 +216,24 @@ class Chains:
         attempt.start(self._node.node_id, token_ids, self._spool)
         return attempt
 
-    def _compute_batch_interval_s(self, request: GenerationRequest) -> float:
-        can_wait_longer = self.admission.is_saturated and request.max_tokens <= LONG_STREAM_TOKEN_COUNT
-        max_interval_s = MAX_OVERLOAD_BATCH_INTERVAL_S if can_wait_longer else MAX_BATCH_INTERVAL_S
-        return min(max_interval_s, _BATCH_INTERVAL_PER_MODEL_S * self._count_paced_models())
+    def _compute_batch_interval_s(self, model: Model, request: GenerationRequest) -> float:
+        if request.max_tokens > LONG_STREAM_TOKEN_COUNT:
+            max_interval_s = MAX_STREAM_BATCH_INTERVAL_S
+        else:
+            max_interval_s = MAX_OVERLOAD_BATCH_INTERVAL_S if self.admission.is_saturated else MAX_BATCH_INTERVAL_S
+        return max_interval_s * self._compute_pacing_share(model)
 
-    def _count_paced_models(self) -> int:
-        return max(0, len(self._attempt_counts) - _UNPACED_MODEL_COUNT)
+    def _compute_pacing_share(self, model: Model) -> float:
+        """Return 0 if the model's chains run each step at once, and up to 1 if they wait as long as they may."""
+        if max(model.layout.parameter_counts) > MAX_PACED_PARAMETER_COUNT:
+            return 0.0
+        excess_count = len(self._attempt_counts) - _UNPACED_MODEL_COUNT
+        return min(1.0, max(0, excess_count) / (_FULLY_PACED_MODEL_COUNT - _UNPACED_MODEL_COUNT))
 
-    def _select_turn_duration_s(self) -> float | None:
+    def _select_turn_duration_s(self, model: Model) -> float | None:
         if not self.attempts:
             return None
-        return PACED_TURN_DURATION_S if self._count_paced_models() else TURN_DURATION_S
+        return PACED_TURN_DURATION_S if self._compute_pacing_share(model) else TURN_DURATION_S
 
     def _handle_steps(self, connection: Connection, message: Steps) -> bool:
         is_expected = False
