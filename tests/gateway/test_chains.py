@@ -10,6 +10,7 @@ from shardex.gateway.routing.directory import MemberState
 from shardex.gateway.running.chains import (
     MAX_BATCH_INTERVAL_S,
     MAX_OVERLOAD_BATCH_INTERVAL_S,
+    MAX_STREAM_BATCH_INTERVAL_S,
     NEW_REQUEST_ROUTE_TIMEOUT_S,
     Chains,
 )
@@ -38,10 +39,10 @@ def create_chains(data_directory, router, is_saturated=False):
         (3, True, 1, 0),
         (20, False, 1, MAX_BATCH_INTERVAL_S),
         (20, True, LONG_STREAM_TOKEN_COUNT, MAX_OVERLOAD_BATCH_INTERVAL_S),
-        (20, True, LONG_STREAM_TOKEN_COUNT + 1, MAX_BATCH_INTERVAL_S),
+        (20, True, LONG_STREAM_TOKEN_COUNT + 1, MAX_STREAM_BATCH_INTERVAL_S),
     ],
 )
-async def test_only_short_outputs_on_a_saturated_gateway_get_the_longer_batch_interval(
+async def test_batch_interval_follows_the_active_models_and_the_output_length(
     model, tmp_path, monkeypatch, model_count, is_saturated, max_tokens, expected_interval_s
 ):
     monkeypatch.setattr("shardex.gateway.running.chains.Attempt", FakeAttempt)

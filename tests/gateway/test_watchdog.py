@@ -33,7 +33,9 @@ class WaitingAttempt:
     ticket = types.SimpleNamespace(
         ticket_id=b"",
         manifest_id="model",
+        prompt_token_count=PROMPT_TOKEN_COUNT,
         max_token_count=8100,
+        batch_interval_s=0.0,
         relayed_edges=[False] * 100,
         first_token_timeout_s=10.0,
     )

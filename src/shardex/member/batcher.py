@@ -31,6 +31,7 @@ MIN_SLICE_TOKEN_COUNT = 4  # Beside streams, as is the next.
 MIN_PREFILL_DURATION_S = 0.001
 # A smaller block's pass costs little more than a hop, so dividing its batches would only add passes.
 MIN_PIPELINED_PARAMETER_COUNT = 1_000_000
+MAX_SMALL_DECODE_COST = 120_000_000  # Unless long contexts make it take several milliseconds.
 MIN_PIPELINED_JOB_COUNT = 4
 MIN_PIPELINED_PREFILL_TOKEN_COUNT = 128
 MIN_INTERVAL_SHARE = 0.4
@@ -140,10 +141,10 @@ class Batcher:
             is_first_prefill = prefill_budget is None
             if prefill_budget is None:
                 prefill_budget = self._compute_prefill_budget()
-            if not self._interval_s:  # Each pass is forwarded at once, so that the next member works meanwhile.
-                if not is_first_prefill:
-                    break
-                self._flush_outputs()
+                if inline_cost > MAX_SMALL_DECODE_COST / 4 or not self._interval_s:
+                    self._flush_outputs()
+            elif not self._interval_s:
+                break  # Each pass is forwarded at once, so that the next member works meanwhile.
             next_pass = self._take_prefill_pass(prefill_budget, is_first_prefill)
             if next_pass is None:
                 break
@@ -180,16 +181,18 @@ class Batcher:
         first_job = next(iter(waiting_jobs))
         block, (_, block_index, _, layout) = first_job.block, first_job.loaded
         jobs = [job for job in waiting_jobs if job.block is block]
-        if layout.parameter_counts[block_index] >= MIN_PIPELINED_PARAMETER_COUNT:
+        mean_position = sum([job.computed_count for job in jobs]) // len(jobs)
+        step_cost = layout.compute_step_cost(block_index, mean_position, 1)
+        if layout.parameter_counts[block_index] < MIN_PIPELINED_PARAMETER_COUNT:
+            pass_count = math.ceil(len(jobs) * max(step_cost / MAX_SMALL_DECODE_COST, 1 / MAX_PASS_TOKEN_COUNT))
+            del jobs[math.ceil(len(jobs) / pass_count) :]
+        else:
             del jobs[max(MIN_PIPELINED_JOB_COUNT, math.ceil(len(self._streams) / layout.block_count)) :]
-        del jobs[MAX_PASS_TOKEN_COUNT:]
         for job in jobs:
             del waiting_jobs[job]
             self._streams[job] = self._started_at_s
         steps = [job.create_block_step(job.cache) for job in jobs if job.cache is not None]
-        mean_position = sum([job.computed_count for job in jobs]) // len(jobs)
-        cost = len(jobs) * layout.compute_step_cost(block_index, mean_position, 1)
-        return _Pass(jobs, steps, cost + ROWS_PER_MEMORY_READ * layout.parameter_counts[block_index])
+        return _Pass(jobs, steps, len(jobs) * step_cost + ROWS_PER_MEMORY_READ * layout.parameter_counts[block_index])
 
     def _compute_prefill_budget(self) -> float:
         duration_s = MAX_PREFILL_DURATION_S

@@ -23,8 +23,9 @@ LONG_STREAM_TOKEN_COUNT = 8
 MIN_STREAM_COUNT = 4  # Slow members do not close a model.
 DELAY_HALF_LIFE_S = 0.5
 _MIN_MEASURED_COST = 200_000_000  # The latency of a smaller prompt is mostly not computation.
-_MIN_MEASURED_DURATION_S = 0.25
-_SPEED_WEIGHT = 0.3
+# The speed is the mean over this much recent computation, of which the initial speed counts as the second figure.
+_SPEED_WINDOW_S = 3.0
+_INITIAL_SPEED_DURATION_S = 0.05
 _PEAK_SPEED_WEIGHT = 0.02
 _DELAY_WEIGHT = 0.2
 _BASE_LATENCY_GROWTH = 1.01  # Per step of a nearly idle model, so that the estimate follows slower chains.
@@ -60,7 +61,8 @@ class ModelSchedule:
         self._layout = layout
         self._deadlines = deadlines
         self._block_index = layout.parameter_counts.index(max(layout.parameter_counts))
-        self._peak_cost_per_s = 0.0
+        self._peak_cost_per_s = INITIAL_COST_PER_S
+        self._measured_s = _INITIAL_SPEED_DURATION_S
         self._prompts: dict[Reservation, None] = {}  # Until their first tokens; an ordered set.
         self._prompt_delay_s = 0.0
         self.mean_latency_s = 0.0  # Of recent decode steps.
@@ -94,7 +96,7 @@ class ModelSchedule:
         if max_tokens > LONG_STREAM_TOKEN_COUNT:
             step_cost = STEP_OVERHEAD_COST + layout.compute_step_cost(index, prompt_token_count + max_tokens // 2, 1)
             self._require_stream_capacity(step_cost, gateways_per_chain)
-        timeout_s, idle_s = self._deadlines.first_token_s, prompt_cost / (self._peak_cost_per_s or self.cost_per_s)
+        timeout_s, idle_s = self._deadlines.first_token_s, prompt_cost / self._peak_cost_per_s
         if idle_s > MAX_TIMEOUT_SHARE * timeout_s:
             timeout_s = LONG_PROMPT_TIMEOUT_FACTOR * idle_s
         reservation = Reservation(self, account_id, now_s, timeout_s, prompt_cost, cost, 0.0, step_cost)
@@ -119,7 +121,7 @@ class ModelSchedule:
             delay_s = min(max(0.0, latency_s - cost / self.cost_per_s), reservation.timeout_s)
             self._prompt_delay_s += _DELAY_WEIGHT * (delay_s - self._prompt_delay_s)
         if reservation.prompt_cost > max(_MIN_MEASURED_COST, 4 * reservation.queued_cost) and latency_s > 0:
-            self._record_speed(cost / latency_s, latency_s)
+            self._record_speed(cost, max(latency_s - self._prompt_delay_s, latency_s / 2))
 
     def record_step(self, latency_s: float, batch_interval_s: float) -> None:
         """Record a decode step."""
@@ -130,13 +132,12 @@ class ModelSchedule:
         elif self.stream_count <= MIN_STREAM_COUNT:
             self.base_latency_s = min(latency_s - batch_interval_s, _BASE_LATENCY_GROWTH * self.base_latency_s + 1e-4)
 
-    def _record_speed(self, cost_per_s: float, duration_s: float) -> None:
-        if duration_s < _MIN_MEASURED_DURATION_S and cost_per_s < self.cost_per_s:
-            return
-        weight = _SPEED_WEIGHT if self._peak_cost_per_s else 1.0
-        self.cost_per_s += weight * (cost_per_s - self.cost_per_s)
-        peak_per_s = self._peak_cost_per_s
-        self._peak_cost_per_s = max(cost_per_s, peak_per_s + _PEAK_SPEED_WEIGHT * (cost_per_s - peak_per_s))
+    def _record_speed(self, cost: float, duration_s: float) -> None:
+        peak_weight = _PEAK_SPEED_WEIGHT if self._measured_s >= _SPEED_WINDOW_S else 1.0
+        self.cost_per_s = (self.cost_per_s * self._measured_s + cost) / (self._measured_s + duration_s)
+        self._measured_s = min(_SPEED_WINDOW_S, self._measured_s + duration_s)
+        self._peak_cost_per_s += peak_weight * (self.cost_per_s - self._peak_cost_per_s)
+        self._peak_cost_per_s = max(self._peak_cost_per_s, self.cost_per_s)
 
     def _get_max_latency_s(self) -> float:
         interval_s = MAX_TOKEN_INTERVAL_SHARE * self._deadlines.token_interval_s
@@ -166,9 +167,7 @@ class ModelSchedule:
         if self.stream_count < MIN_STREAM_COUNT:
             return
         added_cost = step_cost + self._unmeasured_step_cost + sum([prompt.step_cost for prompt in self._prompts])
-        added_s = (
-            added_cost * gateways_per_chain * self._layout.block_count / (self._peak_cost_per_s or self.cost_per_s)
-        )
+        added_s = added_cost * gateways_per_chain * self._layout.block_count / self._peak_cost_per_s
         if (latency_s := self.mean_latency_s + added_s) > self._get_max_latency_s():
             raise OverloadedError(
                 f"the model has {self.stream_count} streams, and a token would take {latency_s:.2f} s with one more"

@@ -38,7 +38,7 @@ _MAX_PREFIX_MISS_COUNT = 1  # A shorter prefix, such as the system prompt, may s
 # wake-up per step, so there the first members wait for steps. See journal/batching.md.
 MAX_BATCH_INTERVAL_S = 0.06  # For short outputs, whose first token matters most.
 MAX_OVERLOAD_BATCH_INTERVAL_S = 0.1
-MAX_STREAM_BATCH_INTERVAL_S = float(__import__("os").environ.get("XI", 0.12))
+MAX_STREAM_BATCH_INTERVAL_S = 0.12
 MAX_PACED_PARAMETER_COUNT = 8_000_000  # A wake-up is a small part of a larger block's pass.
 _UNPACED_MODEL_COUNT = 3
 _FULLY_PACED_MODEL_COUNT = 10

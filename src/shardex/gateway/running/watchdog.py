@@ -24,6 +24,7 @@ MIN_PING_TIMEOUT_S = 0.25
 DISCONNECT_AFTER_S = 30.0
 SLOW_STEP_S = 0.5  # New requests then avoid the member.
 MIN_STEP_TIMEOUT_S = 2.0  # The request then fails over.
+MAX_SLACK_S = 1.5
 _PING_ALL_INTERVAL_S = 5.0
 _ROUND_TRIP_WEIGHT = 0.05
 _OUTAGE_ROUND_TRIP_S = 5.0  # Above any ping timeout. A later answer ends an outage, and does not measure latency.
@@ -82,9 +83,10 @@ class Watchdog:
         waited_s = now_s - max(attempt.issued_at_s, self._resumed_at_s)
         if waited_s < self._ping_after_s or attempt.ended.done():
             return
+        can_wait = waited_s < _compute_slack_s(attempt)
         for block_index, member in enumerate(attempt.members):
             key = (attempt.ticket.manifest_id, block_index)
-            if member.is_unresponsive and self._router.has_alternative(key, attempt.members):
+            if member.is_unresponsive and not can_wait and self._router.has_alternative(key, attempt.members):
                 attempt.end(UnavailableError(f"member_id={member.member_id} does not answer"))
                 return
             self._ping_member(member, now_s)
@@ -194,6 +196,13 @@ class Watchdog:
         if not was_diagnosed and (not is_prefill or progress.active_at_s != now_s):
             attempt.avoid_suspects(block_index)
         progress.activity_count = reports[block_index].activity_count
+
+
+def _compute_slack_s(attempt: Attempt) -> float:
+    """A paced stream is ahead of its deadlines, so it outwaits a short pause instead of computing its prompt again."""
+    ticket = attempt.ticket
+    token_count = attempt.committed_count - ticket.prompt_token_count
+    return min(MAX_SLACK_S, token_count * ticket.batch_interval_s / 2)
 
 
 def _find_lagging_block(attempt: Attempt, reports: list[JobProgress]) -> int:
