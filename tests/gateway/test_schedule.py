@@ -18,7 +18,7 @@ class SimulatedChain:
     def __init__(self, model, cost_per_s):
         self.schedule = ModelSchedule(model.layout, DEADLINES)
         self.cost_per_s = cost_per_s
-        self.now_s = 0.0
+        self.now_s = self.busy_s = 0.0
         self.remaining_costs = {}
         self.latencies_s = {}
 
@@ -36,6 +36,7 @@ class SimulatedChain:
             for prompt in sorted(self.remaining_costs, key=lambda prompt: prompt.get_deadline_s(self.now_s)):
                 cost = min(budget, self.remaining_costs[prompt])
                 budget -= cost
+                self.busy_s += cost / self.cost_per_s
                 self.remaining_costs[prompt] -= cost
                 if not self.remaining_costs[prompt]:
                     del self.remaining_costs[prompt]
@@ -63,7 +64,7 @@ def test_overload_keeps_the_chain_busy_and_on_time(model, cost_per_s, overload_f
                 chain.offer_prompt(min(8000, int(generator.lognormvariate(6.8, 0.7))))
     prompts = [prompt for prompt in chain.latencies_s if prompt.admitted_at_s > 5]
     assert sum(chain.latencies_s[prompt] > prompt.timeout_s for prompt in prompts) <= 0.01 * len(prompts)
-    assert sum(prompt.prompt_cost for prompt in prompts) > 0.9 * 24 * cost_per_s
+    assert chain.busy_s > 0.9 * chain.now_s
 
 
 @pytest.mark.parametrize("cost_per_s", [1e9, 5e10], ids=["long prompts miss the deadline", "they meet it"])

@@ -23,6 +23,7 @@ LONG_STREAM_TOKEN_COUNT = 8
 MIN_STREAM_COUNT = 4  # Slow members do not close a model.
 DELAY_HALF_LIFE_S = 0.5
 _MIN_MEASURED_COST = 200_000_000  # The latency of a smaller prompt is mostly not computation.
+_MIN_BACKLOG_S = 0.5  # A prompt that queued this long was computed in the time since the previous first token.
 # The speed is the mean over this much recent computation, of which the initial speed counts as the second figure.
 _SPEED_WINDOW_S = 3.0
 _INITIAL_SPEED_DURATION_S = 0.05
@@ -55,7 +56,7 @@ class Reservation:
 
 class ModelSchedule:
     def __init__(self, layout: ChainLayout, deadlines: Deadlines) -> None:
-        self.cost_per_s = INITIAL_COST_PER_S  # Of recent prompts that did not queue.
+        self.cost_per_s = INITIAL_COST_PER_S
         self.base_latency_s = 0.0  # Of the fastest decode step, without the first member's wait.
         self.stream_count = 0  # Includes those before their first token.
         self._layout = layout
@@ -70,7 +71,7 @@ class ModelSchedule:
         self._latency_count = 0
         self._has_base_latency = False
         self._unmeasured_step_cost = 0.0  # Of streams that began to decode too recently to show in the mean latency.
-        self._updated_at_s = 0.0
+        self._served_at_s = self._updated_at_s = 0.0
 
     def reserve_request(
         self,
@@ -120,8 +121,12 @@ class ModelSchedule:
         if reservation.timeout_s == self._deadlines.first_token_s:
             delay_s = min(max(0.0, latency_s - cost / self.cost_per_s), reservation.timeout_s)
             self._prompt_delay_s += _DELAY_WEIGHT * (delay_s - self._prompt_delay_s)
-        if reservation.prompt_cost > max(_MIN_MEASURED_COST, 4 * reservation.queued_cost) and latency_s > 0:
-            self._record_speed(cost, max(latency_s - self._prompt_delay_s, latency_s / 2))
+        service_s, self._served_at_s = now_s - self._served_at_s, now_s
+        if reservation.prompt_cost > _MIN_MEASURED_COST and latency_s > 0:
+            if reservation.prompt_cost > 4 * reservation.queued_cost:
+                self._record_speed(cost, max(latency_s - self._prompt_delay_s, latency_s / 2))
+            elif latency_s > _MIN_BACKLOG_S and reservation.timeout_s == self._deadlines.first_token_s:
+                self._record_speed(reservation.prompt_cost, min(service_s, latency_s))
 
     def record_step(self, latency_s: float, batch_interval_s: float) -> None:
         """Record a decode step."""
@@ -152,13 +157,9 @@ class ModelSchedule:
             self._latency_sum_s, self._latency_count = 0.0, 0
         if all(prompt.timeout_s > self._deadlines.first_token_s for prompt in self._prompts):  # No sample will come.
             self._prompt_delay_s *= factor
-        completed_cost = elapsed_s * self.cost_per_s
-        for index, prompt in enumerate(self._list_by_deadline(now_s)):
-            if index and prompt.timeout_s > self._deadlines.first_token_s:
-                break  # Errors in the progress of many earlier prompts would add up over its long wait.
-            cost = min(completed_cost, prompt.remaining_cost)
-            prompt.remaining_cost -= cost
-            completed_cost -= cost
+        if self._prompts:  # Crediting later prompts too would add up the errors of the speed.
+            prompt = self._list_by_deadline(now_s)[0]
+            prompt.remaining_cost = max(0.0, prompt.remaining_cost - elapsed_s * self.cost_per_s)
 
     def _list_by_deadline(self, now_s: float) -> list[Reservation]:
         return sorted(self._prompts, key=lambda prompt: prompt.get_deadline_s(now_s))
@@ -193,3 +194,13 @@ class ModelSchedule:
                 f"{len(self._prompts)} prompts are waiting for the model, "
                 f"and the first token would take {latency_s:.1f} s of its {reservation.timeout_s:.1f} s"
             )
+        if not is_first and not is_long:
+            self._require_long_prompts_on_time(reservation.remaining_cost, now_s)
+
+    def _require_long_prompts_on_time(self, added_cost: float, now_s: float) -> None:
+        """A short prompt overtakes the long ones, so it may use only the time that they can spare."""
+        for prompt in self._list_by_deadline(now_s):
+            added_cost += prompt.remaining_cost
+            spare_s = prompt.get_deadline_s(now_s) - now_s - added_cost / self.cost_per_s
+            if prompt.timeout_s > self._deadlines.first_token_s > spare_s:
+                raise OverloadedError("the model's time is reserved for long prompts that were admitted earlier")
