@@ -1,8 +1,7 @@
 """CPU time of a member's arithmetic when many processes share a core, so that every step starts with cold caches.
 
-The processes form a ring of pipes on one core, and each holds its own middle block of a stand-in. Steps include the
-admissibility check. The batches have the mean sizes of a saturated co-op. `matmul` times only the products with
-the weights, which is the floor for NumPy.
+The processes form a ring of pipes on one core, and each holds its own block of a stand-in. Steps include the
+admissibility check. `--standin tiny` at 1,260 cached positions is the mean decode step of the `full` workload.
 
     OPENBLAS_NUM_THREADS=1 python -m benchmarks.cold_steps
 """
@@ -23,11 +22,12 @@ from pathlib import Path
 
 import numpy as np
 
-from shardex.model.admissibility import is_admissible
 from shardex.model.block import Block, BlockStep
 from shardex.model.job import JobInput, Sampling
-from shardex.model.reference import open_model
+from shardex.model.kernels.launch import load_kernels
+from shardex.model.reference import encode_tokens, open_model
 from shardex.model.standin import write_standin
+from shardex.model.wire import encode_states
 from shardex.node.memory import raise_heap_thresholds
 
 # The (cached positions, new positions) of each step of a batch.
@@ -35,26 +35,33 @@ BATCHES = {
     "prefill": [(0, 24)],
     "decode": [(24, 1)],
     "short_batch": [(24, 1), (0, 24), (25, 1), (26, 1)] * 2,
-    "medium_batch": [(190, 1)] * 4,
     "decode_16": [(40, 1)] * 16,
+    "full_decode": [(1260, 1)],
+    "full_decode_4": [(1260, 1)] * 4,
+    "full_prefill": [(512, 128)],
 }
-REPLAY_LENGTHS = {"short_replay": 27, "medium_replay": 191}
+REPLAY_LENGTHS = {"short_replay": 27}
 Operation = tuple[str, Callable[[], object]]
 
 
 def create_payload(block: Block, row_count: int) -> bytes:
-    return np.random.default_rng().random((row_count, block.layout.hidden_size), np.float32).tobytes()
+    if block.layout.is_first:
+        return encode_tokens(np.random.default_rng().integers(1000, size=row_count))
+    states = np.random.default_rng().standard_normal((row_count, block.layout.hidden_size))
+    return encode_states(states, block.layout.input_dtype)
 
 
 def create_batch(block: Block, lengths: list[tuple[int, int]]) -> Callable[[], object]:
-    steps = [BlockStep(block.create_cache(sum(pair) + 8), create_payload(block, pair[1])) for pair in lengths]
+    steps = [
+        BlockStep(block.create_cache(sum(pair) + 8), create_payload(block, pair[1]), Sampling()) for pair in lengths
+    ]
     for step, pair in zip(steps, lengths, strict=True):
         block.run_steps([BlockStep(step.cache, create_payload(block, sum(pair)))])
 
     def run_batch() -> None:
         for step, (cached_count, _) in zip(steps, lengths, strict=True):
             step.cache.truncate(cached_count)
-            is_admissible(block.manifest, block.block_index, step.payload)
+            block.is_admissible(step.payload)
         block.run_steps(steps)
 
     return run_batch
@@ -65,28 +72,22 @@ def list_operations(block: Block) -> list[Operation]:
     for name, length in REPLAY_LENGTHS.items():
         job = JobInput(create_payload(block, length), length, Sampling())
         operations.append((name, functools.partial(block.replay, [job])))
-    architecture = block.manifest.architecture
-    hidden_size, intermediate_size = architecture.hidden_size, architecture.intermediate_size
-    shapes = [(hidden_size, size) for size in (3 * hidden_size, hidden_size, 2 * intermediate_size)]
-    shapes = [*shapes, (intermediate_size, hidden_size)] * (architecture.layer_count // 4)
-    matrices = [np.ones(shape, np.float32) for shape in shapes]
-    for name, row_count in [("prefill_matmul", 24), ("decode_matmul", 1)]:
-        pairs = [(np.ones((row_count, len(matrix)), np.float32), matrix) for matrix in matrices]
-        operations.append((name, lambda pairs=pairs: [np.dot(rows, matrix) for rows, matrix in pairs]))
     return operations
 
 
-def run_member(directory: Path, inbound: Connection, outbound: Connection, round_count: int, results) -> None:
+def run_member(
+    directory: Path, block_index: int, inbound: Connection, outbound: Connection, round_count: int, results
+) -> None:
     raise_heap_thresholds()
-    manifest, tensors = open_model(directory, 4)
-    operations = itertools.cycle(list_operations(Block(manifest, 1, tensors, drift=1e-6)))
+    manifest, tensors = open_model(directory, 4, "int16")
+    operations = itertools.cycle(list_operations(Block(manifest, block_index, tensors, drift=1e-6)))
     os.sched_setaffinity(0, {min(os.sched_getaffinity(0))})
     durations_us = defaultdict(list)
     for _, (name, operation) in zip(range(round_count), operations, strict=False):
         inbound.recv_bytes()
-        start_ns = time.perf_counter_ns()
+        start_ns = time.thread_time_ns()
         operation()
-        durations_us[name].append((time.perf_counter_ns() - start_ns) / 1000)
+        durations_us[name].append((time.thread_time_ns() - start_ns) / 1000)
         outbound.send_bytes(b"")
     results.put(durations_us)
 
@@ -94,16 +95,25 @@ def run_member(directory: Path, inbound: Connection, outbound: Connection, round
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("--standin", default="tiny")
+    parser.add_argument("--block-index", type=int, default=1, choices=range(4))
     parser.add_argument("--process-count", type=int, default=48)
     parser.add_argument("--round-count", type=int, default=240)
     arguments = parser.parse_args()
-    context = multiprocessing.get_context("spawn")
+    context = multiprocessing.get_context("fork")  # As under `shardex up`, the processes share their code.
+    load_kernels()
     pipes = [context.Pipe(duplex=False) for _ in range(arguments.process_count)]
     results = context.Queue()
     with tempfile.TemporaryDirectory() as directory:
         write_standin(Path(directory), arguments.standin, 0)
         for index, (_, outbound) in enumerate(pipes):
-            member_arguments = (Path(directory), pipes[index - 1][0], outbound, arguments.round_count, results)
+            member_arguments = (
+                Path(directory),
+                arguments.block_index,
+                pipes[index - 1][0],
+                outbound,
+                arguments.round_count,
+                results,
+            )
             context.Process(target=run_member, args=member_arguments, daemon=True).start()
         pipes[-1][1].send_bytes(b"")
         reports = [results.get(timeout=120) for _ in pipes]

@@ -4,15 +4,12 @@ Each operation is divided into tasks, numbered through the whole pass. A thread 
 for the tasks that it depends on. So a thread that gets no core delays nothing unless it holds a task.
 """
 
-import fcntl
 from collections.abc import Callable
-from pathlib import Path
-from typing import Any
 
 import numba
-from blake3 import blake3
 
 from shardex.model.kernels import edges, experts, program, simd
+from shardex.model.kernels.compilation import SOURCE_DIGEST, compile_entry_point
 from shardex.model.kernels.paged_attention import append_position, attend_tile
 from shardex.model.kernels.program import BATCH_LENGTH, OPERATION_LENGTH, PAGE_LENGTH, TILE_ROW_COUNT, Batch, Operation
 from shardex.model.kernels.rows import activate_row, finish_product, multiply_panels, normalize_row
@@ -22,7 +19,6 @@ _TASKS_PER_THREAD = 4
 _SPIN_COUNT = 20_000
 _YIELD_COUNT = 200
 _SLEEP_DURATION_US = 50
-_dispatchers: list[object] = []  # They own the machine code.
 _load_batch, _load_operation = map(simd.define_tuple_load, (BATCH_LENGTH, OPERATION_LENGTH))
 
 
@@ -125,18 +121,7 @@ def _run_row(operation: Operation, workspace: int, row: int, epsilon: float) -> 
         edges.select_greedy_token(operation, workspace, row)
 
 
-def _compile_function(function: Callable[..., Any], signature: Any, is_gil_released: bool) -> Callable[..., Any]:
-    """Return the native function itself, since Numba's dispatcher costs more than a small call."""
-    dispatcher = numba.njit(signature, nogil=is_gil_released, cache=True, **simd.COMPILER_OPTIONS)(function)
-    _dispatchers.append(dispatcher)
-    entry_point: Callable[..., Any] = dispatcher.get_overload(signature)
-    return entry_point
-
-
-def _compile_entry_points() -> tuple[Callable[..., Any], Callable[..., Any]]:
-    sources = b"".join(path.read_bytes() for path in sorted(Path(__file__).parent.glob("*.py")))
-    source_digest = int.from_bytes(blake3(sources).digest(7))
-
+def _compile_entry_points(source_digest: int) -> tuple[Callable[..., int], Callable[..., int]]:
     def run_tasks(operations: int, operation_count: int, header: int, epsilon: float, thread_index: int) -> int:
         batch = Batch(*_load_batch(header))
         claimed, finished, segments, workspace = header, header + 8, header + 8 * BATCH_LENGTH, batch.workspace
@@ -173,26 +158,18 @@ def _compile_entry_points() -> tuple[Callable[..., Any], Callable[..., Any]]:
             first_task += task_count
         if thread_index == 0:
             _wait_for_tasks(finished, first_task)
-        # Numba's cache key covers this file and the closure, but not the files of the functions called here.
         return source_digest
 
     def check_rows(payload: bytes, stride: int, size: int, is_int16: bool, min_rms: float, max_rms: float) -> int:
         """Return a positive number if the whole rows of `payload` are in range, and otherwise 0."""
         rows, row_count = simd.get_buffer_address(payload), len(payload) // stride
-        return (source_digest | 1) * edges.are_rows_in_range(
-            rows, row_count, stride, size, is_int16, (min_rms, max_rms)
-        )
+        return source_digest * edges.are_rows_in_range(rows, row_count, stride, size, is_int16, (min_rms, max_rms))
 
     int64, float64, buffer = numba.int64, numba.float64, numba.typeof(b"")
-    # Processes that start together wait for the first to compile, and then read its result.
-    with open(__file__) as lock:
-        fcntl.flock(lock, fcntl.LOCK_EX)
-        return (
-            _compile_function(run_tasks, (int64, int64, int64, float64, int64), is_gil_released=True),
-            _compile_function(
-                check_rows, (buffer, int64, int64, numba.boolean, float64, float64), is_gil_released=False
-            ),
-        )
+    return (
+        compile_entry_point(run_tasks, (int64, int64, int64, float64, int64), is_gil_released=True),
+        compile_entry_point(check_rows, (buffer, int64, int64, numba.boolean, float64, float64), is_gil_released=False),
+    )
 
 
-run_tasks, check_rows = _compile_entry_points()
+run_tasks, check_rows = _compile_entry_points(SOURCE_DIGEST)

@@ -12,7 +12,7 @@ from shardex.model.kernels.simd import (
     store_lanes,
     store_vector,
 )
-from shardex.model.kernels.tiles import multiply_page
+from shardex.model.kernels.tiles import multiply_tile
 
 
 @register_kernel
@@ -87,7 +87,7 @@ def attend_tile(
     for page in range(page_count):
         next_panel = first_values if page + 1 == page_count else load_integer(page_table + 8 * page + 8) + key_offset
         arguments = (queries, query_stride, panel, size, scores + 256 * page, score_stride, 0, next_panel, stride)
-        multiply_page(FLOAT32, query_count, arguments)
+        multiply_tile(FLOAT32, query_count, *arguments)
         panel = next_panel
     for index in range(query_count):
         row_scores, stop = scores + index * score_stride, position + 1 + index * position_step
@@ -104,7 +104,7 @@ def attend_tile(
         for offset in range(0, sum_stride, 256):
             values, prefetch = panel + offset * PAGE_LENGTH, next_panel + offset * PAGE_LENGTH
             operands = (weights, score_stride, values, depth, scratch + offset, sum_stride, page, prefetch, stride)
-            multiply_page(NARROW_FLOAT32 if batch.value_size == 32 else FLOAT32, query_count, operands)
+            multiply_tile(NARROW_FLOAT32 if batch.value_size == 32 else FLOAT32, query_count, *operands)
         panel = next_panel
     for index in range(query_count):
         factor = broadcast_float(simd.load_float(scores + (index + 1) * score_stride - 4))

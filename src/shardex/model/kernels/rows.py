@@ -12,7 +12,7 @@ from shardex.model.kernels.program import (
     Operation,
 )
 from shardex.model.kernels.simd import broadcast_float, load_vector, register_kernel, store_lanes
-from shardex.model.kernels.tiles import HAS_AVX512, multiply_weights, widen_chunk
+from shardex.model.kernels.tiles import HAS_AVX512, multiply_tile, widen_chunk
 
 _CHUNK_DEPTH = MAX_CHUNK_DEPTH if HAS_AVX512 else 96
 _GELU_FACTOR = 2 * (2 / np.pi) ** 0.5
@@ -85,7 +85,7 @@ def multiply_panels(
                 else:
                     prefetch = operation.weights + ((panel + 1) * input_size + block_start) * channel_size_bytes
                 if should_widen:
-                    widen_chunk(format_id, (chunk, depth, scratch))
+                    widen_chunk(format_id, chunk, depth, scratch)
                     chunk = scratch
                 row = 0
                 for tile in range(tile_count):
@@ -93,7 +93,7 @@ def multiply_panels(
                     inputs = workspace + operation.source + 4 * (row * input_size + start)
                     outputs = workspace + operation.target + row * output_stride + 256 * panel
                     arguments = (inputs, 4 * input_size, chunk, depth, outputs, output_stride, start, prefetch, stride)
-                    multiply_weights(FLOAT32 if should_widen else format_id, tile_row_count, arguments)
+                    multiply_tile(FLOAT32 if should_widen else format_id, tile_row_count, *arguments)
                     row += tile_row_count
                     prefetch += stride * depth
 

@@ -1,6 +1,7 @@
 """Generates the register-blocked product of up to 6 rows with one panel, for every format and for attention."""
 
 from collections.abc import Callable
+from typing import Any
 
 from llvmlite import ir
 from numba import types
@@ -8,11 +9,11 @@ from numba.core import cgutils
 from numba.core.registry import cpu_target
 
 from shardex.model.kernels import simd
+from shardex.model.kernels.compilation import SOURCE_DIGEST, compile_external_function
 from shardex.model.kernels.program import (
     BFLOAT16,
     CHANNEL_SIZES_BYTES,
     FLOAT16,
-    FLOAT32,
     GROUP_SIZE,
     NARROW_FLOAT32,
     Q4,
@@ -159,7 +160,7 @@ def _define_tile(module: ir.Module, format_id: int, row_count: int) -> ir.Functi
     return function
 
 
-def _define_product(format_ids: tuple[int, ...]) -> types.Callable:
+def _define_product(format_ids: range) -> types.Callable:
     """Return `multiply(format_id, row_count, arguments)`, where `arguments` are those that `_emit_tile` unpacks."""
 
     def emit_switch(builder: ir.IRBuilder, format_value: ir.Value, row_value: ir.Value, packed: ir.Value) -> None:
@@ -189,6 +190,32 @@ def _emit_widening(builder: ir.IRBuilder, format_value: ir.Value, packed: ir.Val
             _emit_channel_loop(builder, format_id, range(4), weights, depth, emit_channel)
 
 
-multiply_weights = _define_product((FLOAT32, FLOAT16, BFLOAT16, Q8, Q4))
-multiply_page = _define_product((FLOAT32, NARROW_FLOAT32))
-widen_chunk = simd.define_intrinsic(types.void(types.int64, types.UniTuple(types.int64, 3)), _emit_widening)
+def _compile_functions(source_digest: int) -> list[Any]:
+    def multiply_tile(
+        format_id: int,
+        row_count: int,
+        inputs: int,
+        input_stride: int,
+        weights: int,
+        depth: int,
+        outputs: int,
+        output_stride: int,
+        should_add: int,
+        prefetch: int,
+        stride: int,
+    ) -> int:
+        """Multiply `depth` channels of a panel, and prefetch `stride` bytes per channel from `prefetch` on."""
+        arguments = (inputs, input_stride, weights, depth, outputs, output_stride, should_add, prefetch, stride)
+        _run_tile(format_id, row_count, arguments)
+        return source_digest
+
+    def widen_chunk(format_id: int, weights: int, depth: int, outputs: int) -> int:
+        _run_widening(format_id, (weights, depth, outputs))
+        return source_digest
+
+    return [compile_external_function(multiply_tile), compile_external_function(widen_chunk)]
+
+
+_run_tile = _define_product(range(len(CHANNEL_SIZES_BYTES)))
+_run_widening = simd.define_intrinsic(types.void(types.int64, types.UniTuple(types.int64, 3)), _emit_widening)
+multiply_tile, widen_chunk = _compile_functions(SOURCE_DIGEST)
