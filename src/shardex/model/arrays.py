@@ -22,6 +22,7 @@ VALUE_DTYPE = np.dtype("<f4")
 REFERENCE_DTYPE = np.dtype(np.float64)
 BFLOAT16_DTYPE = np.dtype(ml_dtypes.bfloat16)
 TOKEN_DTYPE = np.dtype("<u4")
+HUGE_PAGE_SIZE_BYTES = 2 << 20
 FLOAT32_ROUNDOFF = 2.0**-24
 
 # Overflow is part of the mathematics (see `layer.py`), and hostile input must not raise warnings.
@@ -34,21 +35,30 @@ def run_unchecked(function: Callable[[*ArgumentsT], ResultT], *arguments: *Argum
     return _UNCHECKED_CONTEXT.copy().run(function, *arguments)
 
 
-def allocate_pages(size_bytes: int, is_dense: bool = False) -> Array:
-    """Return private, zeroed, page-aligned bytes, which return to the system when the array is dropped.
-
-    If `is_dense`, all of them will be written, so huge pages waste no memory.
-    """
-    pages = mmap.mmap(-1, size_bytes, flags=mmap.MAP_PRIVATE)
-    if is_dense and hasattr(mmap, "MADV_HUGEPAGE"):
-        with contextlib.suppress(OSError):  # The kernel may have no transparent huge pages.
-            pages.madvise(mmap.MADV_HUGEPAGE)
-    return np.frombuffer(pages, np.uint8)
+def allocate_pages(size_bytes: int) -> Array:
+    """Return private, zeroed, page-aligned bytes, which return to the system when the array is dropped."""
+    return np.frombuffer(mmap.mmap(-1, size_bytes, flags=mmap.MAP_PRIVATE), np.uint8)
 
 
-def release_pages(content: memoryview, part: Array) -> None:
-    """Free the whole pages inside `part`, a contiguous view of `content`, which starts an anonymous mapping."""
-    offset = part.ctypes.data - np.frombuffer(content, np.uint8).ctypes.data
+def allocate_huge_pages(size_bytes: int) -> Array:
+    """Like `allocate_pages`, but the result is whole, aligned huge pages, if the system has any."""
+    size_bytes += -size_bytes % HUGE_PAGE_SIZE_BYTES
+    pages = allocate_pages(size_bytes + HUGE_PAGE_SIZE_BYTES)
+    if hasattr(mmap, "MADV_HUGEPAGE"):
+        with contextlib.suppress(OSError):
+            _get_mapping(pages).madvise(mmap.MADV_HUGEPAGE)
+    return pages[-pages.ctypes.data % HUGE_PAGE_SIZE_BYTES :][:size_bytes]
+
+
+def release_pages(part: Array) -> None:
+    """Free the whole pages inside `part`, a contiguous view of a private anonymous mapping."""
+    mapping = _get_mapping(part)
+    offset = part.ctypes.data - np.frombuffer(mapping, np.uint8).ctypes.data
     start, stop = offset + -offset % mmap.PAGESIZE, (offset + part.nbytes) // mmap.PAGESIZE * mmap.PAGESIZE
     if start < stop:
-        cast(mmap.mmap, content.obj).madvise(mmap.MADV_DONTNEED, start, stop - start)
+        mapping.madvise(mmap.MADV_DONTNEED, start, stop - start)
+
+
+def _get_mapping(view: Array) -> mmap.mmap:
+    owner = view.base
+    return _get_mapping(owner) if isinstance(owner, np.ndarray) else cast(mmap.mmap, cast(memoryview, owner).obj)

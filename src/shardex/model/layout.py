@@ -31,7 +31,7 @@ def compute_loaded_size_bytes(architecture: Architecture, block: BlockEntry) -> 
     """Return the memory of a block's weights: its file, with each matrix padded to whole panels."""
     shapes = get_tensor_shapes(architecture, range(block.start_layer, block.stop_layer)).values()
     padding_count = sum(-shape[0] % PANEL_WIDTH * shape[1] for shape in shapes if len(shape) == 2)
-    return block.file.size_bytes + VALUE_SIZE_BYTES * padding_count
+    return block.file.size_bytes + VALUE_SIZE_BYTES * padding_count + (2 << 20)  # The last huge page.
 
 
 def _get_layer_shapes(architecture: Architecture) -> Shapes:

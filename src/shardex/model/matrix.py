@@ -1,10 +1,10 @@
 """A weight matrix in its stored number format, arranged in the panels that the kernels read."""
 
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 import numpy as np
 
-from shardex.model.arrays import BFLOAT16_DTYPE, VALUE_DTYPE, Array, Matmul, allocate_pages
+from shardex.model.arrays import BFLOAT16_DTYPE, VALUE_DTYPE, Array, Matmul
 from shardex.model.kernels import program
 from shardex.model.kernels.program import GROUP_SIZE, PANEL_WIDTH, pad_to_panels
 from shardex.model.quantization import Q4_DTYPE, Q8_DTYPE, widen_values
@@ -28,12 +28,15 @@ def iterate_row_slices(row_count: int, input_size: int) -> Iterator[slice]:
 class Matrix:
     """Weights of shape (output_size, input_size). If `drift_factors` is set, it scales the columns of products."""
 
-    def __init__(self, output_size: int, input_size: int, dtype: np.dtype[np.generic]) -> None:
+    def __init__(
+        self, output_size: int, input_size: int, dtype: np.dtype[np.generic], allocate: Callable[[int], Array]
+    ) -> None:
+        """`allocate(size_bytes)` returns zeroed bytes that are aligned to a cache line."""
         self._dtype = dtype = dtype if dtype in _FORMAT_IDS else VALUE_DTYPE
         self.output_size, self.input_size, self.format_id = output_size, input_size, _FORMAT_IDS[dtype]
         self.drift_factors: Array | None = None
         panel_count = -(-output_size // PANEL_WIDTH)
-        storage = allocate_pages(panel_count * input_size * program.CHANNEL_SIZES_BYTES[self.format_id], is_dense=True)
+        storage = allocate(panel_count * input_size * program.CHANNEL_SIZES_BYTES[self.format_id])
         self.address = storage.ctypes.data
         # Views by field of `dtype`, indexed by (panel, vector pair, vector, lane, channel or group, ...).
         self._fields: dict[str, Array]

@@ -2,15 +2,11 @@
 
 import ctypes
 import heapq
-import mmap
 import threading
-from typing import cast
 
-from shardex.model.arrays import Array, allocate_pages
+from shardex.model.arrays import HUGE_PAGE_SIZE_BYTES, Array, allocate_huge_pages, release_pages
 
-# Memory is acquired and returned in huge pages, which are faster to read and 7 times cheaper to fault in.
-_GRANULE_SHIFT = 21
-_GRANULE_SIZE_BYTES = 1 << _GRANULE_SHIFT
+# Memory is acquired and returned in granules of one huge page: faster to read, and 7 times cheaper to fault in.
 _MIN_ARENA_SIZE_BYTES = 32 << 20
 _MAX_SPARE_GRANULE_COUNT = 6
 _MAX_IDLE_GRANULE_COUNT = 2  # While no page is in use.
@@ -23,14 +19,14 @@ class PagePool:
         self._page_size_bytes = page_size_bytes
         self._free_pages: list[int] = []  # A heap.
         self._released_pages: list[int] = []  # Not yet in the heap.
-        self._arenas: dict[int, Array] = {}  # By granule.
+        self._huge_pages: dict[int, Array] = {}  # By granule.
         self._page_counts: dict[int, int] = {}  # Of the pages in use that overlap each resident granule.
         self._spare_granules: set[int] = set()  # Those whose count is 0.
         self._lock = threading.Lock()
 
     @property
     def resident_size_bytes(self) -> int:
-        return len(self._page_counts) * _GRANULE_SIZE_BYTES
+        return len(self._page_counts) * HUGE_PAGE_SIZE_BYTES
 
     def acquire_page(self) -> int:
         with self._lock:
@@ -57,7 +53,7 @@ class PagePool:
         ctypes.memmove(target_address, source_address, self._page_size_bytes)
 
     def _list_granules(self, address: int) -> range:
-        return range(address >> _GRANULE_SHIFT, (address + self._page_size_bytes - 1 >> _GRANULE_SHIFT) + 1)
+        return range(address // HUGE_PAGE_SIZE_BYTES, -(-(address + self._page_size_bytes) // HUGE_PAGE_SIZE_BYTES))
 
     def _reclaim_pages(self) -> None:
         while self._released_pages:
@@ -72,13 +68,11 @@ class PagePool:
             granule = max(self._spare_granules)
             self._spare_granules.remove(granule)
             del self._page_counts[granule]
-            arena = self._arenas[granule]
-            mapping = cast(mmap.mmap, cast(memoryview, arena.base).obj)
-            mapping.madvise(mmap.MADV_DONTNEED, (granule << _GRANULE_SHIFT) - arena.ctypes.data, _GRANULE_SIZE_BYTES)
+            release_pages(self._huge_pages[granule])
 
     def _add_arena(self) -> None:
         size_bytes = max(_MIN_ARENA_SIZE_BYTES // self._page_size_bytes, 8) * self._page_size_bytes
-        arena = allocate_pages(size_bytes + 2 * _GRANULE_SIZE_BYTES, is_dense=True)
-        start = arena.ctypes.data + -arena.ctypes.data % _GRANULE_SIZE_BYTES
+        arena = allocate_huge_pages(size_bytes)
+        start = arena.ctypes.data
         self._free_pages = list(range(start, start + size_bytes, self._page_size_bytes))
-        self._arenas |= {granule: arena for address in self._free_pages for granule in self._list_granules(address)}
+        self._huge_pages |= dict(enumerate(arena.reshape(-1, HUGE_PAGE_SIZE_BYTES), start // HUGE_PAGE_SIZE_BYTES))

@@ -9,7 +9,7 @@ import numpy as np
 
 from shardex.errors import InvalidInputError
 from shardex.manifest.schema import Architecture
-from shardex.model.arrays import VALUE_DTYPE, Array
+from shardex.model.arrays import VALUE_DTYPE, Array, allocate_huge_pages
 from shardex.model.drift import Drift
 from shardex.model.families import FAMILIES
 from shardex.model.kernels.program import PANEL_WIDTH, pad_to_panels
@@ -60,6 +60,11 @@ class WeightLoader:
         self._tensors = tensors
         self._drift = Drift(drift, os.urandom(32))
         self._on_copied = on_copied
+        # One arena of huge pages for all matrices. A fused tensor becomes three, each padded by less than a panel.
+        matrices = [self._get_tensor(name) for name, shape in self._shapes.items() if len(shape) == 2]
+        self._arena = allocate_huge_pages(
+            sum(tensor.nbytes + 3 * PANEL_WIDTH * tensor[:1].nbytes for tensor in matrices)
+        )
 
     def load_embedding(self) -> Array:
         tensor = self._get_tensor(EMBEDDING_NAME)
@@ -128,9 +133,13 @@ class WeightLoader:
         """Return float32 values. The memory after them is padded, because kernels load whole vectors."""
         return np.pad(self._get_tensor(name).astype(VALUE_DTYPE) + offset, (0, PANEL_WIDTH))[:-PANEL_WIDTH]
 
+    def _allocate_bytes(self, size_bytes: int) -> Array:
+        part, self._arena = self._arena[:size_bytes], self._arena[size_bytes:]
+        return part
+
     def _copy_matrix(self, tensor: Array) -> Matrix:
         output_size, input_size = get_value_shape(tensor)
-        matrix = Matrix(output_size, input_size, tensor.dtype)
+        matrix = Matrix(output_size, input_size, tensor.dtype, self._allocate_bytes)
         for rows in iterate_row_slices(output_size, input_size):
             matrix.write_rows(rows.start, tensor[rows])
             self._on_copied(tensor[rows])

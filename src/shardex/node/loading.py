@@ -1,7 +1,6 @@
 """Reading a manifest's files through the swarm and the cache, verified."""
 
 import asyncio
-import functools
 import logging
 from collections.abc import Callable
 from typing import TypeVar
@@ -43,9 +42,9 @@ async def load_draft_block(node: Node, manifest: VerifiedManifest, thread_count:
 def _read_block(
     node: Node, manifest: VerifiedManifest, model: Manifest, block_index: int, drift: float, thread_count: int
 ) -> Block:
-    content = node.cache.read_file(manifest, model.blocks[block_index].file)
-    on_copied = functools.partial(release_pages, content)  # So that the weights are never in memory twice.
-    return Block(model, block_index, read_tensors(content), drift, thread_count, on_copied)
+    tensors = read_tensors(node.cache.read_file(manifest, model.blocks[block_index].file))
+    # Releasing each copied part means that the weights are never in memory twice.
+    return Block(model, block_index, tensors, drift, thread_count, on_copied=release_pages)
 
 
 async def read_file(node: Node, manifest: VerifiedManifest, file: FileEntry) -> memoryview:
