@@ -49,8 +49,9 @@ async def measure_modes(arguments: argparse.Namespace, cluster: LocalCluster, li
             mode: await stack.enter_async_context(ApiClient([url], description.api_key))
             for mode, url in zip(DRAFTING_MODES, description.api_urls, strict=True)
         }
-        # The plain answers come from one batch without delay. Meanwhile the draft model loads, and members link.
-        await run_case(clients["all"], name, cases[0], 8)
+        # Members link, each gateway times them, and the draft model loads. The plain answers come from one batch.
+        for client in [*clients.values()] * 2:
+            await run_case(client, name, cases[0], 20)
         answers = await asyncio.gather(*(run_case(clients["off"], name, each, arguments.token_count) for each in cases))
         while (await clients["off"].get_json("/v1/audits"))["oldest_unresolved_s"]:
             await asyncio.sleep(0.2)
