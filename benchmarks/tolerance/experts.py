@@ -1,0 +1,86 @@
+"""Verdicts on mixtures of experts: honest members with drift, and members that run one expert fewer.
+
+    OPENBLAS_NUM_THREADS=1 python -m benchmarks.tolerance.experts qwen3_moe --request-count 100
+
+The weights are random. The routing has the shape of Qwen3-30B-A3B or Mixtral-8x7B, and a request that of `full`.
+"""
+
+import argparse
+import asyncio
+import json
+import tempfile
+from collections import Counter
+from pathlib import Path
+
+import numpy as np
+from msgspec.structs import replace
+
+from shardex.audit.judge import judge_jobs, replay_job
+from shardex.audit.span import judge_span_states
+from shardex.model.block import Block
+from shardex.model.job import JobInput, Sampling
+from shardex.model.reference import encode_tokens, open_model
+from tests.model.checkpoints import VOCABULARY_SIZE, create_config, write_checkpoint
+
+SIZES = {"hidden_size": 256, "num_attention_heads": 4, "num_hidden_layers": 16, "max_position_embeddings": 1 << 16}
+ROUTING = {"qwen3_moe": {"num_experts": 128, "num_experts_per_tok": 8, "moe_intermediate_size": 64}, "mixtral": {}}
+BLOCK_COUNT = 4
+OUTPUT_TOKEN_COUNT = 211
+
+
+def measure_verdicts(directory: Path, request_count: int, prompt_length: int, drift: float) -> dict[str, float]:
+    manifest, tensors = open_model(directory, BLOCK_COUNT)
+    manifest = replace(manifest, contract=replace(manifest.contract, drift_bound=drift))
+    experts = replace(manifest.architecture.experts, active_count=manifest.architecture.experts.active_count - 1)
+    reduced = replace(manifest, architecture=replace(manifest.architecture, experts=experts))
+    judges, members, cheaters = (
+        [Block(content, index, tensors, error) for index in range(BLOCK_COUNT)]
+        for content, error in ((manifest, 0), (manifest, drift), (reduced, drift))
+    )
+
+    async def replay(block_index: int, job: JobInput, noisy_run_index: int | None) -> bytes:
+        return replay_job(judges[block_index], job, noisy_run_index)
+
+    counts, honest_scores, cheater_scores = Counter(), [], []
+    for seed in range(request_count):
+        token_ids = np.random.default_rng(seed).integers(VOCABULARY_SIZE, size=prompt_length + OUTPUT_TOKEN_COUNT)
+        job = first_job = JobInput(encode_tokens(token_ids), prompt_length, Sampling())
+        for index, (judge, member, cheater) in enumerate(zip(judges, members, cheaters, strict=True)):
+            (output,), (expected,) = member.replay([job]), judge.replay([job])
+            (verdict,) = judge_jobs(judge, [(job, output)])
+            digests = [judge.layout.read_output_digests(each) for each in (output, expected)]
+            counts.update(honest=1, convicted=verdict.is_mismatch, undecided=verdict.has_unverified_token)
+            honest_scores.append(verdict.score)
+            if not np.array_equal(*digests):
+                states = judge.layout.read_output_states(output)
+                (blind,) = judge_jobs(judge, [(job, judge.encode_output(job, states, digests[1].tobytes()))])
+                counts.update(flipped=1, convicted_without_digests=blind.is_mismatch)
+            if seed % 5 == 0:
+                (verdict,) = judge_jobs(judge, [(job, *cheater.replay([job]))])
+                counts.update(cheating=1, cheating_convicted=verdict.is_mismatch)
+                cheater_scores.append(verdict.score)
+            if index % 2:
+                verdict = asyncio.run(judge_span_states(replay, manifest, range(index + 1), first_job, output))
+                counts.update(
+                    spans=1, spans_suspended=verdict.is_mismatch, spans_undecided=verdict.has_unverified_token
+                )
+            job = replace(job, payload=output)
+    return {**counts, "max_honest_score": max(honest_scores), "min_cheating_score": min(cheater_scores)}
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("family", choices=ROUTING)
+    parser.add_argument("--request-count", type=int, default=100)
+    parser.add_argument("--prompt-length", type=int, default=1155)
+    parser.add_argument("--drift", type=float, default=1e-6)
+    arguments = parser.parse_args()
+    with tempfile.TemporaryDirectory() as name:
+        config = create_config(arguments.family, initializer_range=1 / 16, **SIZES, **ROUTING[arguments.family])
+        write_checkpoint(Path(name), config)
+        results = measure_verdicts(Path(name), arguments.request_count, arguments.prompt_length, arguments.drift)
+    print(json.dumps(results))
+
+
+if __name__ == "__main__":
+    main()
