@@ -31,7 +31,7 @@ _SUPPORTED_VALUES: dict[str, list[object]] = {
     "mlp_only_layers": [[]],
     "per_layer_config": [],
 }
-_UNQUANTIZED_ADVICE = "publish the original, unquantized safetensors model"
+_UNQUANTIZED_ADVICE = "publish the original, unquantized safetensors model, with --quantize q8 or q4 to reduce its size"
 
 
 class _RopeParameters(msgspec.Struct, forbid_unknown_fields=True):
