@@ -38,8 +38,8 @@ def measure_verdicts(directory: Path, request_count: int, prompt_length: int, dr
         for content, error in ((manifest, 0), (manifest, drift), (reduced, drift))
     )
 
-    async def replay(block_index: int, job: JobInput, noisy_run_index: int | None) -> bytes:
-        return replay_job(judges[block_index], job, noisy_run_index)
+    async def replay(block_index: int, job: JobInput, *options) -> bytes:
+        return replay_job(judges[block_index], job, *options)
 
     counts, honest_scores, cheater_scores = Counter(), [], []
     for seed in range(request_count):

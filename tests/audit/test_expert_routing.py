@@ -50,14 +50,15 @@ class FlippingRouter(Router):
 
 
 def run_routed_job(block, job, router):
-    return block.encode_output(job, block.compute_routed_states(job, router), router.compute_digests())
+    states = block.compute_routed_states(job, router)
+    return block.encode_output(job, states, router.compute_digests(block.layout.read_input_digests(job.payload)))
 
 
 @pytest.mark.parametrize("block_index", [0, 1, 3])
 def test_flipped_near_ties_pass_only_with_their_digests(model, block_index):
     block, job, router = Block(model[0], block_index, model[1]), create_job(model, block_index), FlippingRouter([0, 2])
     output, states = run_routed_job(block, job, router), block.compute_routed_states(job, FlippingRouter([0, 2]))
-    undeclared = block.encode_output(job, states, bytes(len(router.compute_digests())))
+    undeclared = block.encode_output(job, states, bytes(POSITION_COUNT * block.layout.routing_size_bytes))
     verdict, undeclared_verdict = judge_jobs(block, [(job, output), (job, undeclared)])
     assert (verdict.is_mismatch, verdict.has_unverified_token) == (False, False)
     assert verdict.score < 1e-5
@@ -114,15 +115,21 @@ def test_drifting_block_passes_its_selftest(model):
     assert Block(model[0], 2, model[1]).layout.count_positions(create_probe_input(model[0], 2, 0).payload) == 16
 
 
-async def test_span_forgives_a_flip_and_finds_a_wrong_first_row(model):
-    blocks, job = [Block(model[0], index, model[1]) for index in range(2)], create_job(model, 0)
+@pytest.mark.parametrize("block_indices", [range(2), range(1, 4)])
+async def test_span_follows_flips_in_every_block_and_finds_later_garbage(model, block_indices):
+    blocks, first_job = [Block(model[0], index, model[1]) for index in range(4)], create_job(model, block_indices[0])
 
-    async def replay(block_index, job, noisy_run_index):
-        return replay_job(blocks[block_index], job, noisy_run_index)
+    async def replay(block_index, job, *options):
+        return replay_job(blocks[block_index], job, *options)
 
-    flipped = blocks[1].replay([replace(job, payload=run_routed_job(blocks[0], job, FlippingRouter([0])))])[0]
-    verdict = await judge_span_states(replay, model[0], range(2), job, flipped)
-    assert verdict.score > 1e-2
-    assert not verdict.is_mismatch
-    wrong = blocks[1].replay([create_job(model, 1, seed=1)])[0]
-    assert (await judge_span_states(replay, model[0], range(2), job, wrong)).is_mismatch
+    output = first_job.payload
+    for index in block_indices:
+        output = run_routed_job(blocks[index], replace(first_job, payload=output), FlippingRouter([0]))
+    verdict = await judge_span_states(replay, model[0], block_indices, first_job, output)
+    assert (verdict.is_mismatch, verdict.has_unverified_token) == (False, False)
+    assert verdict.score < 1e-4
+    layout = blocks[block_indices[-1]].layout
+    states = layout.read_output_states(output).copy()
+    states[-1] *= 1.1
+    wrong = layout.replace_output_states(output, states)
+    assert (await judge_span_states(replay, model[0], block_indices, first_job, wrong)).is_mismatch

@@ -2,12 +2,13 @@
 
 import asyncio
 import os
+import signal
 
 import torch
 
 from shardex.cluster.api_client import ApiClient, ApiError
 from tests.model.checkpoints import FAMILY_SETTINGS, VOCABULARY_SIZE, create_config, write_checkpoint
-from tests.support import wait_until
+from tests.support import fetch_metric, wait_until
 
 PROMPT_LENGTH = 80
 # Each family needs five member processes.
@@ -46,3 +47,27 @@ async def test_families_match_transformers_and_only_cheaters_are_convicted(start
         await wait_until(send_requests_until_convicted, timeout_s=180)
     assert cluster.registry.convictions.rows.keys() == cheater_ids
     assert not cluster.registry.suspensions.rows
+
+
+async def test_mixture_of_experts_reuses_a_prefix_and_resumes_after_a_failure(start_cluster, tmp_path):
+    write_checkpoint(tmp_path / "model", create_config("mixtral", num_hidden_layers=8, max_position_embeddings=2048))
+    name, settings = str(tmp_path / "model"), {"min_prefix_multiplication_count": 1}
+    cluster = await start_cluster(models=(name,), standin_count=0, member_count=8, drift=0.0, node_settings=settings)
+    body = {"model": name, "prompt": list(range(200)), "ignore_eos": True, "return_token_ids": True, "seed": 1}
+    pids, token_ids = {node.id: node.pid for node in cluster.description.nodes}, []
+    async with ApiClient(cluster.description.api_urls, cluster.description.admin_key) as client:
+        expected = await client.post_json("/v1/completions", body | {"max_tokens": 600})
+        async for event in client.stream_events("/v1/completions", body | {"max_tokens": 600}):
+            if not token_ids:
+                os.kill(pids[expected["shardex"]["jobs"][1]["member_id"]], signal.SIGKILL)
+            token_ids += event["choices"][0]["token_ids"]
+        assert token_ids == expected["choices"][0]["token_ids"]
+        assert await fetch_metric(cluster, "resumptions_total") == 1
+
+        async def are_checks_resolved():
+            audits = await client.get_json("/v1/audits")
+            return audits["replica_check_count"] + audits["escalation_count"] and not audits["oldest_unresolved_s"]
+
+        await wait_until(are_checks_resolved)
+    await cluster.registry.refresh()
+    assert not (cluster.registry.convictions.rows or cluster.registry.suspensions.rows)

@@ -9,11 +9,13 @@ import torch
 from huggingface_hub import snapshot_download
 from transformers import AutoConfig, AutoModelForCausalLM, AutoTokenizer
 
+from shardex.member.selftest import check_block
 from shardex.model.block import Block
 from shardex.model.huggingface_config import read_config
 from shardex.model.job import JobInput, Sampling
-from shardex.model.packing import pack_model
+from shardex.model.packing import PackingOptions, pack_model
 from shardex.model.reference import ReferenceModel, encode_tokens, generate_tokens, open_model
+from shardex.model.safetensors_format import read_tensors
 from shardex.trust.identity import Identity
 from tests.model.checkpoints import FAMILY_SETTINGS, create_config, write_checkpoint
 
@@ -117,3 +119,15 @@ def test_greedy_tokens_of_smollm2_match_through_a_drifting_chain():
     reference = ReferenceModel(directory)
     assert reference.check_tokens(prompt_ids, expected, Sampling())
     assert not reference.check_tokens(prompt_ids, [*expected[:-1], expected[-1] + 1], Sampling())
+
+
+@pytest.mark.parametrize("model_type", FAMILY_SETTINGS)
+def test_quantized_family_passes_its_selftest(tmp_path, model_type):
+    sizes = {"hidden_size": 96, "intermediate_size": 160, "moe_intermediate_size": 32}
+    write_checkpoint(tmp_path, create_config(model_type, **sizes))
+    packed = pack_model(tmp_path, "model", Identity.generate(), PackingOptions(quantization="q4"))
+    manifest = packed.manifest.content
+    for index in (0, 3):
+        file = packed.files[manifest.blocks[index].file.path]
+        blocks = [Block(manifest, index, read_tensors(file.read(0, file.size_bytes)), drift) for drift in (1e-6, 0)]
+        assert not check_block(*blocks, first_seed=0).failure

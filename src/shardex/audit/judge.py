@@ -12,12 +12,12 @@ import numpy as np
 from blake3 import blake3
 from msgspec.structs import replace
 
-from shardex.audit.routing import ClaimedRouter, PinnedRouter, has_near_tie
+from shardex.audit.routing import ClaimedRouter, PinnedRouter, RoutingClaim
 from shardex.audit.score import compute_token_scores
 from shardex.audit.verdict import Verdict
 from shardex.manifest.schema import Manifest
 from shardex.model.admissibility import is_job_admissible, is_refused_by_every_member
-from shardex.model.arrays import REFERENCE_DTYPE, Array
+from shardex.model.arrays import REFERENCE_DTYPE, Array, Matmul
 from shardex.model.block import Block
 from shardex.model.drift import Drift, NoisyMatmul
 from shardex.model.executor import MAX_PASS_ROW_COUNT
@@ -31,7 +31,6 @@ from shardex.model.routing import Router
 
 TOLERANCE_FACTOR = 8
 MAX_TOLERANCE = 0.1  # Above this, a token's tolerance could admit skipped work.
-SPAN_TIE_GAP = 1e-3  # Of router logits. It covers the drift of a whole chain.
 BIAS_SIGNS = (0, 1, -1) + (0,) * 29  # One noisy run each; see `NoisyMatmul`.
 
 
@@ -58,19 +57,23 @@ def judge_tokens(block: Block, claims: Sequence[tuple[JobInput, bytes]]) -> list
     return [_check_tokens(block, job, output) or Verdict(False, False, 0.0, "") for job, output in claims]
 
 
-def replay_job(block: Block, job: JobInput, noisy_run_index: int | None) -> bytes:
+def replay_job(block: Block, job: JobInput, noisy_run_index: int | None, routing: RoutingClaim | None = None) -> bytes:
     """Return the output of `job`, with the noise of run `noisy_run_index`, or no bytes if `job` is inadmissible.
 
-    A noisy run also returns no bytes if two experts nearly tie: noise does not bound the effect of a flip.
+    Near ties between experts are decided as `routing` claims.
     """
     if not is_job_admissible(block.manifest, block.block_index, job):
         return b""
-    if noisy_run_index is None:
+    if noisy_run_index is None and routing is None:
         return block.replay([job])[0]
-    seed, router = blake3(job.payload).digest() + bytes([noisy_run_index]), Router()
-    matmul = NoisyMatmul(Drift(block.manifest.contract.drift_bound, seed), BIAS_SIGNS[noisy_run_index])
+    matmul: Matmul = np.matmul
+    if noisy_run_index is not None:
+        seed = blake3(job.payload).digest() + bytes([noisy_run_index])
+        matmul = NoisyMatmul(Drift(block.manifest.contract.drift_bound, seed), BIAS_SIGNS[noisy_run_index])
+    router = routing.create_router(block.layout.start_layer) if routing else Router()
     states = block.compute_routed_states(job, router, matmul=matmul)
-    return b"" if has_near_tie(router, SPAN_TIE_GAP) else block.encode_output(job, states, router.compute_digests())
+    input_digests = block.layout.read_input_digests(job.payload)
+    return block.encode_output(job, states, router.compute_digests(input_digests))
 
 
 def estimate_working_memory_bytes(manifest: Manifest, block_index: int, position_count: int) -> int:
@@ -110,7 +113,8 @@ def _judge_job(block: Block, job: JobInput, output: bytes, replayed: Array, has_
     scores = compute_token_scores(claimed, replayed, inputs, block.layout.is_output_rounded)
     digests = block.layout.read_output_digests(output)
     if digests.size and scores.max() > block.manifest.contract.tolerance_floor:  # A near tie may have flipped.
-        replayed = block.compute_routed_states(job, ClaimedRouter(digests, block.layout.get_first_output_position(job)))
+        router = ClaimedRouter(digests, block.layout.get_first_output_position(job), block.layout.start_layer)
+        replayed = block.compute_routed_states(job, router)
         scores = compute_token_scores(claimed, replayed, inputs, block.layout.is_output_rounded)
     max_score = float(scores.max(initial=0))
     if max_score <= block.manifest.contract.tolerance_floor:
@@ -133,7 +137,7 @@ def _judge_adaptively(block: Block, job: JobInput, claimed: Array, inputs: Array
     contract = block.manifest.contract
     first_position = block.layout.get_first_output_position(job)
     payload = job.payload[: (first_position + len(claimed)) * block.layout.input_row_size_bytes]
-    job, router = replace(job, payload=payload), ClaimedRouter(digests, first_position)
+    job, router = replace(job, payload=payload), ClaimedRouter(digests, first_position, block.layout.start_layer)
     reference = block.compute_routed_states(job, router, REFERENCE_DTYPE)
     scores = compute_token_scores(claimed, reference, inputs, block.layout.is_output_rounded)
     tolerances = np.full(len(scores), contract.tolerance_floor)

@@ -1,20 +1,36 @@
 """Recovers a member's choices among near-tied experts from its routing digests; see journal/expert-routing.md."""
 
 import numpy as np
+from msgspec import Struct
 
 from shardex.model.arrays import Array
-from shardex.model.routing import Router, hash_choices, hash_rows, select_largest
+from shardex.model.routing import DIGEST_DTYPE, Router, hash_choices, hash_rows, select_largest
 
 MAX_TIE_GAP = 1e-2  # A member may swap two experts whose logits are this close.
 MAX_SWAP_COUNT = 48  # Candidates per digest. Its remaining 16 bits make a false solution rare.
 
 
-class ClaimedRouter(Router):
-    """Follows `digests`, of shape (output row, layer), wherever they differ from its own choices by near ties."""
+class RoutingClaim(Struct, frozen=True, array_like=True):
+    """The routing digests in the output of a span's last block."""
 
-    def __init__(self, digests: Array, first_position: int) -> None:
+    digests: bytes
+    layer_count: int
+    first_position: int
+
+    def create_router(self, start_layer: int) -> "ClaimedRouter":
+        digests = np.frombuffer(self.digests, DIGEST_DTYPE).reshape(-1, self.layer_count)
+        return ClaimedRouter(digests, self.first_position, start_layer)
+
+
+class ClaimedRouter(Router):
+    """Follows `digests` from `start_layer` on, wherever they differ from its own choices by near ties.
+
+    `digests` has the shape (row, layer). Its rows are this block's or a later block's, from `first_position` on.
+    """
+
+    def __init__(self, digests: Array, first_position: int, start_layer: int) -> None:
         super().__init__()
-        self._digests = digests
+        self._digests = digests[:, start_layer:]
         self._first_position = first_position
         # By layer: the (position, expert) pairs that lie under an unexplained digest and were not candidates.
         self._unsearched_pairs: dict[int, Array] = {}
@@ -64,14 +80,6 @@ class PinnedRouter(Router):
 
     def select_experts(self, logits: Array, active_count: int) -> Array:
         return self._reference.choices[len(self.choices)]
-
-
-def has_near_tie(router: Router, max_gap: float) -> bool:
-    """Return whether any position's last active expert is within `max_gap` of an inactive one."""
-    return any(
-        not (np.diff(np.sort(-logits))[:, choices.shape[1] - 1] > max_gap).all()
-        for logits, choices in zip(router.logits, router.choices, strict=True)
-    )
 
 
 def _create_mask(choices: Array, logits: Array) -> Array:

@@ -8,6 +8,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from shardex.audit.judge import MAX_TOLERANCE, TOLERANCE_FACTOR, create_verdict, find_outliers
+from shardex.audit.routing import RoutingClaim
 from shardex.audit.score import compute_token_scores
 from shardex.audit.verdict import Verdict
 from shardex.manifest.schema import Manifest
@@ -19,17 +20,21 @@ from shardex.model.job_layout import BlockLayout
 SPAN_FLOOR_FACTOR = 10  # Later blocks amplify the rounding of earlier ones.
 SPAN_NOISY_RUN_COUNT = 8  # Fewer than for a conviction, because a suspension is reversible.
 
-# (block_index, job, noisy_run_index) to the block's output; see `judge.replay_job`.
-ReplayFunction = Callable[[int, JobInput, int | None], Awaitable[bytes]]
+# (block_index, job, noisy_run_index, routing) to the block's output; see `judge.replay_job`.
+ReplayFunction = Callable[[int, JobInput, int | None, RoutingClaim | None], Awaitable[bytes]]
 
 
 async def replay_span(
-    replay: ReplayFunction, block_indices: range, job: JobInput, noisy_run_index: int | None = None
+    replay: ReplayFunction,
+    block_indices: range,
+    job: JobInput,
+    noisy_run_index: int | None = None,
+    routing: RoutingClaim | None = None,
 ) -> tuple[JobInput, bytes]:
     """Return the last block's input and output. The output is empty if any block's input is inadmissible."""
     for block_index in block_indices[:-1]:
-        job = replace(job, payload=await replay(block_index, job, noisy_run_index))
-    return job, await replay(block_indices[-1], job, noisy_run_index)
+        job = replace(job, payload=await replay(block_index, job, noisy_run_index, routing))
+    return job, await replay(block_indices[-1], job, noisy_run_index, routing)
 
 
 async def judge_span_states(
@@ -37,7 +42,12 @@ async def judge_span_states(
 ) -> Verdict:
     """Judge the states of `output`, the last block's, given `job`, the first block's input. Token IDs are ignored."""
     layout = BlockLayout(manifest, block_indices[-1])
-    last_job, replayed = await replay_span(replay, block_indices, job)
+    routing, first_position = None, layout.get_first_output_position(job)
+    row_count = BlockLayout(manifest, block_indices[0]).count_positions(job.payload) - first_position
+    if layout.routing_size_bytes and len(output) == row_count * layout.output_row_size_bytes:
+        digests = layout.read_output_digests(output)
+        routing = RoutingClaim(digests.tobytes(), digests.shape[1], first_position)
+    last_job, replayed = await replay_span(replay, block_indices, job, None, routing)
     if not last_job.payload or not layout.has_output_size(last_job, replayed):
         is_mismatch = is_refused_by_every_member(manifest, block_indices.start, job.payload)
         return Verdict(is_mismatch, True, 0.0, "an input in the span is inadmissible")
@@ -46,11 +56,10 @@ async def judge_span_states(
     reference = layout.read_output_states(replayed)
     if not np.isfinite(reference).all():
         return Verdict(False, True, math.inf, "the span's weights overflow float32 on this input")
-    first_position = layout.get_first_output_position(last_job)
     inputs = np.zeros_like(reference) if layout.is_first else layout.read_input(last_job.payload)[first_position:]
 
     async def compute_scores(content: bytes, rounded_count: int = 0) -> Array:
-        if len(content) != len(replayed):  # Noise made an inner edge inadmissible, or experts nearly tie.
+        if len(content) != len(replayed):  # Noise made an inner edge inadmissible.
             return np.full(len(reference), np.inf)
         return await asyncio.to_thread(
             compute_token_scores, layout.read_output_states(content), reference, inputs, rounded_count
@@ -58,17 +67,10 @@ async def judge_span_states(
 
     floor = min(SPAN_FLOOR_FACTOR * manifest.contract.tolerance_floor, MAX_TOLERANCE)
     scores = await compute_scores(output, rounded_count=2 * layout.is_output_rounded)
-    if manifest.architecture.experts and (scores > floor).any():
-        # A near tie between experts excuses every later row, so only the first differing row can decide.
-        row_count = int((scores > floor).argmax()) + 1
-        scores, reference, inputs = scores[:row_count], reference[:row_count], inputs[:row_count]
-        replayed = replayed[: row_count * layout.output_row_size_bytes]
-        row_size_bytes = BlockLayout(manifest, block_indices[0]).input_row_size_bytes
-        job = replace(job, payload=job.payload[: (first_position + row_count) * row_size_bytes])
     tolerances = np.full(len(scores), floor)
     for noisy_run_index in range(SPAN_NOISY_RUN_COUNT):
         if not find_outliers(scores, tolerances).any():
             break
-        _, noisy = await replay_span(replay, block_indices, job, noisy_run_index)
+        _, noisy = await replay_span(replay, block_indices, job, noisy_run_index, routing)
         tolerances = np.maximum(tolerances, TOLERANCE_FACTOR * await compute_scores(noisy))
     return create_verdict(scores, tolerances, floor, first_position)

@@ -3,6 +3,7 @@
 from msgspec import Struct
 
 from shardex.audit.evidence import Evidence
+from shardex.audit.routing import RoutingClaim
 from shardex.audit.verdict import Verdict
 from shardex.chain.layout import ChainLayout
 from shardex.ledger.receipt import Receipt, compute_digest
@@ -85,6 +86,7 @@ class ReplayBlock(Request[bytes]):
     block_index: int
     job: JobInput
     noisy_run_index: int | None
+    routing: RoutingClaim | None = None
 
 
 class JudgeTokens(Request[Verdict]):

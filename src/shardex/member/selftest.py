@@ -32,7 +32,7 @@ def check_block(block: Block, reference_block: Block, first_seed: int) -> Selfte
     max_score = 0.0
     for job, output in claims:
         first_position = block.layout.get_first_output_position(job)
-        router = ClaimedRouter(block.layout.read_output_digests(output), first_position)
+        router = ClaimedRouter(block.layout.read_output_digests(output), first_position, block.layout.start_layer)
         reference = reference_block.compute_routed_states(job, router, REFERENCE_DTYPE)
         inputs = reference_block.embed_input(job.payload)[first_position:]
         scores = compute_token_scores(

@@ -212,7 +212,9 @@ class Block:
     def _run_pass(self, payload: bytes, segments: Sequence[Segment], is_encoded: bool) -> list[bytes]:
         """Return the states of each segment's output rows, as on the wire if `is_encoded` and otherwise as float32."""
         memory = self._executor.run_pass(
-            payload if self._is_input_direct else self.embed_input(payload).tobytes(), segments
+            payload if self._is_input_direct else self.embed_input(payload).tobytes(),
+            segments,
+            self.layout.read_input_digests(payload) if self.layout.routing_size_bytes else None,
         )
         offset, size_bytes = 0, self.layout.hidden_size * VALUE_SIZE_BYTES
         if is_encoded:

@@ -133,8 +133,8 @@ class Executor:
             )
         self._program = Program(operations, size_bytes, architecture.rms_norm_epsilon, thread_count, input_offset)
 
-    def run_pass(self, states: bytes, segments: Sequence[Segment]) -> memoryview:
-        """Extend the caches by `states`.
+    def run_pass(self, states: bytes, segments: Sequence[Segment], input_digests: Array | None = None) -> memoryview:
+        """Extend the caches by `states`. A mixture of experts needs the routing digests of the input rows.
 
         Until this thread's next pass, the result has the float32 output rows at offset 0, and their wire encoding at
         `encoded_offset`.
@@ -163,8 +163,8 @@ class Executor:
         output = self._program.run_pass(
             states, total_row_count, total_output_count, rotations[1], fields, max_key_count
         )
-        if self._active_count:
-            self._record_choices(output, segments)
+        if input_digests is not None:
+            self._record_choices(output, segments, input_digests)
         for cache, row_count, _ in segments:
             cache.token_count += row_count
         return output
@@ -178,14 +178,14 @@ class Executor:
         fields = (*(table.ctypes.data for table in tables), *self._batch_fields)
         return min(map(len, tables)) - _OVERREAD_COUNT, fields, tables
 
-    def _record_choices(self, workspace: memoryview, segments: Sequence[Segment]) -> None:
+    def _record_choices(self, workspace: memoryview, segments: Sequence[Segment], input_digests: Array) -> None:
         """Extend each cache's routing digests. The last layer has routed only the output rows."""
         shape = (len(self._layers), MAX_PASS_ROW_COUNT, self._active_count)
         choices, start, output_start = np.ndarray(shape, np.int64, workspace, self._choices), 0, 0
         for cache, row_count, output_row_count in segments:
             rows = choices[:, start : start + row_count].copy()
             rows[-1, row_count - output_row_count :] = choices[-1, output_start : output_start + output_row_count]
-            extend_digests(cache.routing_digests, rows, cache.token_count)
+            extend_digests(cache.routing_digests, input_digests[start : start + row_count], rows, cache.token_count)
             start, output_start = start + row_count, output_start + output_row_count
 
     def _create_query_operations(self, layer: LayerWeights) -> Iterator[Operation]:

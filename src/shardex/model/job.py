@@ -3,7 +3,7 @@
 All values are little-endian. The input of the first block is one uint32 token ID per position. Every other
 input, and the output of every block but the last, is one state per position, as `wire.py` encodes it. The output of
 the last block has one row per sampled position: the float32 state before the final norm, then a uint32 token ID.
-In a mixture of experts, the block's routing digests follow the state in every output row. The next block ignores them.
+In a mixture of experts, the routing digests of all layers so far follow the state in every output row.
 """
 
 from msgspec import Struct
@@ -38,7 +38,7 @@ class JobInput(Struct, frozen=True, array_like=True, gc=False):
 def get_routing_size_bytes(manifest: Manifest, block_index: int) -> int:
     """Return the size of the routing digests in one output row of a block."""
     block = manifest.blocks[block_index]
-    return ROUTING_DIGEST_SIZE_BYTES * (block.stop_layer - block.start_layer) if manifest.architecture.experts else 0
+    return ROUTING_DIGEST_SIZE_BYTES * block.stop_layer if manifest.architecture.experts else 0
 
 
 def get_edge_dtype(manifest: Manifest, edge_index: int) -> WireDtype:

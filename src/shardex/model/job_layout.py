@@ -21,6 +21,7 @@ class BlockLayout:
 
     def __init__(self, manifest: Manifest, block_index: int) -> None:
         self.hidden_size = manifest.architecture.hidden_size
+        self.start_layer = manifest.blocks[block_index].start_layer
         self.is_first = block_index == 0
         self.is_last = block_index == len(manifest.blocks) - 1
         row_sizes_bytes = list_row_sizes_bytes(manifest)
@@ -68,6 +69,11 @@ class BlockLayout:
         return self._view_output(output, TOKEN_DTYPE)[
             :, (self.output_row_size_bytes - self._token_size_bytes) // TOKEN_SIZE_BYTES :
         ]
+
+    def read_input_digests(self, payload: bytes) -> Array:
+        """Return the routing digests of the earlier blocks, with the shape (row, layer)."""
+        rows = np.frombuffer(payload, np.uint8).reshape(-1, self.input_row_size_bytes)
+        return rows[:, TOKEN_SIZE_BYTES if self.is_first else self.input_state_size_bytes :].copy().view(DIGEST_DTYPE)
 
     def read_output_digests(self, output: bytes) -> Array:
         """Return the routing digests, with the shape (row, layer)."""

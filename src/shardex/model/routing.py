@@ -1,8 +1,9 @@
 """Which experts a position runs, and the digests by which a member commits to its choices.
 
 Rounding can flip a near tie between two experts, so each output row ends in one digest per layer: the XOR of a hash
-of every (position, expert) that the layer has run up to that row. A block's last layer affects no other position, so
-its digest covers only the row's own. `audit/routing.py` recovers the choices from the digests.
+of every (position, expert) that the layer has run up to that row. A block's last layer runs only for output rows, so
+its digest covers only the row's own, and the next block accumulates it. Each block forwards the earlier digests, for
+the check of a span. `audit/routing.py` recovers the choices from the digests.
 """
 
 import numpy as np
@@ -29,14 +30,18 @@ def hash_rows(choices: Array, first_position: int = 0) -> Array:
     return hashes
 
 
-def extend_digests(digests: bytearray, choices: Array, first_position: int) -> None:
-    """Replace the rows of `digests` from `first_position` on. `choices` has the axes (layer, position, rank)."""
-    rows = hash_rows(choices, first_position).T
+def extend_digests(digests: bytearray, input_digests: Array, choices: Array, first_position: int) -> None:
+    """Replace the rows of `digests` from `first_position` on.
+
+    The axes of `input_digests` are (position, layer), and those of `choices` are (layer, position, rank).
+    """
+    rows = np.hstack([input_digests, hash_rows(choices, first_position).T])
+    columns = slice(max(input_digests.shape[1] - 1, 0), -1)
     row_size_bytes = rows.shape[1] * DIGEST_DTYPE.itemsize
     del digests[first_position * row_size_bytes :]
     if first_position:
-        rows[0, :-1] ^= np.frombuffer(digests[-row_size_bytes:], DIGEST_DTYPE)[:-1]
-    rows[:, :-1] = np.bitwise_xor.accumulate(rows[:, :-1])
+        rows[0, columns] ^= np.frombuffer(digests[-row_size_bytes:], DIGEST_DTYPE)[columns]
+    rows[:, columns] = np.bitwise_xor.accumulate(rows[:, columns])
     digests += rows.tobytes()
 
 
@@ -62,11 +67,11 @@ class Router:
     def select_experts(self, logits: Array, active_count: int) -> Array:
         return select_largest(logits, active_count)
 
-    def compute_digests(self) -> bytearray:
+    def compute_digests(self, input_digests: Array) -> bytearray:
         """Return the digests of all positions; none for a model without experts."""
         digests = bytearray()
         if self.choices:
-            extend_digests(digests, np.stack(self.choices), 0)
+            extend_digests(digests, input_digests, np.stack(self.choices), 0)
         return digests
 
 

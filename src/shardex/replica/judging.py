@@ -71,7 +71,12 @@ class Judge:
             raise InvalidInputError(f"noisy_run_index={run_index} is not 0 to {len(BIAS_SIGNS) - 1}")
         key = await asyncio.to_thread(compute_claim_key, request)
         claim = Claim(
-            key, manifest, request.block_index, job, b"", lambda block, _: [replay_job(block, job, run_index)]
+            key,
+            manifest,
+            request.block_index,
+            job,
+            b"",
+            lambda block, _: [replay_job(block, job, run_index, request.routing)],
         )
         output: bytes = (await self._queue.judge_claims([claim]))[0]
         return output

@@ -13,6 +13,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from shardex.audit.evidence import Evidence
+from shardex.audit.routing import RoutingClaim
 from shardex.audit.span import judge_span_states, replay_span
 from shardex.audit.verdict import Verdict
 from shardex.chain.checks import (
@@ -146,8 +147,10 @@ class Judges:
             await asyncio.sleep(_RETRY_INTERVAL_S)
         raise UnavailableError(f"no replica applied the output head within {SELECTION_TIMEOUT_S:g} s")
 
-    async def _replay_block(self, model: Model, block_index: int, job: JobInput, noisy_run_index: int | None) -> bytes:
-        request = ReplayBlock(model.manifest.manifest_id, block_index, job, noisy_run_index)
+    async def _replay_block(
+        self, model: Model, block_index: int, job: JobInput, noisy_run_index: int | None, routing: RoutingClaim | None
+    ) -> bytes:
+        request = ReplayBlock(model.manifest.manifest_id, block_index, job, noisy_run_index, routing)
         token_count = len(job.payload) // model.layout.row_sizes_bytes[block_index]
         return await self._call_holders(model, block_index, token_count, request, len(job.payload))
 
