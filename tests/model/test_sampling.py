@@ -1,5 +1,7 @@
 """The distribution of sampled tokens, and the margins of the token check."""
 
+from unittest import mock
+
 import numpy as np
 import pytest
 from hypothesis import given, settings
@@ -80,3 +82,18 @@ def test_cut_offs_depend_only_on_the_exact_logits(seed):
     estimates = logits + generator.uniform(-0.2, 0.2, 60)
     assert sample_exact_token(estimates, 0.2, logits.__getitem__, sampling, 0) == expected
     assert sample_token(logits, sampling, 0) == expected
+
+
+@pytest.mark.parametrize("top_p", [1, 0.95, 0.5, 1e-9])
+@pytest.mark.parametrize("temperature", [0.01, 0.7, 100])
+def test_token_from_estimates_equals_that_of_the_exact_logits(temperature, top_p):
+    generator, exact_count = np.random.default_rng(0), 0
+    for position in range(1000):
+        logits = generator.standard_normal(300) * temperature * generator.choice([0.01, 1, 5, 50])
+        margin = temperature * 10 ** generator.uniform(-4, -1)
+        estimates = (logits + 0.7 * margin * generator.choice([-1, 1], len(logits))).astype(np.float32)
+        sampling, compute_logits = Sampling(temperature, top_p, 1), mock.Mock(side_effect=logits.take)
+        token_id = sample_exact_token(estimates, margin, compute_logits, sampling, position)
+        assert token_id == sample_token(logits, sampling, position)
+        exact_count += compute_logits.called
+    assert 0 < exact_count < 500

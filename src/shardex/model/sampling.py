@@ -11,13 +11,16 @@ from collections.abc import Callable
 import numpy as np
 from blake3 import blake3
 
-from shardex.model.arrays import Array
+from shardex.model.arrays import FLOAT32_ROUNDOFF, Array
 from shardex.model.job import Sampling
 
 MAX_TEMPERATURE = 100.0
 _MAX_MARGIN = 1e30  # Above this, a float32 estimate may have overflowed.
 _SEED_FORMAT = struct.Struct("<QQ")
 _REFINED_TOKEN_COUNTS = (8, 128, 2048)
+_WEIGHT_ROUNDING_ERROR = 1e-4  # Relative, of a float32 weight or a pairwise sum of them.
+_MIN_FLOAT32_TEMPERATURE = 1e-6
+_MIN_EXPONENT = -50.0  # Such a weight can never win, and its quotients are not subnormal.
 _MASS_ROUNDING_ERROR = 1e-9  # Of a float64 sum of probabilities.
 
 
@@ -55,14 +58,57 @@ def sample_exact_token(
     """
     if not margin < _MAX_MARGIN:
         return sample_token(compute_logits(np.arange(len(estimates))), sampling, position)
-    noise = draw_noise(len(estimates), sampling, position) if sampling.temperature else None
-    if noise is None or not (sampling.top_k or sampling.min_p):
-        return _select_exact_token(estimates, margin, compute_logits, noise, sampling)
-    token_ids = _find_candidates(estimates.astype(np.float64), margin, compute_logits, sampling)
-    index = _select_exact_token(
-        estimates[token_ids], margin, lambda indices: compute_logits(token_ids[indices]), noise[token_ids], sampling
-    )
-    return int(token_ids[index])
+    if not sampling.temperature:
+        return _select_exact_token(estimates, margin, compute_logits, None, sampling)
+    integers = _draw_integers(len(estimates), sampling, position)
+    if sampling.top_k or sampling.min_p:
+        token_ids = _find_candidates(estimates.astype(np.float64), margin, compute_logits, sampling)
+        noise = _compute_noise(integers[token_ids], sampling)
+        index = _select_exact_token(
+            estimates[token_ids], margin, lambda indices: compute_logits(token_ids[indices]), noise, sampling
+        )
+        return int(token_ids[index])
+    token_id = _select_clear_token(estimates, margin, integers, sampling)
+    if token_id is None:
+        return _select_exact_token(estimates, margin, compute_logits, _compute_noise(integers, sampling), sampling)
+    return token_id
+
+
+def _select_clear_token(estimates: Array, margin: float, integers: Array, sampling: Sampling) -> int | None:
+    """Return the token, or None near a tie or the edge of the nucleus. Only a few tokens need their noise.
+
+    Keys are ordered as `weight / -log(u)` is, for a token's uniform number `u`, and that is at most `weight / (1 - u)`.
+    """
+    temperature = sampling.temperature
+    if temperature < max(2 * margin, _MIN_FLOAT32_TEMPERATURE):
+        return None
+    weights = estimates - estimates.max()
+    weights /= temperature
+    np.exp(np.maximum(weights, _MIN_EXPONENT, out=weights), out=weights)
+    bounds = (~integers).astype(weights.dtype)
+    bounds += 0.5
+    np.divide(weights, bounds, out=bounds)
+    error_factor = math.exp(2 * margin / temperature) * (1 + _WEIGHT_ROUNDING_ERROR)  # Of a ratio of weights.
+    nucleus_mass = sampling.top_p * float(weights.sum()) if sampling.top_p < 1 else math.inf
+    while True:
+        leader = bounds.argmax()
+        ratio = weights.item(leader) / -math.log((integers.item(leader) + 0.5) * 2.0**-32)
+        (token_ids,) = (bounds >= ratio * 2.0**-32 / error_factor).nonzero()
+        keys = estimates[token_ids] + _compute_noise(integers[token_ids], sampling)
+        if np.count_nonzero(keys >= keys.max() - 2 * margin) != 1:
+            return None
+        token_id = int(token_ids[keys.argmax()])
+        if sampling.top_p == 1:
+            return token_id
+        logit = estimates.item(token_id)
+        gap = 2 * margin + 8 * FLOAT32_ROUNDOFF * abs(logit)
+        may_precede = estimates >= logit - gap
+        may_precede[token_id] = False
+        if float((weights * may_precede).sum()) * error_factor < nucleus_mass:
+            return token_id
+        if not float((weights * (estimates > logit + gap)).sum()) > nucleus_mass * error_factor:
+            return None
+        bounds *= estimates > logit  # This token is outside the nucleus, and so is every less probable one.
 
 
 def _find_candidates(
@@ -176,8 +222,16 @@ def is_token_plausible(token_id: int, logits: Array, sampling: Sampling, positio
 
 def draw_noise(token_count: int, sampling: Sampling, position: int) -> Array:
     """Return `temperature * Gumbel noise`, in float64. The noise does not depend on NumPy's version."""
+    return _compute_noise(_draw_integers(token_count, sampling, position), sampling)
+
+
+def _draw_integers(token_count: int, sampling: Sampling, position: int) -> Array:
     stream = blake3(_SEED_FORMAT.pack(sampling.seed, position), derive_key_context="shardex sampling 1")
-    uniform = (np.frombuffer(stream.digest(4 * token_count), "<u4") + 0.5) * 2.0**-32
+    return np.frombuffer(stream.digest(4 * token_count), "<u4")
+
+
+def _compute_noise(integers: Array, sampling: Sampling) -> Array:
+    uniform = (integers + 0.5) * 2.0**-32
     noise: Array = -sampling.temperature * np.log(-np.log(uniform))
     return noise
 
