@@ -137,6 +137,15 @@ def test_simulation_detects_too_few_draws():
     assert "cheater escapes" in run_scenario(scenario, 4)[1]
 
 
+def test_stalled_check_limits_the_window_at_every_gateway(monkeypatch):
+    strategy = replace(STRATEGIES["pair withholds, skips 5%"], block_index=0)
+    scenario = Scenario(strategy, block_count=3, holder_count=1, gateway_count=4, workload_name="short")
+    scenario = replace(scenario, requests_per_s=100)
+    assert not run_scenario(scenario, 6)[1]
+    monkeypatch.setattr(lag.LagWindow, "add_remote_check", lambda *_: None)
+    assert "window exceeded" in run_scenario(scenario, 6)[1]
+
+
 def test_simulation_detects_an_unbounded_window(monkeypatch):
     scenario = Scenario(STRATEGIES["skips all"], block_count=2, holder_count=1, workload_name="short")
     scenario = replace(scenario, requests_per_s=100, replica_tokens_per_s=20)

@@ -73,7 +73,7 @@ class Gateway:
             state.connection = SimpleNamespace(send=member.send, call=functools.partial(harness.call_member, member))
         self.writer = LedgerWriter(self.store, gateway_id, 0, self._adopt_checks, self._drop_checks)
         with mock.patch.object(auditor, "Judges", return_value=harness.judges):
-            self.auditor = auditor.Auditor(node, self.directory, self.writer, lambda: 1)
+            self.auditor = auditor.Auditor(node, self.directory, self.writer)
         self.task = None
 
     def _adopt_checks(self, checks):
@@ -81,6 +81,10 @@ class Gateway:
 
     def _drop_checks(self):
         self.auditor.drop_checks()
+
+    def connect_gateway(self, other):
+        send = functools.partial(other.auditor._sharing._handle_report, SimpleNamespace(peer_id=self.writer.writer_id))
+        self.auditor._sharing._gateways = SimpleNamespace(connections={"other": SimpleNamespace(send=send)})
 
     def kill(self):
         self.task.cancel()

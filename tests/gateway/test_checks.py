@@ -7,10 +7,12 @@ import pytest
 
 from shardex.accounting.adoption import ADOPTION_TIMEOUT_S
 from shardex.audit.draw import compute_draw
+from shardex.audit.lag import MIN_WINDOW_JOB_COUNT
 from shardex.audit.policy import OUTER_EDGE_TIMEOUT_S
 from shardex.audit.probation import compute_probation_rate
 from shardex.errors import NotFoundError
 from shardex.gateway.auditing import auditor
+from shardex.gateway.auditing.overdue_checks import REPORT_LIFETIME_S
 from shardex.gateway.auditing.releases import EXPIRY_INTERVAL_S, EXPIRY_MARGIN_S, MAX_RELEASE_DELAY_S
 from shardex.registry.suspensions import lift_suspension
 from tests.gateway.audit_harness import simulate
@@ -72,6 +74,22 @@ async def test_ends_of_an_overdue_edge_are_paused_only_until_it_arrives(harness,
     for delay_s, expected_ids in ((1, []), (3, ["a", "b"]), (8, [])):
         await asyncio.sleep(delay_s)
         assert gateway.list_paused_ids() == expected_ids
+
+
+@simulate
+async def test_slow_check_limits_the_window_at_another_gateway_until_it_or_its_gateway_ends(harness, gateway):
+    other = await harness.start_gateway("other")
+    gateway.connect_gateway(other)
+    harness.verdict_delay_s = 20
+    for end_check, delay_s in ((lambda: None, 20), (gateway.kill, REPORT_LIFETIME_S + 0.3)):
+        await gateway.run_request("b")
+        await asyncio.sleep(1)
+        assert other.list_paused_ids() == []
+        await asyncio.gather(*(other.run_request("") for _ in range(MIN_WINDOW_JOB_COUNT + 1)))
+        assert other.list_paused_ids() == ["b"]
+        end_check()
+        await asyncio.sleep(delay_s)
+        assert other.list_paused_ids() == []
 
 
 @simulate

@@ -89,11 +89,11 @@ async def test_wrong_token_or_malformed_output_is_a_mismatch(chain):
         assert (await chain.judge_span([*edges, claimed], 2, 4)).is_mismatch
 
 
-async def test_inadmissible_input_is_unverified(chain):
+async def test_inadmissible_input_is_a_mismatch_and_implicates_its_producer(chain):
     edges = compute_edges(chain.blocks)
     edges[1] = b"\xff" * len(edges[1])
     verdict = await chain.judge_span(edges, 1, 3)
-    assert (verdict.is_mismatch, verdict.has_unverified_token) == (False, True)
+    assert (verdict.is_mismatch, verdict.has_unverified_token) == (True, True)
 
 
 async def test_replayed_tokens_are_teacher_forced(chain):

@@ -74,6 +74,10 @@ class LagWindow:
             self._open_checks[check_id] = _CheckOffset(self._ended_count, self._ended_credit)
         self._ended_count += 1
 
+    def add_remote_check(self, check_id: Hashable) -> None:
+        """Count the jobs that end from now on against another gateway's check."""
+        self._open_checks[check_id] = _CheckOffset(self._ended_count, self._ended_credit)
+
     def block_until_resolved(self, check_id: Hashable) -> None:
         """Keep the window full until `resolve_check(check_id)`."""
         self._blocking_check_ids.add(check_id)

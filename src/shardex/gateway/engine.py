@@ -40,7 +40,7 @@ class Engine:
         self.admission = AdmissionControl(Deadlines(node.config.first_token_deadline_s, node.config.token_interval_s))
         self.writer = LedgerWriter(node.store, node.node_id, node.config.cell, self._adopt_checks, self._drop_checks)
         self._gateway_count = 1
-        self.auditor = Auditor(node, self.directory, self.writer, lambda: self._gateway_count)
+        self.auditor = Auditor(node, self.directory, self.writer)
         self._node = node
         self._router = Router(self.directory)
         self.chains = Chains(node, self.directory, self._router, self.auditor, self.admission)
@@ -150,7 +150,9 @@ class Engine:
         node = self._node
         gateways = node.registry.list_services(Role.GATEWAY)
         addresses = [gateway.address for gateway in gateways if gateway.cell == node.config.cell]
-        self.chains.prefixes.set_gateways(address for address in addresses if address.node_id != node.node_id)
+        other_addresses = [address for address in addresses if address.node_id != node.node_id]
+        self.chains.prefixes.set_gateways(other_addresses)
+        self.auditor.set_other_gateways(other_addresses)
         ids = sorted({node.node_id, *(address.node_id for address in addresses)})
         self._gateway_count = len(ids)
         self._router.set_gateways(ids.index(node.node_id), len(ids))

@@ -4,7 +4,7 @@ import asyncio
 import collections
 import dataclasses
 import functools
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from typing import NamedTuple
 
 from shardex.accounting.writer import LedgerWriter
@@ -19,6 +19,7 @@ from shardex.gateway.auditing.checker import Checker
 from shardex.gateway.auditing.epochs import Epochs
 from shardex.gateway.auditing.evidence import RouteEvidence
 from shardex.gateway.auditing.judges import Judges
+from shardex.gateway.auditing.overdue_checks import OVERDUE_CHECK_AGE_S, REPORT_INTERVAL_S, OverdueCheckSharing
 from shardex.gateway.auditing.releases import Releases
 from shardex.gateway.committed import CommittedAttempt, Model
 from shardex.gateway.routing.directory import Directory, MemberState
@@ -26,6 +27,7 @@ from shardex.ledger.batch import CheckId, OpenCheck, get_job_check_id
 from shardex.ledger.records import Disposition, JobRecord, Outcome
 from shardex.node.runtime import Node
 from shardex.tasks import run_periodically, run_together, start_task
+from shardex.transport.messages import NodeAddress
 
 MIN_EVIDENCE_BUDGET_BYTES = 48 << 20
 EVIDENCE_SHARE_OF_MEMORY = 1 / 16  # Encoding and encrypting a call to a replica make further copies.
@@ -55,13 +57,12 @@ class _Check(NamedTuple):
 class Auditor:
     """For each ticket: `open_attempt`, `draw_jobs` if any, `end_attempt`, then `start_checks` or `discard_attempt`."""
 
-    def __init__(
-        self, node: Node, directory: Directory, writer: LedgerWriter, get_gateway_count: Callable[[], int]
-    ) -> None:
+    def __init__(self, node: Node, directory: Directory, writer: LedgerWriter) -> None:
         self._node = node
         self._directory = directory
         self._writer = writer
-        self._get_gateway_count = get_gateway_count
+        self._gateway_count = 1
+        self._sharing = OverdueCheckSharing(node.endpoint, directory)
         self._epochs = Epochs(node.registry, directory, node.node_id)
         self.judges = Judges(node.endpoint, node.registry, node.trust)
         self.replica_prober = self.judges.prober
@@ -80,6 +81,7 @@ class Auditor:
         await run_together(
             self.replica_prober.run(),
             run_periodically(self._epochs.update, UPDATE_INTERVAL_S),
+            run_periodically(self._share_overdue_checks, REPORT_INTERVAL_S),
             run_periodically(self._releases.send_due, UPDATE_INTERVAL_S),
             run_periodically(self._releases.send_expiry_when_due, UPDATE_INTERVAL_S),
         )
@@ -96,6 +98,12 @@ class Auditor:
     def close(self) -> None:
         self.drop_checks()
         self.judges.close()
+        self._sharing.close()
+
+    def set_other_gateways(self, addresses: Sequence[NodeAddress]) -> None:
+        """`addresses` are those of this cell, with which each member's window is shared."""
+        self._gateway_count = len(addresses) + 1
+        self._sharing.set_gateways(addresses)
 
     def count_unresolved_checks(self) -> int:
         return sum(not check.driver.is_resolved for check in self._checks.values())
@@ -116,7 +124,7 @@ class Auditor:
         for member in members:
             standing = self._writer.get_standing(member.member_id)
             stake_credit = max(standing.stake_credit, member.stake.get_credit(now_s))
-            member.lag.update_limits(self._get_gateway_count(), stake_credit, standing.passed_check_count)
+            member.lag.update_limits(self._gateway_count, stake_credit, standing.passed_check_count)
         return ticket_id
 
     def draw_jobs(self, attempt: CommittedAttempt, is_running: bool, is_forced: bool = False) -> list[Disposition]:
@@ -187,6 +195,12 @@ class Auditor:
 
     def expedite_checks(self, manifest_id: str) -> None:
         self._batches.start_now(manifest_id)
+
+    async def _share_overdue_checks(self) -> None:
+        due_s = get_monotonic_s() - OVERDUE_CHECK_AGE_S
+        drivers = ((check_id, check.driver) for check_id, check in self._checks.items())
+        self._sharing.send_report([key for key, each in drivers if each.started_at_s < due_s and not each.is_resolved])
+        self._sharing.expire_reports()
 
     def _check_route(self, route: RouteEvidence, jobs: list[JobRecord], is_adopted: bool) -> None:
         tasks = [self._start_check(route, job, is_adopted) for job in jobs]

@@ -4,9 +4,11 @@ import asyncio
 import contextlib
 import functools
 import logging
+import math
 from collections.abc import Iterable, Set
 
 from shardex.audit import policy
+from shardex.clock import get_monotonic_s
 from shardex.errors import RevokedError
 from shardex.gateway.auditing.byte_budget import EvidenceBudgets
 from shardex.gateway.auditing.checker import Checker
@@ -27,6 +29,7 @@ class CheckDriver:
         self, node: Node, checker: Checker, budgets: EvidenceBudgets, route: RouteEvidence, job: JobRecord
     ) -> None:
         self.is_resolved = not job.disposition.opens_check  # Then only suspensions remain.
+        self.started_at_s = math.inf
         self._registry = node.registry
         self._trust = node.trust
         self._checker = checker
@@ -41,7 +44,7 @@ class CheckDriver:
 
     async def run_check(self, is_adopted: bool) -> None:
         """Raise CancelledError if this gateway is revoked, so that the check stays open for its adopter."""
-        index = self._receipt.block_index
+        index, self.started_at_s = self._receipt.block_index, get_monotonic_s()
         status = await self._read_status() if is_adopted else self._get_status()
         try:
             if index not in status.convicted_indices or status.suspended_indices:

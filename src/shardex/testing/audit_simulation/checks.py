@@ -8,6 +8,7 @@ from shardex.audit.verdict import Verdict
 from shardex.gateway.auditing.auditor import MIN_PASSED_CHECK_COUNT_FOR_BATCHING
 from shardex.gateway.auditing.check_batches import compute_batch_interval_s
 from shardex.gateway.auditing.evidence import compute_fetch_timeout_s, compute_hedge_delay_s, compute_overdue_delay_s
+from shardex.gateway.auditing.overdue_checks import OVERDUE_CHECK_AGE_S, REPORT_INTERVAL_S
 from shardex.ledger.records import Disposition, Outcome
 from shardex.registry.suspensions import compute_witness_period
 from shardex.testing.audit_simulation.world import Attempt, Member, Process, World
@@ -54,6 +55,7 @@ class Check:
             while (delay_s := -world.now_s % compute_batch_interval_s(window.get_utilization())) > poll_s:
                 yield poll_s / 2
             yield delay_s
+        world.resume_process(self._report_overdue(), OVERDUE_CHECK_AGE_S + REPORT_INTERVAL_S)
         block_index = None if self.is_resolved else self._block_index
         actions = world.scenario.policy_type(
             block_index, len(self._windows), self._get_status().suspended_indices
@@ -66,6 +68,12 @@ class Check:
                 del world.open_checks[self]
                 return
             event = yield from self._perform_action(action)
+
+    def _report_overdue(self) -> Process:
+        if not self.is_resolved:
+            for window in self.attempt.members[self._block_index].windows:
+                window.add_remote_check((self, "remote"))
+        yield from ()
 
     def _perform_action(self, action: policy.Action) -> Generator[float, None, object]:
         world, members = self._world, self.attempt.members
@@ -100,6 +108,8 @@ class Check:
         self._world.result.counts[f"checks {outcome.name.lower()}"] += 1
         self._windows[self._block_index].passed_check_count += outcome == Outcome.PASSED
         self._windows[self._block_index].resolve_check(self)
+        for window in self.attempt.members[self._block_index].windows:
+            window.resolve_check((self, "remote"))
         for edge_index in range(len(self._windows) + 1):
             self._set_pause(edge_index, False)
         if outcome == Outcome.CONVICTED:

@@ -1,0 +1,68 @@
+"""Makes a slow check limit its member's window at every gateway of the cell, not only at the one that owns it."""
+
+from collections.abc import Iterable
+from typing import NamedTuple
+
+from shardex.clock import get_monotonic_s
+from shardex.gateway.routing.directory import Directory
+from shardex.ledger.batch import CheckId
+from shardex.transport.connection import Connection
+from shardex.transport.endpoint import Endpoint
+from shardex.transport.messages import Message, NodeAddress
+from shardex.transport.pool import ConnectionPool
+from shardex.trust.identity import Role
+
+OVERDUE_CHECK_AGE_S = 0.5  # From the start of its batch.
+REPORT_INTERVAL_S = 0.25
+REPORT_LIFETIME_S = 3.0  # The adopter of a lost gateway's checks reports them again.
+MAX_REPORTED_CHECK_COUNT = 2000
+
+
+class OverdueChecks(Message):
+    """Gateway to gateway. It replaces the sender's previous report."""
+
+    check_ids: list[CheckId]
+
+
+class _Report(NamedTuple):
+    check_ids: set[CheckId]
+    expires_at_s: float
+
+
+class OverdueCheckSharing:
+    def __init__(self, endpoint: Endpoint, directory: Directory) -> None:
+        self._directory = directory
+        self._gateways = ConnectionPool(endpoint, Role.GATEWAY)
+        self._reports: dict[str, _Report] = {}  # By gateway ID; none is empty.
+        self._has_overdue_checks = False
+        endpoint.on_message(OverdueChecks, self._handle_report, Role.GATEWAY)
+
+    def set_gateways(self, addresses: Iterable[NodeAddress]) -> None:
+        self._gateways.set_addresses(addresses)
+
+    def close(self) -> None:
+        self._gateways.close()
+
+    def send_report(self, check_ids: list[CheckId]) -> None:
+        """`check_ids` are this gateway's overdue checks, oldest first."""
+        if check_ids or self._has_overdue_checks:
+            for connection in self._gateways.connections.values():
+                connection.send(OverdueChecks(check_ids[:MAX_REPORTED_CHECK_COUNT]))
+        self._has_overdue_checks = bool(check_ids)
+
+    def expire_reports(self) -> None:
+        for gateway_id, report in list(self._reports.items()):
+            if get_monotonic_s() >= report.expires_at_s:
+                self._apply_report(gateway_id, set())
+
+    def _handle_report(self, connection: Connection, message: OverdueChecks) -> None:
+        self._apply_report(connection.peer_id, set(message.check_ids))
+
+    def _apply_report(self, gateway_id: str, check_ids: set[CheckId]) -> None:
+        previous_ids = self._reports.pop(gateway_id).check_ids if gateway_id in self._reports else set()
+        for check_id in previous_ids - check_ids:
+            self._directory.get_member(check_id[-1]).lag.resolve_check((gateway_id, check_id))
+        for check_id in check_ids - previous_ids:
+            self._directory.get_member(check_id[-1]).lag.add_remote_check((gateway_id, check_id))
+        if check_ids:
+            self._reports[gateway_id] = _Report(check_ids, get_monotonic_s() + REPORT_LIFETIME_S)
