@@ -16,6 +16,7 @@ from shardex.gateway.auditing.overdue_checks import REPORT_LIFETIME_S
 from shardex.gateway.auditing.releases import EXPIRY_INTERVAL_S, EXPIRY_MARGIN_S, MAX_RELEASE_DELAY_S
 from shardex.registry.suspensions import lift_suspension
 from tests.gateway.audit_harness import simulate
+from tests.support import wait_until
 
 RELEASE_TIMEOUT_S = MAX_RELEASE_DELAY_S + 3
 ADOPTION_DELAY_S = ADOPTION_TIMEOUT_S + 3
@@ -175,11 +176,31 @@ async def test_outer_edge_that_is_lost_with_a_gateway_blames_nobody(harness, gat
     harness.verdict_delay_s = 1000
     await gateway.run_request("a")
     gateway.kill()
-    await asyncio.sleep(ADOPTION_DELAY_S)
+    await wait_until(adopter.list_paused_ids)
     assert adopter.list_paused_ids() == ["a"]
-    await asyncio.sleep(OUTER_EDGE_TIMEOUT_S + 2)
+    await asyncio.sleep(5)
     assert adopter.list_paused_ids() == await harness.list_ids("suspensions") == []
     assert await harness.count_held_checks() == [0] * 4
+
+
+@simulate
+async def test_adopted_check_waits_for_members_that_restart_one_by_one(harness, gateway):
+    adopter = await harness.start_gateway("adopter")
+    connections = [member.connection for member in adopter.members]
+    for member in adopter.members:
+        member.connection = None
+    harness.members[0].is_wrong = True
+    await gateway.run_request("a")
+    gateway.kill()
+    for index in range(40):
+        adopter.members[3].session_key = bytes([index])
+        await asyncio.sleep(2)
+    adopter.members[1].connection = connections[1]
+    await asyncio.sleep(20)
+    assert harness.members[1].fetch_count == 0
+    adopter.members[0].connection = connections[0]
+    await asyncio.sleep(3)
+    assert await harness.list_ids("convictions") == ["a"]
 
 
 @simulate

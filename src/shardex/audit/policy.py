@@ -4,6 +4,7 @@
 The gateway and the simulator are the two drivers. Edge `i` is the input of block `i`.
 """
 
+import collections
 import dataclasses
 from collections.abc import Generator, Iterable, Set
 from typing import Any, NamedTuple
@@ -15,7 +16,8 @@ MIN_RETRY_DELAY_S = 1.0
 MAX_RETRY_DELAY_S = 600.0
 # These count the delays between rounds, not elapsed time, so a pause of the gateway does not consume them.
 INNER_EDGE_TIMEOUT_S = 3.0
-OUTER_EDGE_TIMEOUT_S = 15.0  # Members must have time to redial a restarted gateway.
+OUTER_EDGE_TIMEOUT_S = 120.0  # For an absent member, which may be restarting with the gateway.
+OUTER_EDGE_ROUND_COUNT = 3  # For connected members.
 
 
 @dataclasses.dataclass(frozen=True)
@@ -61,7 +63,7 @@ class ResolveJob:
 
 @dataclasses.dataclass(frozen=True)
 class WaitForChange:
-    """Wait until a member of the route reconnects or changes state, or for `timeout_s`."""
+    """Wait until a member of the route reconnects or changes state, or for `timeout_s`. Result: the delay."""
 
     timeout_s: float
 
@@ -72,6 +74,7 @@ Action = LoadEdge | JudgeBlocks | WitnessMembers | SetSuspension | ReadStatus | 
 class RouteStatus(NamedTuple):
     convicted_indices: Set[int]
     suspended_indices: Set[int]  # By this check.
+    connected_indices: Set[int]
 
 
 class CheckPolicy:
@@ -87,6 +90,7 @@ class CheckPolicy:
         else:
             self._pending_indices.add(block_index)
         self._mismatched_spans: set[range] = set()
+        self._connected_round_counts: collections.Counter[range] = collections.Counter()
         self._total_delay_s = 0.0
 
     def run(self) -> Generator[Action, Any, None]:
@@ -100,22 +104,38 @@ class CheckPolicy:
                 yield ResolveJob(outcome, bool(self._pending_indices))
             if self._pending_indices and min(self._pending_indices) >= first_index:
                 delay_s = min(MAX_RETRY_DELAY_S, self._total_delay_s + MIN_RETRY_DELAY_S)
-                yield WaitForChange(delay_s)
-                self._total_delay_s += delay_s
+                self._total_delay_s += yield WaitForChange(delay_s)
 
     def _judge_pending_blocks(self) -> Generator[Action, Any, None]:
         """Split the pending blocks at each available edge, and judge each part."""
-        index = min(self._pending_indices)
-        start = yield from _load_first_edge(range(index, -1, -1))
-        while index <= max(self._pending_indices, default=-1):
+        index, start = -1, None
+        while remaining_indices := [each for each in self._pending_indices if each > index]:
+            previous_index, index = index, min(remaining_indices)
+            if start != index:
+                # Edges up to `previous_index` have been tried in this round.
+                min_edge_index = previous_index + 1 if start is None else start + 1
+                loaded_index = yield from _load_first_edge(range(index, min_edge_index - 1, -1))
+                start = start if loaded_index is None else loaded_index
+            if start is None:
+                yield from self._excuse_if_lost(range(index + 1))
+                continue
             stop = yield from _load_first_edge(range(index + 1, self._block_count + 1))
-            span = range(start or 0, stop or self._block_count)
-            if start is None or stop is None:  # An outer edge was lost with a gateway.
-                if self._total_delay_s >= OUTER_EDGE_TIMEOUT_S:
-                    self._set_outcome(set(span) - self._suspended_indices, Outcome.EXCUSED)
-            elif self._should_judge(span):
-                yield from self._judge_span(span)
-            start, index = stop, span.stop
+            if stop is None:
+                yield from self._excuse_if_lost(range(start, self._block_count))
+                return
+            if self._should_judge(range(start, stop)):
+                yield from self._judge_span(range(start, stop))
+            index, start = stop - 1, stop
+
+    def _excuse_if_lost(self, span: range) -> Generator[Action, Any, None]:
+        """An outer edge of `span` was lost with a gateway. Its members may only be restarting too."""
+        status: RouteStatus = yield ReadStatus()
+        is_connected = status.connected_indices >= set(span)
+        # A member may have connected since its fetch failed, so one such round proves nothing.
+        self._connected_round_counts[span] = self._connected_round_counts[span] + 1 if is_connected else 0
+        is_absent = not is_connected and self._total_delay_s >= OUTER_EDGE_TIMEOUT_S
+        if is_absent or self._connected_round_counts[span] >= OUTER_EDGE_ROUND_COUNT:
+            self._set_outcome(set(span) - self._suspended_indices, Outcome.EXCUSED)
 
     def _should_judge(self, span: range) -> bool:
         if self._pending_indices.isdisjoint(span) or span in self._mismatched_spans:

@@ -98,7 +98,7 @@ class CheckDriver:
                 self._resolve_job(outcome, has_remainder)
             case policy.WaitForChange(timeout_s):
                 await self._release_edges()
-                await self._wait_for_change(timeout_s)
+                return await self._wait_for_change(timeout_s)
         return None
 
     async def _load_edge(self, edge_index: int) -> bool:
@@ -154,14 +154,16 @@ class CheckDriver:
                 for index, member in members
                 if (row := rows.get(member.member_id)) and self._check_key in row.check_keys
             },
+            {index for index, member in members if member.connection},
         )
 
     def _get_snapshot(self) -> tuple[policy.RouteStatus, list[bytes]]:
         return self._get_status(), [member.session_key for member in self._route.members.values()]
 
-    async def _wait_for_change(self, timeout_s: float) -> None:
+    async def _wait_for_change(self, timeout_s: float) -> float:
         """Compare with the start of the round, because a member may have reconnected after its fetch failed."""
-        for _ in range(round(timeout_s / _POLL_INTERVAL_S)):
+        for poll_count in range(1, round(timeout_s / _POLL_INTERVAL_S) + 1):
             await asyncio.sleep(_POLL_INTERVAL_S)
             if self._get_snapshot() != self._round_snapshot:
-                return
+                return poll_count * _POLL_INTERVAL_S
+        return timeout_s

@@ -16,7 +16,7 @@ FETCH_TIMEOUT_S = 2.0
 SIGNATURE_TIMEOUT_S = 0.5
 # The other end of an edge is also asked if the first is slower than this.
 _HEDGE_DELAY_S = 0.25
-_HEDGE_BYTES_PER_S = 4 << 20
+_HEDGE_BYTES_PER_S = 2e6  # Below a home uplink.
 _SLOW_UPLINK_BYTES_PER_S = 5e5
 _MAX_INLINE_HASH_SIZE_BYTES = 4 << 20
 

@@ -99,8 +99,10 @@ class Check:
                 self._resolve_job(outcome)
             case policy.WaitForChange(timeout_s):
                 world.waiting_checks[self._process] = members
+                started_at_s = world.now_s
                 yield timeout_s
                 del world.waiting_checks[self._process]
+                return round(world.now_s - started_at_s)
         return None
 
     def _resolve_job(self, outcome: Outcome) -> None:
@@ -124,6 +126,7 @@ class Check:
         return policy.RouteStatus(
             {index for index, member in members if member.is_convicted},
             {index for index, member in members if self in member.suspending_checks},
+            {index for index, member in members if not member.outage_count},
         )
 
     def _load_edge(self, edge_index: int) -> Generator[float, None, bool]:

@@ -1,0 +1,62 @@
+"""Properties of `CheckPolicy` under arbitrary sequences of available edges, with an exact judge."""
+
+import random
+
+import pytest
+
+from shardex.audit import policy
+from shardex.audit.verdict import Verdict
+from shardex.ledger.records import Outcome
+
+FAULTY_ROUND_COUNT = 12  # Afterwards every edge is available.
+
+
+def run_check(generator):
+    block_count = generator.randint(1, 8)
+    indices = range(block_count)
+    drawn_index, has_outer_edges = generator.choice(indices), generator.random() < 0.6
+    wrong_indices = {index for index in indices if generator.random() < 0.25}
+    availability = generator.random()
+    convicted, suspended, outcomes, loaded, round_index = set(), set(), [], [], 0
+    actions, event = policy.CheckPolicy(drawn_index, block_count).run(), None
+    for _ in range(1000):
+        try:
+            action, event = actions.send(event), None
+        except StopIteration:
+            break
+        match action:
+            case policy.LoadEdge(index):
+                is_held = has_outer_edges and index in (0, block_count)
+                event = is_held or round_index >= FAULTY_ROUND_COUNT or generator.random() < availability
+                loaded = loaded[-1:] + [index] * event
+            case policy.JudgeBlocks(span):
+                assert loaded == [span.start, span.stop]
+                event = Verdict(not wrong_indices.isdisjoint(span), False, 0.0, "")
+                convicted |= wrong_indices & set(span) if len(span) == 1 else set()
+                last_span = span
+            case policy.SetSuspension(block_indices, True):
+                assert block_indices <= set(last_span) and not wrong_indices.isdisjoint(last_span)
+                suspended |= block_indices
+            case policy.SetSuspension(block_indices, False):
+                suspended -= block_indices
+            case policy.ReadStatus():
+                event = policy.RouteStatus(set(convicted), set(suspended), set(indices))
+            case policy.ResolveJob(outcome, has_remainder):
+                assert has_remainder == bool(suspended)
+                assert (outcome == Outcome.SUSPENDED) == (drawn_index in suspended)
+                outcomes.append(outcome)
+            case policy.WaitForChange(timeout_s):
+                event, loaded, round_index = timeout_s, [], round_index + 1
+    else:
+        pytest.fail("the check does not end")
+    (outcome,) = outcomes
+    assert not suspended
+    if drawn_index not in wrong_indices:
+        assert outcome != Outcome.CONVICTED
+    elif has_outer_edges:
+        assert convicted, "a wrong job ends without any conviction"
+    return outcome
+
+
+def test_every_check_ends_and_only_wrong_jobs_convict():
+    assert {run_check(random.Random(seed)) for seed in range(5000)} == set(Outcome)
