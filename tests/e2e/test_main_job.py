@@ -28,7 +28,9 @@ async def test_skipping_member_is_convicted_and_drifting_members_are_paid(start_
 
         async def send_requests_and_find_conviction():
             responses.extend(await asyncio.gather(*(client.post_json("/v1/completions", BODY) for _ in range(32))))
-            return (await fetch_members(client))[cheater_id]["state"] == "convicted"
+            members = await fetch_members(client)
+            # An early conviction may precede another member's first turn.
+            return members[cheater_id]["state"] == "convicted" and all(each["job_count"] for each in members.values())
 
         async def find_voided_credit():
             members = await fetch_members(client)
