@@ -24,7 +24,7 @@ from shardex.model.executor import MAX_PASS_ROW_COUNT
 from shardex.model.head import MAX_BATCH_ROW_COUNT
 from shardex.model.job import VALUE_SIZE_BYTES, JobInput
 from shardex.model.kernels.program import pad_to_panels
-from shardex.model.layer import MAX_MLP_ROW_COUNT
+from shardex.model.layer import MAX_TILE_ROW_COUNT
 from shardex.model.layout import compute_kv_size_bytes
 from shardex.model.matrix import MAX_SLICE_WEIGHT_COUNT
 from shardex.model.routing import Router
@@ -81,13 +81,16 @@ def estimate_working_memory_bytes(manifest: Manifest, block_index: int, position
     architecture, entry = manifest.architecture, manifest.blocks[block_index]
     state_size = pad_to_panels(max(architecture.hidden_size, architecture.head_count * architecture.head_size))
     mlp_size = pad_to_panels(architecture.intermediate_size)
-    # One layer's temporary states, and up to four arrays of attention scores for 64 queries.
-    position_size = 10 * state_size + 256 * architecture.head_count
-    mlp_temporary_size = min(position_count, MAX_MLP_ROW_COUNT) * 5 * mlp_size
+    # The claimed and computed states, one layer's keys and values, and three arrays of scores for 64 queries.
+    position_size = (
+        4 * state_size + 2 * architecture.kv_head_count * architecture.head_size + 192 * architecture.head_count
+    )
+    tile_size = min(position_count, MAX_TILE_ROW_COUNT) * (5 * mlp_size + 6 * state_size)
     weight_slice_size = min(MAX_SLICE_WEIGHT_COUNT + 64 * mlp_size, state_size * mlp_size)
-    reference_size = position_count * position_size + mlp_temporary_size + 2 * weight_slice_size
+    reference_size = position_count * position_size + tile_size + 2 * weight_slice_size
     kernel_size = min(position_count, MAX_PASS_ROW_COUNT) * (5 * state_size + 3 * mlp_size)
     if experts := architecture.experts:  # The logits of two runs, and the kernels' rows per active expert.
+        reference_size += position_count * 4 * state_size  # Routing needs the whole sequence.
         reference_size += position_count * experts.count * (2 * (entry.stop_layer - entry.start_layer) + 8)
         kernel_size *= 1 + experts.active_count
     if block_index == len(manifest.blocks) - 1:

@@ -17,7 +17,7 @@ from shardex.model.job import VALUE_SIZE_BYTES, JobInput, Sampling
 from shardex.model.job_layout import BlockLayout
 from shardex.model.kernels.launch import load_kernels
 from shardex.model.kv_cache import KvCache
-from shardex.model.layer import compute_layer
+from shardex.model.layer import apply_layer
 from shardex.model.quantization import widen_values
 from shardex.model.routing import Router
 from shardex.model.weights import WeightLoader
@@ -162,10 +162,9 @@ class Block:
 
     def compute_reference(self, states: Array, matmul: Matmul, router: Router | None = None) -> Array:
         """Return the reference implementation's output for the input states of one whole sequence."""
+        states = states.copy()
         for weights in self._layers:
-            states = run_unchecked(
-                compute_layer, self.manifest.architecture, weights, states, matmul, router or Router()
-            )
+            run_unchecked(apply_layer, self.manifest.architecture, weights, states, matmul, router or Router())
         return states
 
     def get_head(self) -> Head:
