@@ -57,7 +57,7 @@ async def run_strategy(strategy: str, mode: str, arguments: argparse.Namespace) 
     behaviors = (
         (HONEST_MEMBER_COUNT, accomplice if strategy in COALITION_STRATEGIES else CONTROL_BEHAVIOR),
         (arguments.cheaters, strategy),
-        *([(ACCOMPLICE_COUNT, accomplice)] if strategy == "vouch" else []),
+        *([(ACCOMPLICE_COUNT, accomplice)] if strategy.startswith(("vouch", "collude")) else []),
     )
     with tempfile.TemporaryDirectory() as directory:
         options = LocalClusterOptions(

@@ -30,17 +30,17 @@ async def wait_until(condition: Callable[[], Awaitable[bool]], timeout_s: float)
     return True
 
 
-async def run_shardex(*arguments: object) -> tuple[int, str, str]:
+async def run_shardex(*arguments: object, timeout_s: float = COMMAND_TIMEOUT_S) -> tuple[int, str, str]:
     """Return the exit status, standard output and standard error of a command."""
     pipe = asyncio.subprocess.PIPE
     process = await asyncio.create_subprocess_exec(
         *SHARDEX_COMMAND, *map(str, arguments), stdin=asyncio.subprocess.DEVNULL, stdout=pipe, stderr=pipe
     )
     try:
-        output, errors = await asyncio.wait_for(process.communicate(), COMMAND_TIMEOUT_S)
+        output, errors = await asyncio.wait_for(process.communicate(), timeout_s)
     except TimeoutError:
         process.kill()
-        return await process.wait(), "", f"the command exceeded timeout_s={COMMAND_TIMEOUT_S}"
+        return await process.wait(), "", f"the command exceeded timeout_s={timeout_s}"
     return await process.wait(), output.decode(), errors.decode()
 
 

@@ -1,66 +1,51 @@
-"""Load on an etcd co-op with cheaters, while one node at a time fails; then resumption and revocation."""
+"""Checks the history of `shardex faults run`, with one fault at a time; then resumption and revocation."""
 
 import asyncio
 import collections
-import contextlib
-import functools
 import hashlib
-import itertools
+import json
 import random
-import shutil
-import signal
-import time
 from pathlib import Path
-from typing import NamedTuple
 
-import aiohttp
-
-from promise_check.client import Client, Exchange, create_body
-from promise_check.coop import Coop, Json, create_load_condition, is_running, run_shardex, send_signal, wait_until
+from promise_check.client import VOCABULARY_SIZE, Client, Exchange, create_body
+from promise_check.coop import Coop, Json, create_load_condition, run_shardex, wait_until
 from promise_check.credit import check_tamperer_refund, fetch_credit, list_credit_changes
 from promise_check.history import REFUND_DELAY_S, check_convictions, check_history
 from promise_check.report import Report
 from promise_check.revocation import check_revocation
+from shardex.testing.workloads import Arrival, create_request_body
 
-ROLES = ("member", "gateway", "store", "coordinator", "replica")
-KINDS = ("kill", "pause", "wipe", "rollback")
+KINDS = ("kill", "pause", "empty-disk", "old-disk", "power-cut")
+FAULT_COUNT = 21  # Each kind on each of its roles.
 REQUEST_RATE_PER_S = 25
 MIN_COMPLETE_COUNT = 1000
 MIN_FAILOVER_COUNT = 5
-PAUSE_DURATION_S = 6  # Longer than the 4 s after which a gateway is fenced.
-DOWN_DURATION_S = 1
-RECOVERY_DURATION_S = 2
+DRIVER_TIMEOUT_S = 900
 RECOVERY_TIMEOUT_S = 40
 CONVICTION_TIMEOUT_S = 60
 
 
-class Fault(NamedTuple):
-    kind: str
-    role: str
-    index: int
-    started_at_s: float
-    ended_at_s: float
-
-    def overlaps(self, exchange: Exchange) -> bool:
-        return exchange.started_at_s <= self.ended_at_s and exchange.ended_at_s >= self.started_at_s
-
-
 async def run_faults(report: Report, directory: Path, seed: int, replica_budget: float) -> None:
     generator = random.Random(seed)
-    coop = Coop(
-        directory / "coop",
-        *("--store", "etcd", "--gateways", 2, "--members", 20, "--outbound-only", 3),
-        *("--replica-budget", replica_budget, "--behavior", "2:skip=0.05", "--behavior", "1:tamper=0.5"),
+    status, output, errors = await run_shardex(
+        *("faults", "run", "--output-dir", directory, "--seed", seed, "--replica-budget", replica_budget),
+        *("--members", 36, "--rate", REQUEST_RATE_PER_S, "--concurrency", 1, "--fault-count", FAULT_COUNT),
+        *(f"--kind={kind}" for kind in KINDS),
+        *(f"--behavior={behavior}" for behavior in ("skip=0.05", "skip=0.05", "tamper=0.5")),
+        timeout_s=DRIVER_TIMEOUT_S,
     )
+    report.check_condition("the driver's own checkers pass", status == 0, (errors + output)[-900:])
+    events = [json.loads(line) for line in (directory / "history.jsonl").read_text().splitlines()]
+    coop = Coop(directory / "co-op")
     async with Client(coop) as client:
         async with coop:
             shard_digests = hash_shards(coop.list_nodes("replica"))
             behaviors = {node["id"]: node["behavior"] for node in coop.list_nodes("member") if node["behavior"]}
             skipper_ids = [member_id for member_id, behavior in behaviors.items() if behavior.startswith("skip")]
-            faults = await _run_load_with_faults(report, client, generator, directory / "backups")
-            _check_availability(report, client.exchanges, faults)
+            requests = [event for event in events if event["event"] == "Request" and "api_url" in event]
+            client.exchanges = [_create_exchange(request, coop.description["api_urls"]) for request in requests]
+            _check_availability(report, client, [event for event in events if event["event"] == "Fault"])
             await run_load_until_convicted(client, generator, skipper_ids)
-            client.write_history(directory / "history.jsonl")
             await check_history(report, client, behaviors, has_screens=replica_budget < 0.08)
             check_convictions(report, await client.get_members(), skipper_ids)
             earlier_credit = await fetch_credit(client)
@@ -79,119 +64,35 @@ async def run_faults(report: Report, directory: Path, seed: int, replica_budget:
         report.check_violations("SIGTERM to a resumed `up` stops every node", coop.leaked_pids)
 
 
-async def _run_load_with_faults(
-    report: Report, client: Client, generator: random.Random, backup_directory: Path
-) -> list[Fault]:
-    coop = client.coop
-    # Long seeded generations recur, so that the same one is seen with and without a failover.
-    seeded_bodies = [
-        create_body(generator, "standin-0", 200, 100, temperature=0.9, top_p=0.8, seed=seed, stream=True)
-        for seed in range(8)
-    ]
-
-    def create_next_body() -> Json:
-        if generator.random() < 0.1:
-            return generator.choice(seeded_bodies)
-        lengths = generator.randint(1, 40), generator.choice([1, 2, 4, 8, 30])
-        return create_body(generator, "standin-0", *lengths, stream=generator.random() < 0.8)
-
-    schedule = [*itertools.product(KINDS, ROLES), *itertools.product(["kill", "pause"], ["member"])]
-    generator.shuffle(schedule)
-    nodes = {role: itertools.cycle(enumerate(coop.list_nodes(role))) for role in ROLES}
-    for node in coop.description["nodes"]:
-        await asyncio.to_thread(_copy_directory, Path(node["data_dir"]), backup_directory / node["id"])
-    faults: list[Fault] = []
-    streams: list[asyncio.Task[Exchange]] = []
-    load = asyncio.create_task(
-        client.send_load(create_next_body, REQUEST_RATE_PER_S, lambda: len(faults) == len(schedule))
-    )
-    for kind, role in schedule:
-        await asyncio.sleep(RECOVERY_DURATION_S)
-        index, node = next(nodes[role])
-        if role == "member":
-            streams += [asyncio.create_task(client.send_completion(body)) for body in seeded_bodies]
-            node = await _select_busy_member(client, generator)
-        started_at_s = time.monotonic()
-        await _inject_fault(coop, node, kind, backup_directory / node["id"])
-        has_recovered = await wait_until(functools.partial(_has_recovered, client, node, index), RECOVERY_TIMEOUT_S)
-        report.check_condition(f"a {role} recovers from {kind}", has_recovered, node["data_dir"])
-        faults.append(Fault(kind, role, index, started_at_s, time.monotonic()))
-    await asyncio.gather(load, *streams)
-    return faults
+def _create_exchange(request: Json, api_urls: list[str]) -> Exchange:
+    arrival = Arrival(**request["arrival"])
+    body = create_request_body(arrival, request["model_name"], VOCABULARY_SIZE, request["temperature"])
+    exchange = Exchange(body, api_urls.index(request["api_url"]), request["sent_at_s"], request["ended_at_s"])
+    for name in ("status", "error", "request_id", "token_ids", "jobs", "has_error_response"):
+        setattr(exchange, name, request.get(name, getattr(exchange, name)))
+    if exchange.jobs is None and not exchange.error:
+        exchange.error = "the stream ended early"
+    return exchange
 
 
-async def _select_busy_member(client: Client, generator: random.Random) -> Json:
-    """Return an honest member that is likely to be in the middle of a generation."""
-    probe = await client.send_completion(create_body(generator, "standin-0", 4, 4, stream=True))
-    honest = [node for node in client.coop.list_nodes("member") if not node["behavior"]]
-    busy_ids = {job["member_id"] for job in probe.jobs or []}
-    return generator.choice([node for node in honest if node["id"] in busy_ids] or honest)
-
-
-def _copy_directory(source: Path, destination: Path) -> None:
-    with contextlib.suppress(shutil.Error):  # A running node may delete a file during the copy.
-        shutil.copytree(source, destination, dirs_exist_ok=True, ignore=shutil.ignore_patterns("*.log"))
-
-
-async def _inject_fault(coop: Coop, node: Json, kind: str, backup_directory: Path) -> None:
-    if kind == "pause":
-        send_signal(node["process"], signal.SIGSTOP)
-        await asyncio.sleep(PAUSE_DURATION_S)
-        send_signal(node["process"], signal.SIGCONT)
-        return
-    await coop.kill_node(node)
-    await asyncio.sleep(DOWN_DURATION_S)
-    data_directory = Path(node["data_dir"])
-    if kind != "kill":
-        with coop.log_path.open("ab") as log:  # Keeps the node's tracebacks.
-            log.write((data_directory / "node.log").read_bytes())
-        shutil.rmtree(data_directory)
-    if kind == "rollback":
-        await asyncio.to_thread(_copy_directory, backup_directory, data_directory)
-    await coop.restart_node(node)
-
-
-async def _has_recovered(client: Client, node: Json, index: int) -> bool:
-    if node["role"] == "gateway":
-        try:
-            return (await client.get_json("/healthz", index))["has_lease"]
-        except aiohttp.ClientError:
-            return False
-    # No public route reports these roles' health. A store node that is still rejoining must survive a later fault.
-    await asyncio.sleep(4 if node["role"] == "store" else 1)
-    if node["role"] == "member" and (await client.get_members())[node["id"]]["state"] != "active":
-        return False
-    return is_running(node["process"])
-
-
-def _check_availability(report: Report, exchanges: list[Exchange], faults: list[Fault]) -> None:
-    gateway_faults = [fault for fault in faults if fault.role == "gateway"]
+def _check_availability(report: Report, client: Client, faults: list[Json]) -> None:
     failures: collections.Counter[tuple[object, ...]] = collections.Counter()
-    for exchange in exchanges:
-        is_excused = any(fault.index == exchange.gateway_index and fault.overlaps(exchange) for fault in gateway_faults)
+    for exchange in client.exchanges:
+        api_url = client.coop.description["api_urls"][exchange.gateway_index]
+        earlier = [fault for fault in faults if fault["started_at_s"] <= exchange.ended_at_s]
+        is_excused = any(
+            fault.get("api_url") == api_url and exchange.started_at_s <= fault["ended_at_s"] for fault in earlier
+        )
         if not exchange.is_complete and not is_excused:
-            last_fault = max(
-                (fault for fault in faults if fault.started_at_s <= exchange.ended_at_s),
-                default=(),
-                key=lambda fault: fault.started_at_s,
-            )
-            failures[*last_fault[:2], exchange.status, exchange.error[:120]] += 1
+            last_faults = [(fault["kind"], fault["role"]) for fault in earlier[-1:]]
+            failures[*last_faults, exchange.status, exchange.error[:120]] += 1
     report.check_violations("a fault fails only the requests open on a lost gateway", failures.most_common())
-    complete = [exchange for exchange in exchanges if exchange.is_complete]
-    failover_count = sum(len(exchange.jobs or []) > 4 for exchange in complete)
+    complete = [exchange for exchange in client.exchanges if exchange.is_complete]
+    failover_count = sum(sum(job["block_index"] == 0 for job in each.jobs or []) > 1 for each in complete)
     report.check_condition(
-        f"the load is sufficient: {len(complete)} of {len(exchanges)} complete, {failover_count} across a failover",
+        f"the load is sufficient: {len(complete)} requests complete, {failover_count} across a failover",
         len(complete) >= MIN_COMPLETE_COUNT and failover_count >= MIN_FAILOVER_COUNT,
     )
-    for role in ROLES:
-        short = [
-            exchange
-            for exchange in complete
-            if exchange.body["max_tokens"] <= 8
-            and any(fault.role == role and fault.overlaps(exchange) for fault in faults)
-        ]
-        duration_s = max((exchange.ended_at_s - exchange.started_at_s for exchange in short), default=0)
-        report.print_line(f"      slowest short request during a {role} fault: {duration_s:.2f} s")
 
 
 async def run_load_until_convicted(client: Client, generator: random.Random, cheater_ids: list[str]) -> None:
@@ -199,7 +100,9 @@ async def run_load_until_convicted(client: Client, generator: random.Random, che
         members = await client.get_members()
         return all(members[member_id]["state"] == "convicted" for member_id in cheater_ids)
 
-    bodies = [create_body(generator, "standin-0", 4, 2) for _ in range(100)]
+    members = await client.get_members()
+    names = [members[member_id]["model"] for member_id in cheater_ids if members[member_id]["state"] != "convicted"]
+    bodies = [create_body(generator, generator.choice(names or ["standin-0"]), 4, 2) for _ in range(100)]
     waiting = asyncio.create_task(wait_until(are_convicted, CONVICTION_TIMEOUT_S))
     await client.send_load(lambda: generator.choice(bodies), 8 * REQUEST_RATE_PER_S, waiting.done)
 

@@ -29,6 +29,8 @@ _ROUND_DURATION_S = 10.0
 _CONTEXT_LENGTH = 512
 _MEDIUM_SHARE = 0.05  # Longer requests, so that a fault finds generations in progress.
 _REVOKED_SHARE = 0.1
+_LONG_STREAM_COUNT = 4
+_LONG_STREAM_LEAD_S = 0.05
 
 
 class Recorder:
@@ -37,7 +39,7 @@ class Recorder:
     def __init__(self, description: ClusterDescription, record_event: RecordEvent) -> None:
         self.models: list[Model] = []
         self.revoked_models: list[Model] = []
-        self.latest_route: list[str] = []  # The member IDs of the latest completed request, by block.
+        self._request_indexes = itertools.count()
         self._record_event = record_event
         self._api_urls = description.api_urls
         self._user_client = ApiClient(description.api_urls, description.api_key)
@@ -47,7 +49,7 @@ class Recorder:
             headers={"Authorization": f"Bearer {description.api_key}"},
             timeout=aiohttp.ClientTimeout(total=REQUEST_TIMEOUT_S, sock_connect=2.0),
         )
-        self._open_tasks: set[asyncio.Task[None]] = set()
+        self._open_tasks: set[asyncio.Task[Request]] = set()
         self._request_ids: list[str] = []
 
     async def describe_models(self) -> dict[str, Any]:
@@ -71,17 +73,30 @@ class Recorder:
         self.revoked_models += models
 
     async def send_load(self, rate_per_s: float, seed: int) -> NoReturn:
-        generator, request_indexes = random.Random(seed), itertools.count()
+        generator = random.Random(seed)
         while True:
             started_at_s = time.monotonic()
             for arrival in _generate_round(generator, rate_per_s):
                 await asyncio.sleep(started_at_s + arrival.arrival_s - time.monotonic())
                 is_revoked = self.revoked_models and (not self.models or generator.random() < _REVOKED_SHARE)
                 model = generator.choice(self.revoked_models[-2:] if is_revoked else self.models)
-                request = Request(model.name, arrival, generator.choice((0.0, 1.0)), time.time())
-                task = asyncio.create_task(self._record_request(model, request, next(request_indexes)))
-                self._open_tasks.add(task)
-                task.add_done_callback(self._open_tasks.discard)
+                self._start_request(model, arrival, generator)
+
+    async def start_long_streams(self, generator: random.Random) -> list[str]:
+        """Start streams that a fault can interrupt. Return the member IDs of their likely route, by block."""
+        model = generator.choice(self.models)
+        for _ in range(_LONG_STREAM_COUNT):
+            self._start_request(model, Arrival(0, 0, 100, 300, generator.getrandbits(32)), generator)
+        await asyncio.sleep(_LONG_STREAM_LEAD_S)
+        probe = await self._start_request(model, Arrival(0, 0, 4, 1, generator.getrandbits(32)), generator)
+        return list({job.block_index: job.member_id for job in probe.jobs or []}.values())
+
+    def _start_request(self, model: Model, arrival: Arrival, generator: random.Random) -> asyncio.Task[Request]:
+        request = Request(model.name, arrival, generator.choice((0.0, 1.0)), time.time())
+        task = asyncio.create_task(self._record_request(model, request, next(self._request_indexes)))
+        self._open_tasks.add(task)
+        task.add_done_callback(self._open_tasks.discard)
+        return task
 
     async def record_ledger(self) -> None:
         audits, balance = await self._query("/v1/audits"), await self._query("/v1/balance", self._user_client)
@@ -128,7 +143,7 @@ class Recorder:
                     raise
             await asyncio.sleep(0.5)
 
-    async def _record_request(self, model: Model, request: Request, request_index: int) -> None:
+    async def _record_request(self, model: Model, request: Request, request_index: int) -> Request:
         try:
             if len(self._open_tasks) > MAX_OPEN_REQUEST_COUNT:
                 raise UnavailableError("too many open requests in the client")
@@ -138,11 +153,10 @@ class Recorder:
         except (aiohttp.ClientError, TimeoutError, UnavailableError) as error:
             request.error = repr(error)
         request.ended_at_s = time.time()
-        if request.jobs:
-            self.latest_route = list({job.block_index: job.member_id for job in request.jobs}.values())
         if request.request_id:
             self._request_ids.append(request.request_id)
         self._record_event(request)
+        return request
 
     async def _post_request(self, model: Model, request: Request, request_index: int) -> aiohttp.ClientResponse:
         """Like a load balancer, skip a gateway that accepts no connection. Never send a request twice."""

@@ -170,11 +170,16 @@ class _Run:
         if planned.role == Role.MEMBER:
             await retry_until_available(self._cluster.registry.members.refresh)
         generator, preferred_nodes = random.Random(planned.seed), []
+        route = await self._recorder.start_long_streams(generator) if planned.role == Role.MEMBER else []
         nodes = {node.id: node for node in self._cluster.list_nodes(planned.role) if node.id not in self._selected_ids}
         if planned.role == Role.STORE and generator.random() < _STORE_LEADER_SHARE:
             preferred_nodes = [node for node in nodes.values() if await self._injector.is_store_leader(node)]
-        elif planned.role == Role.MEMBER and planned.kind in _VOLUNTEER_FAULTS:  # These members have open jobs.
-            preferred_nodes = [nodes[member_id] for member_id in self._recorder.latest_route if member_id in nodes]
+        elif planned.role == Role.MEMBER and planned.kind in (
+            *_VOLUNTEER_FAULTS,
+            FaultKind.EMPTY_DISK,
+            FaultKind.OLD_DISK,
+        ):
+            preferred_nodes = [nodes[member_id] for member_id in route if member_id in nodes]
             if planned.kind == FaultKind.SHARED_OUTAGE and len(preferred_nodes) > 1:
                 start = generator.randrange(len(preferred_nodes) - 1)
                 return preferred_nodes[start : start + generator.choice((2, 3))]
