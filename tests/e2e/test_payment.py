@@ -1,7 +1,11 @@
 """Delivered tokens are paid and nothing else is, when nodes are slow, stop or lose their connections."""
 
 import asyncio
+import bisect
 import contextlib
+import os
+import signal
+import time
 
 import aiohttp
 import pytest
@@ -62,6 +66,36 @@ async def test_stopping_the_launcher_pays_for_every_streamed_token(tmp_path):
         await asyncio.to_thread(cluster.process.wait)
     with run_up_command(tmp_path) as cluster:
         assert await get_spent_credit(cluster.description) == sum(map(compute_price, token_counts))
+
+
+@pytest.mark.slow
+async def test_gateway_crash_leaves_at_most_30_s_of_a_stream_unpaid_and_unchecked(start_cluster):
+    behaviors = ((1, "decode-only=1"),)
+    cluster = await start_cluster(member_count=BLOCK_COUNT, behaviors=behaviors, node_settings={"drafting": "off"})
+    description, members = cluster.description, cluster.list_nodes(Role.MEMBER)
+    (gateway,), token_times_s = cluster.list_nodes(Role.GATEWAY), []
+    slowdown = PlannedFault(FaultKind.SLOW_CPU, Role.MEMBER, 36.0, 0)  # The stream must outlast an interim record.
+
+    async def read_stream(client):
+        with contextlib.suppress(ShardexError):
+            async for event in client.stream_events("/v1/completions", ENDLESS_BODY):
+                token_times_s.extend(time.monotonic() for _ in event["choices"][0]["token_ids"])
+
+    async def list_states():
+        with contextlib.suppress(ShardexError):
+            states = [each["state"] for each in (await client.get_json("/v1/members"))["data"]]
+            return "convicted" in states and not (await client.get_json("/v1/audits"))["oldest_unresolved_s"] and states
+
+    async with create_client(description) as client:
+        stream = asyncio.create_task(read_stream(client))
+        await asyncio.gather(*(Injector(cluster, lambda _: None).apply_fault(slowdown, node) for node in members))
+        assert not stream.done()
+        os.kill(gateway.pid, signal.SIGKILL)
+        paid_count = bisect.bisect(token_times_s, time.monotonic() - 30)
+        await stream
+        await cluster.restart_node(gateway)
+        assert sorted(await wait_until(list_states)) == ["active"] * 3 + ["convicted"]
+    assert compute_price(paid_count) <= await get_spent_credit(description) <= compute_price(len(token_times_s))
 
 
 @pytest.mark.parametrize("kind", [FaultKind.SLOW_CPU, FaultKind.SLOW_UPLINK])

@@ -7,7 +7,6 @@ import json
 import random
 import time
 from collections.abc import AsyncIterator, Callable
-from pathlib import Path
 from typing import Any
 
 import aiohttp
@@ -133,9 +132,6 @@ class Client:
 
     def list_errors(self) -> list[str]:
         return [exchange.error for exchange in self.exchanges if exchange.error]
-
-    def write_history(self, path: Path) -> None:
-        path.write_text("".join(json.dumps(dataclasses.asdict(exchange)) + "\n" for exchange in self.exchanges))
 
 
 async def _read_stream(response: aiohttp.ClientResponse, exchange: Exchange, disconnect_after: int) -> None:
