@@ -9,10 +9,11 @@ from typing import Annotated
 import typer
 
 from shardex.cli.node_main import run_until_signal
-from shardex.cli.options import ClusterOption, JsonOption, print_json, run_async
+from shardex.cli.options import ClusterOption, JsonOption, SetOption, print_json, run_async
 from shardex.cluster.client import open_registry
 from shardex.cluster.description import read_cluster_file
 from shardex.errors import InvalidInputError, VerificationError
+from shardex.node.config import parse_assignments
 from shardex.tasks import retry_until_available, run_together
 from shardex.testing.faults.history import FaultKind, Misbehavior, RecordEvent, create_history, read_history
 from shardex.testing.faults.observer import observe_nodes, record_downloads
@@ -46,6 +47,7 @@ def run_faults(
     behaviors: Annotated[
         list[str] | None, typer.Option("--behavior", metavar="SPEC", help="One member each, in place of those two.")
     ] = None,
+    assignments: SetOption = None,
     is_json: JsonOption = False,
 ) -> None:
     """Start a co-op on this machine, inject a seeded schedule of faults under load, and check the history."""
@@ -53,7 +55,9 @@ def run_faults(
     logging.getLogger("shardex.testing").setLevel(logging.INFO)
     schedule = create_schedule(seed, fault_count, kinds or list(FaultKind), roles or NODE_ROLES)
     cheaters = tuple((1, behavior) for behavior in behaviors or ()) or (() if is_honest else _DEFAULTS.behaviors)
-    options = RunOptions(seed, rate, concurrency, member_count, replica_budget, cheaters)
+    options = RunOptions(
+        seed, rate, concurrency, member_count, replica_budget, cheaters, parse_assignments(assignments or [])
+    )
     check_histories([run_async(run_schedule(output_directory.absolute(), schedule, options))], is_json)
 
 

@@ -7,7 +7,7 @@ import functools
 import logging
 import random
 import time
-from collections.abc import Coroutine, Sequence
+from collections.abc import Coroutine, Mapping, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -56,6 +56,7 @@ class RunOptions(NamedTuple):
     member_count: int = 20  # The two models have 9 blocks.
     replica_budget: float = 0.08
     behaviors: tuple[tuple[int, str], ...] = ((1, "skip=0.05"), (1, "tamper=0.2"))
+    node_settings: Mapping[str, str] = {}
 
 
 async def run_schedule(output_directory: Path, schedule: Sequence[PlannedFault], options: RunOptions) -> Path:
@@ -68,6 +69,7 @@ async def run_schedule(output_directory: Path, schedule: Sequence[PlannedFault],
         store="etcd",
         replica_budget=options.replica_budget,
         behaviors=options.behaviors,
+        node_settings=dict(options.node_settings),
     )
     output_directory.mkdir(parents=True, exist_ok=True)
     with create_history(output_directory / HISTORY_FILE_NAME) as record_event:
