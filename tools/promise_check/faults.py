@@ -16,6 +16,7 @@ from promise_check.revocation import check_revocation
 from shardex.testing.workloads import Arrival, create_request_body
 
 KINDS = ("kill", "pause", "empty-disk", "old-disk", "power-cut")
+BEHAVIORS = ("skip=0.05", "skip=0.05", "tamper=0.5")
 FAULT_COUNT = 21  # Each kind on each of its roles.
 REQUEST_RATE_PER_S = 25
 MIN_COMPLETE_COUNT = 1000
@@ -32,12 +33,12 @@ async def run_faults(report: Report, directory: Path, seed: int, replica_budget:
         *("faults", "run", "--output-dir", directory, "--seed", seed, "--replica-budget", replica_budget),
         *("--members", 36, "--rate", REQUEST_RATE_PER_S, "--concurrency", 1, "--fault-count", FAULT_COUNT),
         *(f"--kind={kind}" for kind in KINDS),
-        *(f"--behavior={behavior}" for behavior in ("skip=0.05", "skip=0.05", "tamper=0.5")),
+        *(f"--behavior={behavior}" for behavior in BEHAVIORS),
         timeout_s=DRIVER_TIMEOUT_S,
     )
     report.check_condition("the driver's own checkers pass", status == 0, (errors + output)[-900:])
     events = [json.loads(line) for line in (directory / "history.jsonl").read_text().splitlines()]
-    coop = Coop(directory / "co-op")
+    coop = Coop(directory / "co-op", *(f"--behavior=1:{behavior}" for behavior in BEHAVIORS))
     async with Client(coop) as client:
         async with coop:
             shard_digests = hash_shards(coop.list_nodes("replica"))
