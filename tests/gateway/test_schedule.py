@@ -1,6 +1,7 @@
 """A model's schedule, against a simulated chain whose speed it does not know."""
 
 import contextlib
+import copy
 import random
 
 import pytest
@@ -43,6 +44,16 @@ class SimulatedChain:
                     self.latencies_s[prompt] = latency_s = self.now_s - prompt.admitted_at_s
                     self.schedule.record_first_token(prompt, latency_s, self.now_s)
                     self.schedule.release_request(prompt)
+
+
+def test_large_model_admits_a_burst_of_short_prompts(model):
+    layout = copy.copy(model.layout)
+    layout.parameter_counts = [4 * 10**9] * layout.block_count
+    chain = SimulatedChain(model._replace(layout=layout), 4e11)
+    chain.offer_prompt(1000)
+    chain.advance_time(60)
+    assert all(chain.offer_prompt(24) for _ in range(8))
+    assert not all(chain.offer_prompt(24) for _ in range(100))
 
 
 def test_burst_is_admitted_only_as_far_as_it_will_be_on_time(model):

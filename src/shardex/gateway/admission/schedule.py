@@ -18,6 +18,8 @@ MAX_FIRST_PROMPT_TIMEOUT_SHARE = 0.85
 MAX_TOKEN_INTERVAL_SHARE = 0.85
 # A prompt that takes over MAX_TIMEOUT_SHARE of the timeout on an idle chain gets this multiple of that time instead.
 LONG_PROMPT_TIMEOUT_FACTOR = 8
+# Reading so many weights takes much of the timeout, which would admit one prompt at a time. So all get that multiple.
+LARGE_MODEL_PARAMETER_COUNT = 10**9
 # Before this many output tokens, the time left over from the first token's deadline hides slow steps.
 LONG_STREAM_TOKEN_COUNT = 8
 MIN_STREAM_COUNT = 4  # Slow members do not close a model.
@@ -62,6 +64,8 @@ class ModelSchedule:
         self._layout = layout
         self._deadlines = deadlines
         self._block_index = layout.parameter_counts.index(max(layout.parameter_counts))
+        is_large = sum(layout.parameter_counts) >= LARGE_MODEL_PARAMETER_COUNT
+        self._max_short_share = 1 / LONG_PROMPT_TIMEOUT_FACTOR if is_large else MAX_TIMEOUT_SHARE
         self._peak_cost_per_s = INITIAL_COST_PER_S
         self._measured_s = _INITIAL_SPEED_DURATION_S
         self._prompts: dict[Reservation, None] = {}  # Until their first tokens; an ordered set.
@@ -98,7 +102,7 @@ class ModelSchedule:
             step_cost = STEP_OVERHEAD_COST + layout.compute_step_cost(index, prompt_token_count + max_tokens // 2, 1)
             self._require_stream_capacity(step_cost, gateways_per_chain)
         timeout_s, idle_s = self._deadlines.first_token_s, prompt_cost / self._peak_cost_per_s
-        if idle_s > MAX_TIMEOUT_SHARE * timeout_s:
+        if idle_s > self._max_short_share * timeout_s:
             timeout_s = LONG_PROMPT_TIMEOUT_FACTOR * idle_s
         reservation = Reservation(self, account_id, now_s, timeout_s, prompt_cost, cost, 0.0, step_cost)
         self._require_prompt_capacity(reservation, gateways_per_chain, now_s)
