@@ -3,6 +3,7 @@
 import argparse
 import asyncio
 import contextlib
+import itertools
 import tempfile
 import time
 from pathlib import Path
@@ -27,6 +28,15 @@ async def run_case(client: ApiClient, model_name: str, case: Case, token_count: 
             token_ids += new_ids
             arrivals.append((len(token_ids), time.perf_counter()))
     return Result(case, arrivals[-1][0] - arrivals[0][0], arrivals[-1][1] - arrivals[0][1]), token_ids
+
+
+async def measure_streams(client: ApiClient, model_name: str, stream_count: int) -> float:
+    """Return the tokens/s of concurrent requests, their prompts included."""
+    started_at_s, cases = time.perf_counter(), workload.list_concurrent_cases(stream_count)
+    answers = await asyncio.gather(
+        *(run_case(client, model_name, each, workload.CONCURRENT_TOKEN_COUNT) for each in cases)
+    )
+    return sum(len(token_ids) for _, token_ids in answers) / (time.perf_counter() - started_at_s)
 
 
 async def configure_nodes(cluster: LocalCluster, core_count: int) -> None:
@@ -64,6 +74,14 @@ async def measure_modes(arguments: argparse.Namespace, cluster: LocalCluster, li
                 result, token_ids = await run_case(clients[mode], name, case, token_count)
                 results[mode].append(result)
                 differing_counts[mode] += token_ids != expected_ids[:token_count]
+        for stream_count, mode in itertools.product(arguments.stream_counts, ("off", "all")):
+            rate = await measure_streams(clients[mode], name, stream_count)
+            print(f"drafting={mode}: {stream_count} streams, {rate:.1f} tokens/s")
+        started_at_s, body = time.perf_counter(), {"model": name, "prompt": workload.create_long_prompt()}
+        async for event in clients["all"].stream_events("/v1/completions", body | {"max_tokens": 1}):
+            if event["choices"]:
+                print(f"first token of a long prompt: {time.perf_counter() - started_at_s:.1f} s")
+                break
         links.set_conditions()
         for mode in arguments.modes:
             workload.print_rates(f"drafting={mode}", results[mode], f"differing answers: {differing_counts[mode]}")

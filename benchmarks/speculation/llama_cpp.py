@@ -9,6 +9,7 @@ import time
 import urllib.error
 import urllib.request
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
@@ -51,9 +52,13 @@ def wait_until_healthy() -> None:
     raise TimeoutError(f"llama-server did not start in {START_TIMEOUT_S} s; see --log")
 
 
-def run_case(arguments: argparse.Namespace, links: Links, case: Case, token_count: int) -> Result:
+def create_body(case: Case) -> dict[str, Any]:
     body = {"messages": [{"role": "user", "content": case.prompt}], "temperature": case.temperature, "seed": case.seed}
-    body |= {"top_k": 0, "top_p": 1, "min_p": 0}
+    return body | {"top_k": 0, "top_p": 1, "min_p": 0}
+
+
+def run_case(arguments: argparse.Namespace, links: Links, case: Case, token_count: int) -> Result:
+    body = create_body(case)
     request_json("/v1/chat/completions", body | {"max_tokens": 1})  # Caches the prompt, which is not timed.
     links.set_conditions(arguments.round_trip_ms, arguments.mbit_per_s)
     timings = request_json("/v1/chat/completions", body | {"max_tokens": token_count})["timings"]
@@ -61,10 +66,30 @@ def run_case(arguments: argparse.Namespace, links: Links, case: Case, token_coun
     return Result(case, timings["predicted_n"] - 1, timings["predicted_ms"] / 1000)
 
 
+def measure_batches(arguments: argparse.Namespace, links: Links) -> None:
+    """Time concurrent requests, their prompts included, and one long prompt."""
+
+    def count_tokens(case: Case) -> int:
+        body = create_body(case) | {"max_tokens": workload.CONCURRENT_TOKEN_COUNT, "cache_prompt": False}
+        return request_json("/v1/chat/completions", body)["timings"]["predicted_n"]
+
+    links.set_conditions(arguments.round_trip_ms, arguments.mbit_per_s)
+    for stream_count in arguments.stream_counts:
+        started_at_s = time.perf_counter()
+        with ThreadPoolExecutor(stream_count) as executor:
+            token_count = sum(executor.map(count_tokens, workload.list_concurrent_cases(stream_count)))
+        print(f"llama.cpp: {stream_count} streams, {token_count / (time.perf_counter() - started_at_s):.1f} tokens/s")
+    timings = request_json("/completion", {"prompt": workload.create_long_prompt(), "n_predict": 1})["timings"]
+    print(f"llama.cpp: first token of a long prompt: {timings['prompt_ms'] / 1000:.1f} s")
+    links.set_conditions()
+
+
 def measure_server(arguments: argparse.Namespace, links: Links, draft_count: int) -> None:
     addresses = ",".join(f"{REMOTE_HOST}:{FIRST_RPC_PORT + index}" for index in range(BLOCK_COUNT))
-    options = ["--offline", "--port", API_PORT, "--rpc", addresses, "-m", arguments.model, "-ngl", 999, "-c", 2048]
-    options += ["-ts", ",".join("1" * BLOCK_COUNT), "-np", 1, "--fit", "off", "--cache-ram", 0]
+    options = ["--offline", "--port", API_PORT, "--rpc", addresses, "-m", arguments.model, "-ngl", 999]
+    options += ["-ts", ",".join("1" * BLOCK_COUNT), "--fit", "off", "--cache-ram", 0]
+    slot_count = 1 if draft_count else max(arguments.stream_counts, default=1)
+    options += ["-np", slot_count, "-c", 2048, "--kv-unified"]
     if not arguments.remote_head:
         options += ["-ot", r"^(token_embd|output)\.weight=CPU"]
     if draft_count:
@@ -77,6 +102,7 @@ def measure_server(arguments: argparse.Namespace, links: Links, draft_count: int
             results = [run_case(arguments, links, case, arguments.token_count) for case in cases]
         else:  # Every token takes as long.
             results = [run_case(arguments, links, case, 12) for case in cases[:2]]
+            measure_batches(arguments, links)
     workload.print_rates(f"llama.cpp draft_count={draft_count}", results)
 
 

@@ -3,6 +3,7 @@
 import argparse
 import contextlib
 import os
+import random
 import statistics
 from pathlib import Path
 from typing import NamedTuple
@@ -12,6 +13,8 @@ import psutil
 from benchmarks.speculation.prompts import PROMPTS
 
 BLOCK_COUNT = 4
+LONG_PROMPT_TOKEN_COUNT = 1155
+CONCURRENT_TOKEN_COUNT = 40
 
 
 class Case(NamedTuple):
@@ -36,6 +39,7 @@ def create_parser(description: str | None) -> argparse.ArgumentParser:
     parser.add_argument("--core-count", type=int, default=4, help="Of each emulated machine.")
     parser.add_argument("--token-count", type=int, default=64)
     parser.add_argument("--prompt-index", type=int, default=0, help="Selects one of each kind's three prompts.")
+    parser.add_argument("--stream-counts", type=int, nargs="*", default=[], help="Also time concurrent requests.")
     return parser
 
 
@@ -45,6 +49,16 @@ def list_cases(prompt_index: int) -> list[Case]:
         for kind, prompts in PROMPTS.items()
         for temperature in (0, 0.7)
     ]
+
+
+def list_concurrent_cases(stream_count: int) -> list[Case]:
+    """Short prompts, so that the time is mostly that of decoding."""
+    prompts = [*PROMPTS["chat"], *PROMPTS["writing"], PROMPTS["code"][0]]
+    return [Case("mixed", prompts[index % len(prompts)], 0.7, index) for index in range(stream_count)]
+
+
+def create_long_prompt() -> list[int]:
+    return random.choices(range(100, 1000), k=LONG_PROMPT_TOKEN_COUNT)
 
 
 def list_machine_cores(machine_index: int, core_count: int) -> list[int]:

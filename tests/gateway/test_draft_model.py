@@ -46,7 +46,7 @@ def test_draft_model_with_another_vocabulary_is_refused(model_directory, tmp_pat
         pack_model(model_directory, "a", Identity.generate(), PackingOptions(draft_directory=path.parent))
 
 
-@pytest.mark.parametrize("sampling", [Sampling(), Sampling(0.7, 1, 1), Sampling(0.7, 0.5, 2)])
+@pytest.mark.parametrize("sampling", [Sampling(), Sampling(0.7, 1, 1), Sampling(0.7, top_k=3)])
 async def test_prediction_is_that_of_a_fresh_cache_after_any_rollbacks(draft_block, sampling):
     async def run_stream(generator):
         stream, token_ids = DraftStream(model, 400, sampling, mock.Mock()), generator.choices(range(1024), k=150)

@@ -80,7 +80,8 @@ class DraftStream:
         """Sample with the request's own noise, so that both models choose alike where their logits are close."""
         sampling, position = self._sampling, self.cache.token_count - 1
         keys = logits + draw_noise(len(logits), sampling, position) if sampling.temperature else logits
-        token_id = int(keys.argmax()) if sampling.top_p == 1 else sample_token(logits, sampling, position)
+        is_filtered = sampling != Sampling(sampling.temperature, seed=sampling.seed)
+        token_id = sample_token(logits, sampling, position) if is_filtered else int(keys.argmax())
         return Prediction(token_id, float(1 / np.exp(np.minimum(keys - keys[token_id], 50)).sum()))
 
     def complete_pass(self, sequence: str, prediction: Prediction) -> None:

@@ -1,5 +1,6 @@
 """Decides which attempts speculate, and creates their drafters."""
 
+from shardex.chain.layout import ChainLayout
 from shardex.gateway.drafting.drafter import DraftCounts, Drafter
 from shardex.gateway.drafting.model_pool import DraftModelPool
 from shardex.gateway.request import GenerationRequest
@@ -8,6 +9,8 @@ from shardex.node.runtime import Node
 # Beyond these loads the gateway or a member has no idle time, and the attempt takes the plain path.
 MAX_ATTEMPT_COUNT = 64
 MAX_MEMBER_JOB_COUNT = 8
+# With smaller blocks a rejected draft costs as much as a token, so only the request of an idle gateway speculates.
+MIN_BLOCK_PARAMETER_COUNT = 8_000_000
 _MIN_REMAINING_TOKEN_COUNT = 6
 # These bound a member's unpaid work, and the spool space that a job reserves for it.
 _MAX_REJECTED_COUNT_PER_TOKEN = 4
@@ -21,12 +24,18 @@ class Speculation:
         self._models = DraftModelPool(node)
 
     def compute_max_rejected_count(
-        self, request: GenerationRequest, generated_count: int, attempt_count: int, member_job_count: int
+        self,
+        request: GenerationRequest,
+        layout: ChainLayout,
+        generated_count: int,
+        attempt_count: int,
+        member_job_count: int,
     ) -> int:
         """Return a new ticket's `max_rejected_count`, given the load on this gateway and on the busiest member."""
         remaining_count = request.max_tokens - generated_count
+        is_small = max(layout.parameter_counts) < MIN_BLOCK_PARAMETER_COUNT
         if (
-            attempt_count > MAX_ATTEMPT_COUNT
+            attempt_count > (0 if is_small else MAX_ATTEMPT_COUNT)
             or member_job_count > MAX_MEMBER_JOB_COUNT
             or remaining_count < _MIN_REMAINING_TOKEN_COUNT
             or self._node.config.drafting == "off"

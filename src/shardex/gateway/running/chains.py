@@ -196,7 +196,7 @@ class Chains:
             0
             if batch_interval_s
             else self.speculation.compute_max_rejected_count(
-                request, len(generated_ids), len(self.attempts), member_job_count
+                request, model.layout, len(generated_ids), len(self.attempts), member_job_count
             ),
             is_retained=self.prefixes.is_worth_retaining(model, request.max_position_count),
             cached_token_count=prefix.token_count if prefix else 0,
