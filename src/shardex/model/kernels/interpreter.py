@@ -17,7 +17,7 @@ from shardex.model.kernels.simd import load_integer, register_kernel
 
 _TASKS_PER_THREAD = 4
 _SPIN_COUNT = 20_000
-_YIELD_COUNT = 200
+_YIELD_COUNT = 2000
 _SLEEP_DURATION_US = 50
 _load_batch, _load_operation = map(simd.define_tuple_load, (BATCH_LENGTH, OPERATION_LENGTH))
 
@@ -52,40 +52,39 @@ def _select_outputs(batch: Batch, operation: Operation, segments: int) -> None:
 
 
 @register_kernel
-def _run_heads(batch: Batch, operation: Operation, segments: int, start: int, stop: int, scratch: int) -> None:
-    """Run APPEND or ATTEND for the (segment, KV head) pairs numbered `start` to `stop`."""
-    size, kv_head_count, group_size = batch.head_size, batch.kv_head_count, batch.head_count // batch.kv_head_count
+def _count_head_parts(batch: Batch) -> int:
+    """Return the number of items among which the tiles of one KV head are dealt, so that every thread has work."""
+    task_count = _TASKS_PER_THREAD * batch.thread_count if batch.thread_count > 1 else 1
+    return min(-(-task_count // batch.kv_head_count), batch.row_count)
+
+
+@register_kernel
+def _run_head(batch: Batch, operation: Operation, segments: int, item: int, scratch: int) -> None:
+    """Run APPEND for one part of a KV head's segments, or ATTEND for one part of its tiles."""
+    size, group_size, part_count = batch.head_size, batch.head_count // batch.kv_head_count, _count_head_parts(batch)
+    kv_head, tile_index = item // part_count, item % part_count
     rows, context = batch.workspace + operation.source, batch.workspace + operation.target
     rotations = batch.local_rotations if operation.has_local_rope else batch.rotations
-    for index in range(-(-stop // kv_head_count)):
+    offset = operation.page_offset + 4 * kv_head * PAGE_LENGTH * (size + batch.value_size)
+    stop_head, window_length = (kv_head + 1) * group_size, operation.window_length
+    for index in range(batch.segment_count):
         page_table, position, row_count, output_count = _read_segment(segments, index)
         first_row = row_count - output_count if operation.is_output_only else 0
         step = int(row_count - first_row > 1)
-        for kv_head in range(max(start - index * kv_head_count, 0), min(stop - index * kv_head_count, kv_head_count)):
-            offset = operation.page_offset + 4 * kv_head * PAGE_LENGTH * (size + batch.value_size)
-            if operation.kind == program.APPEND:
-                for row in range(row_count):
-                    keys = load_integer(page_table + 8 * ((position + row) // PAGE_LENGTH)) + offset
-                    append_position(batch, rows + row * batch.qkv_stride, kv_head, position + row, keys, rotations)
-                continue
-            stop_head = (kv_head + 1) * group_size
+        if operation.kind == program.APPEND:
+            for row in range(0 if (item + index) % part_count else row_count):
+                keys = load_integer(page_table + 8 * ((position + row) // PAGE_LENGTH)) + offset
+                append_position(batch, rows + row * batch.qkv_stride, kv_head, position + row, keys, rotations)
+        else:
             for head in range(kv_head * group_size, stop_head, 1 if step else TILE_ROW_COUNT):
                 for row in range(first_row, row_count, TILE_ROW_COUNT):
-                    query_count = min(TILE_ROW_COUNT, row_count - row if step else stop_head - head)
-                    queries = rows + row * batch.qkv_stride + 4 * head * size
-                    target = context + 4 * ((row - first_row) * batch.head_count + head) * size
-                    attend_tile(
-                        batch,
-                        page_table,
-                        offset,
-                        queries,
-                        target,
-                        position + row,
-                        query_count,
-                        step,
-                        operation.window_length,
-                        scratch,
-                    )
+                    if tile_index % part_count == 0:
+                        query_count = min(TILE_ROW_COUNT, row_count - row if step else stop_head - head)
+                        queries = rows + row * batch.qkv_stride + 4 * head * size
+                        target = context + 4 * ((row - first_row) * batch.head_count + head) * size
+                        arguments = (queries, target, position + row, query_count, step, window_length, scratch)
+                        attend_tile(batch, page_table, offset, *arguments)
+                    tile_index += 1
         rows += row_count * batch.qkv_stride
         context += 4 * (row_count - first_row) * batch.head_count * size
 
@@ -101,7 +100,7 @@ def _count_items(batch: Batch, operation: Operation, row_count: int) -> int:
     if operation.kind == program.ROUTE:
         return 1
     if program.APPEND <= operation.kind <= program.ATTEND:
-        return batch.segment_count * batch.kv_head_count
+        return batch.kv_head_count * _count_head_parts(batch)
     if operation.kind == program.SELECT_OUTPUTS:
         return int(batch.output_row_count < batch.row_count)
     return row_count * (operation.slots_per_row or 1)
@@ -149,7 +148,8 @@ def _compile_entry_points(source_digest: int) -> tuple[Callable[..., int], Calla
                 elif program.ROUTE <= operation.kind <= program.COMBINE:
                     experts.run_routing_operation(batch, operation, row_count, start, stop)
                 elif program.APPEND <= operation.kind <= program.ATTEND:
-                    _run_heads(batch, operation, segments, start, stop, scratch)
+                    for item in range(start, stop):
+                        _run_head(batch, operation, segments, item, scratch)
                 else:
                     for row in range(start, stop):
                         _run_row(operation, workspace, row, epsilon)
