@@ -50,11 +50,13 @@ def _compute_tile_scores(claimed: Array, reference: Array, inputs: Array, rounde
     return scores
 
 
-def are_scores_within(claimed: Array, reference: Array, inputs: Array, tolerance: float) -> bool:
+def are_scores_within(
+    claimed: Array, reference: Array, inputs: Array, tolerance: float, rounded_count: int = 0
+) -> bool:
     """Return whether every token score is at most `tolerance`.
 
     A score is at most the row's RMS error over its median update. Honest rows pass that bound, which needs no sort,
-    at half the tolerance; the other half covers rounding. Only other outputs need their scores.
+    at half the tolerance; the other half covers rounding. Only other rows need their scores.
     """
     channel_count = reference.shape[1]
     values = claimed - reference
@@ -62,9 +64,11 @@ def are_scores_within(claimed: Array, reference: Array, inputs: Array, tolerance
     updates = np.abs(np.subtract(reference, inputs, values), values)
     if updates.max(initial=0) < _MAX_BOUNDED_UPDATE:
         large_counts = np.greater_equal(updates, min_medians[:, None], values) @ np.ones(channel_count, values.dtype)
-        if large_counts.min(initial=channel_count) >= channel_count - channel_count // 2:
+        (rows,) = (large_counts < channel_count - channel_count // 2).nonzero()
+        if not len(rows):
             return True
-    return bool(compute_token_scores(claimed, reference, inputs).max(initial=0) <= tolerance)
+        claimed, reference, inputs = claimed[rows], reference[rows], inputs[rows]
+    return bool(compute_token_scores(claimed, reference, inputs, rounded_count).max(initial=0) <= tolerance)
 
 
 def do_outputs_agree(manifest: Manifest, block_index: int, job: JobInput, output: bytes, screen_output: bytes) -> bool:
@@ -89,7 +93,5 @@ def do_outputs_agree(manifest: Manifest, block_index: int, job: JobInput, output
     else:
         inputs = layout.read_input(job.payload)[layout.get_first_output_position(job) :]
     claimed = layout.read_output_states(output)
-    if layout.is_output_rounded:
-        scores = compute_token_scores(claimed, reference, inputs, rounded_count=2)
-        return bool(scores.max(initial=0) <= manifest.contract.tolerance_floor)
-    return run_unchecked(are_scores_within, claimed, reference, inputs, manifest.contract.tolerance_floor)
+    floor, rounded_count = manifest.contract.tolerance_floor, 2 * layout.is_output_rounded
+    return run_unchecked(are_scores_within, claimed, reference, inputs, floor, rounded_count)

@@ -33,8 +33,9 @@ def decode_states(content: bytes, row_size_bytes: int, hidden_size: int, wire_dt
         return np.ndarray((row_count, hidden_size), VALUE_DTYPE, content, 0, (row_size_bytes, VALUE_DTYPE.itemsize))
     group_count = -(-hidden_size // GROUP_SIZE)
     groups = np.ndarray((row_count, group_count), _GROUP_DTYPE, content, 0, (row_size_bytes, _GROUP_DTYPE.itemsize))
+    values: Array = groups["codes"].astype(VALUE_DTYPE)
     with np.errstate(all="ignore"):
-        values: Array = groups["codes"] * groups["scale"][..., None]
+        values *= groups["scale"].repeat(GROUP_SIZE).reshape(values.shape)  # Faster than broadcasting over short rows.
     return values.reshape(row_count, group_count * GROUP_SIZE)[:, :hidden_size]
 
 
@@ -54,5 +55,8 @@ def _split_groups(states: Array) -> Array:
 
 
 def _compute_scales(groups: Array) -> Array:
-    scales: Array = np.maximum(np.abs(groups).max(2) / MAX_CODE, MIN_WIRE_SCALE)
+    maxima = np.abs(groups).ravel()
+    while len(maxima) * GROUP_SIZE > groups.size:  # Faster than `max` over short rows.
+        maxima = np.maximum(maxima[::2], maxima[1::2])
+    scales: Array = np.maximum(maxima.reshape(groups.shape[:2]) / MAX_CODE, MIN_WIRE_SCALE)
     return scales
