@@ -12,7 +12,7 @@ writes repacked files is bound by the disk (0.2 GB/s sustained here) or by first
 | Design | Result |
 |---|---|
 | Stream each repacked shard into the publisher's cache, then seed the cache | The first version (commit 7a79345). It was replaced before it was timed, because the write rate above is a sixth of libtorrent's rate. |
-| The `safetensors` package | Not tried: it returns whole tensors, and NumPy has no bfloat16. The header parser is 30 lines. |
+| The `safetensors` package | It cannot stream. Version 0.8.0 copies a verified buffer: for SmolLM2-135M (256 MiB), `deserialize` took 155, 208 and 199 ms and 257 MiB more peak memory, against 1.1, 1.1 and 1.0 ms and none for `read_tensors` (alternating runs, 2 shared cores). Its `safe_open` maps a file, which could change after its hash was checked. |
 | A block file as a view: a generated header, then byte ranges of the source files | Chosen. Hashing reads 1 MiB at a time into a reused buffer, on up to 8 threads. The swarm serves from the same view and hashes each chunk again. |
 
 On 30.08 GiB in tmpfs, three alternating runs each, on a machine whose other cores were busy:

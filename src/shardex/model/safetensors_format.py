@@ -1,6 +1,6 @@
 """The safetensors file format: an 8-byte header length, a JSON header, then the tensors' bytes.
 
-The safetensors package is not used because it cannot stream a tensor or return bfloat16 values to NumPy.
+The safetensors package is not used because it cannot stream, and copies a buffer; see journal/publishing.md.
 """
 
 import math

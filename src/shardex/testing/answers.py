@@ -1,16 +1,15 @@
 """Checks the answers of a load run against the unsplit reference model."""
 
 import functools
-import multiprocessing
 import os
 from collections import defaultdict
 from collections.abc import Sequence
-from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 from unittest import mock
 
 from shardex.model.reference import ReferenceModel
 from shardex.testing.load_client import LoadTarget, RequestResult
+from shardex.testing.process_pool import create_process_pool
 from shardex.testing.workloads import create_prompt
 
 _BATCH_SIZE = 64
@@ -38,7 +37,7 @@ def find_wrong_answers(
     # BLAS reads its thread count when a child process imports NumPy, before any initializer runs.
     with (
         mock.patch.dict(os.environ, OPENBLAS_NUM_THREADS="1"),
-        ProcessPoolExecutor(process_count, multiprocessing.get_context("spawn")) as executor,
+        create_process_pool(process_count) as executor,
     ):
         return [
             result

@@ -1,12 +1,11 @@
 """Runs the open-loop client in several processes, and measures the co-op's CPU time meanwhile."""
 
 import contextlib
+import functools
 import gc
-import multiprocessing
 import resource
 import time
 from collections.abc import Sequence
-from concurrent.futures import ProcessPoolExecutor
 from multiprocessing.synchronize import Barrier
 from threading import BrokenBarrierError
 from typing import NamedTuple
@@ -16,6 +15,7 @@ import uvloop
 
 from shardex.cluster.description import NodeDescription
 from shardex.testing.load_client import LoadTarget, RequestResult, send_arrivals
+from shardex.testing.process_pool import SPAWN_CONTEXT, create_process_pool
 from shardex.testing.workloads import Arrival
 
 START_TIMEOUT_S = 300.0
@@ -37,9 +37,8 @@ def run_load(
     target: LoadTarget, arrivals: Sequence[Arrival], process_count: int, nodes: Sequence[NodeDescription]
 ) -> LoadRun:
     """Send `arrivals` from `process_count` processes. Blocks until every request has ended."""
-    context = multiprocessing.get_context("spawn")
-    barrier = context.Barrier(process_count + 1)
-    with ProcessPoolExecutor(process_count, context, _initialize_client, (barrier,)) as executor:
+    barrier = SPAWN_CONTEXT.Barrier(process_count + 1)
+    with create_process_pool(process_count, functools.partial(_initialize_client, barrier)) as executor:
         futures = [
             executor.submit(_run_client, target, arrivals[index::process_count]) for index in range(process_count)
         ]
