@@ -15,6 +15,7 @@ from shardex.gateway.drafting.lookup import encode_sequence
 from shardex.gateway.request import GenerationRequest
 from shardex.model.block import Block, BlockStep
 from shardex.model.job import Sampling
+from shardex.model.layout import compute_loaded_size_bytes
 from shardex.model.packing import DRAFT_FILE_NAME, PackingOptions, pack_model
 from shardex.model.safetensors_format import read_tensors
 from shardex.trust.identity import Identity
@@ -78,7 +79,8 @@ def create_request(packed, manifest_id, max_tokens=10):
 def pool(packed, draft_block, monkeypatch):
     """Its memory holds one draft model, and less than 1 MiB of KV caches."""
     node = mock.Mock()
-    size_bytes = packed.files[DRAFT_FILE_NAME].size_bytes + 800_000
+    draft = packed.manifest.content.create_draft_manifest()
+    size_bytes = compute_loaded_size_bytes(draft.architecture, draft.blocks[0]) + 800_000
     node.config.get_memory_limit_bytes.return_value = size_bytes / model_pool.MEMORY_SHARE
     node.config.get_core_count.return_value = 1
     monkeypatch.setattr(model_pool, "load_draft_block", mock.AsyncMock(return_value=draft_block))
