@@ -60,6 +60,27 @@ async def test_burst_of_large_checks_gets_verdicts(model, connect_gateway):
     assert verdicts == [verdict] * BURST_COUNT
 
 
+@pytest.mark.parametrize("cause", ["pause", "pause during the call", "backlog", "both are slow"])
+async def test_check_goes_to_the_holder_that_can_answer(model, monkeypatch, cause):
+    async def answer_first(*_):
+        judges.prober.unresponsive_ids.add("first")
+        if cause == "pause during the call":
+            await asyncio.Event().wait()
+        return ["first"]
+
+    monkeypatch.setattr("shardex.gateway.auditing.judges.list_holders", lambda *_: ["first", "second"])
+    monkeypatch.setattr("shardex.gateway.auditing.judges.MIN_VERDICT_TIMEOUT_S", 3600)
+    connections = {"first": SimpleNamespace(call=answer_first), "second": mock.AsyncMock()}
+    connections["second"].call.return_value = ["second"]
+    with mock.patch("shardex.gateway.auditing.judges.ConnectionPool", return_value=mock.Mock(connections=connections)):
+        judges = Judges(mock.Mock(), mock.MagicMock(), SimpleNamespace(is_revoked=lambda _: False))
+    judges.prober.unresponsive_ids = {"pause": {"first"}, "both are slow": {"first", "second"}}.get(cause, set())
+    if cause == "backlog":
+        judges.prober.responses = {"first": {model.manifest.manifest_id: 60.0}}
+    verdict = await asyncio.wait_for(judges.judge_job(model, create_witnessed_evidence(model)), TIMEOUT_S)
+    assert verdict == ("first" if cause == "both are slow" else "second")
+
+
 async def test_receipt_of_a_removed_witness_is_not_retried(model):
     registry, pool = mock.MagicMock(), mock.Mock()
     registry.list_services.return_value = [SimpleNamespace(address=NodeAddress("replica", "127.0.0.1", 1))]

@@ -74,6 +74,17 @@ async def test_concurrent_calls_share_one_batch_per_block(model, queue, monkeypa
     assert (queue.queued_count, queue.queued_size_bytes) == (0, 0)
 
 
+async def test_large_blocks_take_whole_backlogs_as_batches_and_report_their_age(model, queue, monkeypatch):
+    monkeypatch.setattr(judge_queue, "LARGE_BLOCK_SIZE_BYTES", 1)
+    monkeypatch.setattr(judge_queue, "MAX_BATCH_SIZE_BYTES", 1)
+    call = asyncio.create_task(queue.judge_claims([model.create_claim(1 + seed % 2, seed) for seed in range(8)]))
+    await asyncio.sleep(0)
+    assert list(queue.measure_backlogs_s()) == [model.manifest.manifest_id]
+    await call
+    assert [batch[:2] for batch in model.batches] == [(1, 4), (2, 4)]
+    assert not queue.measure_backlogs_s()
+
+
 async def test_busy_block_does_not_starve_another(model, queue, monkeypatch):
     monkeypatch.setattr(judge_queue, "MAX_BATCH_JOB_COUNT", 2)
     monkeypatch.setattr(judge_queue, "MAX_BATCH_DELAY_S", 0)

@@ -6,7 +6,7 @@ import contextlib
 import functools
 import itertools
 import logging
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import TypeVar
 
 import numpy as np
@@ -166,26 +166,39 @@ class Judges:
             replica_ids = list_holders(self._registry, manifest_id, block_index)
             for replica_id in sorted(replica_ids, key=lambda each: self._rank_replica(each, manifest_id)):
                 scale = 2 ** min(round_index, _MAX_TIMEOUT_DOUBLING_COUNT)
-                result = await self._call_replica(replica_id, manifest_id, request, size_bytes, scale * timeout_s)
+                is_avoided = functools.partial(self._is_avoided, replica_id, replica_ids)
+                result = await self._call_replica(
+                    replica_id, manifest_id, request, size_bytes, scale * timeout_s, is_avoided
+                )
                 if result is not None:
                     return result
             await asyncio.sleep(_RETRY_INTERVAL_S)
         raise RevokedError(f"manifest_id={manifest_id} is revoked")
+
+    def _is_avoided(self, replica_id: str, holder_ids: list[str]) -> bool:
+        """If no holder answers probes, they may only be slow, and cancelling their calls would starve the block."""
+        return replica_id in self.prober.unresponsive_ids and not self.prober.unresponsive_ids.issuperset(holder_ids)
 
     def _rank_replica(self, replica_id: str, manifest_id: str) -> tuple[bool, float]:
         backlog_s = self.prober.responses.get(replica_id, {}).get(manifest_id, 0.0)
         return replica_id in self._failing_ids, backlog_s // BACKLOG_STEP_S
 
     async def _call_replica(
-        self, replica_id: str, manifest_id: str, request: Request[ResultT], size_bytes: int, timeout_s: float
+        self,
+        replica_id: str,
+        manifest_id: str,
+        request: Request[ResultT],
+        size_bytes: int,
+        timeout_s: float,
+        is_avoided: Callable[[], bool],
     ) -> ResultT | None:
         async with self._call_slots[manifest_id]:
             connection = self._pool.connections.get(replica_id)
-            if connection is None or replica_id in self.prober.unresponsive_ids:
+            if connection is None or is_avoided():
                 return None
             try:
                 call = asyncio.create_task(_send_call(connection, manifest_id, request, size_bytes, timeout_s))
-                return await self._wait_for_reply(call, (replica_id, manifest_id), timeout_s)
+                return await self._wait_for_reply(call, (replica_id, manifest_id), timeout_s, is_avoided)
             except OverloadedError:
                 return None
             except ShardexError as error:
@@ -197,12 +210,14 @@ class Judges:
                     asyncio.get_running_loop().call_later(5 * timeout_s, self._failing_ids.discard, replica_id)
                 return None
 
-    async def _wait_for_reply(self, call: asyncio.Future[ResultT], key: tuple[str, str], timeout_s: float) -> ResultT:
+    async def _wait_for_reply(
+        self, call: asyncio.Future[ResultT], key: tuple[str, str], timeout_s: float, is_avoided: Callable[[], bool]
+    ) -> ResultT:
         """Wait while the replica answers the model's other calls: a failover would double the work of a backlog."""
         reply_count, deadline_s = self._reply_counts[key], get_monotonic_s() + timeout_s
         try:
             while not (await asyncio.wait([call], timeout=min(PROBE_INTERVAL_S, deadline_s - get_monotonic_s())))[0]:
-                if key[0] in self.prober.unresponsive_ids:
+                if is_avoided():
                     raise UnavailableError("no reply to probes")
                 if get_monotonic_s() >= deadline_s:
                     if self._reply_counts[key] == reply_count:
