@@ -42,7 +42,7 @@ def test_spaces_between_coordinators_are_dropped():
 
 def test_size_without_a_unit_is_refused_before_anything_is_saved(tmp_path):
     message = run_shardex("join", "--memory", "8", "--data-dir", tmp_path / "member", expected_status=1)
-    assert "8 is 8 bytes, and a member needs at least 32MiB" in message
+    assert "8 is 8 bytes, and a member needs at least 321MiB" in message
     assert not (tmp_path / "member").exists()
 
 

@@ -12,6 +12,7 @@ from shardex.errors import InvalidInputError
 from shardex.files import read_text_file
 from shardex.node.config import (
     CONFIG_FILE_NAME,
+    RUNTIME_MEMORY_BYTES,
     load_config,
     parse_assignments,
     parse_size,
@@ -44,7 +45,7 @@ def join_cooperative(
     """Enrol with an invitation and serve as a member. The options are saved; run it without any to resume."""
     data_directory = data_directory.expanduser()
     limits = {
-        "max_memory_bytes": _parse_limit("--memory", memory, "32MiB", "8GiB"),
+        "max_memory_bytes": _parse_limit("--memory", memory, f"{(RUNTIME_MEMORY_BYTES >> 20) + 1}MiB", "8GiB"),
         "max_cores": cores,
         "max_disk_bytes": _parse_limit("--disk", disk, "1MB", "50GB"),
         "max_upload_bytes_per_s": _parse_limit("--upload", upload, "10KB", "2MB"),
