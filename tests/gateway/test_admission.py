@@ -86,3 +86,23 @@ def test_late_event_loop_saturates_the_gateway_before_any_refusal(model):
     assert (admission.is_saturated, admission.limit) == (True, BURST_CONCURRENCY)
     run_intervals(admission, 3, 0.01)
     assert not admission.is_saturated
+
+
+@pytest.mark.parametrize("tokens_per_s", [500, 1500])
+def test_streams_of_models_that_share_cores_are_limited_to_what_stays_on_time(model, tokens_per_s):
+    """Each model's own streams are too few to be refused, and every step takes 120 ms until the cores are full."""
+    admission, requests, stream_counts = AdmissionControl(Deadlines()), [], []
+    models = [model._replace(manifest=types.SimpleNamespace(manifest_id=index)) for index in range(200)]
+    for _ in range(100):
+        for each in models:
+            request = types.SimpleNamespace(request_id=object(), account_id="a", prompt_token_ids=[0], max_tokens=900)
+            with contextlib.suppress(OverloadedError):
+                admission.admit_request(request, each, 1)
+                admission.record_token(request, True, 0.01, 0.12)
+                requests.append(request)
+        latency_s = max(0.12, len(requests) / tokens_per_s)
+        for request in requests[: round(len(requests) * INTERVAL_S / latency_s)]:
+            admission.record_token(request, False, 0.12, 0.12)
+        admission.update_limit(INTERVAL_S)
+        stream_counts.append(len(requests))
+    assert 0.15 < max(stream_counts) / tokens_per_s <= Deadlines().token_interval_s

@@ -5,11 +5,11 @@ from unittest import mock
 import pytest
 
 from shardex.errors import OverloadedError
-from shardex.gateway.admission.schedule import LONG_STREAM_TOKEN_COUNT
 from shardex.gateway.routing.directory import MemberState
 from shardex.gateway.running.chains import (
     MAX_BATCH_INTERVAL_S,
     MAX_OVERLOAD_BATCH_INTERVAL_S,
+    MAX_SHORT_OUTPUT_TOKEN_COUNT,
     MAX_STREAM_BATCH_INTERVAL_S,
     NEW_REQUEST_ROUTE_TIMEOUT_S,
     Chains,
@@ -38,8 +38,8 @@ def create_chains(data_directory, router, is_saturated=False):
     [
         (3, True, 1, 0),
         (20, False, 1, MAX_BATCH_INTERVAL_S),
-        (20, True, LONG_STREAM_TOKEN_COUNT, MAX_OVERLOAD_BATCH_INTERVAL_S),
-        (20, True, LONG_STREAM_TOKEN_COUNT + 1, MAX_STREAM_BATCH_INTERVAL_S),
+        (20, True, MAX_SHORT_OUTPUT_TOKEN_COUNT, MAX_OVERLOAD_BATCH_INTERVAL_S),
+        (20, True, MAX_SHORT_OUTPUT_TOKEN_COUNT + 1, MAX_STREAM_BATCH_INTERVAL_S),
     ],
 )
 async def test_batch_interval_follows_the_active_models_and_the_output_length(

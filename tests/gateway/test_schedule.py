@@ -102,7 +102,7 @@ def test_streams_are_refused_while_tokens_are_slow_and_short_outputs_are_not(mod
         schedule.reserve_request("account", 24, 100, 1, 2.0)
     schedule.reserve_request("account", 24, 4, 1, 2.0)
     schedule.record_step(0.05, 0.0)
-    schedule.reserve_request("account", 24, 100, 1, 4.0)
+    schedule.reserve_request("account", 24, 100, 1, 6.0)
 
 
 def test_burst_of_streams_reserves_decode_time_before_any_is_slow(model):

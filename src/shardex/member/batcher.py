@@ -34,7 +34,7 @@ MIN_PIPELINED_PARAMETER_COUNT = 1_000_000
 MAX_SMALL_DECODE_COST = 120_000_000  # Unless long contexts make it take several milliseconds.
 MIN_PIPELINED_JOB_COUNT = 4
 MIN_PIPELINED_PREFILL_TOKEN_COUNT = 128
-MIN_INTERVAL_SHARE = 0.4
+MAX_SKIPPED_INTERVAL_S = 0.1  # Two such intervals still meet the default deadline of a token.
 _SPEED_WEIGHT = 0.25
 
 
@@ -73,7 +73,7 @@ class Batcher:
         self._streams: dict[Job, float] = {}  # Jobs past their prompt, and when their last turn started.
         self._cost_per_s = INITIAL_COST_PER_S  # Of recent prefill passes.
         self._decode_duration_s = 0.0  # Of the last decode pass.
-        self._interval_s = 0.0  # Between turns, as the latest job's ticket asks.
+        self._interval_s = 0.0  # Between turns, as the latest jobs' tickets ask.
         self._is_first_block = False
         self._is_scheduled = False
         self._started_at_s = 0.0
@@ -87,7 +87,8 @@ class Batcher:
             self.activity_count += 1
         else:
             self._prompts[job] = _Prompt(get_monotonic_s())
-            self._interval_s = job.ticket.batch_interval_s
+            interval_s = job.ticket.batch_interval_s
+            self._interval_s = min(self._interval_s, interval_s) if len(self._prompts) > 1 else interval_s
             self._is_first_block = job.loaded.block_index == 0
         if not self._is_scheduled:
             self._is_scheduled = True
@@ -101,10 +102,12 @@ class Batcher:
     def _wait_for_turn(self) -> None:
         """Let steps accumulate at the head of a paced chain. They then cross every later edge in one frame.
 
-        A stream that missed this turn does not wait for a whole further interval.
+        A stream that missed this turn must not wait for a whole further interval if that would make it late.
         """
-        due_at_s = min(self._streams.values(), default=self._started_at_s) + self._interval_s
-        delay_s = max(due_at_s, self._started_at_s + MIN_INTERVAL_SHARE * self._interval_s) - get_monotonic_s()
+        due_at_s = self._started_at_s + self._interval_s
+        if self._interval_s > MAX_SKIPPED_INTERVAL_S and self._streams:
+            due_at_s = max(min(self._streams.values()) + self._interval_s, due_at_s - self._interval_s / 2)
+        delay_s = due_at_s - get_monotonic_s()
         if delay_s > 0.001:
             self._is_scheduled = True
             gateways = list(self._list_gateways())

@@ -5,7 +5,7 @@ from typing import NoReturn
 
 from shardex.clock import get_monotonic_s
 from shardex.errors import OverloadedError
-from shardex.gateway.admission.schedule import Deadlines, ModelSchedule, Reservation
+from shardex.gateway.admission.schedule import LONG_STREAM_TOKEN_COUNT, Deadlines, ModelSchedule, Reservation
 from shardex.gateway.committed import Model
 from shardex.gateway.request import GenerationRequest
 
@@ -21,7 +21,12 @@ OVERLOAD_REFUSAL_SHARE = 0.25
 MAX_OVERLOAD_LOOP_DELAY_S = 0.02
 BURST_DURATION_S = 0.4  # Congestion that ends sooner is a burst, and lowers no limit.
 INTERVAL_S = 0.1
-_LOOP_DELAY_WEIGHT = 0.3  # Per interval, as are the next three.
+# Models that share cores slow one another down, which no single schedule foresees. So above these counts, the gateway
+# runs only as many streams as its recent rate of tokens keeps on time.
+MIN_LIMITED_STREAM_COUNT = 48
+MIN_LIMITED_MODEL_COUNT = 4
+_LOOP_DELAY_WEIGHT = 0.3  # Per interval, as are the next four.
+_STREAM_CAPACITY_WEIGHT = 0.07
 _REQUEST_COUNT_DECAY_FACTOR = 0.9
 _DECREASE_FACTOR = 0.92
 _INCREASE_FACTOR = 1.06
@@ -40,6 +45,8 @@ class AdmissionControl:
         self._admitted_count = self._refused_count = 0.0  # Of about the last second.
         self._schedules: dict[str, ModelSchedule] = {}  # By manifest ID.
         self._reservations: dict[str, Reservation] = {}  # By request ID.
+        self._stream_capacity = 0.0
+        self._token_time_s = 0.0  # The sum of the time allowed for each token that streams received in this interval.
         self._step_count = 0
         self._delayed_count = 0
         self._congested_s = 0.0
@@ -63,6 +70,8 @@ class AdmissionControl:
     ) -> None:
         """Reserve the request's compute time until `release_request`, or raise OverloadedError."""
         self.require_capacity()
+        if request.max_tokens > LONG_STREAM_TOKEN_COUNT:
+            self._require_stream_capacity()
         self._reservations[request.request_id] = self.get_schedule(model).reserve_request(
             request.account_id,
             len(request.prompt_token_ids),
@@ -72,6 +81,13 @@ class AdmissionControl:
             cached_token_count,
         )
         self._admitted_count += 1
+
+    def _require_stream_capacity(self) -> None:
+        limit = max(MIN_LIMITED_STREAM_COUNT, self._stream_capacity)
+        if self.running_count >= limit:
+            counts = [schedule.stream_count for schedule in self._schedules.values() if schedule.stream_count]
+            if sum(counts) >= limit and len(counts) >= MIN_LIMITED_MODEL_COUNT:
+                raise OverloadedError(f"the gateway's recent rate of tokens keeps only {int(limit)} streams on time")
 
     def release_request(self, request: GenerationRequest) -> None:
         reservation = self._reservations.pop(request.request_id)
@@ -92,8 +108,10 @@ class AdmissionControl:
         """Record the time from a step to its token. The first member may have waited for `batch_interval_s`."""
         reservation = self._reservations[request.request_id]
         schedule = reservation.schedule
+        if reservation.step_cost:
+            self._token_time_s += schedule.get_max_latency_s()
         if is_after_prompt:
-            schedule.record_first_token(reservation, latency_s, get_monotonic_s())
+            schedule.record_first_token(reservation, latency_s, get_monotonic_s(), batch_interval_s)
             return
         schedule.record_step(latency_s, batch_interval_s)
         self.mean_latency_s += _LATENCY_WEIGHT * (latency_s - self.mean_latency_s)
@@ -116,6 +134,8 @@ class AdmissionControl:
         max_delay_s = MAX_OVERLOAD_LOOP_DELAY_S if self.is_overloaded else MAX_LOOP_DELAY_S
         is_congested = elapsed_s > INTERVAL_S + max_delay_s or 2 * self._delayed_count > self._step_count
         self._step_count = self._delayed_count = 0
+        self._stream_capacity += _STREAM_CAPACITY_WEIGHT * (self._token_time_s / elapsed_s - self._stream_capacity)
+        self._token_time_s = 0.0
         if is_congested:
             self._congested_s = min(BURST_DURATION_S, self._congested_s + elapsed_s)
             if self._congested_s == BURST_DURATION_S and self.running_count >= MIN_CONCURRENCY:

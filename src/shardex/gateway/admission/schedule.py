@@ -15,7 +15,7 @@ STEP_OVERHEAD_COST = 1_000_000  # Messages, digests and the spool.
 # The share of a timeout that predictions may fill. The difference is kept for accounts that have nothing waiting.
 MAX_TIMEOUT_SHARE = 0.6
 MAX_FIRST_PROMPT_TIMEOUT_SHARE = 0.85
-MAX_TOKEN_INTERVAL_SHARE = 0.85
+MAX_TOKEN_INTERVAL_SHARE = 0.9
 # A prompt that takes over MAX_TIMEOUT_SHARE of the timeout on an idle chain gets this multiple of that time instead.
 LONG_PROMPT_TIMEOUT_FACTOR = 8
 # Reading so many weights takes much of the timeout, which would admit one prompt at a time. So all get that multiple.
@@ -24,6 +24,7 @@ LARGE_MODEL_PARAMETER_COUNT = 10**9
 LONG_STREAM_TOKEN_COUNT = 8
 MIN_STREAM_COUNT = 4  # Slow members do not close a model.
 DELAY_HALF_LIFE_S = 0.5
+_LATENCY_HALF_LIFE_S = 1.0  # The time left over from earlier tokens covers a shorter slowdown.
 _MIN_MEASURED_COST = 200_000_000  # The latency of a smaller prompt is mostly not computation.
 _MIN_BACKLOG_S = 0.5  # A prompt that queued this long was computed in the time since the previous first token.
 # The speed is the mean over this much recent computation, of which the initial speed counts as the second figure.
@@ -114,8 +115,10 @@ class ModelSchedule:
         self._prompts.pop(reservation, None)
         self.stream_count -= reservation.step_cost > 0
 
-    def record_first_token(self, reservation: Reservation, latency_s: float, now_s: float) -> None:
-        """`latency_s` excludes failed attempts."""
+    def record_first_token(
+        self, reservation: Reservation, latency_s: float, now_s: float, batch_interval_s: float = 0.0
+    ) -> None:
+        """`latency_s` excludes failed attempts. The first member may have waited for `batch_interval_s`."""
         if reservation not in self._prompts:
             return
         self._advance_time(now_s)
@@ -128,13 +131,14 @@ class ModelSchedule:
         service_s, self._served_at_s = now_s - self._served_at_s, now_s
         if reservation.prompt_cost > _MIN_MEASURED_COST and latency_s > 0:
             if reservation.prompt_cost > 4 * reservation.queued_cost:
-                self._record_speed(cost, max(latency_s - self._prompt_delay_s, latency_s / 2))
+                min_duration_s = min(latency_s / 2, cost / INITIAL_COST_PER_S) if batch_interval_s else latency_s / 2
+                self._record_speed(cost, max(latency_s - self._prompt_delay_s - batch_interval_s, min_duration_s))
             elif latency_s > _MIN_BACKLOG_S and reservation.timeout_s == self._deadlines.first_token_s:
                 self._record_speed(reservation.prompt_cost, min(service_s, latency_s))
 
     def record_step(self, latency_s: float, batch_interval_s: float) -> None:
         """Record a decode step."""
-        self._latency_sum_s += min(latency_s, 2 * self._get_max_latency_s()) if self._has_base_latency else latency_s
+        self._latency_sum_s += min(latency_s, 2 * self.get_max_latency_s()) if self._has_base_latency else latency_s
         self._latency_count += 1
         if latency_s - batch_interval_s < self.base_latency_s or not self._has_base_latency:
             self.base_latency_s, self._has_base_latency = max(0.0, latency_s - batch_interval_s), True
@@ -148,16 +152,18 @@ class ModelSchedule:
         self._peak_cost_per_s += peak_weight * (self.cost_per_s - self._peak_cost_per_s)
         self._peak_cost_per_s = max(self._peak_cost_per_s, self.cost_per_s)
 
-    def _get_max_latency_s(self) -> float:
+    def get_max_latency_s(self) -> float:
+        """Return the longest mean time per token that is on time."""
         interval_s = MAX_TOKEN_INTERVAL_SHARE * self._deadlines.token_interval_s
         return self.base_latency_s + max(interval_s, self.base_latency_s)
 
     def _advance_time(self, now_s: float) -> None:
         elapsed_s, self._updated_at_s = now_s - self._updated_at_s, now_s
         factor = 0.5 ** (elapsed_s / DELAY_HALF_LIFE_S)
-        self._unmeasured_step_cost *= factor
+        self._unmeasured_step_cost *= 0.5 ** (elapsed_s / _LATENCY_HALF_LIFE_S)
         if self._latency_count:
-            self.mean_latency_s += (1 - factor) * (self._latency_sum_s / self._latency_count - self.mean_latency_s)
+            weight = 1 - 0.5 ** (elapsed_s / _LATENCY_HALF_LIFE_S)
+            self.mean_latency_s += weight * (self._latency_sum_s / self._latency_count - self.mean_latency_s)
             self._latency_sum_s, self._latency_count = 0.0, 0
         if all(prompt.timeout_s > self._deadlines.first_token_s for prompt in self._prompts):  # No sample will come.
             self._prompt_delay_s *= factor
@@ -172,8 +178,9 @@ class ModelSchedule:
         if self.stream_count < MIN_STREAM_COUNT:
             return
         added_cost = step_cost + self._unmeasured_step_cost + sum([prompt.step_cost for prompt in self._prompts])
-        added_s = added_cost * gateways_per_chain * self._layout.block_count / self._peak_cost_per_s
-        if (latency_s := self.mean_latency_s + added_s) > self._get_max_latency_s():
+        cost_per_s = max(self._peak_cost_per_s, INITIAL_COST_PER_S)  # Prompts' waits make their speed an underestimate.
+        added_s = added_cost * gateways_per_chain * self._layout.block_count / cost_per_s
+        if (latency_s := self.mean_latency_s + added_s) > self.get_max_latency_s():
             raise OverloadedError(
                 f"the model has {self.stream_count} streams, and a token would take {latency_s:.2f} s with one more"
             )

@@ -25,7 +25,7 @@ TURN_DURATION_S = 2.0
 PACED_TURN_DURATION_S = 300.0
 # A holder takes jobs until a decode step over all of them has this many multiplications, or this many rows.
 MAX_BATCH_MULTIPLICATION_COUNT = 48_000_000
-MAX_BATCH_JOB_COUNT = 192
+MAX_BATCH_JOB_COUNT = 128
 _LINK_REQUEST_INTERVAL_S = 0.2
 
 

@@ -12,7 +12,6 @@ from shardex.chain.ticket import Ticket
 from shardex.clock import get_monotonic_s
 from shardex.errors import OverloadedError, ShardexError, UnavailableError
 from shardex.gateway.admission.control import AdmissionControl
-from shardex.gateway.admission.schedule import LONG_STREAM_TOKEN_COUNT
 from shardex.gateway.auditing.auditor import Auditor
 from shardex.gateway.committed import Model
 from shardex.gateway.drafting.speculation import Speculation
@@ -36,6 +35,7 @@ _MAX_FAILURE_COUNT_PER_ROUTE = 3
 _MAX_PREFIX_MISS_COUNT = 1  # A shorter prefix, such as the system prompt, may still be held.
 # A few busy chains form batches by queueing. Load that is spread over many models does not, and costs one process
 # wake-up per step, so there the first members wait for steps. See journal/batching.md.
+MAX_SHORT_OUTPUT_TOKEN_COUNT = 20
 MAX_BATCH_INTERVAL_S = 0.06  # For short outputs, whose first token matters most.
 MAX_OVERLOAD_BATCH_INTERVAL_S = 0.1
 MAX_STREAM_BATCH_INTERVAL_S = 0.12
@@ -217,7 +217,7 @@ class Chains:
         return attempt
 
     def _compute_batch_interval_s(self, model: Model, request: GenerationRequest) -> float:
-        if request.max_tokens > LONG_STREAM_TOKEN_COUNT:
+        if request.max_tokens > MAX_SHORT_OUTPUT_TOKEN_COUNT:
             max_interval_s = MAX_STREAM_BATCH_INTERVAL_S
         else:
             max_interval_s = MAX_OVERLOAD_BATCH_INTERVAL_S if self.admission.is_saturated else MAX_BATCH_INTERVAL_S
