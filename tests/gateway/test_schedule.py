@@ -111,3 +111,14 @@ def test_burst_of_streams_reserves_decode_time_before_any_is_slow(model):
         for _ in range(1000):
             schedule.record_first_token(schedule.reserve_request("account", 24, 4000, 1, 0.0), 0.01, 0.0)
     assert 50 < schedule.stream_count < 200
+
+
+def test_prompts_that_one_slow_route_holds_do_not_close_the_model(model):
+    chain = SimulatedChain(model, 5e10)
+    held_prompts = [chain.schedule.reserve_request("account", 24, 4, 1, 0.0) for _ in range(20)]
+    for index in range(30):
+        chain.advance_time(0.1)
+        if index == 18:
+            for prompt in held_prompts:
+                chain.schedule.record_first_token(prompt, chain.now_s, chain.now_s)
+        assert chain.offer_prompt(24)

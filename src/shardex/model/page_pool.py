@@ -64,7 +64,9 @@ class PagePool:
                 if not self._page_counts[granule]:
                     self._spare_granules.add(granule)
         is_idle = len(self._spare_granules) == len(self._page_counts)
-        while len(self._spare_granules) > (_MAX_IDLE_GRANULE_COUNT if is_idle else _MAX_SPARE_GRANULE_COUNT):
+        # The pages in use fluctuate with their number, and each granule that is returned has to be zeroed again.
+        max_spare_count = max(_MAX_SPARE_GRANULE_COUNT, len(self._page_counts) // 3)
+        while len(self._spare_granules) > (_MAX_IDLE_GRANULE_COUNT if is_idle else max_spare_count):
             granule = max(self._spare_granules)
             self._spare_granules.remove(granule)
             del self._page_counts[granule]

@@ -26,6 +26,7 @@ MIN_STREAM_COUNT = 4  # Slow members do not close a model.
 DELAY_HALF_LIFE_S = 0.5
 _LATENCY_HALF_LIFE_S = 1.0  # The time left over from earlier tokens covers a shorter slowdown.
 _MIN_MEASURED_COST = 200_000_000  # The latency of a smaller prompt is mostly not computation.
+_MAX_REORDERING_S = 0.1
 _MIN_BACKLOG_S = 0.5  # A prompt that queued this long was computed in the time since the previous first token.
 # The speed is the mean over this much recent computation, of which the initial speed counts as the second figure.
 _SPEED_WINDOW_S = 3.0
@@ -76,6 +77,7 @@ class ModelSchedule:
         self._latency_count = 0
         self._has_base_latency = False
         self._unmeasured_step_cost = 0.0  # Of streams that began to decode too recently to show in the mean latency.
+        self._last_served_admission_s = 0.0  # When the newest prompt that has its first token was admitted.
         self._served_at_s = self._updated_at_s = 0.0
 
     def reserve_request(
@@ -125,7 +127,11 @@ class ModelSchedule:
         del self._prompts[reservation]
         self._unmeasured_step_cost += reservation.step_cost
         cost = reservation.prompt_cost + reservation.queued_cost
-        if reservation.timeout_s == self._deadlines.first_token_s:
+        is_long = reservation.timeout_s > self._deadlines.first_token_s
+        if self._is_overtaken(reservation) and not is_long:
+            return
+        self._last_served_admission_s = max(self._last_served_admission_s, reservation.admitted_at_s)
+        if not is_long:
             delay_s = min(max(0.0, latency_s - cost / self.cost_per_s), reservation.timeout_s)
             self._prompt_delay_s += _DELAY_WEIGHT * (delay_s - self._prompt_delay_s)
         service_s, self._served_at_s = now_s - self._served_at_s, now_s
@@ -133,7 +139,7 @@ class ModelSchedule:
             if reservation.prompt_cost > 4 * reservation.queued_cost:
                 min_duration_s = min(latency_s / 2, cost / INITIAL_COST_PER_S) if batch_interval_s else latency_s / 2
                 self._record_speed(cost, max(latency_s - self._prompt_delay_s - batch_interval_s, min_duration_s))
-            elif latency_s > _MIN_BACKLOG_S and reservation.timeout_s == self._deadlines.first_token_s:
+            elif latency_s > _MIN_BACKLOG_S and not is_long:
                 self._record_speed(reservation.prompt_cost, min(service_s, latency_s))
 
     def record_step(self, latency_s: float, batch_interval_s: float) -> None:
@@ -171,6 +177,10 @@ class ModelSchedule:
             prompt = self._list_by_deadline(now_s)[0]
             prompt.remaining_cost = max(0.0, prompt.remaining_cost - elapsed_s * self.cost_per_s)
 
+    def _is_overtaken(self, prompt: Reservation) -> bool:
+        """Return whether a later prompt has its first token, so that the delay of `prompt` is that of one route."""
+        return prompt.admitted_at_s < self._last_served_admission_s - _MAX_REORDERING_S
+
     def _list_by_deadline(self, now_s: float) -> list[Reservation]:
         return sorted(self._prompts, key=lambda prompt: prompt.get_deadline_s(now_s))
 
@@ -191,7 +201,7 @@ class ModelSchedule:
         for prompt in self._prompts:
             if is_long or prompt.get_deadline_s(now_s) <= deadline_s:
                 reservation.queued_cost += prompt.remaining_cost * gateways_per_chain
-            if prompt.timeout_s == self._deadlines.first_token_s:
+            if prompt.timeout_s == self._deadlines.first_token_s and not self._is_overtaken(prompt):
                 overdue_s.append(
                     now_s - prompt.admitted_at_s - (prompt.prompt_cost + prompt.queued_cost) / self.cost_per_s
                 )

@@ -193,7 +193,7 @@ class Watchdog:
                 attempt.fail_block(block_index, f"the step at position={issued_count - 1} timed out")
                 return
             progress.active_at_s = now_s
-        if not was_diagnosed and (not is_prefill or progress.active_at_s != now_s):
+        if not was_diagnosed and (not is_prefill or issued_count <= step_token_count or progress.active_at_s != now_s):
             attempt.avoid_suspects(block_index)
         progress.activity_count = reports[block_index].activity_count
 
