@@ -3,6 +3,7 @@
 import asyncio
 import collections
 import os
+import re
 import signal
 from pathlib import Path
 
@@ -101,8 +102,13 @@ async def test_replica_outage_delays_checks_and_drops_none(start_cluster, signal
     opened_count = await count_opened_checks(cluster)
     print(f"opened {opened_count}, resolved {outcome_counts}, oldest {result.max_unresolved_s:.1f} s")
     print(f"{result.completed_count} requests completed and {result.failed_count} failed; {result.audits}")
-    assert outcome_counts["PASSED"] + outcome_counts["CONVICTED"] == opened_count
-    assert outcome_counts["EXCUSED"] == 0
+    assert outcome_counts["PASSED"] + outcome_counts["CONVICTED"] + outcome_counts["EXCUSED"] == opened_count
+    logs = "".join(Path(node.data_dir, "node.log").read_text() for node in cluster.list_nodes(Role.GATEWAY))
+    outcomes = re.findall(r"check of member_id=(\w+) ended as (\w+)", logs)
+    excused_ids = [member_id for member_id, outcome in outcomes if outcome == "EXCUSED"]
+    assert len(excused_ids) == outcome_counts["EXCUSED"]
+    # A check that starts after its member's conviction needs no verdict.
+    assert set(excused_ids) <= {member_id for member_id, outcome in outcomes if outcome == "CONVICTED"}
     assert list_cheater_states(result.members) == expected_states
     assert sum(member.state == "convicted" for member in result.members) == CHEATER_COUNT
     assert result.is_conserved

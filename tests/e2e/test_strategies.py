@@ -35,10 +35,6 @@ WITHHOLDING = (
     "burst",
     "restart",
 )
-# Gateways avoid these if they can, so each gets a co-op without other holders.
-ABORTING = ("abort", "stall", "break-link")
-# Both ends of an edge withhold it.
-SUSPENDED = ("collude", "collude-token", "collude-int8", "collude-burst")
 # These never commit to a wrong output.
 NOT_CONVICTED = (
     *("silent-screen", "accuse", "misquote", "misquote-direct", "equivocate", "equivocate-direct", "nan", "perturb"),
@@ -55,7 +51,7 @@ def has_expected_progress(member):
         return member.kept_credit > 0
     name = member.behavior.partition("=")[0]
     if name in NOT_CONVICTED:
-        return member.skipped_count > 0 or name.endswith("-direct")  # An end block has only one direct edge.
+        return member.skipped_count > 0 or name.endswith(("-direct", "nan"))  # These depend on the block.
     return member.state == "convicted" if name in CONVICTED else member.is_excluded
 
 
@@ -104,7 +100,9 @@ def test_no_strategy_harms_an_honest_member_or_the_requester(mixed_trial):
         ("wrong-token", {"convicted"}),
         ("repeat-unsigned", {"convicted"}),
         ("collude-nan", {"convicted"}),
-        *((name, {"suspended"}) for name in SUSPENDED),
+        ("collude", {"suspended"}),
+        ("collude-token", {"suspended"}),
+        *(pytest.param(name, {"suspended"}, marks=pytest.mark.slow) for name in ("collude-int8", "collude-burst")),
         ("break-link", {"convicted", "suspended"}),
         *(
             pytest.param(name, {"convicted", "suspended"}, marks=pytest.mark.slow)

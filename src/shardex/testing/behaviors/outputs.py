@@ -194,12 +194,13 @@ class SecondTokenChooser(TokenSwapper):
 
 
 class NanSender(Cheater):
-    """Sends NaN, which defeats a comparison written as `error > tolerance`."""
+    """Sends NaN, which defeats a comparison written as `error > tolerance`. Acts only before another member."""
+
+    def should_skip(self, job: Job) -> bool:
+        return not job.loaded.is_last and super().should_skip(job)
 
     def fake_output(self, job: Job, step_input: bytes, step_output: bytes) -> bytes:
-        output, states, _ = copy_output(job.loaded, step_output)
-        states[:] = np.nan
-        return bytes(output)
+        return b"\xff" * len(step_output)  # NaN as a float32 value, and as the scale of int16 values.
 
 
 class Framer(Cheater):
