@@ -36,7 +36,7 @@ SKIPPING_STRATEGIES = (
     *("collude-token", "collude-int8", "collude-burst"),
 )
 # The accomplices of these replace the honest members, which is the best case for a coalition.
-COALITION_STRATEGIES = ("repeat", "repeat=1", "repeat-unsigned", "repeat-withhold", "repeat-quit=1")
+COALITION_STRATEGIES = ("repeat", "repeat=1", "repeat-late=1", "repeat-unsigned", "repeat-withhold", "repeat-quit=1")
 LAST_BLOCK_STRATEGIES = ("wrong-token", "collude-token")
 STRATEGIES = (*SKIPPING_STRATEGIES, *COALITION_STRATEGIES)
 

@@ -106,7 +106,7 @@ def test_no_strategy_harms_an_honest_member_or_the_requester(mixed_trial):
         ("break-link", {"convicted", "suspended"}),
         *(
             pytest.param(name, {"convicted", "suspended"}, marks=pytest.mark.slow)
-            for name in ("abort", "stall", "relayed-only", "repeat", "repeat-leave", "repeat-withhold")
+            for name in ("abort", "stall", "relayed-only", "repeat", "repeat-late", "repeat-leave", "repeat-withhold")
         ),
     ],
 )

@@ -50,6 +50,7 @@ BUILT_IN_BEHAVIORS = {
     "collude-burst": "collusion:BurstColluder",
     "vouch": "collusion:Voucher",
     "repeat": "coalition:Repeater",
+    "repeat-late": "coalition:LateRepeater",
     "repeat-unsigned": "coalition:UnsignedRepeater",
     "repeat-misquote": "coalition:MisquotingRepeater",
     "repeat-withhold": "coalition:WithholdingRepeater",

@@ -21,6 +21,7 @@ from shardex.node.runtime import Node
 from shardex.testing.behaviors.collusion import Colluder
 from shardex.testing.behaviors.reports import flip_first_bit
 
+_PROBATION_JOB_COUNT = 16
 _QUITTER_SKIP_COUNT = 10  # Maximizes count * (1 - SCREEN_MODE_RATE) ** count, the expected number of paid skips.
 
 
@@ -102,6 +103,13 @@ class Repeater(Colluder):
 
     def _get_ticket_path(self, ticket_id: bytes) -> Path:
         return self.shared_directory / f"repeated-{ticket_id.hex()}"
+
+
+class LateRepeater(Repeater):
+    """Its leader is honest until probation ends, which takes the smallest stake that it can lose."""
+
+    def can_lead(self, job: Job) -> bool:
+        return self.job_count > _PROBATION_JOB_COUNT and super().can_lead(job)
 
 
 class UnsignedRepeater(Repeater):
