@@ -269,3 +269,15 @@ def test_resumed_job_answers_for_its_own_rows_and_for_no_inherited_one(model, bl
     inherited_count = 0 if block_index == LAST else case.job.prompt_token_count - 1
     assert not case.judge(case.alter_state(slice(inherited_count), np.negative)).is_mismatch
     assert case.judge(case.alter_state(inherited_count, np.negative)).is_mismatch
+
+
+def test_version_1_evidence_allows_either_token_of_a_tie(model):
+    manifest, tensors = model
+    weights = np.tile(tensors["lm_head.weight"][:512], (2, 1))
+    case = Case((manifest, {**tensors, "lm_head.weight": weights}), LAST)
+    job = replace(case.job, sampling=Sampling())
+    output = bytearray(case.block.replay([job])[0])
+    case.block.layout.view_output_tokens(output)[-1] += 512
+    claims = [(job, bytes(output))]
+    assert judge_jobs(case.block, claims)[0].is_mismatch
+    assert not judge_jobs(case.block, claims, has_exact_tokens=False)[0].is_mismatch
