@@ -16,6 +16,9 @@ from shardex.model.kernels.tiles import HAS_AVX512, multiply_tile, widen_chunk
 
 _CHUNK_DEPTH = MAX_CHUNK_DEPTH if HAS_AVX512 else 96
 _GELU_FACTOR = 2 * (2 / np.pi) ** 0.5
+_MAX_SINGLE_SWEEP_ROW_COUNT = (
+    TILE_ROW_COUNT if HAS_AVX512 else 1
+)  # More rows read a chunk again, and prefetch the next.
 _PREFETCH_DISTANCE_BYTES = 4096
 _INPUT_BLOCK_SIZE_BYTES = 384 << 10  # The activations that stay in the L2 cache.
 
@@ -78,7 +81,7 @@ def multiply_panels(
             for start in range(block_start, block_stop, _CHUNK_DEPTH):
                 depth = min(_CHUNK_DEPTH, block_stop - start)
                 chunk = operation.weights + (panel * input_size + start) * channel_size_bytes
-                if tile_count == 1:
+                if row_count <= _MAX_SINGLE_SWEEP_ROW_COUNT:
                     prefetch = chunk + _PREFETCH_DISTANCE_BYTES
                 elif start + depth < block_stop:
                     prefetch = chunk + depth * channel_size_bytes

@@ -104,7 +104,8 @@ def _emit_channel_loop(
             emit_group_end(scales)
 
 
-def _emit_tile(builder: ir.IRBuilder, format_id: int, row_count: int, indices: range) -> None:
+def _emit_tile(builder: ir.IRBuilder, format_id: int, row_count: int, indices: range, sweep_count: int) -> None:
+    """Emit one of `sweep_count` sweeps over the channels, for the column vectors `indices`."""
     inputs, input_stride, weights, depth, outputs, output_stride, should_add, prefetch, stride = builder.function.args
     addresses = [
         _emit_offset(builder, builder.add(outputs, I64(64 * index)), output_stride, row)
@@ -116,11 +117,14 @@ def _emit_tile(builder: ir.IRBuilder, format_id: int, row_count: int, indices: r
     # Scaling each group's sum is cheaper than scaling each weight, even if the totals do not stay in registers.
     is_quantized = format_id in (Q8, Q4)
     sums = [cgutils.alloca_once_value(builder, zero) for _ in addresses] if is_quantized else totals
-    line_count = max(CHANNEL_SIZES_BYTES[format_id] // 64, 1)
+    # Each sweep prefetches its share, so that memory is never idle.
+    line_count = max(CHANNEL_SIZES_BYTES[format_id] // 64 // sweep_count, 1)
+    stride = builder.udiv(builder.add(stride, I64(sweep_count - 1)), I64(sweep_count))
+    prefetch = _emit_offset(builder, prefetch, builder.mul(depth, stride), indices[0] // len(indices))
 
     def emit_prefetch(channel: ir.Value) -> None:
         address, line_stride = _emit_offset(builder, prefetch, channel, stride), builder.udiv(stride, I64(line_count))
-        for line_index in range(0 if indices[0] else line_count):
+        for line_index in range(line_count):
             simd.emit_prefetch(builder, _emit_offset(builder, address, line_stride, line_index))
 
     def emit_channel(channel: ir.Value, vectors: list[ir.Value]) -> None:
@@ -155,7 +159,7 @@ def _define_tile(module: ir.Module, format_id: int, row_count: int) -> ir.Functi
         vector_count = 2 if format_id == NARROW_FLOAT32 else 4
         step = vector_count if HAS_AVX512 or row_count == 1 else 2 if row_count == 2 else 1  # Limited by the registers.
         for start in range(0, vector_count, step):
-            _emit_tile(builder, format_id, row_count, range(start, start + step))
+            _emit_tile(builder, format_id, row_count, range(start, start + step), vector_count // step)
         builder.ret_void()
     return function
 
