@@ -1,11 +1,12 @@
 """Runs a table of operations on the calling thread's workspace, with helper threads if the pass is large."""
 
 import functools
+import os
+import queue
 import threading
 import time
 from array import array
 from collections.abc import Callable, Sequence
-from concurrent.futures import ThreadPoolExecutor
 from typing import NamedTuple
 
 import numpy as np
@@ -39,10 +40,20 @@ def load_kernels() -> Kernels:
 
 
 @functools.cache
-def _get_helper_pool(thread_count: int) -> ThreadPoolExecutor:
-    return ThreadPoolExecutor(thread_count - 1, "kernel")
+def _start_helpers(thread_count: int) -> "queue.SimpleQueue[Callable[[], None]]":
+    """Return the queue of `thread_count - 1` threads. An executor's futures would delay a pass several times more."""
+    calls: queue.SimpleQueue[Callable[[], None]] = queue.SimpleQueue()
+
+    def run_calls() -> None:
+        while True:
+            calls.get()()
+
+    for _ in range(thread_count - 1):
+        threading.Thread(target=run_calls, name="kernel", daemon=True).start()
+    return calls
 
 
+os.register_at_fork(after_in_child=_start_helpers.cache_clear)
 _get_thread_limit = functools.cache(ThreadLimit)
 
 
@@ -120,12 +131,12 @@ class Program:
     def _run_threads(self, header: "array[int]", thread_count: int) -> None:
         header[_THREAD_COUNT_INDEX] = thread_count
         started_at_s, cpu_started_at_s = time.perf_counter(), time.process_time()
-        pool = _get_helper_pool(self._core_count)
+        calls = _start_helpers(self._core_count)
         try:
-            helpers = [pool.submit(self._run_thread, header, index) for index in range(1, thread_count)]
+            for index in range(1, thread_count):
+                # One that starts late finds no task, and reads only the header and the operations.
+                calls.put(functools.partial(self._run_thread, header, index))
         finally:
-            self._run_thread(header, 0)  # No task may outlive this call, even if a thread could not be started.
-        for helper in helpers:
-            helper.cancel()  # One that starts late finds no task, and reads only the header and the operations.
+            self._run_thread(header, 0)  # No task may outlive this call, even after an interrupt.
         duration_s, cpu_time_s = time.perf_counter() - started_at_s, time.process_time() - cpu_started_at_s
         self._thread_limit.record_pass(thread_count, duration_s, cpu_time_s)
