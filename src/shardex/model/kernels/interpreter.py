@@ -16,6 +16,7 @@ from shardex.model.kernels.rows import activate_row, finish_product, multiply_pa
 from shardex.model.kernels.simd import load_integer, register_kernel
 
 _TASKS_PER_THREAD = 4
+_MIN_TASK_SIZE = 2 << 20  # In multiplications.
 _SPIN_COUNT = 20_000
 _YIELD_COUNT = 2000
 _SLEEP_DURATION_US = 50
@@ -107,6 +108,17 @@ def _count_items(batch: Batch, operation: Operation, row_count: int) -> int:
 
 
 @register_kernel
+def _count_tasks(batch: Batch, operation: Operation, row_count: int) -> int:
+    """More tasks than threads balance the load, but claiming one moves two cache lines between cores."""
+    if batch.thread_count == 1:
+        return 1
+    if operation.kind == program.MULTIPLY and not operation.slots_per_row:
+        size = operation.input_size * operation.output_size * max(row_count, program.MEMORY_BOUND_ROW_COUNT)
+        return batch.thread_count * min(max(size // (_MIN_TASK_SIZE * batch.thread_count), 1), _TASKS_PER_THREAD)
+    return batch.thread_count * (_TASKS_PER_THREAD if operation.kind in (program.MULTIPLY, program.ATTEND) else 1)
+
+
+@register_kernel
 def _run_row(operation: Operation, workspace: int, row: int, epsilon: float) -> None:
     if operation.kind == program.NORMALIZE:
         normalize_row(operation, workspace, row, epsilon)
@@ -123,14 +135,15 @@ def _run_row(operation: Operation, workspace: int, row: int, epsilon: float) -> 
 def _compile_entry_points(source_digest: int) -> tuple[Callable[..., int], Callable[..., int]]:
     def run_tasks(operations: int, operation_count: int, header: int, epsilon: float, thread_index: int) -> int:
         batch = Batch(*_load_batch(header))
-        claimed, finished, segments, workspace = header, header + 8, header + 8 * BATCH_LENGTH, batch.workspace
+        claimed, finished = header, header + 8 * batch.finished_index
+        segments, workspace = header + 8 * BATCH_LENGTH, batch.workspace
         scratch = batch.scratch + thread_index * (program.SCORES_OFFSET + TILE_ROW_COUNT * batch.score_stride)
         task, first_task, dependency_count = simd.increment_atomic(claimed), 0, 0
         for index in range(operation_count):
             operation = Operation(*_load_operation(operations + 8 * OPERATION_LENGTH * index))
             row_count = batch.output_row_count if operation.is_output_only else batch.row_count
             item_count = _count_items(batch, operation, row_count)
-            task_count = min(item_count, _TASKS_PER_THREAD * batch.thread_count if batch.thread_count > 1 else 1)
+            task_count = min(item_count, _count_tasks(batch, operation, row_count))
             if not operation.is_independent:
                 dependency_count = first_task
             while task < first_task + task_count:

@@ -19,8 +19,7 @@ from shardex.model.kernels.thread_limit import ThreadLimit
 # Waking a thread costs as much as this many multiplications.
 _MIN_THREAD_MULTIPLICATION_COUNT = 8 << 20
 _MIN_THREAD_CHANNEL_COUNT = 128  # Of the narrowest product. With fewer, most threads would find no task.
-_MEMORY_BOUND_ROW_COUNT = 8  # Fewer rows take as long, since reading the weights dominates.
-_THREAD_COUNT_INDEX = program.Batch._fields.index("thread_count")
+_PADDING = (0,) * 16  # Keeps the polled counter on cache lines of its own.
 _NO_ATTENTION = (0,) * (program.BATCH_LENGTH - program.Batch._fields.index("rotations"))
 
 
@@ -109,7 +108,7 @@ class Program:
         """Return the workspace, valid until this thread's next pass. The caller has checked all bounds."""
         thread_count = self._max_thread_count
         if thread_count > 1:
-            multiplication_count = self._weight_count * max(row_count, _MEMORY_BOUND_ROW_COUNT)
+            multiplication_count = self._weight_count * max(row_count, program.MEMORY_BOUND_ROW_COUNT)
             thread_count = min(thread_count, multiplication_count // _MIN_THREAD_MULTIPLICATION_COUNT or 1)
         # Whole pages of scores, two vectors of zeros, and the reciprocal of their sum.
         score_stride = 4 * (max_key_count + -max_key_count % program.PAGE_LENGTH) + 192
@@ -118,18 +117,21 @@ class Program:
         memory[self._input_offset : self._input_offset + len(rows)] = rows
         scratch, segment_count = address + self._scratch_offset, len(segment_fields) // program.SEGMENT_LENGTH
         fields = [0, 0, thread_count, address, scratch, score_stride, row_count, output_row_count, segment_count]
-        header = array("q", [*fields, *attention_fields, *segment_fields])
+        fields += attention_fields
+        fields += segment_fields
         if thread_count == 1:
-            self._run_thread(header, 0)
+            fields[1] = len(fields)
+            self._run_thread(array("q", [*fields, 0]), 0)
         else:
-            self._run_threads(header, min(thread_count, self._thread_limit.thread_count))
+            thread_count = min(thread_count, self._thread_limit.thread_count)
+            fields[1:3] = len(fields) + len(_PADDING), thread_count
+            self._run_threads(array("q", [*fields, *_PADDING, *_PADDING]), thread_count)
         return memory
 
     def _run_thread(self, header: "array[int]", thread_index: int) -> None:
         self._run_tasks(*self._table, header.buffer_info()[0], self._epsilon, thread_index)
 
     def _run_threads(self, header: "array[int]", thread_count: int) -> None:
-        header[_THREAD_COUNT_INDEX] = thread_count
         started_at_s, cpu_started_at_s = time.perf_counter(), time.process_time()
         calls = _start_helpers(self._core_count)
         try:

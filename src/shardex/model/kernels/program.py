@@ -5,6 +5,7 @@ from typing import NamedTuple
 PANEL_WIDTH = 64  # Columns of a matrix that are stored together, channel by channel.
 PAGE_LENGTH = PANEL_WIDTH  # Positions. The keys of one head in one page are a panel.
 TILE_ROW_COUNT = 6
+MEMORY_BOUND_ROW_COUNT = 8  # Fewer rows take as long, since reading the weights dominates.
 MAX_CHUNK_DEPTH = 256  # Channels per partial sum, which also bounds the accumulation error.
 # A thread's scratch memory starts with one widened chunk, or one tile of attention output. Its scores follow.
 SCORES_OFFSET = 4 * PANEL_WIDTH * MAX_CHUNK_DEPTH
@@ -52,7 +53,7 @@ class Batch(NamedTuple):
     """The header of a pass. Each segment follows as (page table address, position, row count, output row count)."""
 
     claimed_task_count: int
-    finished_task_count: int
+    finished_index: int  # Of the header's count of finished tasks, which waiting threads poll.
     thread_count: int
     workspace: int
     scratch: int
