@@ -17,6 +17,7 @@ import msgspec
 import uvloop
 
 from shardex.cluster.local import LocalClusterOptions, start_local_cluster
+from shardex.node.config import parse_assignments
 from shardex.testing.cheater_trial import CONTROL_BEHAVIOR, MemberOutcome, TrialResult, list_violations, run_trial
 
 JOB_HORIZON = 2000  # From P4.
@@ -66,6 +67,7 @@ async def run_strategy(strategy: str, mode: str, arguments: argparse.Namespace) 
             replica_budget=REPLICA_BUDGETS[mode],
             member_count=sum(count for count, _ in behaviors),
             behaviors=behaviors,
+            node_settings=parse_assignments(arguments.set),
         )
         async with start_local_cluster(options) as cluster:
             indexes = (
@@ -169,6 +171,7 @@ def main() -> None:
     run.add_argument("--strategy", action="append", choices=STRATEGIES)
     run.add_argument("--mode", action="append", choices=REPLICA_BUDGETS)
     run.add_argument("--cheaters", type=int, default=8, help="per co-op")
+    run.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="a node configuration key")
     run.add_argument("--seed", type=int, default=0, help="of the prompts; also names the result files")
     run.add_argument("--timeout-s", type=float, default=600, help="per co-op")
     arguments = parser.parse_args()
