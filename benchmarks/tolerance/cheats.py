@@ -7,6 +7,7 @@ from collections.abc import Callable, Mapping
 import numpy as np
 
 from shardex.model.arrays import Array
+from shardex.model.quantization import widen_values
 
 Tensors = Mapping[str, Array]
 ATTENTION_OUTPUT, MLP_OUTPUT = "self_attn.o_proj", "mlp.down_proj"
@@ -17,7 +18,7 @@ def alter_matrices(
     function: Callable[[Array], Array], module_names: tuple[str, ...], tensors: Tensors, layer_index: int
 ) -> Tensors:
     names = [f"model.layers.{layer_index}.{module_name}.weight" for module_name in module_names]
-    return ChainMap({name: function(tensors[name]) for name in names}, tensors)
+    return ChainMap({name: function(widen_values(tensors[name])) for name in names}, tensors)
 
 
 def quantize_matrix(bit_count: int, weights: Array) -> Array:

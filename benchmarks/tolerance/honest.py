@@ -20,7 +20,6 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 import numpy as np
-import torch
 
 from benchmarks.tolerance.inputs import BLOCK_COUNT, FAMILIES, SEARCHED_FAMILIES, Model
 from benchmarks.tolerance.members import Member, create_members
@@ -114,7 +113,6 @@ load_model = functools.cache(Model)
 
 
 def run_task(directory: Path, wire_dtype: str, cpu_names: Sequence[str], task: tuple[int, str, int, int]) -> Tally:
-    torch.set_num_threads(1)
     return measure_family(load_model(directory, wire_dtype), *task, cpu_names)
 
 

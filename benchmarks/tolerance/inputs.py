@@ -26,6 +26,7 @@ class Model:
     """A model's blocks without drift, and a source of its jobs."""
 
     def __init__(self, directory: Path, wire_dtype: WireDtype = "int16", search_step_count: int = 200) -> None:
+        torch.set_num_threads(1)  # On shared cores, its spinning threads make a search 100 times slower.
         self.directory = directory
         self.manifest, self.tensors = open_model(directory, BLOCK_COUNT, wire_dtype)
         self.blocks = [Block(self.manifest, index, self.tensors) for index in range(BLOCK_COUNT)]

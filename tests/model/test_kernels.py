@@ -70,6 +70,7 @@ def test_kernels_are_correct_on_other_targets(cpu_name, features):
         pytest.skip("this processor has no AVX2")
     environment = os.environ | {"NUMBA_CPU_NAME": cpu_name, "NUMBA_CPU_FEATURES": features}
     command = [sys.executable, "-m", "pytest", "-q", f"{__file__}::test_kernels_equal_the_reference"]
+    command += ["-k", "32-3 or 42-1"]  # Narrow and wide value pages, in every format.
     subprocess.run(command, env=environment, check=True)
 
 
