@@ -1,17 +1,20 @@
 """One attempt against four real `Job`s whose outputs are scripted. No token may pass without every commitment."""
 
+import asyncio
 import math
 from unittest import mock
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
-from shardex.chain.messages import FailureCause, JobFailed
+from shardex.chain.messages import FailureCause, JobFailed, Step
 from shardex.chain.spool import Spool
 from shardex.chain.ticket import Ticket, TicketVerifier
 from shardex.errors import OverloadedError
 from shardex.gateway.routing.directory import MemberState
 from shardex.gateway.running.attempt import Attempt
+from shardex.gateway.running.selecting_attempt import SelectingAttempt
 from shardex.ledger.receipt import compute_digest
 from shardex.member.job import Job, LoadedBlock
 from shardex.model.job import Sampling
@@ -24,7 +27,7 @@ BLOCK_COUNT = 4
 
 
 class Chain:
-    def __init__(self, model, spool, is_relayed, witnessed_index=None):
+    def __init__(self, model, spool, is_relayed, witnessed_index=None, select_token=None):
         self.members = [MemberState(f"member-{index}") for index in range(BLOCK_COUNT)]
         for index, member in enumerate(self.members):
             member.session_key, member.connection = bytes([index]) * 32, mock.Mock()
@@ -34,7 +37,8 @@ class Chain:
         ticket = Ticket(TICKET_ID, model.manifest.manifest_id, 3, 5, Sampling(), member_ids, [1] * 4, relayed_edges)
         self.token_ids, self.sent_steps = [], []
         self.edges = [b""] * (BLOCK_COUNT + 1)
-        self.attempt = Attempt(model, ticket, self.members, self, self.handle_token)
+        arguments = model, ticket, self.members, self, self.handle_token
+        self.attempt = SelectingAttempt(*arguments, select_token) if select_token else Attempt(*arguments)
         self.attempt.start("gateway", PROMPT, spool)
         self.jobs = []
         for index, member in enumerate(self.members):
@@ -180,3 +184,26 @@ async def test_member_outside_the_route_is_ignored(create_chain):
     assert not chain.attempt.handle_failure("stranger", JobFailed(TICKET_ID, FailureCause.BUSY, ""))
     assert not chain.attempt.handle_step("stranger", 4, chain.sent_steps[0])
     assert not chain.attempt.ended.done()
+
+
+async def test_position_that_was_not_issued_is_not_committed(create_chain):
+    """Its receipt would match no copy of the first edge, so the check of the whole job would be excused."""
+    chain = create_chain(select_token=mock.AsyncMock(return_value=TOKEN_ID))
+    chain.run_step()
+    chain.sent_steps.append(Step(TICKET_ID, len(PROMPT), TOKEN_ID.to_bytes(4, "little")))  # Invented by block 0.
+    chain.run_step(0, alter_tensors=lambda _, output: (b"", output))
+    await asyncio.sleep(0)  # The pending selections end.
+    committed = chain.attempt.get_committed()
+    assert compute_digest(await committed.read_edge(0), TICKET_ID) == committed.edge_digests[0]
+    assert committed.token_count == len(PROMPT)
+    assert chain.attempt.ended.result()
+
+
+@pytest.mark.parametrize("has_committed", [False, True])
+async def test_missing_prefix_avoids_the_member_only_after_a_commitment(create_chain, has_committed):
+    chain = create_chain()
+    if has_committed:
+        chain.run_step()
+    chain.attempt.ticket = replace(chain.attempt.ticket, cached_token_count=2)
+    chain.attempt.handle_failure("member-1", JobFailed(TICKET_ID, FailureCause.NO_PREFIX, "evicted"))
+    assert bool(chain.members[1].backoff_until_s) == has_committed

@@ -1,3 +1,4 @@
+import dataclasses
 from types import SimpleNamespace
 
 import pytest
@@ -19,8 +20,8 @@ def create_request(max_tokens=7, is_fully_verified=False):
     return GenerationRequest("request", "account", MANIFEST, prompt, max_tokens, Sampling(), is_fully_verified)
 
 
-def create_attempt(prompt_token_count, token_count):
-    ticket = Ticket(bytes(16), "manifest", prompt_token_count, 1000, Sampling(), [], [], [])
+def create_attempt(prompt_token_count, token_count, **options):
+    ticket = Ticket(bytes(16), "manifest", prompt_token_count, 1000, Sampling(), [], [], [], **options)
     return CommittedAttempt(None, ticket, token_count, [], None)
 
 
@@ -58,3 +59,14 @@ def test_reservation_covers_the_credit_and_the_fee(is_fully_verified, expected_f
     request = create_request(is_fully_verified=is_fully_verified)
     assert compute_fee(request, 30) == expected_fee
     assert compute_max_credit(request) == 60 + expected_fee
+
+
+def test_prefix_is_discounted_once_if_the_first_token_was_committed_but_not_selected():
+    request = dataclasses.replace(create_request(), prompt_token_ids=[1] * 100)
+    attempts = [create_attempt(100, token_count, cached_token_count=90) for token_count in (100, 106)]
+    assert price_attempts(request, attempts, 7) == [3 * (9 + 9), 3 * 7]
+
+
+def test_resumed_attempt_is_paid_for_its_new_positions():
+    attempts = [create_attempt(4, 30), create_attempt(31, 40, cached_token_count=30, is_resumed=True)]
+    assert price_attempts(create_request(37), attempts, 37) == [90, 30]

@@ -165,7 +165,7 @@ class Attempt:
             self.avoid_suspects(block_index)
         elif failure.cause == FailureCause.LINK and not all(self.ticket.relayed_edges[block_index : block_index + 2]):
             member.relay_edges(1)
-        elif not (failure.cause == FailureCause.NO_PREFIX and self.ticket.cached_token_count):
+        elif failure.cause != FailureCause.NO_PREFIX or self.committed_count or not self.ticket.cached_token_count:
             member.back_off()
         if failure.cause == FailureCause.FULL:
             self.end(OverloadedError(f"the member with block_index={block_index} is full: {failure.reason}"))
@@ -247,6 +247,8 @@ class Attempt:
         token_count = max(self.committed_count + 1, self.ticket.prompt_token_count)
         if step.position != token_count - 1 or len(step.payload) != self.model.layout.row_sizes_bytes[-1]:
             raise ProtocolError(f"unexpected token with position={step.position} and {len(step.payload)} bytes")
+        if token_count > self.issued_count:
+            raise ProtocolError(f"position={step.position} was not issued")
         token_bytes, edge_index = step.payload[-TOKEN_SIZE_BYTES:], len(self.members)
         token_id = int.from_bytes(token_bytes, "little")
         if token_id >= self.model.manifest.content.architecture.vocabulary_size:

@@ -30,15 +30,15 @@ def price_attempts(request: GenerationRequest, attempts: Sequence[CommittedAttem
     credit_per_token = request.manifest.content.credit_per_token
     ranges = itertools.pairwise([0, *reversed(kept_counts)])
     return [
-        count_billed_positions(stop - start, 0 if attempt.ticket.is_resumed else attempt.ticket.cached_token_count)
-        * credit_per_token
+        count_billed_positions(start, stop, attempt.ticket.cached_token_count) * credit_per_token
         for attempt, (start, stop) in zip(attempts, ranges, strict=True)
     ]
 
 
-def count_billed_positions(position_count: int, cached_count: int) -> int:
-    """Only an attempt that starts its request has a `cached_count`, and is paid for all of those positions or none."""
-    return position_count and position_count - cached_count + cached_count // CACHED_POSITIONS_PER_PRICE
+def count_billed_positions(start: int, stop: int, cached_token_count: int) -> int:
+    """Count positions `start` to `stop`, with a discount for those below `cached_token_count`."""
+    cached_count = max(0, min(stop, cached_token_count) - start)
+    return stop - start - cached_count + cached_count // CACHED_POSITIONS_PER_PRICE
 
 
 def compute_fee(request: GenerationRequest, block_credit: int) -> int:
