@@ -1,6 +1,6 @@
 """Perplexity of a model as it is published, by the method of llama-perplexity: the second half of each chunk counts.
 
-    python -m benchmarks.perplexity MODEL_DIRECTORY TEXT_FILE --quantize q4
+python -m benchmarks.perplexity MODEL_DIRECTORY TEXT_FILE --quantize q4
 """
 
 import argparse
