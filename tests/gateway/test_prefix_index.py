@@ -1,4 +1,5 @@
-import os.path
+import itertools
+import operator
 import random
 
 import pytest
@@ -39,7 +40,8 @@ def test_each_of_many_conversations_with_one_system_prompt_finds_its_previous_tu
         prompt, output = histories[conversation] + create_tokens(generator.randint(40, 80)), create_tokens(50)
         if jobs:
             name, count = find_prefix(index, prompt)
-            assert count == len(os.path.commonprefix([jobs[name], prompt])) // CHUNK_TOKEN_COUNT * CHUNK_TOKEN_COUNT
+            common_count = sum(itertools.takewhile(bool, map(operator.eq, jobs[name], prompt)))
+            assert count == common_count // CHUNK_TOKEN_COUNT * CHUNK_TOKEN_COUNT
             assert name == last_names.get(conversation, name)
         last_names[conversation] = name = number.to_bytes(2)
         add_job(index, name, prompt, output)
