@@ -29,6 +29,21 @@ The promise check now reads the history of `shardex faults run`, so there is one
 repeated seeds under faults, and gained power cuts and longer outages. The driver's faults first caused only 33 failovers in
 8,268 requests; starting four long streams before each member fault raised that to 325 in 5,318.
 
+## The compressed week
+
+`make week` at 8aa41c7: 36 members, 40 requests/s for 11 minutes, on a shared machine. The power cuts are simulated by
+truncating the spool, and an uplink is limited per connection.
+
+| Run | Outages, slowdowns | Completed | Failovers | Span checks passed | Honest members excluded or underpaid |
+|---|---|---|---|---|---|
+| No cheater | 255, 92 | 27,129 of 27,129 | 904 | 22 | 0 |
+| Six deviating members, screen mode | 242, 92 | 26,525 of 26,598; the others got 429 | 1,019 | 56 | 0 |
+
+Of the six, four were convicted. `truncate-evidence` and its neighbour `withhold-all` stayed suspended.
+
+Stand-ins are too small for failover that resumes from a prefix, so shorter runs set `min_prefix_multiplication_count=1`: 75
+member faults, and co-ops with `abort`, `break-link` and `stall`. None broke a promise.
+
 ## Cheaters
 
 `benchmarks/cheaters.py run` at 2f09693, one 4-core virtual machine per strategy. "Under 2.5%" is the share of skipped jobs.
