@@ -2,6 +2,7 @@
 
 import json
 import math
+import time
 from typing import Literal
 
 import openai
@@ -11,6 +12,7 @@ import pytest
 import torch
 import transformers
 
+from shardex.gateway.running.watchdog import MIN_STEP_TIMEOUT_S
 from shardex.model.standin import write_standin
 from tests.support import run_up_command
 
@@ -171,6 +173,18 @@ def test_json_object_is_valid_once_it_ends(client, directory):
 def test_invalid_option_is_refused(client, directory, options, message):
     with pytest.raises(openai.BadRequestError, match=message):
         client.chat.completions.create(model=str(directory), messages=MESSAGES, **options)
+
+
+def test_paused_replica_delays_a_stream_without_a_failover(cluster, client, directory):
+    (replica,) = (psutil.Process(node.pid) for node in cluster.nodes if node.role == "replica")
+    options = {"max_tokens": 200, "logprobs": 0, "extra_body": {"ignore_eos": True}}
+    stream = client.completions.create(model=str(directory), prompt=PROMPT, stream=True, **options)
+    next(stream)
+    replica.suspend()
+    time.sleep(2 * MIN_STEP_TIMEOUT_S)
+    replica.resume()
+    *chunks, last_chunk = stream
+    assert (len(chunks), len(last_chunk.shardex["jobs"])) == (199, 4)
 
 
 def test_penalized_stream_survives_the_loss_of_members_and_nobody_is_blamed(cluster, client, directory):
