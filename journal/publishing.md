@@ -71,3 +71,10 @@ decode step. Giving each next layer to the cheapest block yields 10, 9, 9, 2, a 
   httpcore2 2.19, whose new connection code passes the timeout to `epoll`. `httpx2<2.19` avoids it.
 - Of 31 mechanical variants of SmolLM2's `config.json`, 18 were read correctly and 13 were refused with the key or the
   byte offset. None was misread, so the parser got no special cases.
+
+## Moving a name
+
+Republishing moved the name at once, so requests failed until members had loaded the new blocks. A name's row now also
+holds its previous manifest, and placement serves both. Each gateway prefers the one that its own cell can serve, because
+a request is forwarded only once. A coordinator drops the previous manifest 10 s after the new one has a whole chain.
+Without spare members that never happens, so `--immediate` keeps the old behavior, and `shardex up` uses it.
