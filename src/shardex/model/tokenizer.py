@@ -77,8 +77,10 @@ class ModelTokenizer:
             self.sampling_defaults = msgspec.json.decode(
                 files.get("generation_config.json", b"{}").removeprefix(codecs.BOM_UTF8), type=SamplingDefaults
             )
-        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        except msgspec.ValidationError as error:  # Earlier releases accepted such values, so the model stays servable.
             logger.warning("ignoring the sampling defaults in generation_config.json: %s", error)
+        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+            _raise_tokenizer_error(error, "files are malformed")
         self._grammar_tokenizers: dict[tuple[int, tuple[int, ...]], LLTokenizer] = {}
         self._tokenizer.no_truncation()
         self._tokenizer.no_padding()
