@@ -1,5 +1,6 @@
 """The judge and the screen comparison: one test per cheat, and per attempt to frame an honest member."""
 
+import asyncio
 import math
 import tracemalloc
 
@@ -13,6 +14,7 @@ from benchmarks.tolerance.inputs import search_zero_update
 from shardex.audit.judge import estimate_working_memory_bytes, judge_jobs
 from shardex.audit.probe import create_probe_input
 from shardex.audit.score import do_outputs_agree
+from shardex.audit.span import judge_span_states
 from shardex.model.admissibility import is_job_admissible
 from shardex.model.block import Block
 from shardex.model.job import JobInput, Sampling
@@ -265,10 +267,15 @@ def test_working_memory_estimate_is_an_upper_bound(model, block_index, position_
 @for_each_block
 def test_resumed_job_answers_for_its_own_rows_and_for_no_inherited_one(model, block_index):
     case = Case(model, block_index)
-    case.job = replace(case.job, is_resumed=True)
+    prefix = case.job.payload[: (case.job.prompt_token_count - 1) * case.block.layout.input_row_size_bytes]
+    case.job = replace(case.job, prefix_commitment=blake3(b"salt" + prefix).digest() + b"salt")
     inherited_count = 0 if block_index == LAST else case.job.prompt_token_count - 1
     assert not case.judge(case.alter_state(slice(inherited_count), np.negative)).is_mismatch
     assert case.judge(case.alter_state(inherited_count, np.negative)).is_mismatch
+    case.job = replace(case.job, prefix_commitment=blake3(b"salt" + prefix[1:]).digest() + b"salt")
+    assert "failed job's committed input" in case.judge(case.output).reason
+    span = judge_span_states(None, case.manifest, range(block_index, 4), case.job, case.output)
+    assert asyncio.run(span).is_mismatch
 
 
 def test_version_1_evidence_allows_either_token_of_a_tie(model):

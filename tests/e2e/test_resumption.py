@@ -1,12 +1,13 @@
 """After a failure only the replacement computes the earlier positions, and a leaving member hands over first."""
 
+import contextlib
 import os
 import random
 import signal
 
 import pytest
 
-from shardex.cluster.api_client import ApiClient
+from shardex.cluster.api_client import ApiClient, ApiError
 from tests.support import fetch_metric, wait_until
 
 SETTINGS = {"min_prefix_multiplication_count": 1}
@@ -46,6 +47,32 @@ async def test_stream_resumes_with_the_same_tokens_and_price(start_cluster, draf
         assert sum(job["credit"] for job in jobs) == 4 * (700 + 1499 - 688 + 688 // 10)
         await wait_until(lambda: are_checks_resolved(client))
         assert not {"suspended", "convicted"} & set((await list_states(client)).values())
+
+
+async def test_replacement_refuses_a_forged_input(start_cluster):
+    behaviors = ((8, "shardex.testing.behaviors.prefixes:PrefixForger=1"),)
+    cluster = await start_cluster(member_count=8, behaviors=behaviors, node_settings=SETTINGS)
+    async with ApiClient(cluster.description.api_urls, cluster.description.admin_key) as client:
+        token_ids, _ = await stream_with_signals(cluster, client, {50: (1, signal.SIGKILL)})
+        assert len(token_ids) == BODY["max_tokens"]
+        # The last failover recomputed every block.
+        assert await fetch_metric(cluster, "failovers_total") > await fetch_metric(cluster, "resumptions_total") > 0
+        await wait_until(lambda: are_checks_resolved(client))
+        assert "convicted" not in (await list_states(client)).values()
+
+
+async def test_colluders_that_forge_a_prefix_are_convicted(start_cluster):
+    behaviors = ((4, "shardex.testing.behaviors.prefixes:PrefixColluder=2"),)
+    cluster = await start_cluster(member_count=4, behaviors=behaviors, node_settings=SETTINGS)
+    async with ApiClient(cluster.description.api_urls, cluster.description.admin_key) as client:
+        jobs = (await client.post_json("/v1/completions", {**BODY, "max_tokens": 1}))["shardex"]["jobs"]
+
+        async def send_request_and_find_convictions():
+            with contextlib.suppress(ApiError):
+                await client.post_json("/v1/completions", {**BODY, "max_tokens": 50})
+            return [member_id for member_id, state in (await list_states(client)).items() if state == "convicted"]
+
+        assert await wait_until(send_request_and_find_convictions) == [jobs[2]["member_id"]]
 
 
 async def are_checks_resolved(client):

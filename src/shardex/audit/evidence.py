@@ -9,6 +9,7 @@ from shardex.manifest.schema import SignedManifest
 from shardex.model.job import JobInput
 
 EVIDENCE_FORMAT_VERSION = 1
+_DIGEST_SIZE_BYTES = 32
 
 
 class Evidence(Struct, frozen=True, array_like=True, gc=False):
@@ -20,7 +21,7 @@ class Evidence(Struct, frozen=True, array_like=True, gc=False):
 
     def create_job_input(self) -> JobInput:
         receipt = self.signed_receipt.receipt
-        return JobInput(self.input, receipt.prompt_token_count, receipt.sampling, receipt.is_resumed)
+        return JobInput(self.input, receipt.prompt_token_count, receipt.sampling, receipt.prefix_commitment)
 
 
 class _FileHeader(Struct):
@@ -47,6 +48,14 @@ def verify_digests(evidence: Evidence) -> None:
         raise VerificationError(f"the input does not match input_digest={receipt.input_digest[:32].hex()}")
     if compute_digest(evidence.output, receipt.salt) != receipt.output_digest:
         raise VerificationError(f"the output does not match output_digest={receipt.output_digest[:32].hex()}")
+
+
+def has_forged_prefix(job: JobInput, row_size_bytes: int) -> bool:
+    """Return whether a resumed job's input starts with other rows than those committed under the failed ticket."""
+    if not job.prefix_commitment:
+        return False
+    digest, salt = job.prefix_commitment[:_DIGEST_SIZE_BYTES], job.prefix_commitment[_DIGEST_SIZE_BYTES:]
+    return compute_digest(job.payload[: (job.prompt_token_count - 1) * row_size_bytes], salt) != digest
 
 
 def encode_evidence_file(signed_manifest: SignedManifest, evidence: Evidence) -> bytes:

@@ -12,6 +12,7 @@ import numpy as np
 from blake3 import blake3
 from msgspec.structs import replace
 
+from shardex.audit.evidence import has_forged_prefix
 from shardex.audit.routing import ClaimedRouter, PinnedRouter, RoutingClaim
 from shardex.audit.score import compute_token_scores
 from shardex.audit.verdict import Verdict
@@ -101,6 +102,8 @@ def estimate_working_memory_bytes(manifest: Manifest, block_index: int, position
 
 
 def _check_form(block: Block, job: JobInput, output: bytes) -> Verdict | None:
+    if has_forged_prefix(job, block.layout.input_row_size_bytes):
+        return Verdict(True, False, math.inf, "the input does not start with the failed job's committed input")
     if not is_job_admissible(block.manifest, block.block_index, job):
         is_mismatch = is_refused_by_every_member(block.manifest, block.block_index, job.payload)
         return Verdict(is_mismatch, True, math.inf if is_mismatch else 0.0, "the input is inadmissible")

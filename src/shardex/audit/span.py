@@ -7,6 +7,7 @@ from collections.abc import Awaitable, Callable
 import numpy as np
 from msgspec.structs import replace
 
+from shardex.audit.evidence import has_forged_prefix
 from shardex.audit.judge import MAX_TOLERANCE, TOLERANCE_FACTOR, create_verdict, find_outliers
 from shardex.audit.routing import RoutingClaim
 from shardex.audit.score import compute_token_scores
@@ -41,6 +42,9 @@ async def judge_span_states(
     replay: ReplayFunction, manifest: Manifest, block_indices: range, job: JobInput, output: bytes
 ) -> Verdict:
     """Judge the states of `output`, the last block's, given `job`, the first block's input. Token IDs are ignored."""
+    if has_forged_prefix(job, BlockLayout(manifest, block_indices.start).input_row_size_bytes):
+        return Verdict(True, False, math.inf, "the input does not start with the failed job's committed input")
+    job = replace(job, prefix_commitment=b"")  # The later blocks need every position.
     layout = BlockLayout(manifest, block_indices[-1])
     routing, first_position = None, layout.get_first_output_position(job)
     row_count = BlockLayout(manifest, block_indices[0]).count_positions(job.payload) - first_position

@@ -46,8 +46,12 @@ class Ticket(Struct, frozen=True, array_like=True):
     prefix_ticket_id: bytes = b""
     first_token_timeout_s: float = 0.0  # From the job's start. Members run the prompt with the earliest deadline.
     max_decode_wait_s: float = 0.0  # How long a member may compute prompts while a decode step of this job waits.
-    # The job continues the failed `prefix_ticket_id` at its last position. A member without that prefix rebuilds it.
-    is_resumed: bool = False
+    prefix_digests: tuple[bytes, ...] = ()  # Of a resumed ticket: the last ones of `prefix_ticket_id`, by edge index.
+
+    @property
+    def is_resumed(self) -> bool:
+        """Whether the job continues the failed `prefix_ticket_id`. A member without that prefix rebuilds it."""
+        return bool(self.prefix_digests)
 
     def create_receipt(self, block_index: int, token_count: int, input_digest: bytes, output_digest: bytes) -> Receipt:
         return Receipt(
@@ -61,7 +65,7 @@ class Ticket(Struct, frozen=True, array_like=True):
             input_digest,
             output_digest,
             self.ticket_id,
-            self.is_resumed,
+            self.prefix_digests[block_index] + self.prefix_ticket_id if self.prefix_digests else b"",
         )
 
 

@@ -22,8 +22,9 @@ class Receipt(Struct, frozen=True, array_like=True, gc=False):
     input_digest: bytes
     output_digest: bytes
     salt: bytes = b""  # Of both digests. Empty in a receipt of format version 1.
-    # The job continues a failed one, whose receipts vouch for the outputs before position `prompt_token_count - 1`.
-    is_resumed: bool = False
+    # If the job resumes a failed one: that job's input digest, then its salt. The failed job's receipt vouches for the
+    # outputs before position `prompt_token_count - 1`, and this one for having the same inputs there.
+    prefix_commitment: bytes = b""
 
 
 class SignedReceipt(Struct, frozen=True, array_like=True, gc=False):
@@ -58,6 +59,6 @@ def verify_receipt(signed: SignedReceipt) -> None:
 
 def _encode_receipt(receipt: Receipt) -> bytes:
     """Return the signed bytes. Trailing defaults are omitted, because format version 1 has no such fields."""
-    if receipt.is_resumed:
+    if receipt.prefix_commitment:
         return _encoder.encode(receipt)
     return _encoder.encode(msgspec.structs.astuple(receipt)[: -1 if receipt.salt else -2])

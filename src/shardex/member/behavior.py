@@ -37,6 +37,10 @@ class Behavior:
         """Return the bytes that the step adds to the digests of the input edge and the output edge."""
         return step_input, step_output
 
+    def alter_prefix(self, job: Job, edge_index: int, part: bytes) -> bytes:
+        """Return the bytes that `job` commits to in place of the next `part` of an edge's cached positions."""
+        return part
+
     def alter_steps(self, job: Job, step: Step) -> Iterable[Step]:
         """Return the steps to send in place of `step`, which has the output and the commitments."""
         return (step,)

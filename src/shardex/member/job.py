@@ -13,7 +13,7 @@ from shardex.chain.layout import ChainLayout
 from shardex.chain.messages import FailureCause, JobFailed, Step
 from shardex.chain.ticket import Ticket
 from shardex.clock import get_monotonic_s
-from shardex.errors import InvalidInputError
+from shardex.errors import InvalidInputError, VerificationError
 from shardex.manifest.schema import VerifiedManifest
 from shardex.model.block import Block, BlockStep, KvCache
 from shardex.transport.connection import Connection
@@ -61,6 +61,7 @@ class Job:
         self.active_at_s = get_monotonic_s()
         self._input_hasher: Hasher = blake3(ticket.ticket_id)
         self._output_hasher: Hasher = blake3(ticket.ticket_id)
+        self._prefix_hasher: blake3 | None = None
         self._handle_end = handle_end
 
     @property
@@ -87,9 +88,17 @@ class Job:
         self.pending_steps.append(PendingStep(step, token_count))
         self.active_at_s = get_monotonic_s()
 
-    def commit_prefix(self, edge_index: int, part: bytes) -> None:
+    def commit_prefix(self, edge_index: int, part: bytes, committed_part: bytes) -> None:
         """Add the next bytes of the cached positions to an edge's digest."""
-        (self._input_hasher if edge_index == self.loaded.block_index else self._output_hasher).update(part)
+        (self._input_hasher if edge_index == self.loaded.block_index else self._output_hasher).update(committed_part)
+        if self.ticket.is_resumed and edge_index == self.loaded.block_index:
+            self._prefix_hasher = (self._prefix_hasher or blake3(self.ticket.prefix_ticket_id)).update(part)
+
+    def verify_prefix(self) -> None:
+        """Raise VerificationError unless a resumed job has the failed one's input. Committing to another convicts."""
+        digests, hasher = self.ticket.prefix_digests, self._prefix_hasher
+        if digests and (hasher is None or hasher.digest() != digests[self.loaded.block_index]):
+            raise VerificationError("the cached input is not the one that the failed ticket committed")
 
     def complete_cached_step(self) -> None:
         """Drop the oldest pending step, which only rebuilt the cache."""

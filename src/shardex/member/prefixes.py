@@ -11,6 +11,7 @@ import dataclasses
 from shardex.chain.spool import Spool
 from shardex.clock import get_monotonic_s
 from shardex.errors import NotFoundError
+from shardex.member.behavior import Behavior
 from shardex.member.job import Job, LoadedBlock
 from shardex.model.block import KvCache
 
@@ -29,9 +30,10 @@ class _Prefix:
 
 
 class Prefixes:
-    def __init__(self, spool: Spool) -> None:
+    def __init__(self, spool: Spool, behavior: Behavior) -> None:
         self.size_bytes = 0  # Pages that several caches share count once for each.
         self._spool = spool
+        self._behavior = behavior
         self._prefixes = collections.OrderedDict[bytes, _Prefix]()  # By ticket ID, least recently used first.
 
     def retain_job(self, job: Job, cache: KvCache) -> None:
@@ -64,10 +66,14 @@ class Prefixes:
             for start in range(0, size_bytes, _COPY_SIZE_BYTES):
                 if not job.is_running:
                     raise NotFoundError(f"the job with ticket_id={ticket.ticket_id.hex()} has ended")
-                part = edge[start : start + _COPY_SIZE_BYTES]
-                self._spool.append_parts([(ticket.ticket_id, edge_index, part)])
-                job.commit_prefix(edge_index, part)
+                self.commit_part(job, edge_index, edge[start : start + _COPY_SIZE_BYTES])
                 await asyncio.sleep(0)
+
+    def commit_part(self, job: Job, edge_index: int, part: bytes) -> None:
+        """Add the next bytes of the cached positions to a job's evidence and digests."""
+        committed_part = self._behavior.alter_prefix(job, edge_index, part)
+        self._spool.append_parts([(job.ticket.ticket_id, edge_index, committed_part)])
+        job.commit_prefix(edge_index, part, committed_part)
 
     def release_ticket(self, ticket_id: bytes) -> None:
         """Discard a ticket's edges, or else when its prefix is evicted."""

@@ -1,7 +1,7 @@
 """Rebuilds the KV cache of a resumed job at a member that lacks it, from the edges that its neighbours kept.
 
 The member commits to its predecessor's outputs, not to its own, which differ by drift. So both ends of each edge still
-hold the same bytes, and the next member recomputes nothing. The receipt's `is_resumed` exempts those rows from checks.
+hold the same bytes, and the next member recomputes nothing. Checks skip those rows; see `Receipt`.
 """
 
 import asyncio
@@ -9,16 +9,16 @@ import collections
 from collections.abc import Callable
 
 from shardex.chain.messages import FetchPrefix, Step
-from shardex.chain.spool import Spool
 from shardex.errors import InvalidInputError, UnavailableError
 from shardex.member.job import Job, PendingStep
+from shardex.member.prefixes import Prefixes
 from shardex.model.admissibility import is_admissible
 
 _FETCH_TIMEOUT_S = 30.0
 _MAX_PENDING_STEP_COUNT = 3  # Fetches then overlap the computation, in bounded memory.
 
 
-async def rebuild_cache(job: Job, spool: Spool, schedule_job: Callable[[Job], None]) -> None:
+async def rebuild_cache(job: Job, prefixes: Prefixes, schedule_job: Callable[[Job], None]) -> None:
     """Compute positions `job.computed_count` to `cached_token_count`, or raise a ShardexError."""
     manifest, block_index, _, layout = job.loaded
     stop_position, step_token_count = job.ticket.cached_token_count, layout.prefill_step_token_count
@@ -31,8 +31,7 @@ async def rebuild_cache(job: Job, spool: Spool, schedule_job: Callable[[Job], No
         if not is_admissible(manifest.content, block_index, parts[0]):
             raise InvalidInputError(f"the prefix at position={position} is outside the manifest's range")
         for edge_index, part in zip(edge_indices, parts, strict=True):
-            spool.append_parts([(job.ticket.ticket_id, edge_index, part)])
-            job.commit_prefix(edge_index, part)
+            prefixes.commit_part(job, edge_index, part)
         job.pending_steps.append(PendingStep(Step(job.ticket.ticket_id, position, parts[0]), token_count))
         schedule_job(job)
     await _wait_for_steps(job, 0)
@@ -40,7 +39,7 @@ async def rebuild_cache(job: Job, spool: Spool, schedule_job: Callable[[Job], No
 
 
 async def _fetch_rows(job: Job, edge_index: int, position: int, token_count: int) -> bytes:
-    """The gateway verifies the rows later, by comparing this member's digests with its neighbours'."""
+    """The rows are not yet verified; see `Job.verify_prefix`."""
     request = FetchPrefix(job.ticket.prefix_ticket_id, edge_index, position, token_count)
     return await job.gateway.call(request, _FETCH_TIMEOUT_S)
 

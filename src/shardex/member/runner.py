@@ -58,7 +58,7 @@ class JobRunner:
         self.jobs: dict[bytes, Job] = {}  # The running ones, by ticket ID.
         self.job_count = 0
         self.reserved_bytes = 0  # The memory of the running jobs at their last positions.
-        self.prefixes = Prefixes(spool)
+        self.prefixes = Prefixes(spool, behavior)
         self._node = node
         self._behavior = behavior
         self._blocks = blocks
@@ -164,7 +164,8 @@ class JobRunner:
         job.computed_count = job.cache.token_count if job.cache else 0
         try:
             await self.prefixes.copy_edges(job)
-            await rebuild_cache(job, self._spool, self._batcher.add_job)
+            await rebuild_cache(job, self.prefixes, self._batcher.add_job)
+            job.verify_prefix()
         except ShardexError as error:
             if job.is_running:
                 job.fail(FailureCause.NO_PREFIX, str(error))
@@ -185,7 +186,7 @@ class JobRunner:
         self.jobs[ticket.ticket_id] = job
         job.cache, job.computed_count = job.block.create_cache(ticket.max_token_count), 0
         try:
-            await rebuild_cache(job, self._spool, self._batcher.add_job)
+            await rebuild_cache(job, self.prefixes, self._batcher.add_job)
         finally:
             job.end()
             session.unreleased_ids.discard(ticket.ticket_id)

@@ -32,7 +32,8 @@ class JobInput(Struct, frozen=True, array_like=True, gc=False):
     payload: bytes  # The inputs of all positions.
     prompt_token_count: int
     sampling: Sampling
-    is_resumed: bool = False  # The output starts at position `prompt_token_count - 1`, as a last block's always does.
+    # That of a resumed job's receipt. Its output starts at position `prompt_token_count - 1`, as a last block's does.
+    prefix_commitment: bytes = b""
 
 
 def get_routing_size_bytes(manifest: Manifest, block_index: int) -> int:

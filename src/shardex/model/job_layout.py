@@ -37,7 +37,7 @@ class BlockLayout:
         return len(payload) // self.input_row_size_bytes
 
     def get_first_output_position(self, job: JobInput) -> int:
-        return job.prompt_token_count - 1 if self.is_last or job.is_resumed else 0
+        return job.prompt_token_count - 1 if self.is_last or job.prefix_commitment else 0
 
     def drop_inherited_rows(self, job: JobInput, edge: bytes) -> bytes:
         """Return the part of a job's output edge that the job itself computed."""

@@ -95,7 +95,7 @@ class Judges:
     async def judge_span(self, model: Model, receipts: Sequence[Receipt], input: bytes, output: bytes) -> Verdict:
         """Judge consecutive blocks by their outer edges, whose digests the caller has verified. Convict nobody."""
         block_indices = range(receipts[0].block_index, receipts[-1].block_index + 1)
-        job = JobInput(input, receipts[0].prompt_token_count, receipts[0].sampling)
+        job = JobInput(input, receipts[0].prompt_token_count, receipts[0].sampling, receipts[0].prefix_commitment)
         replay = functools.partial(self._replay_block, model)
         verdict = await judge_span_states(replay, model.manifest.content, block_indices, job, output)
         if verdict.is_mismatch or verdict.has_unverified_token or block_indices.stop < model.layout.block_count:

@@ -22,6 +22,7 @@ class Prefix(NamedTuple):
     ticket_id: bytes
     token_count: int
     members: list[MemberState]
+    digests: tuple[bytes, ...] = ()  # Those of a failed attempt, by edge index.
 
 
 class PrefixSharing:

@@ -122,7 +122,8 @@ class Chains:
                 prefix = None
             if not (source and self.resumption.can_resume(source, route.members)):
                 return self._start_attempt(model, request, generated_ids, route, prefix, handle_token, select_token)
-            prefix = Prefix(source.ticket.ticket_id, source.committed_count, route.members)
+            digests = tuple(source.get_committed().edge_digests)
+            prefix = Prefix(source.ticket.ticket_id, source.committed_count, route.members, digests)
             attempt = self._start_attempt(model, request, generated_ids, route, prefix, handle_token, select_token)
             self.resumption.start_resumed(source, attempt)
             return attempt
@@ -201,7 +202,7 @@ class Chains:
             is_retained=self.prefixes.is_worth_retaining(model, request.max_position_count),
             cached_token_count=prefix.token_count if prefix else 0,
             prefix_ticket_id=prefix.ticket_id if prefix else b"",
-            is_resumed=bool(prefix and generated_ids),
+            prefix_digests=prefix.digests if prefix else (),
             first_token_timeout_s=reservation.timeout_s,
             max_decode_wait_s=max(batch_interval_s, reservation.schedule.base_latency_s) / model.layout.block_count,
         )

@@ -76,7 +76,7 @@ class Resumption:
     async def _hand_over(self, attempt: Attempt) -> None:
         ticket, count = attempt.ticket, attempt.committed_count
         prefix_ticket = replace(ticket, prompt_token_count=count, max_token_count=count, cached_token_count=count)
-        prefix_ticket = replace(prefix_ticket, prefix_ticket_id=ticket.ticket_id, is_resumed=True)
+        prefix_ticket = replace(prefix_ticket, prefix_ticket_id=ticket.ticket_id)
         try:
             members = self._router.select_route(ticket.manifest_id, attempt.model.layout, attempt.members, False, None)[
                 0

@@ -1,8 +1,14 @@
 """Cheating on reused prefixes."""
 
+from pathlib import Path
+
+from shardex.chain.checks import FetchEdge
+from shardex.member.behavior import Behavior
 from shardex.member.job import Job
 from shardex.model.block import BlockStep
 from shardex.testing.behaviors.cheater import Cheater
+
+_DECODE_COUNT_PER_FAILOVER = 4
 
 
 class StalePrefixUser(Cheater):
@@ -18,3 +24,44 @@ class StalePrefixUser(Cheater):
         job.block.run_steps([BlockStep(cache, other_conversation, None)])
         step = job.create_block_step(cache)
         return job.block.run_steps([step])[0]
+
+
+class PrefixForger(Behavior):
+    """After a failover, supplies a replacement with a forged prefix of their shared edge, and commits to the same.
+
+    The argument is the index of that edge. The forgery is far too small for a score to reveal it.
+    """
+
+    def __init__(self, argument: str, data_directory: Path) -> None:
+        super().__init__(argument, data_directory)
+        self._offsets_bytes: dict[bytes, int] = {}  # Of the forged byte, by the failed ticket's ID.
+
+    def alter_evidence(self, request: FetchEdge, tensor: bytes) -> bytes:
+        """Only the fetches for a replacement have an offset."""
+        if request.edge_index != int(self.argument) or not request.offset_bytes:
+            return tensor
+        offset_bytes = self._offsets_bytes.setdefault(request.ticket_id, request.offset_bytes)
+        return _flip_bit(tensor, offset_bytes - request.offset_bytes)
+
+    def alter_prefix(self, job: Job, edge_index: int, part: bytes) -> bytes:
+        """Assumes that the prefix is one part."""
+        offset_bytes = self._offsets_bytes.get(job.ticket.prefix_ticket_id)
+        return _flip_bit(part, offset_bytes) if offset_bytes and edge_index == int(self.argument) else part
+
+
+class PrefixColluder(Behavior):
+    """Both ends of the edge whose index is the argument force failovers, and then commit to one forged prefix."""
+
+    def alter_refusal(self, job: Job, reason: str | None) -> str | None:
+        is_due = job.received_count > job.ticket.prompt_token_count + _DECODE_COUNT_PER_FAILOVER
+        return "a pretended failure" if is_due and job.loaded.block_index == int(self.argument) else reason
+
+    def alter_prefix(self, job: Job, edge_index: int, part: bytes) -> bytes:
+        return _flip_bit(part, 0) if job.ticket.is_resumed and edge_index == int(self.argument) else part
+
+
+def _flip_bit(content: bytes, index: int) -> bytes:
+    """Flip the lowest bit of a row's first float, which starts at `index`, if that is in `content`."""
+    return (
+        content[:index] + bytes([content[index] ^ 1]) + content[index + 1 :] if 0 <= index < len(content) else content
+    )

@@ -1,0 +1,21 @@
+# Failover that recomputes one block
+
+A failover made every block recompute every position. Retained prefixes let healthy members keep their caches. The difficulty is the
+replacement's output: it differs by drift from the rows that the next member has already used.
+
+| Option | Verdict |
+|---|---|
+| One committed segment per producer, as first designed | The edge gets two versions with one holder each. Tags, receipts, evidence fetches and the check policy all change. |
+| The replacement adopts the old rows if they are close to its own | No format changes. But the score has a rounding allowance and is no metric, so colluders could place rows that pass the replacement's test and fail the judge's. |
+| The replacement inherits the old rows, and its receipt exempts them | Chosen. The failed ticket's receipts already cover those rows, and were paid for them. |
+
+The first version had a hole, found in review: nothing tied a resumed job's prefix to the failed ticket. Two adjacent members could force
+a failover and commit to a forged prefix of their edge; the producer's rows were exempt, and the consumer's were right for its input.
+The receipt now carries the failed job's input digest. Binding inputs is enough, because every output is some member's input.
+
+A neighbour often reports a broken link before the gateway sees the member go, so the first retry can reach the dead member. Two retries
+may therefore resume.
+
+A resumed job's prefix is not announced, because a later turn's receipt would make the replacement answer for inherited rows. The next
+turn of that conversation recomputes. The rebuild is unpaid, as a failover's prefill was before. Its two edges pass through the gateway,
+128 rows at a time.
