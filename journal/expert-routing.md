@@ -32,6 +32,9 @@ experts was available, and a trained router may have more ties.
 | One expert fewer: convicted; smallest score | 64 of 64; 0.024 | 120 of 120; 0.11 |
 | Honest spans; suspended; undecided | 160; 0; 0 | 300; 0; 0 |
 
+One request with `--prompt-length 16000` at 8 of 128: no honest job was convicted or undecided, one had a flip, and all four
+with one expert fewer were convicted.
+
 ## What went wrong
 
 At first a row held only its own block's digests, and a span that differed after a near tie passed undecided: 34 of 160 and
