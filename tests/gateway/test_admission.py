@@ -1,3 +1,4 @@
+import asyncio
 import contextlib
 import types
 import uuid
@@ -7,6 +8,7 @@ import pytest
 from shardex.errors import OverloadedError
 from shardex.gateway.admission.control import BURST_CONCURRENCY, INTERVAL_S, MIN_CONCURRENCY, AdmissionControl
 from shardex.gateway.admission.schedule import Deadlines
+from tests.virtual_time import run_in_virtual_time
 
 
 class LoadedAdmission(AdmissionControl):
@@ -106,3 +108,24 @@ def test_streams_of_models_that_share_cores_are_limited_to_what_stays_on_time(mo
         admission.update_limit(INTERVAL_S)
         stream_counts.append(len(requests))
     assert 0.15 < max(stream_counts) / tokens_per_s <= Deadlines().token_interval_s
+
+
+@run_in_virtual_time
+async def test_long_prompts_of_many_models_are_refused_while_they_queue(model):
+    admission = AdmissionControl(Deadlines())
+
+    def admit_prompt(model_index, token_count):
+        request = types.SimpleNamespace(
+            request_id=object(), account_id="a", prompt_token_ids=[0] * token_count, max_tokens=1
+        )
+        admission.admit_request(request, model._replace(manifest=types.SimpleNamespace(manifest_id=model_index)), 1)
+        return request
+
+    requests = [admit_prompt(index, 1000) for index in range(20)]
+    await asyncio.sleep(0.5)
+    with pytest.raises(OverloadedError, match="20 prompts"):
+        admit_prompt(20, 1000)
+    admit_prompt(20, 24)
+    for request in requests[5:]:
+        admission.record_token(request, True, 0.5, 0.0)
+    admit_prompt(20, 1000)

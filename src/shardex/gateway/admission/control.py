@@ -25,8 +25,14 @@ INTERVAL_S = 0.1
 # runs only as many streams as its recent rate of tokens keeps on time.
 MIN_LIMITED_STREAM_COUNT = 48
 MIN_LIMITED_MODEL_COUNT = 4
+MAX_TOKEN_INTERVAL_SHARE = 0.9
+# Likewise it holds only as many long prompts as got their first token in this share of the timeout, once they queue.
+MAX_PROMPT_QUEUE_SHARE = 0.4
+MIN_LIMITED_PROMPT_COUNT = 10
+LONG_PROMPT_TOKEN_COUNT = 256
+MIN_PROMPT_QUEUEING_S = 0.3
 _LOOP_DELAY_WEIGHT = 0.3  # Per interval, as are the next four.
-_STREAM_CAPACITY_WEIGHT = 0.07
+_CAPACITY_WEIGHT = 0.07
 _REQUEST_COUNT_DECAY_FACTOR = 0.9
 _DECREASE_FACTOR = 0.92
 _INCREASE_FACTOR = 1.06
@@ -45,6 +51,9 @@ class AdmissionControl:
         self._admitted_count = self._refused_count = 0.0  # Of about the last second.
         self._schedules: dict[str, ModelSchedule] = {}  # By manifest ID.
         self._reservations: dict[str, Reservation] = {}  # By request ID.
+        self._long_prompts: dict[Reservation, None] = {}  # With the default timeout, until the first token; ordered.
+        self._prompts_per_s = 0.0
+        self._served_prompt_count = 0
         self._stream_capacity = 0.0
         self._token_time_s = 0.0  # The sum of the time allowed for each token that streams received in this interval.
         self._step_count = 0
@@ -72,7 +81,9 @@ class AdmissionControl:
         self.require_capacity()
         if request.max_tokens > LONG_STREAM_TOKEN_COUNT:
             self._require_stream_capacity()
-        self._reservations[request.request_id] = self.get_schedule(model).reserve_request(
+        if is_long := len(request.prompt_token_ids) - cached_token_count >= LONG_PROMPT_TOKEN_COUNT:
+            self._require_prompt_capacity()
+        self._reservations[request.request_id] = reservation = self.get_schedule(model).reserve_request(
             request.account_id,
             len(request.prompt_token_ids),
             request.max_tokens,
@@ -80,7 +91,21 @@ class AdmissionControl:
             get_monotonic_s(),
             cached_token_count,
         )
+        if is_long and reservation.timeout_s == self.deadlines.first_token_s:
+            self._long_prompts[reservation] = None
         self._admitted_count += 1
+
+    def _require_prompt_capacity(self) -> None:
+        prompts = self._long_prompts
+        limit = max(
+            MIN_LIMITED_PROMPT_COUNT, self._prompts_per_s * MAX_PROMPT_QUEUE_SHARE * self.deadlines.first_token_s
+        )
+        if len(prompts) >= limit and len({prompt.schedule for prompt in prompts}) >= MIN_LIMITED_MODEL_COUNT:
+            second_prompt = list(prompts)[1]  # A single one may await a failover.
+            if get_monotonic_s() - second_prompt.admitted_at_s > MIN_PROMPT_QUEUEING_S:
+                raise OverloadedError(
+                    f"{len(prompts)} prompts of {LONG_PROMPT_TOKEN_COUNT} tokens or more are queueing"
+                )
 
     def _require_stream_capacity(self) -> None:
         limit = max(MIN_LIMITED_STREAM_COUNT, self._stream_capacity)
@@ -91,6 +116,7 @@ class AdmissionControl:
 
     def release_request(self, request: GenerationRequest) -> None:
         reservation = self._reservations.pop(request.request_id)
+        self._long_prompts.pop(reservation, None)
         reservation.schedule.release_request(reservation)
 
     def get_schedule(self, model: Model) -> ModelSchedule:
@@ -109,8 +135,11 @@ class AdmissionControl:
         reservation = self._reservations[request.request_id]
         schedule = reservation.schedule
         if reservation.step_cost:
-            self._token_time_s += schedule.get_max_latency_s()
+            self._token_time_s += MAX_TOKEN_INTERVAL_SHARE * schedule.get_max_latency_s()
         if is_after_prompt:
+            if reservation in self._long_prompts:
+                del self._long_prompts[reservation]
+                self._served_prompt_count += 1
             schedule.record_first_token(reservation, latency_s, get_monotonic_s(), batch_interval_s)
             return
         schedule.record_step(latency_s, batch_interval_s)
@@ -134,8 +163,9 @@ class AdmissionControl:
         max_delay_s = MAX_OVERLOAD_LOOP_DELAY_S if self.is_overloaded else MAX_LOOP_DELAY_S
         is_congested = elapsed_s > INTERVAL_S + max_delay_s or 2 * self._delayed_count > self._step_count
         self._step_count = self._delayed_count = 0
-        self._stream_capacity += _STREAM_CAPACITY_WEIGHT * (self._token_time_s / elapsed_s - self._stream_capacity)
-        self._token_time_s = 0.0
+        self._stream_capacity += _CAPACITY_WEIGHT * (self._token_time_s / elapsed_s - self._stream_capacity)
+        self._prompts_per_s += _CAPACITY_WEIGHT * (self._served_prompt_count / elapsed_s - self._prompts_per_s)
+        self._token_time_s, self._served_prompt_count = 0.0, 0
         if is_congested:
             self._congested_s = min(BURST_DURATION_S, self._congested_s + elapsed_s)
             if self._congested_s == BURST_DURATION_S and self.running_count >= MIN_CONCURRENCY:

@@ -15,7 +15,6 @@ STEP_OVERHEAD_COST = 1_000_000  # Messages, digests and the spool.
 # The share of a timeout that predictions may fill. The difference is kept for accounts that have nothing waiting.
 MAX_TIMEOUT_SHARE = 0.6
 MAX_FIRST_PROMPT_TIMEOUT_SHARE = 0.85
-MAX_TOKEN_INTERVAL_SHARE = 0.9
 # A prompt that takes over MAX_TIMEOUT_SHARE of the timeout on an idle chain gets this multiple of that time instead.
 LONG_PROMPT_TIMEOUT_FACTOR = 8
 # Reading so many weights takes much of the timeout, which would admit one prompt at a time. So all get that multiple.
@@ -160,8 +159,7 @@ class ModelSchedule:
 
     def get_max_latency_s(self) -> float:
         """Return the longest mean time per token that is on time."""
-        interval_s = MAX_TOKEN_INTERVAL_SHARE * self._deadlines.token_interval_s
-        return self.base_latency_s + max(interval_s, self.base_latency_s)
+        return max(self._deadlines.token_interval_s, self.base_latency_s) + self.base_latency_s
 
     def _advance_time(self, now_s: float) -> None:
         elapsed_s, self._updated_at_s = now_s - self._updated_at_s, now_s
