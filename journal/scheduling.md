@@ -1,0 +1,62 @@
+# Scheduling, admission and the cost of a chat request
+
+## Problem
+
+Members ran prompts in turn and in whole steps, so 120 long prompts all finished late, and a stream waited seconds behind one
+step. Admission counted requests, not work. Step timeouts assumed 5e8 multiplications/s, which is hours for a large block.
+
+## Design
+
+| Choice | Rejected | Reason |
+|---|---|---|
+| Decode steps first, then prompts by deadline | One deadline order for both | A stream is far ahead of its deadline, so it would stall until it was nearly late. |
+| The member slices a prompt's step | Smaller steps on the wire; a second, low-priority thread | The size depends on the member's speed and streams. A thread would exceed `max_cores`. |
+| A missed timeout doubles | Plain earliest deadline first | One late long prompt would run first, and make all others late. |
+| A paced first member stops reading its gateways' sockets until a timer | `time.sleep` | The steps still do not wake it, and its event loop runs. |
+| A prediction is reserved cost at measured speed, plus measured delay | One measured rate | Short prompts are all latency, and would show a speed 100 times too low. |
+| A gateway's streams are limited to its token rate times the interval | Only limits per model | 40 models and 12 gateways share cores, and each pair saw too few streams to refuse any. |
+
+## Wrong guesses
+
+- Ignoring fast speed samples as noise kept only the slow ones. One delayed prompt then set the speed. Samples now count by duration.
+- Draining all reserved prompts at the estimated speed showed an empty queue while 38 waited. Only the first is drained.
+- Short prompts starved admitted long ones until those blocked everything. They may now use only the long ones' spare time.
+- Running a turn early for streams that missed one helps at 120 ms. At 60 ms nearly every turn has such streams, and `short` had 3.4
+  turns per request.
+- One slow member made its model's delay look like a queue. A prompt that later ones overtake no longer counts.
+- A batch interval of 70 ms instead of 120 gave the same 53 `full` requests/s at 75 offered, with 671 CPU ms each instead of 642,
+  and 29 late requests instead of 3. One run each, at `476e514`.
+
+## Long prompts, one run each on 8 busy cores
+
+| Load | Before | After the first version |
+|---|---|---|
+| 120 prompts of 4,000 tokens at once, `small` | All admitted; median first token 64 s | 2 admitted, in under 1 s; 118 refused |
+| Streams beside three 8,000-token SmolLM2 prompts: p99 gap | 4 s; 0.1 s alone | 0.152 s; 0.041 s alone. The median went from 0.023 to 0.040 s. |
+| Another account's 300-token prompts meanwhile | 59 of 63 refused | 5 of 57 refused |
+| 120 streams at the KV limit | All failed | 17 completed, 103 refused |
+
+The p99 gap grows 3.7 times, which misses the target of 2. A likely cause is that even one row at position 8,000 takes longer
+than a short stream's whole step.
+
+## Where the CPU goes
+
+Thread CPU clocks around each part of a member, in ms per `full` request, with float32 edges: 10 models, 188 members and 3
+gateways on 8 busy cores, at 18 requests/s. The window had more arrivals than completions, so all rows are up to 30% high.
+
+| Part | Calls | ms |
+|---|---|---|
+| Decode kernels | 50 | 147 |
+| Prefill kernels, with their page faults | 58 | 53 |
+| Python around the kernels | 108 | 25 |
+| Digests, tags and the spool, whose writes take 9 | 108 | 43 |
+| Receiving and checking; 39 calls are acknowledgements | 128 | 34 |
+| Sending | 110 | 13 |
+| The rest, with the instrumentation | | 38 |
+
+Decode kernels read at the speed of a plain dot product on the same cores. The benchmark machine reads 21 GB/s on one vCPU, 114 on
+16 and 118 on 32. At 1.63 GB of KV per request, its ceiling is 72 requests/s, so the target of 100 needs fewer bytes, not less
+overhead. With all vCPUs busy, the same member work costs about 1.5 times as much.
+
+Not tried: messages in columns, fewer acknowledgements, tokens sent from the last member to the first, and placement by measured
+speed. The pacing, the 300 s turn on one chain and the 128 jobs per holder were not measured separately.
