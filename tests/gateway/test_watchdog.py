@@ -138,3 +138,11 @@ def test_answers_after_an_outage_do_not_delay_the_next_failover(model):
 
 def test_ping_timeout_adapts_to_round_trips_of_seconds(model):
     assert measure_failover_delays(model, [[2.5] * BLOCK_COUNT] * 10)[-1] is None
+
+
+def test_paced_stream_that_is_ahead_of_its_deadlines_outwaits_a_short_pause(model, monkeypatch):
+    monkeypatch.setattr(WaitingAttempt.ticket, "prompt_token_count", PROMPT_TOKEN_COUNT - 100)
+    monkeypatch.setattr(WaitingAttempt.ticket, "batch_interval_s", 0.12)
+    routes = [[0.001] * (BLOCK_COUNT - 1) + [10.0]]
+    (delay_s,) = measure_failover_delays(model, routes, committed_count=PROMPT_TOKEN_COUNT - 1)
+    assert 1.5 <= delay_s < 2.6

@@ -208,3 +208,13 @@ async def test_every_row_is_computed_once_and_in_order(seed):
         member.end_jobs([job])
 
     await asyncio.gather(*[run_request() for _ in range(20)])
+
+
+@run_in_virtual_time
+async def test_stream_that_misses_a_long_turn_waits_half_an_interval():
+    member = FakeMember(SMALL_PARAMETER_COUNT, block_index=0)
+    await wait_for_jobs(jobs := [member.start_job(b"p", interval_s=0.12) for _ in range(2)])
+    for job in jobs:
+        member.send_step(job)
+        await wait_for_jobs([job])
+    assert [job.finished_at_s for job in jobs] == pytest.approx([0.12, 0.18], abs=0.002)
