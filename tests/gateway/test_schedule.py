@@ -46,7 +46,7 @@ class SimulatedChain:
                     self.schedule.release_request(prompt)
 
 
-def test_large_model_admits_a_burst_of_short_prompts(model):
+def test_large_model_admits_a_burst_of_short_prompts_and_streams(model):
     layout = copy.copy(model.layout)
     layout.parameter_counts = [4 * 10**9] * layout.block_count
     chain = SimulatedChain(model._replace(layout=layout), 4e11)
@@ -54,6 +54,12 @@ def test_large_model_admits_a_burst_of_short_prompts(model):
     chain.advance_time(60)
     assert all(chain.offer_prompt(24) for _ in range(8))
     assert not all(chain.offer_prompt(24) for _ in range(100))
+    chain.advance_time(60)
+    chain.schedule.record_step(0.3, 0.0)
+    chain.advance_time(10)
+    for _ in range(16):
+        chain.schedule.reserve_request("account", 8, 32, 1, chain.now_s)
+    assert chain.schedule.stream_count == 16
 
 
 def test_burst_is_admitted_only_as_far_as_it_will_be_on_time(model):

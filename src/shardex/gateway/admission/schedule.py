@@ -66,6 +66,8 @@ class ModelSchedule:
         self._deadlines = deadlines
         self._block_index = layout.parameter_counts.index(max(layout.parameter_counts))
         is_large = sum(layout.parameter_counts) >= LARGE_MODEL_PARAMETER_COUNT
+        # A large model's streams spread over its blocks, and a stream waits only for those in its own batch.
+        self._serial_block_count = 1 if is_large else layout.block_count
         self._max_short_share = 1 / LONG_PROMPT_TIMEOUT_FACTOR if is_large else MAX_TIMEOUT_SHARE
         self._peak_cost_per_s = INITIAL_COST_PER_S
         self._measured_s = _INITIAL_SPEED_DURATION_S
@@ -187,7 +189,7 @@ class ModelSchedule:
             return
         added_cost = step_cost + self._unmeasured_step_cost + sum([prompt.step_cost for prompt in self._prompts])
         cost_per_s = max(self._peak_cost_per_s, INITIAL_COST_PER_S)  # Prompts' waits make their speed an underestimate.
-        added_s = added_cost * gateways_per_chain * self._layout.block_count / cost_per_s
+        added_s = added_cost * gateways_per_chain * self._serial_block_count / cost_per_s
         if (latency_s := self.mean_latency_s + added_s) > self.get_max_latency_s():
             raise OverloadedError(
                 f"the model has {self.stream_count} streams, and a token would take {latency_s:.2f} s with one more"
