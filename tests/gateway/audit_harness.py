@@ -116,7 +116,9 @@ class Request:
         self._gateway = gateway
         self._billing = billing
 
-    async def commit_record(self, token_count, drawn_ids, is_running=False):
+    async def commit_record(
+        self, token_count, drawn_ids, is_running=False, disposition=Disposition.REPLICA, is_delivered=True
+    ):
         async def read_edge(index):
             return create_edge(index, token_count) if index in (0, len(MEMBER_IDS)) else None
 
@@ -124,12 +126,13 @@ class Request:
         harness.token_counts[ticket_id].append(token_count)
         digests = [compute_digest(create_edge(index, token_count), ticket_id) for index in range(len(MEMBER_IDS) + 1)]
         attempt = CommittedAttempt(harness.model, self.ticket, token_count, digests, read_edge)
-        dispositions = [Disposition.REPLICA if each in drawn_ids else Disposition.UNDRAWN for each in MEMBER_IDS]
+        dispositions = [disposition if each in drawn_ids else Disposition.UNDRAWN for each in MEMBER_IDS]
         with mock.patch.object(auditor, "select_check", side_effect=dispositions):
             self._billing.update_attempt(attempt, is_running)
         if not is_running:
             self._gateway.auditor.end_attempt(ticket_id)
-        self.request_id = (await self._billing.commit_record(token_count, is_interim=is_running)).request_id
+        record = await self._billing.commit_record(token_count if is_delivered else 0, is_interim=is_running)
+        self.request_id = record.request_id
 
 
 class Harness:

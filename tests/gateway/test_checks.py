@@ -11,9 +11,10 @@ from shardex.audit.lag import MIN_WINDOW_JOB_COUNT
 from shardex.audit.policy import OUTER_EDGE_TIMEOUT_S
 from shardex.audit.probation import compute_probation_rate
 from shardex.errors import NotFoundError
-from shardex.gateway.auditing import auditor
+from shardex.gateway.auditing import auditor, checker
 from shardex.gateway.auditing.overdue_checks import REPORT_LIFETIME_S
 from shardex.gateway.auditing.releases import EXPIRY_INTERVAL_S, EXPIRY_MARGIN_S, MAX_RELEASE_DELAY_S
+from shardex.ledger.records import Disposition
 from shardex.registry.suspensions import lift_suspension
 from tests.gateway.audit_harness import simulate
 from tests.support import wait_until
@@ -271,3 +272,16 @@ async def test_probation_weighs_computed_positions_against_the_stake_from_every_
     assert {call.args[:2] for call in compute_rate.call_args_list} == {(4 * price, 10 * price)}
     await asyncio.sleep(1)
     assert harness.judged_jobs == [("a", 100)]
+
+
+@simulate
+async def test_treasury_pays_for_no_screen_of_an_unpaid_job(harness, gateway):
+    """Otherwise a requester that owns screeners earns credit by disconnecting before its answer."""
+    for cached_token_count, is_delivered, expected_screen_count in [(0, True, 1), (99, True, 1), (0, False, 0)]:
+        request = await gateway.open_request(cached_token_count)
+        run_screen = mock.AsyncMock(return_value=None)
+        with mock.patch.multiple(checker, run_screen=run_screen, is_admissible=lambda *_: True):
+            await request.commit_record(100, "b", disposition=Disposition.SCREEN, is_delivered=is_delivered)
+            await wait_until(lambda: not gateway.auditor.count_unresolved_checks())
+        assert run_screen.call_count == expected_screen_count
+    assert harness.judged_jobs == [("b", 100)] * 3

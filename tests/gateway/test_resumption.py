@@ -7,9 +7,11 @@ from unittest import mock
 import pytest
 
 from shardex.chain.messages import FetchPrefix
+from shardex.chain.ticket import Ticket
 from shardex.errors import NotFoundError, UnavailableError
 from shardex.gateway.routing.directory import MemberState
 from shardex.gateway.running.resumption import Resumption
+from shardex.model.job import Sampling
 
 TICKET_ID = b"t" * 16
 
@@ -90,3 +92,17 @@ async def test_failover_recomputes_every_block_if_caches_cannot_be_reused(model,
     failover.source.members[1].connection = None
     setattr(failover.source.members[index], attribute, value)
     assert failover.resumption.can_resume(failover.source, failover.members) == expected
+
+
+async def test_handover_prepares_no_member_that_holds_evidence_of_the_ticket(model):
+    """A prepared prefix is stored under the same ticket ID, and would replace that member's edges."""
+    attempt = Failover(model).source
+    attempt.ticket = Ticket(TICKET_ID, "manifest", 1, 400, Sampling(), list("abcd"), [], [])
+    first, _, third, last = attempt.members
+    members = [first, third, create_member("r"), last]
+    for member in members:
+        member.connection.call = mock.AsyncMock()
+    Resumption(mock.Mock(), mock.Mock(select_route=lambda *_: [members])).start_due_handover(attempt)
+    await asyncio.sleep(0)
+    attempt.end.assert_called_once()
+    assert [member.connection.call.call_count for member in members] == [0, 0, 1, 0]

@@ -13,6 +13,7 @@ from shardex.errors import RevokedError
 from shardex.gateway.auditing.byte_budget import EvidenceBudgets
 from shardex.gateway.auditing.checker import Checker
 from shardex.gateway.auditing.evidence import RouteEvidence, compute_overdue_delay_s
+from shardex.gateway.running.pricing import CACHED_POSITIONS_PER_PRICE
 from shardex.ledger.batch import get_check_id
 from shardex.ledger.records import Disposition, JobRecord, Outcome
 from shardex.node.runtime import Node
@@ -22,6 +23,14 @@ from shardex.tasks import retry_until_available
 logger = logging.getLogger(__name__)
 
 _POLL_INTERVAL_S = 1.0
+
+
+def _select_disposition(job: JobRecord, credit_per_token: int) -> Disposition:
+    """The treasury pays for each screened position, so a replica judges a job that cost less than a cached prefix."""
+    screen_credit = job.signed_receipt.receipt.token_count * credit_per_token
+    if job.disposition == Disposition.SCREEN and CACHED_POSITIONS_PER_PRICE * job.credit < screen_credit:
+        return Disposition.ESCALATION
+    return job.disposition
 
 
 class CheckDriver:
@@ -35,7 +44,7 @@ class CheckDriver:
         self._checker = checker
         self._budgets = budgets
         self._route = route
-        self._disposition = job.disposition
+        self._disposition = _select_disposition(job, route.model.manifest.content.credit_per_token)
         self._receipt = job.signed_receipt.receipt
         self._check_key = create_check_key(self._receipt.ticket_id, self._receipt.block_index)
         self._edges: dict[int, bytes] = {}  # The last two that were loaded.

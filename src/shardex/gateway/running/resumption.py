@@ -86,7 +86,7 @@ class Resumption:
             with contextlib.ExitStack() as stack:
                 stack.callback(self._add_grant(attempt, members))
                 for index, member in enumerate(members):
-                    if member is not attempt.members[index]:
+                    if member not in attempt.members:  # The prefix would replace its evidence of this ticket.
                         await member.call(PreparePrefix(prefix_ticket, index), HANDOVER_TIMEOUT_S)
         except ShardexError as error:  # The member serves the request until its drain times out.
             logger.debug("ticket_id=%s is not handed over: %s", ticket.ticket_id.hex(), error)
