@@ -25,6 +25,7 @@ MIN_STREAM_COUNT = 4  # Slow members do not close a model.
 DELAY_HALF_LIFE_S = 0.5
 _LATENCY_HALF_LIFE_S = 1.0  # The time left over from earlier tokens covers a shorter slowdown.
 _MIN_MEASURED_COST = 200_000_000  # The latency of a smaller prompt is mostly not computation.
+_MAX_NEGLIGIBLE_COST = 50_000_000  # Such a prompt takes about as long as a batch of decode steps.
 _MAX_REORDERING_S = 0.1
 _MIN_BACKLOG_S = 0.5  # A prompt that queued this long was computed in the time since the previous first token.
 # The speed is the mean over this much recent computation, of which the initial speed counts as the second figure.
@@ -215,7 +216,7 @@ class ModelSchedule:
                 f"{len(self._prompts)} prompts are waiting for the model, "
                 f"and the first token would take {latency_s:.1f} s of its {reservation.timeout_s:.1f} s"
             )
-        if not is_first and not is_long:
+        if not is_first and not is_long and reservation.remaining_cost > _MAX_NEGLIGIBLE_COST:
             self._require_long_prompts_on_time(reservation.remaining_cost, now_s)
 
     def _require_long_prompts_on_time(self, added_cost: float, now_s: float) -> None:
