@@ -52,6 +52,7 @@ class Generation:
         self._discard_output = discard_output
         self._attempt: Attempt | None = None
         self._abort_error: ShardexError | None = None
+        self._replay_timeout: asyncio.Timeout | None = None  # While the replicas replay the request.
         self._record_timer: asyncio.TimerHandle | None = None
         self._record_task: asyncio.Task[None] | None = None
 
@@ -59,6 +60,8 @@ class Generation:
         self._abort_error = error
         if self._attempt:
             self._attempt.end(error)
+        if self._replay_timeout and not self._replay_timeout.expired():
+            self._replay_timeout.reschedule(0)
 
     async def run(self, billing: Billing) -> RequestRecord:
         """Return or raise once the committed jobs are durable."""
@@ -112,9 +115,10 @@ class Generation:
                 error = await attempt.ended
             finally:
                 if attempt.committed_count:
-                    billing.update_attempt(attempt.get_committed(), False, self.request.is_fully_verified)
+                    is_check_forced = self.request.is_fully_verified and not self._abort_error
+                    billing.update_attempt(attempt.get_committed(), False, is_check_forced)
                 self._chains.close_attempt(attempt, self.request, self.token_ids)
-            if error is None and self.request.is_fully_verified:
+            if error is None and self.request.is_fully_verified and not self._abort_error:
                 error = await self._verify_tokens(attempt)
             if error is None and not (self._abort_error and self._discard_output):
                 return
@@ -174,9 +178,13 @@ class Generation:
         """End the output at the replicas' first differing token, if any. Return an error if it must then continue."""
         request = self.request
         try:
-            expected_ids = await asyncio.wait_for(self._replay_tokens(), FULL_VERIFICATION_TIMEOUT_S)
+            async with asyncio.timeout(FULL_VERIFICATION_TIMEOUT_S) as self._replay_timeout:
+                expected_ids = await self._replay_tokens()
         except TimeoutError:
-            raise UnavailableError(f"the replicas gave no verdict in {FULL_VERIFICATION_TIMEOUT_S:g} s") from None
+            error = UnavailableError(f"the replicas gave no verdict in {FULL_VERIFICATION_TIMEOUT_S:g} s")
+            raise self._abort_error or error from None
+        finally:
+            self._replay_timeout = None
         if expected_ids == self.token_ids:
             return None
         index = next(index for index, token_id in enumerate(expected_ids) if token_id != self.token_ids[index])
