@@ -68,5 +68,5 @@ def test_prefix_is_discounted_once_if_the_first_token_was_committed_but_not_sele
 
 
 def test_resumed_attempt_is_paid_for_its_new_positions():
-    attempts = [create_attempt(4, 30), create_attempt(31, 40, cached_token_count=30, is_resumed=True)]
+    attempts = [create_attempt(4, 30), create_attempt(31, 40, cached_token_count=30, prefix_digests=(b"digest",))]
     assert price_attempts(create_request(37), attempts, 37) == [90, 30]
