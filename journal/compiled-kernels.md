@@ -36,6 +36,7 @@ The 14B shape on that slower machine (`benchmarks/blocks.py`, 2 layers, 8 thread
 | Tiles as one external function | Compilation 20.4 to 11.5 s under load. Numba optimized the linked tiles again with each transitive caller. |
 | Attention tiles dealt to all threads | 135M, 4 threads, 128 rows at 1,024: 200-225 to 166-171 ms. It has only 3 KV heads. |
 | Without AVX-512, every sweep prefetches part of the next chunk | bfloat16, 4 rows: 44 to 29 ms. Sharing the usual 4 KiB lookahead among the sweeps was slower, 53-64 ms. |
+| Without AVX-512, Q4 codes are decoded by one byte shuffle instead of two shifts | One row of a 14B layer: 15.5-17.3 to 11.6-11.9 ms. Halving the accumulators gained nothing. It came after the figures above. |
 | A plain queue instead of an executor for helper threads | 135M block in Q4, 4 threads: 1.21-1.66 to 0.98-1.17 ms. |
 | Fewer tasks for small products; counters on separate cache lines | About 8% with 8 threads. |
 | Noise only for tokens that can win | 128,256 tokens: 557 to 359 µs; with `top_p`, 3,248 to 724. At 1,024 tokens, 10 to 24 µs. |

@@ -53,8 +53,15 @@ def _emit_nibble_decoding(builder: ir.IRBuilder, words: ir.Value, nibble_index: 
         table = ir.Constant(F32_VECTOR, [code - 8.0 for code in range(16)])
         codes = builder.lshr(words, create_constant(4 * nibble_index))
         return simd.emit_call(builder, "llvm.x86.avx512.permvar.sf.512", F32_VECTOR, table, codes)
-    codes = builder.shl(builder.xor(words, create_constant(~0x7777_7777)), create_constant(28 - 4 * nibble_index))
-    return builder.sitofp(builder.ashr(codes, create_constant(28)), F32_VECTOR)
+    # One byte shuffle moves a code to the top of its lane. That multiplies it by 2**28, which its scale undoes.
+    halves = builder.shl(builder.xor(words, create_constant(~0x7777_7777)), create_constant(4 - 4 * (nibble_index % 2)))
+    byte_type = ir.VectorType(simd.I8, 4 * simd.LANE_COUNT)
+    codes = builder.bitcast(builder.and_(halves, create_constant(~0x0F0F_0F0F)), byte_type)
+    sources = [index - 3 + nibble_index // 2 if index % 4 == 3 else 64 for index in range(64)]
+    codes = builder.shuffle_vector(
+        codes, ir.Constant(byte_type, None), ir.Constant(ir.VectorType(simd.I32, 64), sources)
+    )
+    return builder.sitofp(builder.bitcast(codes, I32_VECTOR), F32_VECTOR)
 
 
 def _emit_channel_loop(
@@ -81,6 +88,8 @@ def _emit_channel_loop(
         first_channel = builder.mul(group_loop.index, I64(GROUP_SIZE))
         group = _emit_offset(builder, weights, first_channel, CHANNEL_SIZES_BYTES[format_id])
         scales = [_emit_weight_load(builder, FLOAT16, group, index) for index in indices]
+        if format_id == Q4 and not HAS_AVX512:
+            scales = [builder.fmul(scale, create_constant(2.0**-28)) for scale in scales]
 
         def emit_codes(channel: ir.Value, codes: list[ir.Value]) -> None:
             emit_channel(channel, codes if emit_group_end else list(map(builder.fmul, codes, scales)))
