@@ -21,6 +21,7 @@ from shardex.model.packing import read_block_file
 from shardex.model.safetensors_format import read_tensors
 from shardex.model.standin import find_standin, write_standin
 from shardex.node.loading import get_block_file, load_block
+from shardex.node.resources import measure_core_count
 
 app = typer.Typer(help="Check the audits.", no_args_is_help=True)
 
@@ -68,7 +69,8 @@ async def _download_block(cluster_path: Path, manifest: VerifiedManifest, block_
 
 
 def _read_block(directory: Path, manifest: Manifest, block_index: int) -> Block:
-    return Block(manifest, block_index, read_tensors(read_block_file(directory, manifest, block_index)))
+    tensors = read_tensors(read_block_file(directory, manifest, block_index))
+    return Block(manifest, block_index, tensors, thread_count=measure_core_count())
 
 
 def _find_local_block(manifest: Manifest, block_index: int) -> Block:

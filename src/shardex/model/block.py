@@ -64,7 +64,7 @@ class Block:
         self.layout = BlockLayout(manifest, block_index)
         architecture, entry = manifest.architecture, manifest.blocks[block_index]
         layers = range(entry.start_layer, entry.stop_layer)
-        loader = WeightLoader(architecture, layers, tensors, drift, on_copied)
+        loader = WeightLoader(architecture, layers, tensors, drift, on_copied, thread_count)
         is_head_embedding = self.layout.is_last and architecture.has_tied_embeddings
         self._embedding = loader.load_embedding() if self.layout.is_first and not is_head_embedding else None
         self._has_scaled_embedding = FAMILIES[architecture.family].has_scaled_embedding

@@ -7,6 +7,8 @@ from blake3 import blake3
 
 from shardex.model.arrays import Array
 
+_SEED_SIZE_BYTES = 32
+
 
 class Drift:
     """A reproducible source of relative errors of size `relative_error`."""
@@ -15,6 +17,13 @@ class Drift:
         self.relative_error = relative_error
         self._stream = blake3(seed, derive_key_context="shardex drift 1")
         self._offset_bytes = 0
+
+    def fork_stream(self) -> "Drift":
+        """Return an independent source, which is determined by this one's state."""
+        self._offset_bytes += _SEED_SIZE_BYTES
+        return Drift(
+            self.relative_error, self._stream.digest(_SEED_SIZE_BYTES, seek=self._offset_bytes - _SEED_SIZE_BYTES)
+        )
 
     def draw_factors(self, shape: tuple[int, ...]) -> Array:
         """Return float32 values that are `1 + relative_error` or `1 - relative_error`, independently."""
@@ -38,6 +47,10 @@ class NoisyMatmul:
     def __init__(self, drift: Drift, bias_sign: int) -> None:
         self._drift = drift
         self._bias_sign = bias_sign
+
+    def fork_stream(self) -> "NoisyMatmul":
+        """Return a copy with independent errors, for another thread."""
+        return NoisyMatmul(self._drift.fork_stream(), self._bias_sign)
 
     def __call__(self, left: Array, right: Array, out: Array | None = None) -> Array:
         product: Array = np.matmul(left * self._drift.draw_factors(left.shape), right, out)

@@ -1,10 +1,12 @@
 """A weight matrix in its stored number format, arranged in the panels that the kernels read."""
 
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 
-from shardex.model.arrays import BFLOAT16_DTYPE, VALUE_DTYPE, Array, Matmul
+from shardex.model.arrays import BFLOAT16_DTYPE, VALUE_DTYPE, Array, Matmul, run_unchecked
+from shardex.model.drift import NoisyMatmul
 from shardex.model.kernels import program
 from shardex.model.kernels.program import GROUP_SIZE, PANEL_WIDTH, pad_to_panels
 from shardex.model.quantization import Q4_DTYPE, Q8_DTYPE, widen_values
@@ -17,6 +19,8 @@ _FORMAT_IDS: dict[np.dtype[np.generic], int] = {
     Q4_DTYPE: program.Q4,
 }
 MAX_SLICE_WEIGHT_COUNT = 1 << 20  # Bounds temporary copies.
+MAX_SERIAL_SLICE_COUNT = 16  # The reference product of a larger matrix uses threads.
+MAX_REFERENCE_THREAD_COUNT = 8  # Each holds two copies of the inputs.
 
 
 def iterate_row_slices(row_count: int, input_size: int) -> Iterator[slice]:
@@ -35,6 +39,7 @@ class Matrix:
         self._dtype = dtype = dtype if dtype in _FORMAT_IDS else VALUE_DTYPE
         self.output_size, self.input_size, self.format_id = output_size, input_size, _FORMAT_IDS[dtype]
         self.drift_factors: Array | None = None
+        self.thread_count = 1  # For `multiply_rows`, whose result does not depend on it.
         panel_count = -(-output_size // PANEL_WIDTH)
         storage = allocate(panel_count * input_size * program.CHANNEL_SIZES_BYTES[self.format_id])
         self.address = storage.ctypes.data
@@ -75,9 +80,19 @@ class Matrix:
         """Return the reference product, in the dtype of `inputs`. It widens one slice of the weights at a time."""
         product = np.empty((len(inputs), pad_to_panels(self.output_size)), inputs.dtype)
         product_panels = product.reshape(len(inputs), -1, PANEL_WIDTH).transpose(1, 0, 2)
-        for rows in iterate_row_slices(product.shape[1], self.input_size):
+        row_slices = list(iterate_row_slices(product.shape[1], self.input_size))
+
+        def multiply_slice(rows: slice, slice_matmul: Matmul) -> None:
             panels = slice(rows.start // PANEL_WIDTH, rows.stop // PANEL_WIDTH)
-            matmul(inputs, self._read_panels(panels, inputs.dtype), product_panels[panels])
+            slice_matmul(inputs, self._read_panels(panels, inputs.dtype), product_panels[panels])
+
+        if len(row_slices) <= MAX_SERIAL_SLICE_COUNT:
+            for rows in row_slices:
+                multiply_slice(rows, matmul)
+        else:
+            matmuls = [matmul.fork_stream() if isinstance(matmul, NoisyMatmul) else matmul for _ in row_slices]
+            with ThreadPoolExecutor(min(self.thread_count, MAX_REFERENCE_THREAD_COUNT), "reference") as pool:
+                list(pool.map(lambda rows, each: run_unchecked(multiply_slice, rows, each), row_slices, matmuls))
         if self.drift_factors is not None:
             product *= self.drift_factors
         return product[:, : self.output_size]

@@ -53,7 +53,9 @@ class WeightLoader:
         tensors: Mapping[str, Array],
         drift: float,
         on_copied: Callable[[Array], None],
+        thread_count: int,
     ) -> None:
+        self._thread_count = thread_count
         self._shapes = get_tensor_shapes(architecture, layers)
         self._architecture = architecture
         self._family = FAMILIES[architecture.family]
@@ -140,6 +142,7 @@ class WeightLoader:
     def _copy_matrix(self, tensor: Array) -> Matrix:
         output_size, input_size = get_value_shape(tensor)
         matrix = Matrix(output_size, input_size, tensor.dtype, self._allocate_bytes)
+        matrix.thread_count = self._thread_count
         for rows in iterate_row_slices(output_size, input_size):
             matrix.write_rows(rows.start, tensor[rows])
             self._on_copied(tensor[rows])
