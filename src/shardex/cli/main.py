@@ -78,6 +78,10 @@ def create_app(command_names: list[str]) -> typer.Typer:
 
 
 def main() -> None:
+    if sys.argv[1:2] == ["audit"]:
+        from shardex.cli.node_main import set_thread_count
+
+        set_thread_count(1)  # The judge runs its own threads, and those of BLAS would slow it 2.5-fold.
     invoked_names = [name for name in sys.argv[1:2] if name in COMMANDS]
     # Modules are never garbage, so no collection needs to scan them, during their import or at exit.
     gc.disable()
