@@ -10,6 +10,7 @@ strategies, so they are not from the documents alone.
 | Replicas verified evidence without its salt, so no check ever ended | Every window filled, and requests got 429 | Two lines. Unit fixtures had no salt. |
 | The window was a multiple of the next job's size | After two long jobs, only short requests were refused | `audit-window.md` |
 | One member that held steps for 1.5 s made admission refuse 88 of 640 requests | The promise check's `SlowResponder` | In admission |
+| A member whose output made its neighbour's exceed the range was never avoided, so a request could fail | `RangeFramer`, under load | Every earlier member is avoided too. |
 | `steer` raised an exception on a step with several rows, and was routed around | Only once its test required an altered token | Trials now fail on any traceback. |
 | `nan` sent finite values on int16 edges | It was convicted | It sends raw bytes. |
 

@@ -136,6 +136,14 @@ async def test_bad_commitment_releases_no_token_and_keeps_the_earlier_ones(
     assert avoided_indices == ([faulty_index] if is_relayed else [])
 
 
+async def test_output_outside_the_range_avoids_every_member_that_could_cause_it(create_chain):
+    chain = create_chain(is_relayed=True)
+    payload = encode_states(np.full((len(PROMPT), 128), 1e6), "int16")
+    chain.run_step(2, alter_step=lambda step: setattr(step, "payload", payload))
+    assert "outside the manifest's range" in str(chain.attempt.ended.result())
+    assert [bool(member.backoff_until_s) for member in chain.members] == [True, True, True, False]
+
+
 @pytest.mark.parametrize(
     ("field", "value"),
     [("payload", b"short"), ("payload", bytes(512) + b"\xff" * 4), ("payload", bytes(1032)), ("position", 3)],

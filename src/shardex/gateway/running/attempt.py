@@ -222,6 +222,8 @@ class Attempt:
         if remainder or step.position != position or not 0 < token_count <= limit:
             raise ProtocolError(f"unexpected step with position={step.position} and {len(step.payload)} bytes")
         if not is_admissible(self.model.manifest.content, edge_index, step.payload):
+            for member in self.members[: edge_index - 1]:  # An input near the limit makes an honest output exceed it.
+                member.back_off()
             raise ProtocolError(f"the output at position={position} is outside the manifest's range")
         self._hashers[edge_index].update(step.payload)
         self.relayed_counts[edge_index] += token_count
