@@ -29,12 +29,14 @@ class Model:
             Block(content, index, read_tensors(read_block_file(directory, content, index))) for index in range(4)
         ]
         self.load_error = None
+        self.hold_count = 0
         self.batches = []  # Block index, job count and thread of each call of the judge.
 
     @contextlib.asynccontextmanager
     async def hold_block(self, manifest, block_index, working_bytes):
         if self.load_error:
             raise self.load_error
+        self.hold_count += 1
         yield self.blocks[block_index]
 
     def create_claim(self, block_index, seed, is_honest=True):
@@ -74,14 +76,15 @@ async def test_concurrent_calls_share_one_batch_per_block(model, queue, monkeypa
     assert (queue.queued_count, queue.queued_size_bytes) == (0, 0)
 
 
-async def test_large_blocks_take_whole_backlogs_as_batches_and_report_their_age(model, queue, monkeypatch):
+async def test_large_block_is_held_once_for_its_backlog_and_judges_one_job_at_a_time(model, queue, monkeypatch):
     monkeypatch.setattr(judge_queue, "LARGE_BLOCK_SIZE_BYTES", 1)
     monkeypatch.setattr(judge_queue, "MAX_BATCH_SIZE_BYTES", 1)
     call = asyncio.create_task(queue.judge_claims([model.create_claim(1 + seed % 2, seed) for seed in range(8)]))
     await asyncio.sleep(0)
     assert list(queue.measure_backlogs_s()) == [model.manifest.manifest_id]
     await call
-    assert [batch[:2] for batch in model.batches] == [(1, 4), (2, 4)]
+    assert model.hold_count == 2
+    assert [batch[:2] for batch in model.batches] == [(1, 1)] * 4 + [(2, 1)] * 4
     assert not queue.measure_backlogs_s()
 
 

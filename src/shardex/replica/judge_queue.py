@@ -2,6 +2,7 @@
 
 import asyncio
 import collections
+import itertools
 from collections.abc import Callable, Coroutine, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import AbstractAsyncContextManager
@@ -65,7 +66,9 @@ def compute_claim_key(*fields: object) -> bytes:
 
 class _ModelQueue:
     def __init__(self, manifest: VerifiedManifest, thread_count: int) -> None:
-        is_large = max(block.file.size_bytes for block in manifest.content.blocks) >= LARGE_BLOCK_SIZE_BYTES
+        self.is_large = is_large = (
+            max(block.file.size_bytes for block in manifest.content.blocks) >= LARGE_BLOCK_SIZE_BYTES
+        )
         self.max_batch_size_bytes = LARGE_BLOCK_MAX_BATCH_SIZE_BYTES if is_large else MAX_BATCH_SIZE_BYTES
         self.claims: dict[int, collections.deque[Claim]] = {}  # By block index, in round-robin order.
         self.batch_slots = asyncio.Semaphore(LARGE_BLOCK_CONCURRENT_BATCH_COUNT if is_large else thread_count)
@@ -168,7 +171,7 @@ class JudgeQueue:
             await self._core_slots.acquire()
             block_index = next(iter(queue.claims))
             claims = queue.claims.pop(block_index)
-            task = self._start_task(self._run_batch(_take_batch(claims, queue.max_batch_size_bytes)))
+            task = self._start_task(self._run_batch(_take_batch(claims, queue.max_batch_size_bytes), queue.is_large))
             task.add_done_callback(lambda _: queue.batch_slots.release())
             self._start_task(self._release_core_slot(task))
             if claims:
@@ -179,28 +182,29 @@ class JudgeQueue:
         await asyncio.wait([task], timeout=TIME_SLICE_S)
         self._core_slots.release()
 
-    async def _run_batch(self, batch: list[Claim]) -> None:
+    async def _run_batch(self, batch: list[Claim], is_large: bool) -> None:
+        """A conviction on a large block takes minutes, so each of its verdicts is delivered before the next job."""
+        manifest, block_index = batch[0].manifest, batch[0].block_index
+        groups = collections.deque([[claim] for claim in batch] if is_large else [batch])
         try:
-            results = await self._compute_results(batch)
+            layout = ChainLayout(manifest.content)
+            position_count = max(_count_rows(layout, group)[0] for group in groups)
+            working_bytes = estimate_working_memory_bytes(manifest.content, block_index, position_count)
+            async with self._hold_block(manifest, block_index, working_bytes) as block:
+                while groups:
+                    results = await self._compute_results(block, layout, groups[0])
+                    for claim, result in zip(groups.popleft(), results, strict=True):
+                        self._finish_claim(claim, result)
         except Exception as error:  # The callers receive it; it is not cached.
-            for claim in batch:
+            for claim in itertools.chain(*groups):
                 self._pending.pop(claim.key).set_exception(error)
-        else:
-            for claim, result in zip(batch, results, strict=True):
-                self._finish_claim(claim, result)
 
-    async def _compute_results(self, batch: list[Claim]) -> Sequence[Any]:
-        manifest, block_index, compute_results = batch[0].manifest, batch[0].block_index, batch[0].compute_results
-        jobs = [(claim.job, claim.output) for claim in batch]
-        layout = ChainLayout(manifest.content)
-        position_count = sum(len(claim.job.payload) for claim in batch) // layout.row_sizes_bytes[block_index]
-        output_row_count = sum(len(claim.output) for claim in batch) // layout.row_sizes_bytes[block_index + 1]
-        multiplication_count = max(position_count, output_row_count) * layout.parameter_counts[block_index]
-        working_bytes = estimate_working_memory_bytes(manifest.content, block_index, position_count)
-        async with self._hold_block(manifest, block_index, working_bytes) as block:
-            if multiplication_count <= MAX_INLINE_MULTIPLICATION_COUNT:
-                return compute_results(block, jobs)
-            return await asyncio.get_running_loop().run_in_executor(self._executor, compute_results, block, jobs)
+    async def _compute_results(self, block: Block, layout: ChainLayout, claims: list[Claim]) -> Sequence[Any]:
+        compute_results, jobs = claims[0].compute_results, [(claim.job, claim.output) for claim in claims]
+        multiplication_count = max(_count_rows(layout, claims)) * layout.parameter_counts[claims[0].block_index]
+        if multiplication_count <= MAX_INLINE_MULTIPLICATION_COUNT:
+            return compute_results(block, jobs)
+        return await asyncio.get_running_loop().run_in_executor(self._executor, compute_results, block, jobs)
 
     def _finish_claim(self, claim: Claim, result: object) -> None:
         self.judged_count += 1
@@ -213,6 +217,13 @@ class JudgeQueue:
 
 def compute_batch_delay_s(idle_s: float) -> float:
     return min(MAX_BATCH_DELAY_S, max(MIN_BATCH_DELAY_S, BATCH_DELAY_SHARE * idle_s))
+
+
+def _count_rows(layout: ChainLayout, claims: list[Claim]) -> tuple[int, int]:
+    """Return the total input rows and output rows of claims for one block."""
+    input_row_bytes, output_row_bytes = layout.row_sizes_bytes[claims[0].block_index :][:2]
+    input_bytes, output_bytes = sum(len(each.job.payload) for each in claims), sum(len(each.output) for each in claims)
+    return input_bytes // input_row_bytes, output_bytes // output_row_bytes
 
 
 def _take_batch(queue: collections.deque[Claim], max_size_bytes: int) -> list[Claim]:
