@@ -56,6 +56,8 @@ judged. That is also why perplexity is slightly below llama.cpp's, and why its b
 
 ## What failed
 
+- Publishing SmolLM2-135M in Q4 took 71 s, bound by the GIL: `gguf` loops over 16 rows at a time, and got rows of one group.
+  With one long row it takes 1.5 s.
 - Prefetching a task's weights before its barrier and its inputs after it gained under 5% on 135M. The guess was that
   cross-core misses dominated, but without any barrier the pass still took 70% as long: 4 threads read only 46 GB/s.
 - Sampling first measured 10 times slower than it is. The script lacked the nodes' malloc thresholds, and timed page faults.

@@ -44,6 +44,11 @@ repeated halving, gave 0.46 ms.
 A zero-update input no longer frames an inner block, because the allowance covers the error. The last block still needs the
 noisy runs: without them, the test convicts honest members.
 
+One-token SmolLM2 jobs hide more than with float32: a skipped neuron is caught in 50% instead of 97%, and an update scaled by
+1.0003 in 75% instead of 100% (32 jobs per cell). The likely cause is the first token's massive state, whose step is large beside
+its update. 3,600 honest SmolLM2 comparisons on natural and scaled inputs scored at most 4.8e-5; the searched inputs did not
+finish in 30 minutes on shared cores.
+
 ## Earlier measurements, with float32 edges and the NumPy executor
 
 ### Measured

@@ -39,7 +39,7 @@ class Extent(NamedTuple):
         group_count = -(-(remainder + len(view)) // self.group_dtype.itemsize)
         values = np.empty((group_count, GROUP_SIZE), VALUE_DTYPES[self.dtype])
         self._read_source(values.reshape(-1).view(np.uint8).data, first_group * values.strides[0])
-        groups = quantize_values(values, self.group_dtype)
+        groups = quantize_values(values.reshape(1, -1), self.group_dtype)  # gguf loops in Python over every 16 rows.
         if not np.isfinite(groups["scale"]).all():
             raise InvalidInputError(
                 f"{self.path}: tensor {self.tensor_name} holds a NaN or a value too large to quantize"
