@@ -97,9 +97,17 @@ async def test_replica_outage_delays_checks_and_drops_none(start_cluster, signal
         run_trial(cluster.description, lambda members: list_cheater_states(members) == expected_states, TIMEOUT_S),
         interrupt_replicas(cluster, signal_number, outage_s),
     )
-    metrics = await sum_gateway_metrics(cluster)
+
+    async def read_settled_metrics():
+        """Both counts are final only while no gateway has an open check."""
+        before, count = await sum_gateway_metrics(cluster), await count_opened_checks(cluster)
+        after = await sum_gateway_metrics(cluster)
+        names = [name for name in after if name.startswith("shardex_checks_")]
+        is_settled = not after["shardex_open_checks"] and all(before[name] == after[name] for name in names)
+        return is_settled and (after, count)
+
+    metrics, opened_count = await wait_until(read_settled_metrics)
     outcome_counts = {outcome.name: metrics[f"shardex_checks_{outcome.name.lower()}_total"] for outcome in Outcome}
-    opened_count = await count_opened_checks(cluster)
     print(f"opened {opened_count}, resolved {outcome_counts}, oldest {result.max_unresolved_s:.1f} s")
     print(f"{result.completed_count} requests completed and {result.failed_count} failed; {result.audits}")
     assert outcome_counts["PASSED"] + outcome_counts["CONVICTED"] + outcome_counts["EXCUSED"] == opened_count

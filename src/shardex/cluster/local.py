@@ -31,6 +31,7 @@ from shardex.cluster.services import provision_services, start_store
 from shardex.coordinator.placement.model import MIN_HOLDER_COUNT
 from shardex.errors import InvalidInputError, RevokedError, UnavailableError
 from shardex.model.hub import resolve_model_directory
+from shardex.model.kernels.launch import load_kernels
 from shardex.model.packing import PackingOptions
 from shardex.model.standin import get_standin_name, write_standin
 from shardex.node.publishing import publish_model
@@ -115,6 +116,7 @@ class LocalCluster:
         self.description.api_urls = [service.api_url for service in services.values() if service.api_url]
         if any(url.startswith("https:") for url in self.description.api_urls):
             self.description.api_authority_pem = self.operator.api_authority.create_root_pem()
+        await asyncio.to_thread(load_kernels)  # A replica's first start compiles them, which no timeout may include.
         await self._publish_models(model_directories)
         options, member_count = self.options, self._count_members()
         logger.info("Starting %d members", member_count)
