@@ -128,7 +128,9 @@ async def test_https_serves_and_forwards(registry, packed_model, certificate_fil
             assert (response.url.scheme, response.status) == ("https", 200)
         assert len(remote.engine.requests) == 1
         async with ApiClient([local.url], API_KEYS["alice"]) as untrusting_client:
-            with pytest.raises(UnavailableError, match="CERTIFICATE_VERIFY_FAILED"):
+            with pytest.raises(
+                UnavailableError, match=r"is not trusted: self.signed.*api_authority_pem.*api-key claim"
+            ):
                 await untrusting_client.get_json("/healthz")
 
 

@@ -85,3 +85,9 @@ async def test_absent_replicas_slow_only_their_model_and_are_named(start_cluster
         with pause_nodes(cluster.list_nodes(Role.COORDINATOR)):
             status = await wait_for_causes(client, "coordinator_unresponsive")
             assert "No other coordinator" in status["health"]["description"]
+
+
+async def test_cooperative_without_a_model_does_not_claim_to_serve_requests(start_cluster):
+    cluster = await start_cluster(standin_count=0, member_count=0)
+    output = await asyncio.to_thread(run_shardex, "status", "--cluster", cluster.cluster_path)
+    assert "The services are running, but no model is published." in output

@@ -155,7 +155,9 @@ async def test_model_outlives_its_publisher_and_one_of_three_replicas(
     await wait_until(lambda: list((Path(replicas[0].data_dir) / "cache").glob(f"{root}*")))
 
 
-async def test_publisher_waits_for_the_second_copy_during_a_short_replica_outage(start_cluster, model_directory):
+async def test_publisher_waits_for_the_second_copy_during_a_short_replica_outage(
+    start_cluster, model_directory, caplog
+):
     cluster = await start_cluster(standin_count=0, member_count=0, replica_count=2)
     replica = cluster.list_nodes(Role.REPLICA)[0]
     os.kill(replica.pid, signal.SIGKILL)
@@ -169,6 +171,7 @@ async def test_publisher_waits_for_the_second_copy_during_a_short_replica_outage
         task = asyncio.create_task(publish_model(node, model_directory, "model", on_progress=count_complete_polls))
         await wait_until(lambda: task.done() or complete_poll_count > 4)
         assert not task.done()
+        assert caplog.text.count("waiting up to 60 s for an unreachable replica") == 1
         await cluster.restart_node(replica)
         manifest = await task
     cached_roots = {path.name.partition(".")[0] for path in (Path(replica.data_dir) / "cache").iterdir()}

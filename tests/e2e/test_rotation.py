@@ -1,5 +1,6 @@
 """`shardex rotate` keeps members, models and credit, and shuts out whoever holds the old secrets."""
 
+import asyncio
 import shutil
 
 import pytest
@@ -56,7 +57,7 @@ async def test_cooperative_resumes_after_both_rotations(tmp_path):
         await store.close()
         forged = NodeDirectory(tmp_path / "forged")
         Operator(lost_directory).provision_node(forged.path, Role.GATEWAY, {})
-        with pytest.raises(UnavailableError, match=r"UNKNOWN_CA|closed by the peer"):
+        with pytest.raises(UnavailableError, match=r"authority was rotated|UNKNOWN_CA|closed by the peer"):
             await call_coordinator_once(forged, cluster.operator.config, forged.load_credentials(), RenewCertificate())
 
 
@@ -91,5 +92,28 @@ async def test_running_member_follows_two_rotations_and_refuses_the_old_authorit
         # Joining with the saved invitation does not bring back the authority that it names.
         accept_invitation(tmp_path / "member", Role.MEMBER, invitation, {})
         assert member.directory.authority_path.read_text() == coordinator.directory.authority_path.read_text()
+    finally:
+        await plane.close()
+
+
+async def test_status_of_a_stopped_member_names_a_rotation_and_a_conviction(tmp_path):
+    plane = ControlPlane(tmp_path, 1)
+    try:
+        await plane.start_coordinator(0)
+        async with plane.operator.open_registry() as registry:
+            (invitation,) = await plane.operator.create_invitations(registry, Role.MEMBER, 1, 600)
+        accept_invitation(tmp_path / "member", Role.MEMBER, invitation, {})
+        member = await plane.run_node("member")
+        await plane.revoke(Revocation(RevocationKind.MEMBER, member.node_id))
+        await wait_until(lambda: member.directory.load_trust().revocations)
+        await plane.stop_node("member")
+        await plane.stop_node("coordinator-0")
+        plane.operator.rotate_authority()
+        await plane.start_coordinator(0)
+
+        output = await asyncio.to_thread(run_shardex, "status", "--data-dir", tmp_path / "member")
+        assert "State      convicted" in output
+        assert "Check a conviction" in output
+        assert "authority was rotated; a member enrols again when `shardex join` runs" in output
     finally:
         await plane.close()

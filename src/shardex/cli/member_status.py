@@ -13,6 +13,7 @@ from shardex.node.directory import MemberStatus, NodeDirectory, get_lock_holder_
 from shardex.node.enrolment import call_coordinator_once
 from shardex.node.messages import GetMemberCredit
 from shardex.trust.identity import Role
+from shardex.trust.revocation import Revocation, RevocationKind
 
 CREDIT_TIMEOUT_S = 8.0
 
@@ -21,15 +22,17 @@ def show_member_status(data_directory: Path, is_json: bool) -> None:
     directory, config = NodeDirectory(data_directory), load_config(data_directory)
     if config.role != Role.MEMBER:
         raise InvalidInputError(f"{data_directory} belongs to role={config.role}; for the co-op, give --cluster")
-    status, credit = _read_status(directory), run_async(_fetch_credit(directory, config))
+    member_id = load_key(directory.identity_path).node_id
+    status, credit = _read_status(directory, member_id), run_async(_fetch_credit(directory, config))
     if status.state == "active" and credit.get("job_count") == 0:
         status.reason = "no request has needed this block yet; stay online, since jobs follow demand"
-    member_id = load_key(directory.identity_path).node_id
     authority = directory.compute_authority_fingerprint() if directory.authority_path.exists() else "none"
     if is_json:
         print_json({"id": member_id, "authority": authority, **msgspec.structs.asdict(status), **credit})
         return
     lines = {"Member": member_id, "Authority": authority, **status.list_lines()}
+    if status.state == "convicted":
+        lines["Help"] = 'The co-op excludes this identity permanently. See "Check a conviction" in the volunteer guide.'
     if "credit_error" in credit:
         lines["Credit"] = f"unknown: {credit['credit_error']}"
     else:
@@ -39,8 +42,11 @@ def show_member_status(data_directory: Path, is_json: bool) -> None:
         print(f"{label:<11}{text}")
 
 
-def _read_status(directory: NodeDirectory) -> MemberStatus:
+def _read_status(directory: NodeDirectory, member_id: str) -> MemberStatus:
     if get_lock_holder_pid(directory.lock_path) is None:
+        conviction = Revocation(RevocationKind.MEMBER, member_id)
+        if any(signed.revocation == conviction for signed in directory.load_trust().revocations):
+            return MemberStatus("convicted")
         return MemberStatus("stopped", f"start it with `shardex join --data-dir {directory.path}`")
     try:
         return msgspec.json.decode(directory.status_path.read_bytes(), type=MemberStatus)

@@ -24,7 +24,7 @@ from shardex.cluster.description import read_cluster_file
 _BALANCE_COLUMNS = {
     "balance": "Balance",
     "pending_credit": "Pending",
-    "granted_credit": "Granted",
+    "granted_credit": "Grants+transfers",
     "settled_credit": "Earned",
     "spent_credit": "Spent",
     "refunded_credit": "Refunded",

@@ -12,6 +12,10 @@ from shardex.errors import InvalidInputError, ShardexError, UnavailableError
 
 CONNECT_TIMEOUT_S = 5.0
 READ_TIMEOUT_S = 300.0
+_CERTIFICATE_HINT = (
+    ". If the authority was rotated, update api_authority_pem in the cluster file; "
+    "a member does so with `shardex api-key claim`"
+)
 
 
 class ApiError(ShardexError):
@@ -85,10 +89,14 @@ class ApiClient:
             raise UnavailableError(f"{method} {path} failed: {error}") from None
 
     async def _send_request(self, method: str, path: str, body: Mapping[str, Any] | None) -> aiohttp.ClientResponse:
-        failures = []
+        failures, hint = [], ""
         for url in self._api_urls:
             try:
                 return await self._session.request(method, url.rstrip("/") + path, json=body)
+            except aiohttp.ClientConnectorCertificateError as error:
+                reason = getattr(error.certificate_error, "verify_message", error.certificate_error)
+                failures.append(f"the certificate of {url} is not trusted: {reason}")
+                hint = _CERTIFICATE_HINT
             except (aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError) as error:
                 failures.append(str(error))
-        raise UnavailableError(f"no gateway is reachable: {'; '.join(failures)}")
+        raise UnavailableError(f"no gateway is reachable: {'; '.join(failures)}{hint}")

@@ -83,6 +83,8 @@ class HealthMonitor:
             problems.append(Problem(Cause.MODEL_UNAVAILABLE, description, models=names))
             is_stopped = len(names) == len(models)
         self._causes = {problem.cause for problem in problems}
+        if not problems and not models:
+            return Health("ok", "The services are running, but no model is published.", [])
         if not problems:
             return Health("ok", "Requests are served, and checks keep up.", [])
         return Health("down" if is_stopped else "degraded", " ".join(each.description for each in problems), problems)

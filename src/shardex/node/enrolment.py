@@ -83,10 +83,16 @@ async def call_coordinator_once(
     error = UnavailableError("no coordinator is configured")
     try:
         for address in random.sample(addresses, len(addresses)):
+            is_certificate_outdated = False
             try:
                 connection = await endpoint.connect(address.host, address.port, Role.COORDINATOR)
+                is_certificate_outdated = bool(credentials.certificate_path) and connection.has_successor_authority()
                 return await connection.call(request, CALL_TIMEOUT_S)
             except UnavailableError as call_error:
+                if is_certificate_outdated:
+                    raise UnavailableError(
+                        "the co-op's authority was rotated; a member enrols again when `shardex join` runs"
+                    ) from call_error
                 error = call_error
     finally:
         endpoint.close()

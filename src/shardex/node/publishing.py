@@ -106,6 +106,7 @@ class _Upload:
     async def wait_until_durable(self, on_progress: Callable[[int, int], None]) -> None:
         """Wait until every replica holds its share or stays unreachable, and every file is on at least one."""
         max_verified_bytes, progressed_at_s = 0, get_monotonic_s()
+        is_wait_logged = False
         while True:
             statuses, errors = await self._poll_replicas()
             verified_bytes = sum(status.verified_bytes for status in statuses)
@@ -123,6 +124,13 @@ class _Upload:
                 for error in errors:
                     logger.warning("some files may have only one copy until a replica returns: %s", error)
                 return
+            if is_stored and errors and not is_wait_logged:
+                logger.warning(
+                    "waiting up to %g s for an unreachable replica (%s); if it is lost, run `shardex service remove`",
+                    UNREACHABLE_REPLICA_TIMEOUT_S,
+                    "; ".join(errors),
+                )
+                is_wait_logged = True
             if stalled_s > STALL_TIMEOUT_S:
                 raise UnavailableError(
                     f"the upload made no progress for {STALL_TIMEOUT_S:g} s: reachable_replica_count={len(statuses)}, "

@@ -31,8 +31,8 @@ function showSummary({ member_counts: memberCounts, audits, credit, guarantee, c
   const tiles = [
     ["Active members", formatNumber(memberCounts.active ?? 0), otherStates.map(([state, count]) => `${count} ${state}`).join(", ")],
     ["Jobs", formatNumber(audits.job_count),
-      `${formatShare(audits.replica_check_count, audits.job_count)} checked by replicas, ` +
-      `${formatShare(audits.screen_count, audits.job_count)} screened, ${audits.escalation_count} escalations`],
+      `${formatShare(audits.replica_check_count, audits.job_count)} checked at random by replicas, ` +
+      `${formatShare(audits.screen_count, audits.job_count)} by members; ${formatNumber(audits.escalation_count)} extra checks`],
     ["Credit earned", formatNumber(credit.pending_credit + credit.settled_credit),
       `${formatNumber(credit.pending_credit)} pending, ${formatNumber(credit.settled_credit)} settled`],
     ["Convictions", formatNumber(convictionCount), `${formatNumber(credit.voided_credit)} credit voided`],
