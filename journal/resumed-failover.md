@@ -19,3 +19,17 @@ may therefore resume.
 A resumed job's prefix is not announced, because a later turn's receipt would make the replacement answer for inherited rows. The next
 turn of that conversation recomputes. The rebuild is unpaid, as a failover's prefill was before. Its two edges pass through the gateway,
 128 rows at a time.
+
+## Results
+
+`benchmarks/failover.py`: SmolLM2-135M, 6,000 tokens, eight 1-core members on 4 cores, loopback. The first run was at e5e81f0 on a
+busier host, the others at c3775e1. Every answer was the same.
+
+| Seconds | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| Killed, every block recomputes | 7.80 | 6.95 | 7.97 |
+| Killed, resumed | 6.64 | 5.07 | 5.24 |
+| That block's prefill alone | 5.26 | 4.85 | 4.86 |
+| Leaves gracefully | 0.42 | 0.42 | 0.38 |
+
+The recomputation is pipelined, so resuming saves less time than work: three of four members do nothing.

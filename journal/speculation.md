@@ -41,3 +41,27 @@ needs tree attention and commitments per tree node, and was not tried.
 With `tiny` stand-ins (`benchmarks/inference.py medium:4:12 medium:40:12 -- --standin-count 3 --members 30`, 4 cores of a busy machine,
 one run each) lookup raised the CPU time per request from 204 to 226 ms and from 66 to 73 ms. A rejected row costs as much as a token
 there. Blocks under 8 million parameters now speculate only on an otherwise idle gateway.
+
+## Results at c3775e1
+
+SmolLM2-1.7B in bfloat16 on four members of 4 cores, 40 ms round trips, 20 Mbit/s, checks on, 40 tokens after the first. The host had
+other load, on other cores where it was pinned. Each run uses one prompt of each kind, at temperatures 0 and 0.7, and alternates the
+modes per request. Plain rates are timed over 6 tokens. All 24 speculative answers equalled the plain ones.
+
+| Tokens/s, median of 8 requests | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|
+| No drafts | 4.33 | 4.51 | 4.46 |
+| Draft model | 12.93 | 15.70 | 10.57 |
+| llama.cpp RPC, 4 drafts | 4.81 | 5.15 | 4.18 |
+| 4 streams in all: no drafts, draft model | 15.0, 28.7 | 15.5, 29.3 | 14.6, 29.4 |
+| 16 streams in all: no drafts, draft model | 47.1, 50.5 | 43.6, 46.6 | 45.0, 49.8 |
+
+llama.cpp's third run, and its runs without drafts (3.13, 3.21 and 2.99 tokens/s; 16 streams 9.8 to 10.0; 1,155 tokens in 36 to 37 s)
+did not alternate with ours, and had all processes on 4 cores. That costs one stream little, since its servers work in turn. It may cost
+the batches more; with all our nodes on 4 cores too, the long prompt took 8.4 s instead of 3.7 s. Its output head ran on the client, which
+beats its default (2.45 tokens/s), where logits cross a link. Draft lengths of 3, 6, 10 and 12 gave 5.1, 5.1, 4.3 and 3.7 tokens/s.
+
+Lookup alone, one run each on 4 shared cores: 4.07 to 5.02 tokens/s over home links, and 54 to 61 for SmolLM2-135M on loopback. The worst
+single request ran at 0.94 times the plain rate in both, which is within the spread of the plain runs.
+
+A round takes about 225 ms, and at 74% acceptance yields 3.8 tokens: 17 tokens/s if drafts were free. The median is 13.
