@@ -58,5 +58,18 @@ Decode kernels read at the speed of a plain dot product on the same cores. The b
 16 and 118 on 32. At 1.63 GB of KV per request, its ceiling is 72 requests/s, so the target of 100 needs fewer bytes, not less
 overhead. With all vCPUs busy, the same member work costs about 1.5 times as much.
 
+## Overload
+
+On 32 vCPUs, one run each, with capped outputs. The loads differ, so the rows do not isolate the changes.
+
+| Commit | Gateway-wide rule added | Offered/s | Late share of admitted | First token p99, s |
+|---|---|---|---|---|
+| `476e514` | None | 250 | 26% | 10.5 |
+| `8b768d1` | Streams by token rate | 450 | 32% | 10.0 |
+| `7ead16b` | Long prompts by their rate | 30, 100, then 350 | 18% | 2.2 |
+
+The cause of the remaining lateness was not isolated. The stream limit uses the mean token rate of all models, so a popular
+model's streams may be slower than it allows for.
+
 Not tried: messages in columns, fewer acknowledgements, tokens sent from the last member to the first, and placement by measured
 speed. The pacing, the 300 s turn on one chain and the 128 jobs per holder were not measured separately.
