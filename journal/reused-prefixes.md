@@ -15,6 +15,14 @@ times the price of the distinct tokens.
 The gateway has not seen a prefix's inner edges, so it cannot check a relayed edge's digest in such a job. The tags still show
 that both ends agree. Members whose edges it must witness, or that it suspects, therefore get no reused prefix.
 
+Three alternating runs of `benchmarks/conversation.py` on SmolLM2-1.7B (17e689b, 12 shared cores) gave median first tokens of
+0.44, 0.30 and 0.21 s with reuse, and 7.37, 5.71 and 6.06 s without: 17 to 29 times sooner. The slowest reused turn took 1.01 s.
+
+## Limits
+
+Gateways of other cells do not learn of a prefix. A requester keeps its route by reusing a prefix, which helps a coalition to
+send requests to its own members; see [the review](protocol-2-review.md).
+
 ## Not met: one replay per conversation
 
 A check replays the whole prefix, at the same rate of 8% as any job. For a system prompt of 1,500 tokens and 30 turns of 100,
