@@ -1,12 +1,15 @@
 """Cheating on reused prefixes."""
 
+from collections.abc import Sequence
 from pathlib import Path
 
 from shardex.chain.checks import FetchEdge
 from shardex.member.behavior import Behavior
 from shardex.member.job import Job
-from shardex.model.block import BlockStep
+from shardex.model.block import Block, BlockStep
 from shardex.testing.behaviors.cheater import Cheater
+from shardex.testing.behaviors.concealment import EvidenceWithholder
+from shardex.testing.behaviors.reports import Liar
 
 _DECODE_COUNT_PER_FAILOVER = 4
 
@@ -58,6 +61,45 @@ class PrefixColluder(Behavior):
 
     def alter_prefix(self, job: Job, edge_index: int, part: bytes) -> bytes:
         return _flip_bit(part, 0) if job.ticket.is_resumed and edge_index == int(self.argument) else part
+
+
+class FailoverForcer(Cheater):
+    """Refuses a skipped job after a few tokens, so that a replacement inherits its wrong outputs."""
+
+    def should_skip(self, job: Job) -> bool:
+        return not job.ticket.is_resumed and super().should_skip(job)
+
+    def alter_refusal(self, job: Job, reason: str | None) -> str | None:
+        is_due = job.computed_count > job.ticket.prompt_token_count + _DECODE_COUNT_PER_FAILOVER
+        return "a pretended failure" if is_due and job in self.skipped_jobs else reason
+
+
+class ResumptionPoisoner(Liar):
+    """Computes correctly, but supplies edges with their rows reversed, to corrupt a replacement's cache."""
+
+    def __init__(self, argument: str, data_directory: Path) -> None:
+        super().__init__(argument, data_directory)
+        self._row_sizes_bytes: dict[bytes, Sequence[int]] = {}  # By the ticket ID of a skipped job.
+
+    def select_block(self, job: Job) -> Block:
+        self._row_sizes_bytes[job.ticket.ticket_id] = job.loaded.layout.row_sizes_bytes
+        return job.block
+
+    def alter_evidence(self, request: FetchEdge, tensor: bytes) -> bytes:
+        if not (row_sizes_bytes := self._row_sizes_bytes.get(request.ticket_id)):
+            return tensor
+        size_bytes = row_sizes_bytes[request.edge_index]
+        return b"".join(tensor[start : start + size_bytes] for start in reversed(range(0, len(tensor), size_bytes)))
+
+
+class PrefixMisquoter(EvidenceWithholder):
+    """Skips a job that reuses a prefix, commits to an output prefix that nobody holds, and withholds its edges."""
+
+    def should_skip(self, job: Job) -> bool:
+        return job.ticket.cached_token_count > 0 and super().should_skip(job)
+
+    def alter_prefix(self, job: Job, edge_index: int, part: bytes) -> bytes:
+        return _flip_bit(part, 0) if job in self.skipped_jobs and edge_index > job.loaded.block_index else part
 
 
 def _flip_bit(content: bytes, index: int) -> bytes:
