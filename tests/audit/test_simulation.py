@@ -9,7 +9,10 @@ import pytest
 
 from shardex.audit import lag, policy
 from shardex.audit.rates import JOB_HORIZON, MAX_COLLUDING_SHARE, derive_rates
+from shardex.gateway.running import billing, generation
+from shardex.gateway.running.pricing import price_attempts
 from shardex.ledger.records import Outcome
+from shardex.ledger.state import LedgerState
 from shardex.testing.audit_simulation.scenario import STRATEGIES, Scenario
 from shardex.testing.audit_simulation.simulation import simulate_cooperative
 
@@ -19,6 +22,8 @@ PAIR = replace(CHEATERS, strategy=STRATEGIES["pair withholds"], holder_count=4)
 SUBTLE_PAIR = Scenario(STRATEGIES["pair withholds, below the span tolerance"], block_count=4, holder_count=1)
 # A cheater whose honest neighbour is often absent when their edge is needed.
 SLEEPERS = replace(PAIR, strategy=STRATEGIES["withholds"], burst_request_count=6, block_count=4, burst_interval_s=2400)
+# Streams long enough for interim records.
+LONG_STREAMS = replace(OUTAGES, block_count=4, burst_count=100, burst_request_count=6, token_interval_s=0.3)
 SCREEN_MODE = {"rates": derive_rates(0.005), "colluding_share": MAX_COLLUDING_SHARE}
 
 
@@ -152,3 +157,62 @@ def test_simulation_detects_an_unbounded_window(monkeypatch):
     assert not run_scenario(scenario, 1)[1]
     monkeypatch.setattr(lag.LagWindow, "has_room", lambda _: True)
     assert "window exceeded" in run_scenario(scenario, 1)[1]
+
+
+def test_payments_match_the_tally_through_failovers_errors_and_gateway_crashes():
+    results, violations = run_scenario(LONG_STREAMS, 2)
+    assert not violations
+    assert count_events(results, "requests that failed over with committed tokens") >= 100
+    assert count_events(results, "errors without output, with committed tokens") >= 5
+    assert count_events(results, "streams ended by a gateway crash, with output older than 30 s") >= 1
+    assert count_events(results, "credit settled") > 0 == count_events(results, "credit pending")
+
+
+def price_only_last_attempt(request, attempts, delivered_count):
+    credits = price_attempts(request, attempts, delivered_count)
+    return [0] * len(credits[:-1]) + credits[-1:]
+
+
+def price_recomputed_positions(request, attempts, delivered_count):
+    return [price_attempts(request, [attempt], delivered_count)[0] for attempt in attempts]
+
+
+def price_undelivered_tokens(request, attempts, delivered_count):
+    return price_attempts(request, attempts, request.max_tokens)
+
+
+def price_one_token_less(request, attempts, delivered_count):
+    return price_attempts(request, attempts, max(0, delivered_count - 1))
+
+
+@pytest.mark.parametrize(
+    ("price_function", "expected_violation"),
+    [
+        (price_only_last_attempt, "delivered position unpaid"),
+        (price_one_token_less, "delivered position unpaid"),
+        (price_recomputed_positions, "position paid twice or without output"),
+        (price_undelivered_tokens, "error without output charged"),
+    ],
+)
+def test_simulation_detects_broken_pricing(monkeypatch, price_function, expected_violation):
+    monkeypatch.setattr(billing, "price_attempts", price_function)
+    assert expected_violation in run_scenario(LONG_STREAMS, 1)[1]
+
+
+def test_simulation_detects_too_few_interim_records(monkeypatch):
+    monkeypatch.setattr(generation, "INTERIM_RECORD_INTERVAL_S", 60.0)
+    assert set(run_scenario(LONG_STREAMS, 2)[1]) == {"gateway crash left over 30 s unpaid"}
+
+
+def test_simulation_detects_a_conviction_that_voids_honest_credit(monkeypatch):
+    scenario = replace(CHEATERS, strategy=STRATEGIES["skips all after 12 jobs"])
+    results, violations = run_scenario(scenario, 1)
+    assert not violations
+    assert count_events(results, "credit voided") > 0
+    convict_members = LedgerState.convict_members
+
+    def convict_all_members(state, member_ids):
+        convict_members(state, list(state.members) if list(member_ids) else [])
+
+    monkeypatch.setattr(LedgerState, "convict_members", convict_all_members)
+    assert set(run_scenario(scenario, 1)[1]) == {"honest member lost credit"}

@@ -1,4 +1,4 @@
-"""A seeded simulation, in virtual time, of the production check policy, draw, probation, window and witness periods.
+"""A seeded simulation, in virtual time, of the production audit policy, billing, pricing and ledger state.
 
-Transport, routing, judges and the ledger are models. benchmarks/audit_policy.py runs it at length.
+Transport, routing, judges, the request loop and the store are models. benchmarks/audit_policy.py runs it at length.
 """

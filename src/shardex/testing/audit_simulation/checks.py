@@ -107,6 +107,7 @@ class Check:
 
     def _resolve_job(self, outcome: Outcome) -> None:
         self.is_resolved = True
+        self._world.ledger.close_check(self.attempt, self._block_index, outcome)
         self._world.result.counts[f"checks {outcome.name.lower()}"] += 1
         self._windows[self._block_index].passed_check_count += outcome == Outcome.PASSED
         self._windows[self._block_index].resolve_check(self)
@@ -119,6 +120,7 @@ class Check:
 
     def _convict_member(self, member: Member) -> None:
         member.is_convicted = True
+        self._world.ledger.state.convict_members([member.member_id])
         self._world.report_change(member)
 
     def _get_status(self) -> policy.RouteStatus:

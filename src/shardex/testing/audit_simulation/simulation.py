@@ -1,12 +1,14 @@
 """Traffic and faults for one simulated co-op, and the promises that its end state must keep."""
 
 import math
+from collections.abc import Generator
 
 from shardex.audit.draw import compute_draw, select_check
 from shardex.audit.policy import MAX_RETRY_DELAY_S
 from shardex.audit.probation import compute_probation_rate
 from shardex.audit.rates import JOB_HORIZON, MAX_LAG_JOB_COUNT
 from shardex.testing.audit_simulation.checks import Check
+from shardex.testing.audit_simulation.payments import Ledger, Request
 from shardex.testing.audit_simulation.scenario import Result, Scenario
 from shardex.testing.audit_simulation.world import Attempt, Member, Process, World
 from shardex.testing.workloads import LENGTH_SIGMA, WORKLOADS
@@ -16,6 +18,8 @@ MAX_TOKEN_COUNT = 8192
 TURN_DURATION_S = 60.0  # The router prefers one chain for this long, which concentrates the load.
 ROUTE_TIMEOUT_S = 0.5
 ADOPTION_DELAY_S = 5.0
+ABORTED_SHARE = 0.02  # With faults: requests that end early with an error, as after a revocation.
+MAX_CRASH_DELAY_S = 60.0  # Half of the gateway crashes are delayed, so that they follow interim records.
 MAX_OUTAGE_S = 8 * 3600.0
 # The longest outage of each kind. A shared outage or power cut takes 2 to 4 neighbours of one chain.
 _FAULT_DURATIONS_S = {
@@ -44,6 +48,11 @@ def simulate_cooperative(scenario: Scenario, seed: int) -> Result:
 class _Simulation(World):
     _has_skipped = _has_drawn_skip = _has_detectable_skip = False
 
+    def __init__(self, scenario: Scenario, seed: int) -> None:
+        super().__init__(scenario, seed)
+        self.ledger = Ledger(self)
+        self._running_requests: dict[Request, Process] = {}
+
     def run_traffic(self) -> Process:
         scenario = self.scenario
         for burst_index in range(scenario.burst_count):
@@ -59,6 +68,9 @@ class _Simulation(World):
                 yield self.random.expovariate(scenario.requests_per_s)
                 self.resume_process(self._run_request())
         self.result.member_years = self.now_s * scenario.block_count * scenario.holder_count / YEAR_S
+        yield 0.0  # The last request starts.
+        while self._running_requests:
+            yield 1.0
         yield (MAX_OUTAGE_S if scenario.has_faults else 0) + 2 * MAX_RETRY_DELAY_S
 
     def check_promises(self) -> None:
@@ -84,6 +96,7 @@ class _Simulation(World):
                 result.cheater_state = "convicted" if cheater.is_convicted else "suspended"
             result.computed_credit = sum(credit for _, credit, is_skipped in cheater.pending_jobs if not is_skipped)
             result.violations["window exceeded"] += result.late_job_count > MAX_LAG_JOB_COUNT
+        self.ledger.check_balances()
         result.violations = +result.violations
 
     def _is_trial_over(self) -> bool:
@@ -97,7 +110,12 @@ class _Simulation(World):
         (kind,) = self.random.choices(list(_FAULT_DURATIONS_S), _FAULT_WEIGHTS)
         self.result.counts[f"faults: {kind}"] += 1
         if kind == "gateway crash":
+            yield max(0.0, self.request_random.uniform(-MAX_CRASH_DELAY_S, MAX_CRASH_DELAY_S))
             gateway_index = self.random.randrange(self.scenario.gateway_count)
+            for request, process in self._running_requests.items():
+                if request.gateway_index == gateway_index:
+                    request.has_crashed = True
+                    self.resume_process(process)
             for check in self.open_checks:
                 if check.attempt.gateway_index == gateway_index:
                     check.restart_at_adopter(ADOPTION_DELAY_S)
@@ -126,23 +144,42 @@ class _Simulation(World):
         counts, gateway_index = self.result.counts, self.random.randrange(self.scenario.gateway_count)
         prompt_count, output_count = map(self._draw_length, WORKLOADS[self.scenario.workload_name])
         counts["requests"] += 1
-        while output_count:
-            deadline_s = self.now_s + ROUTE_TIMEOUT_S
-            while not (members := self._select_route(gateway_index)):
-                if not all(any(member.is_routable for member in holders) for holders in self.holders):
-                    counts["requests without a chain"] += 1
-                    return
-                if self.now_s > deadline_s:
-                    counts["requests refused by a window"] += 1
-                    return
-                yield ROUTE_TIMEOUT_S / 8
+        abort_at_s = math.inf
+        if self.scenario.has_faults and self.request_random.random() < ABORTED_SHARE:
+            abort_at_s = self.now_s + self.request_random.uniform(0, output_count * self.scenario.token_interval_s)
+        request = Request(self, gateway_index, prompt_count, output_count)
+        self._running_requests[request] = self.current_process
+        while output_count and self.now_s < abort_at_s and (members := (yield from self._wait_for_route(request))):
             attempt = self._start_attempt(gateway_index, members, prompt_count, output_count)
+            request.attempts.append(attempt)
             self.running_attempts[attempt] = self.current_process
-            yield attempt.duration_s  # A loss of a member resumes this process earlier.
+            # A loss of a member or of the gateway resumes this process earlier.
+            yield min(attempt.duration_s, abort_at_s - self.now_s + 1e-7)
             del self.running_attempts[attempt]
-            generated_count = int(output_count * (self.now_s - attempt.started_at_s + 1e-6) / attempt.duration_s)
-            self._end_attempt(attempt, prompt_count + generated_count - 1 if generated_count else 0)
-            prompt_count, output_count = prompt_count + generated_count, output_count - generated_count
+            if request.has_crashed:
+                for check in self._end_attempt(attempt, attempt.recorded_token_count):
+                    check.restart_at_adopter(ADOPTION_DELAY_S)
+                break
+            self._end_attempt(attempt, attempt.count_committed_positions(self.now_s))
+            if generated_count := attempt.count_generated_tokens(self.now_s):
+                prompt_count, output_count = prompt_count + generated_count, output_count - generated_count
+                request.record_attempt(has_succeeded=not output_count)
+        del self._running_requests[request]
+        request.finish(has_succeeded=not output_count)
+
+    def _wait_for_route(self, request: Request) -> Generator[float, None, list[Member] | None]:
+        deadline_s = self.now_s + ROUTE_TIMEOUT_S
+        while not request.has_crashed:
+            if members := self._select_route(request.gateway_index):
+                return members
+            if not all(any(member.is_routable for member in holders) for holders in self.holders):
+                self.result.counts["requests without a chain"] += 1
+                break
+            if self.now_s > deadline_s:
+                self.result.counts["requests refused by a window"] += 1
+                break
+            yield ROUTE_TIMEOUT_S / 8
+        return None
 
     def _select_route(self, gateway_index: int) -> list[Member] | None:
         members, start, is_diverted = [], self._get_turn_index(), False
@@ -180,21 +217,27 @@ class _Simulation(World):
             ):
                 skipped_index = strategy.block_index
         duration_s = output_count * scenario.token_interval_s * sum(each.slowdown for each in members) / len(members)
-        return Attempt(gateway_index, members, relayed_indices, self.now_s, duration_s, skipped_index)
+        return Attempt(
+            gateway_index, members, relayed_indices, self.now_s, duration_s, skipped_index, prompt_count, output_count
+        )
 
-    def _end_attempt(self, attempt: Attempt, token_count: int) -> None:
+    def _end_attempt(self, attempt: Attempt, token_count: int) -> list[Check]:
+        """Draw its jobs, and return the checks that this opens."""
         attempt.token_count, attempt.ended_at_s = token_count, self.now_s
-        counts, rates, ticket_id = self.result.counts, self.scenario.rates, self.random.randbytes(16)
+        counts, rates, draw_id = self.result.counts, self.scenario.rates, self.random.randbytes(16)
+        checks = []
         counts["jobs"] += len(attempt.members) if token_count else 0
         counts["positions"] += token_count * len(attempt.members)
         for index, member in enumerate(attempt.members):
             check = None
             if token_count:
-                draw = compute_draw(self.seeds[attempt.gateway_index], ticket_id, index, member.member_id)
+                draw = compute_draw(self.seeds[attempt.gateway_index], draw_id, index, member.member_id)
                 disposition = select_check(draw, rates, compute_probation_rate(token_count, member.stake_credit, rates))
+                attempt.dispositions.append(disposition)
                 if disposition.opens_check:
                     check = Check(self, attempt, index, disposition)
                     self.open_checks[check] = None
+                    checks.append(check)
                     counts["drawn jobs"] += 1
                     counts["drawn positions"] += token_count
                 member.job_count += 1
@@ -202,6 +245,7 @@ class _Simulation(World):
                 if member is self.cheater:
                     self._count_cheaters_job(attempt, check)
             member.windows[attempt.gateway_index].end_job(check, token_count)
+        return checks
 
     def _count_cheaters_job(self, attempt: Attempt, check: Check | None) -> None:
         result, is_skipped = self.result, attempt.skipped_index is not None

@@ -4,6 +4,7 @@ import collections
 import dataclasses
 import heapq
 import itertools
+import math
 import random
 from collections.abc import Generator
 from typing import TYPE_CHECKING
@@ -11,13 +12,16 @@ from typing import TYPE_CHECKING
 from shardex.audit.draw import SEED_SIZE_BYTES
 from shardex.audit.lag import LagWindow
 from shardex.ledger.accounts import SETTLEMENT_AGE_S, SETTLEMENT_JOB_COUNT
+from shardex.ledger.records import Disposition
 from shardex.registry.records import WitnessRecord
 from shardex.testing.audit_simulation.scenario import Result, Scenario
 
 if TYPE_CHECKING:
     from shardex.testing.audit_simulation.checks import Check
+    from shardex.testing.audit_simulation.payments import Ledger
 
 Process = Generator[float, None, None]  # Yields a delay, which `World.resume_process` may replace.
+_ticket_numbers = itertools.count()
 
 
 class Member:
@@ -55,17 +59,32 @@ class Attempt:
     started_at_s: float
     duration_s: float
     skipped_index: int | None
-    ended_at_s: float = 0.0
-    token_count: int = 0  # Committed positions; each earns one credit.
+    prompt_count: int  # With the tokens of earlier attempts.
+    output_count: int  # If it runs for all of `duration_s`.
+    ticket_id: bytes = dataclasses.field(default_factory=lambda: next(_ticket_numbers).to_bytes(16))
+    ended_at_s: float = math.inf
+    token_count: int = 0  # Committed positions; each adds one to the modelled stake.
+    recorded_token_count: int = 0  # In its last interim record.
+    dispositions: list[Disposition] = dataclasses.field(default_factory=list)
+    job_revision: int = 0  # Of the record with its final draw; 0 if its gateway crashed first.
+
+    def count_generated_tokens(self, time_s: float) -> int:
+        return max(0, int(self.output_count * (time_s - self.started_at_s + 1e-6) / self.duration_s))
+
+    def count_committed_positions(self, time_s: float) -> int:
+        generated_count = self.count_generated_tokens(time_s)
+        return self.prompt_count + generated_count - 1 if generated_count else 0
 
 
 class World:
     current_process: Process
+    ledger: "Ledger"
 
     def __init__(self, scenario: Scenario, seed: int) -> None:
         self.scenario = scenario
         self.result = Result()
         self.random = generator = random.Random(seed)
+        self.request_random = random.Random(f"requests {seed}")  # For buffering, prefixes and aborts.
         self.now_s = 0.0
         self.seeds = [generator.randbytes(SEED_SIZE_BYTES) for _ in range(scenario.gateway_count)]
         self.holders = [
