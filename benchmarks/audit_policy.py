@@ -83,7 +83,8 @@ def run_cheaters(arguments):
                 flush=True,
             )
             all_results += results
-    print({name: count for name, count in sum_counts(all_results).items() if "honest" in name})
+    print(f"member-years: {sum(result.member_years for result in all_results):.0f}")
+    print({name: count for name, count in sum_counts(all_results).items() if "honest" in name or "credit" in name})
     return all_results
 
 
