@@ -69,6 +69,7 @@ async def run_faults(report: Report, directory: Path, seed: int, replica_budget:
 def _create_exchange(request: Json, api_urls: list[str]) -> Exchange:
     arrival = Arrival(**request["arrival"])
     body = create_request_body(arrival, request["model_name"], VOCABULARY_SIZE, request["temperature"])
+    body["stream"] = request.get("is_streamed", True)
     exchange = Exchange(body, api_urls.index(request["api_url"]), request["sent_at_s"], request["ended_at_s"])
     for name in ("status", "error", "request_id", "token_ids", "jobs", "has_error_response"):
         setattr(exchange, name, request.get(name, getattr(exchange, name)))

@@ -4,7 +4,7 @@ import asyncio
 import logging
 import time
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, Literal
 
 import typer
 
@@ -41,6 +41,9 @@ def run_faults(
     roles: Annotated[list[Role] | None, typer.Option("--role", help="Default: all.")] = None,
     concurrency: Annotated[int, typer.Option(min=1, help="Faults at once.")] = _DEFAULTS.concurrency,
     rate: RateOption = _DEFAULTS.rate_per_s,
+    workload_name: Annotated[
+        Literal["short", "medium", "full"], typer.Option("--workload", help="Token lengths of 95% of requests.")
+    ] = "short",
     member_count: Annotated[int, typer.Option("--members", min=9)] = _DEFAULTS.member_count,
     replica_budget: float = _DEFAULTS.replica_budget,
     is_honest: Annotated[bool, typer.Option("--honest", help="Omit the cheater and the tamperer.")] = False,
@@ -55,9 +58,8 @@ def run_faults(
     logging.getLogger("shardex.testing").setLevel(logging.INFO)
     schedule = create_schedule(seed, fault_count, kinds or list(FaultKind), roles or NODE_ROLES)
     cheaters = tuple((1, behavior) for behavior in behaviors or ()) or (() if is_honest else _DEFAULTS.behaviors)
-    options = RunOptions(
-        seed, rate, concurrency, member_count, replica_budget, cheaters, parse_assignments(assignments or [])
-    )
+    settings = parse_assignments(assignments or [])
+    options = RunOptions(seed, rate, concurrency, member_count, replica_budget, cheaters, settings, workload_name)
     check_histories([run_async(run_schedule(output_directory.absolute(), schedule, options))], is_json)
 
 

@@ -8,6 +8,7 @@ from shardex.testing.faults import history as events
 from shardex.testing.faults.history import History, LedgerSnapshot, MemberAccount, PaidJob, Request, RequestLookup
 
 MAX_UNRESOLVED_S = 30.0
+CACHED_POSITIONS_PER_PRICE = 10
 
 
 def check_credit(history: History) -> Iterator[str | None]:
@@ -53,16 +54,30 @@ def _find_request_violation(request: Request, lookup: RequestLookup, convicted_i
 
 
 def _check_prices(history: History, lookups: dict[str, RequestLookup]) -> Iterator[str]:
-    """Each delivered position is paid once. Only a broken connection leaves the delivered count unknown."""
+    """Each delivered position is paid once. Only a broken connection leaves the delivered count unknown.
+
+    A failed request reports no cached count, so one with a repeated seed may have had the discount on its prompt.
+    """
     prices = {model.name: model.credit_per_token for model in history.list_events(events.Model)}
+    seed_counts = collections.Counter((each.model_name, each.arrival.seed) for each in history.list_events(Request))
     for request in history.list_events(Request):
         if lookup := lookups.get(request.request_id):
             is_exact = request.jobs is not None or request.has_error_response
             output_count = len(request.token_ids) if is_exact else request.arrival.output_tokens
-            price = output_count and prices[request.model_name] * (request.arrival.prompt_tokens + output_count - 1)
+            may_be_cached = request.jobs is None and seed_counts[request.model_name, request.arrival.seed] > 1
+            max_cached_count = request.arrival.prompt_tokens - 1 if may_be_cached else request.cached_token_count
+            price, min_price = (
+                prices[request.model_name] * _count_billed_positions(request, output_count, cached_count)
+                for cached_count in (request.cached_token_count, max_cached_count)
+            )
             credit = sum(job.credit for job in lookup.jobs or [])
-            if lookup.fee or credit > price or (is_exact and credit < price):
+            if lookup.fee or credit > price or (is_exact and credit < min_price):
                 yield f"{request.request_id} has credit={credit} and fee={lookup.fee}, expected {price} and 0"
+
+
+def _count_billed_positions(request: Request, output_count: int, cached_count: int) -> int:
+    discount = cached_count - cached_count // CACHED_POSITIONS_PER_PRICE
+    return output_count and request.arrival.prompt_tokens + output_count - 1 - discount
 
 
 def _check_totals(

@@ -78,6 +78,8 @@ class Request(Event):
     jobs: list[PaidJob] | None = None  # From the final event, which acknowledges the request.
     error: str = ""
     has_error_response: bool = False  # The gateway reported `error`, so every token that it sent has arrived.
+    is_streamed: bool = True
+    cached_token_count: int = 0  # From the final event.
 
 
 class Fault(Event):

@@ -15,6 +15,7 @@ import msgspec
 from shardex.cluster.api_client import ApiClient, ApiError
 from shardex.cluster.description import ClusterDescription
 from shardex.errors import NotFoundError, ShardexError, UnavailableError
+from shardex.model.standin import CONTEXT_LENGTH
 from shardex.testing.faults import history
 from shardex.testing.faults.history import Model, RecordEvent, Request
 from shardex.testing.workloads import Arrival, create_request_body, generate_arrivals
@@ -26,7 +27,9 @@ MAX_OPEN_REQUEST_COUNT = 4096  # Further arrivals are recorded as failed, unsent
 LOOKUP_CONCURRENCY = 16
 _MIN_LOOKUPS_PER_S = 200
 _ROUND_DURATION_S = 10.0
-_CONTEXT_LENGTH = 512
+_MAX_MEDIUM_TOKEN_COUNT = 512
+_REPEATED_SEED_INTERVAL = 5
+_BUFFERED_INTERVAL = 7  # Coprime with the gateway count, so that each gateway gets non-streaming requests.
 _MEDIUM_SHARE = 0.05  # Longer requests, so that a fault finds generations in progress.
 _REVOKED_SHARE = 0.1
 _LONG_STREAM_COUNT = 4
@@ -72,15 +75,15 @@ class Recorder:
         self.models = [model for model in self.models if model not in models]
         self.revoked_models += models
 
-    async def send_load(self, rate_per_s: float, seed: int) -> NoReturn:
-        generator = random.Random(seed)
+    async def send_load(self, rate_per_s: float, seed: int, workload_name: str = "short") -> NoReturn:
+        generator, arrival_indexes = random.Random(seed), itertools.count(1)
         while True:
             started_at_s = time.monotonic()
-            for arrival in _generate_round(generator, rate_per_s):
+            for arrival in _generate_round(generator, rate_per_s, workload_name):
                 await asyncio.sleep(started_at_s + arrival.arrival_s - time.monotonic())
                 is_revoked = self.revoked_models and (not self.models or generator.random() < _REVOKED_SHARE)
                 model = generator.choice(self.revoked_models[-2:] if is_revoked else self.models)
-                self._start_request(model, arrival, generator)
+                self._start_request(model, arrival, generator, next(arrival_indexes) % _BUFFERED_INTERVAL > 0)
 
     async def start_long_streams(self, generator: random.Random) -> list[str]:
         """Start streams that a fault can interrupt. Return the member IDs of their likely route, by block."""
@@ -91,8 +94,10 @@ class Recorder:
         probe = await self._start_request(model, Arrival(0, 0, 4, 1, generator.getrandbits(32)), generator)
         return list({job.block_index: job.member_id for job in probe.jobs or []}.values())
 
-    def _start_request(self, model: Model, arrival: Arrival, generator: random.Random) -> asyncio.Task[Request]:
-        request = Request(model.name, arrival, generator.choice((0.0, 1.0)), time.time())
+    def _start_request(
+        self, model: Model, arrival: Arrival, generator: random.Random, is_streamed: bool = True
+    ) -> asyncio.Task[Request]:
+        request = Request(model.name, arrival, generator.choice((0.0, 1.0)), time.time(), is_streamed=is_streamed)
         task = asyncio.create_task(self._record_request(model, request, next(self._request_indexes)))
         self._open_tasks.add(task)
         task.add_done_callback(self._open_tasks.discard)
@@ -161,6 +166,7 @@ class Recorder:
     async def _post_request(self, model: Model, request: Request, request_index: int) -> aiohttp.ClientResponse:
         """Like a load balancer, skip a gateway that accepts no connection. Never send a request twice."""
         body = create_request_body(request.arrival, model.name, model.vocabulary_size, request.temperature)
+        body |= {"stream_options": {"include_usage": True}} if request.is_streamed else {"stream": False}
         for offset in range(len(self._api_urls)):
             request.api_url = self._api_urls[(request_index + offset) % len(self._api_urls)]
             with contextlib.suppress(aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError):
@@ -176,13 +182,18 @@ async def open_recorder(description: ClusterDescription, record_event: RecordEve
         yield recorder
 
 
-def _generate_round(generator: random.Random, rate_per_s: float) -> list[Arrival]:
+def _generate_round(generator: random.Random, rate_per_s: float, workload_name: str) -> list[Arrival]:
+    """Some arrivals repeat an earlier prompt and seed, so that they must get equal tokens and may reuse a prefix."""
     arrivals = []
-    for workload, share in (("short", 1 - _MEDIUM_SHARE), ("medium", _MEDIUM_SHARE)):
+    context_length = CONTEXT_LENGTH if workload_name == "full" else _MAX_MEDIUM_TOKEN_COUNT
+    for workload, share in ((workload_name, 1 - _MEDIUM_SHARE), ("medium", _MEDIUM_SHARE)):
         workload_rate_per_s = max(rate_per_s * share, 1 / _ROUND_DURATION_S)
         seed = generator.getrandbits(32)
-        arrivals += generate_arrivals(workload, workload_rate_per_s, _ROUND_DURATION_S, 1, _CONTEXT_LENGTH, seed)
-    return sorted(arrivals, key=lambda arrival: arrival.arrival_s)
+        arrivals += generate_arrivals(workload, workload_rate_per_s, _ROUND_DURATION_S, 1, context_length, seed)
+    arrivals.sort(key=lambda arrival: arrival.arrival_s)
+    for index in range(_REPEATED_SEED_INTERVAL, len(arrivals), _REPEATED_SEED_INTERVAL):
+        arrivals[index] = msgspec.structs.replace(arrivals[index // 2], arrival_s=arrivals[index].arrival_s)
+    return arrivals
 
 
 async def _read_response(request: Request, response: aiohttp.ClientResponse) -> None:
@@ -191,16 +202,24 @@ async def _read_response(request: Request, response: aiohttp.ClientResponse) -> 
         request.has_error_response = True
         request.error = (await response.json())["error"]["message"]
         return
+    if not request.is_streamed:
+        _add_response_event(request, await response.json())
+        return
     async for line in response.content:
         if line.startswith(b"data: {") and line.endswith(b"\n"):
-            event = msgspec.json.decode(line.removeprefix(b"data: "))
-            request.request_id = event.get("id", request.request_id)
-            choices = event.get("choices", [])
-            if token_ids := [token_id for choice in choices for token_id in choice.get("token_ids") or []]:
-                request.token_ids += token_ids
-                request.last_token_at_s = time.time()
-            if "shardex" in event:
-                request.jobs = msgspec.convert(event["shardex"]["jobs"], list[history.PaidJob])
-            if "error" in event:
-                request.has_error_response = True
-                request.error = event["error"]["message"]
+            _add_response_event(request, msgspec.json.decode(line.removeprefix(b"data: ")))
+
+
+def _add_response_event(request: Request, event: dict[str, Any]) -> None:
+    request.request_id = event.get("id", request.request_id)
+    choices = event.get("choices", [])
+    if token_ids := [token_id for choice in choices for token_id in choice.get("token_ids") or []]:
+        request.token_ids += token_ids
+        request.last_token_at_s = time.time()
+    if usage := event.get("usage"):
+        request.cached_token_count = usage["prompt_tokens_details"]["cached_tokens"]
+    if "shardex" in event:
+        request.jobs = msgspec.convert(event["shardex"]["jobs"], list[history.PaidJob])
+    if "error" in event:
+        request.has_error_response = True
+        request.error = event["error"]["message"]

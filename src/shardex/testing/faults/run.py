@@ -57,6 +57,7 @@ class RunOptions(NamedTuple):
     replica_budget: float = 0.08
     behaviors: tuple[tuple[int, str], ...] = ((1, "skip=0.05"), (1, "tamper=0.2"))
     node_settings: Mapping[str, str] = {}
+    workload_name: str = "short"
 
 
 async def run_schedule(output_directory: Path, schedule: Sequence[PlannedFault], options: RunOptions) -> Path:
@@ -108,7 +109,7 @@ class _Run:
         directories = [Path(node.data_dir) for node in cluster.description.nodes if node.role != Role.STORE]
         await run_together(
             self._apply_faults(schedule),
-            recorder.send_load(self._options.rate_per_s, self._options.seed),
+            recorder.send_load(self._options.rate_per_s, self._options.seed, self._options.workload_name),
             observe_nodes(cluster.cluster_path, directories, self._record_observation),
             record_downloads(cluster.cluster_path, lambda: recorder.models, self._record_event),
             run_periodically(self._injector.restart_exited_nodes, 1.0),
