@@ -134,7 +134,10 @@ async def test_deviation_convicts_nobody_and_misprices_nothing(start_cluster, na
     assert list_violations(result) == []
     if name != "repeat-quit":
         assert {(member.state, member.wrong_answer_count) for member in result.members} == {("active", 0)}
+        assert result.completed_count > 0
         assert result.failed_count == 0
+        # A member that supplies no edge gets no jobs meanwhile.
+        assert result.refused_count == 0 or name == "withhold-all"
 
 
 @pytest.mark.parametrize("name", ["second-token", "steer"])

@@ -80,6 +80,7 @@ def test_correct_history_passes_after_a_round_trip(correct_events, tmp_path):
         ("P4", "last", {"members": [HONEST, replace(CHEATER, job_count=2001)]}),
         ("P4", "last", {"members": [replace(HONEST, state="suspended")]}),
         ("P5", "lookup 0", {"fee": 1}),
+        ("P5", "request 0", {"cached_token_count": 2}),
         ("P5", "lookup 0", {"jobs": None}),
         ("P5", "lookup 0", {"jobs": [JOB, JOB]}),
         ("P5", "lookup 0", {"jobs": [replace(JOB, state=JobState.VOIDED)]}),
@@ -112,6 +113,28 @@ def test_failed_request_pays_for_its_delivered_positions(correct_events, token_c
         "last": replace(correct_events["last"], members=[member], net_spent_credit=member.pending_credit),
     }
     assert list_failed_checks(changed_events.values()) == expected
+
+
+@pytest.mark.parametrize(
+    ("seed", "is_complete", "cached_count", "expected"),
+    [(1, True, 2, []), (1, True, 0, ["P5"]), (1, False, 0, []), (2, False, 0, ["P5"])],
+)
+def test_discount_needs_a_reported_prefix_or_a_failed_repeat(correct_events, seed, is_complete, cached_count, expected):
+    request = replace(
+        correct_events["request 0"],
+        request_id="discounted",
+        arrival=replace(ARRIVAL, seed=seed),
+        jobs=[events.PaidJob("honest", 0, 2)] if is_complete else None,
+        has_error_response=not is_complete,
+        cached_token_count=cached_count,
+    )
+    member = replace(HONEST, pending_credit=TOTAL_CREDIT + 2)
+    changed_events = correct_events | {
+        "discounted request": request,
+        "discounted lookup": events.RequestLookup("discounted", [replace(JOB, credit=2)]),
+        "last": replace(correct_events["last"], members=[member], net_spent_credit=member.pending_credit),
+    }
+    assert [name for name in list_failed_checks(changed_events.values()) if name != "answers"] == expected
 
 
 def test_unfinished_history_and_incident_fail(correct_events):
