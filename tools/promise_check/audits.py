@@ -19,6 +19,7 @@ from promise_check.report import Report
 
 REPLICA_RATE = 0.08
 MAX_LAG_JOB_COUNT = 400
+MIN_WINDOW_JOB_COUNT = 64
 MIN_ADOPTED_CHECK_COUNT = 10
 TURN_DURATION_S = 60
 # The signal, and the time until the gateway restarts or resumes. Adoption takes 4 s.
@@ -141,7 +142,8 @@ async def _check_lag_bound(report: Report, client: Client, body: Json) -> None:
         send_signal(replica["process"], signal.SIGCONT)
     report.check_condition(
         f"P4: a member gets at most 400 jobs without a verdict ({max(counts.values())}, of {len(exchanges)} requests)",
-        max(counts.values()) <= MAX_LAG_JOB_COUNT and len(exchanges) > 2 * MAX_LAG_JOB_COUNT,
+        MIN_WINDOW_JOB_COUNT // 2 < max(counts.values()) <= MAX_LAG_JOB_COUNT
+        and len(exchanges) > 2 * MAX_LAG_JOB_COUNT,
     )
     await asyncio.sleep(6)
     exchange = await client.send_completion(body)
