@@ -30,6 +30,26 @@ The promise check now reads the history of `shardex faults run`, so there is one
 repeated seeds under faults, and gained power cuts and longer outages. The driver's faults first caused only 33 failovers in
 8,268 requests; starting four long streams before each member fault raised that to 325 in 5,318.
 
+An independent review accepted the first, second and fifth changes. The third had also allowed 429 under the test's other
+strategies, and the fourth would have passed with one job; both were tightened. Every seventh request of the driver is now
+buffered, and about every fifth repeats an earlier prompt and seed.
+
+## Real chat lengths
+
+`shardex faults run --workload full`, 4 shared cores per run, stand-in models. Completed requests had a mean of about 1,050 + 195
+tokens, and up to 7,735 prompt tokens. Seed 0 has `--rate 4`; seed 1 has `--rate 5 --fault-count 60 --members 27`, two `skip=0.05`
+members and one `tamper=0.2`. Every check held in all four runs, of 265 to 296 s of load each.
+
+| Seed | `min_prefix_multiplication_count` | Completed | Across a failover | Reused a prefix | Skippers' jobs |
+|---|---|---|---|---|---|
+| 0 | default | 847 of 1,003 | 41 | 0 | 61 |
+| 0 | 1 | 819 of 1,003 | 38 | 59 | 112 |
+| 1 | default | 1,169 of 1,415 | 38 | 0 | 50, 86 |
+| 1 | 1 | 1,182 of 1,429 | 53 | 73 | 51, and 199 without a conviction yet |
+
+The P5 checker had to learn the prefix discount. Apart from 12 refusals with 429, every failure was on a gateway during its fault or
+within 7 s after it: once a partition ends, a gateway answers 503 for up to 6 s, until it reaches the members again.
+
 ## The compressed week
 
 `make week` at 8aa41c7: 36 members, 40 requests/s for 11 minutes, on a shared machine. The power cuts are simulated by
