@@ -3,7 +3,7 @@
 The auditor of chain protocol 2 was merged with guessed constants and no tests. Figures are from
 `python -m benchmarks.audit_policy` (8 blocks, seeds from 0) unless they say otherwise. The simulator runs the production
 policy, draw, probation, window and witness periods. It models links, disks, routing, judges and stake; replicas have no
-queue, and it does not simulate payment, which `tests/accounting` does.
+queue. [Payment](#payment) came later.
 
 ## What the first tests found
 
@@ -84,3 +84,31 @@ all were cleared except 36, whose copy a power cut had taken while their neighbo
 
 A pair below the span's tolerance shows the largest simulated gain (up to 798), but that figure assumes followers that skip,
 which an almost correct output does not allow. The documented gains omit it.
+
+## Payment
+
+Every simulated request now passes through the production `Billing` (interim records and continuations), `price_attempts`,
+`LedgerState` (pending, settled and voided credit) and `check_conservation`, with the production `INTERIM_RECORD_INTERVAL_S`.
+A tally with one bit per position, which shares no code with pricing, gives each member's expected credit. It is compared with
+each request's records, and at the end with each honest member's settled balance (plus pending, if it is still suspended).
+
+- **Modelled:** `Generation`'s loop and timer, including its rule that a failed buffered request delivers nothing. 30% of requests
+  are buffered, 20% reuse a prefix, and 2% are aborted. A commit is immediate and never fails; so is the record after a failover,
+  which in production waits 1 s. Half of the gateway crashes come up to 60 s later, so that they meet old streams.
+- **Not simulated:** the writer, allowances, fencing and late commits, refunds, screens' pay, full verification and speculation.
+
+| Command, 12 cores | Commit | Member-years | Time | Violations |
+|---|---|---|---|---|
+| `years` | f482e95 | 1,003 | 261 s | 0 |
+| `cheaters --faults --count 1000` | 91679d1 | 139 | 94 s | 0 |
+
+`years`: of 8,801,064 requests, 4,778,232 failed over mid-output, and 81,271 ended in an error without output, 52,129 of them
+after committed tokens; none of those was charged. 18,377 gateway crashes ended 58,041 streams, of which 1,578 had output older
+than 30 s, and all of that output was paid. The crashes left 0.57% of all credit unpaid, because a stream's prompt is unpaid until
+its first record, and every crash follows a burst. Windows refused 52 requests.
+
+`cheaters`: all 18,000 were stopped, and no honest member's credit was voided. Of 7,885 suspensions of honest members, 424 members
+need an operator, and their credit stays pending until then.
+
+`tests/audit/test_simulation.py` shows that the checks fail for four broken prices, a 60 s record interval, and a conviction
+that voids honest members' credit.
