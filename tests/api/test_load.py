@@ -21,7 +21,7 @@ ARRIVAL = Arrival(0, 0, 5, 2, 9)
 
 
 def create_target(*urls):
-    return LoadTarget(list(urls), API_KEYS["alice"], [TargetModel(MODEL_NAME, 1024, 8192)], network_s_per_token=60)
+    return LoadTarget(list(urls), API_KEYS["alice"], [TargetModel(MODEL_NAME, 1024, 8192, network_s_per_token=60)])
 
 
 async def test_requests_are_sent_while_earlier_ones_are_open(gateway):

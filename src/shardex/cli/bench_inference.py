@@ -39,7 +39,7 @@ def bench_inference(
     description = read_cluster_file(cluster_path)
     # A trace refers to models by index, so skipping a revoked model would send its requests to another.
     names = model or ([entry.name for entry in description.models] if trace else [])
-    models = run_async(fetch_target_models(description, names))
+    models = run_async(fetch_target_models(description, names, network_s_per_token))
     if trace:
         arrivals = read_trace(trace, len(models))
         duration_s = max(1, math.ceil(arrivals[-1].arrival_s))
@@ -52,9 +52,7 @@ def bench_inference(
         arrivals = generate_arrivals(workload or "short", rate, duration_s, len(models), context_length, seed)
     source = trace or f"{workload or 'short'}, seed {seed}"
     typer.echo(f"Sending {len(arrivals):,} requests ({source}) over {duration_s:g} s", err=True)
-    target = LoadTarget(
-        description.api_urls, description.api_key, models, temperature, verification, network_s_per_token
-    )
+    target = LoadTarget(description.api_urls, description.api_key, models, temperature, verification)
     report = run_benchmark(description, target, arrivals, duration_s, clients, check_fraction)
     (print_json if is_json else _print_report)(report)
     if report.wrong_honest_chain_count:

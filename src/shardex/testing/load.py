@@ -22,7 +22,12 @@ MESSAGES_PER_S_PER_CLIENT = 14_000
 ANSWERS_PER_CHECKER = 200
 
 
-async def fetch_target_models(description: ClusterDescription, names: Sequence[str] = ()) -> list[TargetModel]:
+async def fetch_target_models(
+    description: ClusterDescription,
+    names: Sequence[str] = (),
+    network_s_per_token: float = 0.0,
+    network_s_per_edge: float = 0.0,
+) -> list[TargetModel]:
     """Return the models called `names`; by default those in the cluster file or, if it has none, all."""
     async with ApiClient(description.api_urls, description.api_key) as client:
         models = {model["id"]: model for model in (await client.get_json("/v1/models"))["data"]}
@@ -31,7 +36,15 @@ async def fetch_target_models(description: ClusterDescription, names: Sequence[s
         raise NotFoundError(f"model={missing_names[0]!r} is not published, or is revoked")
     if not names:
         raise NotFoundError("the co-op has no models")
-    return [TargetModel(name, models[name]["vocabulary_size"], models[name]["context_length"]) for name in names]
+    return [
+        TargetModel(
+            name,
+            models[name]["vocabulary_size"],
+            models[name]["context_length"],
+            network_s_per_token + network_s_per_edge * (len(models[name]["holder_counts"]) + 1),
+        )
+        for name in names
+    ]
 
 
 def run_benchmark(

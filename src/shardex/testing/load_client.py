@@ -27,6 +27,11 @@ class TargetModel(Struct, frozen=True):
     name: str
     vocabulary_size: int
     context_length: int
+    network_s_per_token: float = 0.0  # Injected time along its chain, added to the deadline of every token.
+
+    def get_deadline_s(self, token_index: int) -> float:
+        """Return the time allowed after the scheduled arrival. The stream's end counts as one more token."""
+        return FIRST_TOKEN_DEADLINE_S + token_index * TOKEN_DEADLINE_S + (token_index + 1) * self.network_s_per_token
 
 
 class LoadTarget(Struct, frozen=True):
@@ -37,11 +42,6 @@ class LoadTarget(Struct, frozen=True):
     models: list[TargetModel]
     temperature: float = 0.0
     verification: str = "sampled"
-    network_s_per_token: float = 0.0  # Injected network time, added to the deadline of every token.
-
-    def get_deadline_s(self, token_index: int) -> float:
-        """Return the time allowed after the scheduled arrival. The stream's end counts as one more token."""
-        return FIRST_TOKEN_DEADLINE_S + token_index * TOKEN_DEADLINE_S + (token_index + 1) * self.network_s_per_token
 
     def get_sampling(self, arrival: Arrival) -> Sampling:
         return Sampling(temperature=self.temperature, seed=arrival.seed)
@@ -122,6 +122,7 @@ class _Exchange:
 
     def __init__(self, target: LoadTarget, result: RequestResult, scheduled_s: float) -> None:
         self._target = target
+        self._model = target.models[result.arrival.model_index]
         self._result = result
         self._scheduled_s = scheduled_s
         self._token_ids: list[int] = []
@@ -131,7 +132,7 @@ class _Exchange:
         result = self._result
         result.sent_s = self._get_elapsed_s()
         result.error = "truncated stream"
-        deadline_s = self._target.get_deadline_s(result.arrival.output_tokens)
+        deadline_s = self._model.get_deadline_s(result.arrival.output_tokens)
         try:
             async with asyncio.timeout(deadline_s + LATE_RESPONSE_TIMEOUT_S):
                 status = await self._post_request(pools, request_index)
@@ -163,8 +164,7 @@ class _Exchange:
         return await pools[api_url].post_body(body, self._handle_body)
 
     def _encode_body(self) -> bytes:
-        arrival, target = self._result.arrival, self._target
-        model = target.models[arrival.model_index]
+        arrival, target, model = self._result.arrival, self._target, self._model
         body = create_request_body(arrival, model.name, model.vocabulary_size, target.temperature)
         return msgspec.json.encode(body | {"verification": target.verification})
 
@@ -186,9 +186,9 @@ class _Exchange:
             elapsed_s = self._get_elapsed_s()
             if result.first_token_s is None:
                 result.first_token_s = elapsed_s
-            deadline_s = self._target.get_deadline_s(len(self._token_ids))
+            deadline_s = self._model.get_deadline_s(len(self._token_ids))
             result.is_late |= elapsed_s > deadline_s
-            result.is_slow |= elapsed_s - result.first_token_s > deadline_s - self._target.get_deadline_s(0)
+            result.is_slow |= elapsed_s - result.first_token_s > deadline_s - self._model.get_deadline_s(0)
             self._token_ids += event.choices[0].token_ids
         if event.error:
             result.error = f"stream error {event.error.code}"

@@ -31,6 +31,7 @@ class SecondReport(Struct):
     refused_count: int
     failed_count: int
     first_token_p99_ms: float | None
+    miss_counts: dict[int, int]  # By model index.
 
 
 class LoadReport(Struct, kw_only=True):
@@ -141,6 +142,9 @@ def _summarize_seconds(
             refused_count=sum(result.outcome == "refused" for result in group),
             failed_count=sum(result.outcome == "failed" for result in group),
             first_token_p99_ms=_compute_percentiles_ms(_get_first_token_times(group)).get("p99"),
+            miss_counts=dict(
+                Counter(result.arrival.model_index for result in group if not _is_on_time(result, wrong_request_ids))
+            ),
         )
         for second, group in enumerate(groups)
     ]

@@ -15,6 +15,7 @@ from aetcd import rpc
 
 from shardex.cluster.description import NodeDescription
 from shardex.cluster.local import LocalCluster
+from shardex.cluster.operator import Operator
 from shardex.errors import UnavailableError
 from shardex.node.config import load_config
 from shardex.store.credentials import load_store_credentials
@@ -132,21 +133,23 @@ class Injector:
         return load_config(directory).api_port in ports if node.role == Role.GATEWAY else bool(ports)
 
     async def _query_store_node(self, node: NodeDescription) -> bool | None:
-        """Return whether the node is the leader; None unless it answers a linearizable read."""
-        operator = self._cluster.operator
-        addresses = operator.config.store_url.removeprefix("etcd://").split(",")
-        address = addresses[self._cluster.list_nodes(Role.STORE).index(node)]
-        if (credentials := load_store_credentials(operator.path)) is None:
-            raise UnavailableError(f"{operator.path} has no store credentials")
-        with contextlib.suppress(grpc.aio.AioRpcError):
-            async with open_channel(address, credentials) as channel:
-                await rpc.KVStub(channel).Range(rpc.RangeRequest(key=b"\0"), timeout=1, metadata=REQUIRE_LEADER)
-                status = await rpc.MaintenanceStub(channel).Status(rpc.StatusRequest(), timeout=1)
-                return bool(status.leader == status.header.member_id)
-        return None
+        return await query_store_node(self._cluster.operator, self._cluster.list_nodes(Role.STORE).index(node))
 
     def _record_incident(self, node: NodeDescription, text: str) -> None:
         self._record_event(Incident(time.time(), f"{Path(node.data_dir).name} {text}"))
+
+
+async def query_store_node(operator: Operator, index: int) -> bool | None:
+    """Return whether the node is the leader; None unless it answers a linearizable read."""
+    address = operator.config.store_url.removeprefix("etcd://").split(",")[index]
+    if (credentials := load_store_credentials(operator.path)) is None:
+        raise UnavailableError(f"{operator.path} has no store credentials")
+    with contextlib.suppress(grpc.aio.AioRpcError):
+        async with open_channel(address, credentials) as channel:
+            await rpc.KVStub(channel).Range(rpc.RangeRequest(key=b"\0"), timeout=1, metadata=REQUIRE_LEADER)
+            status = await rpc.MaintenanceStub(channel).Status(rpc.StatusRequest(), timeout=1)
+            return bool(status.leader == status.header.member_id)
+    return None
 
 
 async def _wait_until(condition: Callable[[], Awaitable[bool]], timeout_s: float) -> bool:
