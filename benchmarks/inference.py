@@ -4,6 +4,7 @@ Example: python benchmarks/inference.py short:2000:60 short:4000:30 -- --standin
 
 A phase is WORKLOAD:RATE:DURATION_S, optionally followed by :kill or :pause, which stops a tenth of the members
 halfway through it, or by :one-holder, which pauses all but one holder of a block of the most requested model.
+With :surge, the least requested model gets half of all requests from halfway through the phase.
 RATE and DURATION_S may list consecutive segments, as in short:2000+6000+2000:10+30+10.
 A RATE such as 3x is a multiple of the on-time rate of the last phase that had one segment and no fault.
 Arguments after `--` go to `shardex up`.
@@ -16,7 +17,6 @@ import json
 import os
 import random
 import re
-import secrets
 import signal
 import statistics
 import subprocess
@@ -28,12 +28,9 @@ from pathlib import Path
 
 import msgspec
 import psutil
-from msgspec.structs import replace
-
-from shardex.testing.workloads import generate_arrivals
+from schedules import create_schedule, format_surge
 
 SHARDEX = [sys.executable, "-m", "shardex"]
-CONTEXT_LENGTH = 8192
 RECOVERED_ON_TIME_SHARE = 0.99
 FAULT_SIGNALS = {"kill": signal.SIGKILL, "pause": signal.SIGSTOP, "one-holder": signal.SIGSTOP}
 
@@ -59,19 +56,6 @@ def measure_memory(cluster):
         if psutil.pid_exists(node["pid"]):
             sizes.setdefault(node["role"], []).append(psutil.Process(node["pid"]).memory_full_info().pss / 2**20)
     return {role: round(sum(values) / len(values), 1) for role, values in sizes.items()}
-
-
-def write_trace(path, workload, rates, durations_s, models):
-    """Write consecutive segments, and return the number of requests by model name."""
-    seed, start_s = secrets.randbits(32), 0.0
-    request_counts = collections.Counter()
-    with path.open("wb") as file:
-        for rate, duration_s in zip(map(float, rates), map(float, durations_s), strict=True):
-            for arrival in generate_arrivals(workload, rate, duration_s, len(models), CONTEXT_LENGTH, seed):
-                file.write(msgspec.json.encode(replace(arrival, arrival_s=start_s + arrival.arrival_s)) + b"\n")
-                request_counts[models[arrival.model_index]["name"]] += 1
-            seed, start_s = seed + 1, start_s + duration_s
-    return request_counts
 
 
 def fetch_holders(cluster):
@@ -105,9 +89,11 @@ def resolve_rates(phase, reference_per_s):
 
 
 def run_phase(cluster_path, cluster, phase, bench_arguments):
-    workload, rates, durations_s, *fault = phase.split(":")
+    fault = [name for name in phase.split(":")[3:] if name != "surge"]
+    schedule = create_schedule(phase, len(cluster["models"]))
+    request_counts = collections.Counter(cluster["models"][each.model_index]["name"] for each in schedule.arrivals)
     trace_path = cluster_path.with_name("trace.jsonl")
-    request_counts = write_trace(trace_path, workload, rates.split("+"), durations_s.split("+"), cluster["models"])
+    trace_path.write_bytes(msgspec.json.Encoder().encode_lines(schedule.arrivals))
     command = [*SHARDEX, "bench", "inference", "--cluster", cluster_path, "--json", *bench_arguments]
     command += ["--trace", trace_path]
     holders = fetch_holders(cluster)
@@ -115,7 +101,7 @@ def run_phase(cluster_path, cluster, phase, bench_arguments):
     started_at_s, cpu_times = time.monotonic(), psutil.cpu_times()
     with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as process:
         if fault:
-            time.sleep(sum(map(float, durations_s.split("+"))) / 2)
+            time.sleep(schedule.duration_s / 2)
             for pid in filter(psutil.pid_exists, failed_pids):
                 os.kill(pid, FAULT_SIGNALS[fault[0]])
         report = json.load(process.stdout)
@@ -125,6 +111,9 @@ def run_phase(cluster_path, cluster, phase, bench_arguments):
     # This includes page faults that wait for the host to supply memory.
     report["kernel_core_count"] = (psutil.cpu_times().system - cpu_times.system) / elapsed_s
     report["coverage"] = format_coverage(holders, failed_pids, request_counts) if fault else ""
+    report["surge"] = (
+        format_surge(schedule, [second["miss_counts"] for second in report["series"]]) if schedule.surge else ""
+    )
     for pid in filter(psutil.pid_exists, failed_pids):
         os.kill(pid, signal.SIGCONT)
     return report
@@ -164,7 +153,7 @@ def format_report(phase, report):
     return (
         f"{phase}: on time {report['on_time_per_s']:.0f}/s ({report['on_time_share']:.2%}, "
         f"strict {report.get('strict_on_time_share', float('nan')):.2%}), "
-        f"{format_segments(phase, report)}{format_recovery(phase, report)}{report['coverage']}"
+        f"{format_segments(phase, report)}{format_recovery(phase, report)}{report['coverage']}{report['surge']}"
         f"late {report['late_count']}, refused {report['refused_count']}, failed {report['failed_count']}, "
         f"wrong from honest chains {report['wrong_honest_chain_count']} of {report['checked_count']}; "
         f"first token p50 {report['first_token_ms'].get('p50')} p99 {report['first_token_ms'].get('p99')} ms; "

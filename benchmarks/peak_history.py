@@ -1,7 +1,7 @@
 """Records and checks a history at rates beyond `shardex faults record`, which is one process.
 
-`record` sends the `short` workload from several processes, as the co-op's only client, while something else injects
-the faults. `look-up` asks the ledger about a sample of the requests, because asking about all takes too long.
+`record` sends one phase (see schedules.py) from several processes, as the co-op's only client, while something else
+injects the faults. `look-up` asks the ledger about a sample of the requests, because asking about all takes too long.
 `check` runs the checkers of `shardex faults check`, and compares every member's job count with what clients saw.
 See docs/scale.md.
 """
@@ -9,10 +9,12 @@ See docs/scale.md.
 import asyncio
 import collections
 import gc
+import math
 import multiprocessing
 import os
 import random
 import re
+import sys
 import time
 from collections.abc import Iterator
 from pathlib import Path
@@ -20,6 +22,8 @@ from typing import Annotated
 
 import aiohttp
 import typer
+from msgspec.structs import replace
+from schedules import create_schedule, format_surge
 
 from shardex.cli.options import ClusterOption, print_json, run_async
 from shardex.cluster.api_client import ApiClient, ApiError
@@ -28,14 +32,15 @@ from shardex.cluster.description import ClusterDescription, read_cluster_file
 from shardex.errors import ShardexError
 from shardex.ledger.views import JobState, JobView
 from shardex.manifest.limits import MAX_BLOCK_COUNT
+from shardex.testing.answers import find_wrong_answers
 from shardex.testing.faults import history
 from shardex.testing.faults.checkers import CHECKERS, check_answers
 from shardex.testing.faults.recorder import Recorder, open_recorder
 from shardex.testing.load import fetch_target_models
 from shardex.testing.load_client import LoadTarget, RequestResult
+from shardex.testing.load_monitor import collect_samples
 from shardex.testing.load_processes import run_load
 from shardex.testing.load_report import summarize_run
-from shardex.testing.workloads import generate_arrivals
 from shardex.trust.revocation import Revocation, RevocationKind
 
 CORE_COUNT = len(os.sched_getaffinity(0))
@@ -93,12 +98,11 @@ async def record_lookups(
     await asyncio.gather(*map(look_up_remaining, description.api_urls * LOOKUPS_PER_GATEWAY))
 
 
-async def revoke_last_signer(cluster_path: Path, recorder: Recorder, revoke_at_s: float) -> None:
-    signer_id = recorder.models[-1].signer_id
+async def revoke_last_model(cluster_path: Path, recorder: Recorder, delay_s: float) -> None:
     async with open_registry(cluster_path) as registry:
-        await asyncio.sleep(revoke_at_s - time.time())
-        await registry.revoke(Revocation(RevocationKind.SIGNER, signer_id))
-        recorder.record_revocation([model for model in recorder.models if model.signer_id == signer_id])
+        await asyncio.sleep(delay_s)
+        await registry.revoke(Revocation(RevocationKind.MANIFEST, recorder.models[-1].manifest_id))
+        recorder.record_revocation(recorder.models[-1:])
 
 
 async def wait_for_checks(description: ClusterDescription, timeout_s: float = 60.0) -> None:
@@ -110,35 +114,43 @@ async def wait_for_checks(description: ClusterDescription, timeout_s: float = 60
 
 @app.command("record")
 def record_history(
+    phase: str,
     cluster_path: ClusterOption,
     output: Annotated[Path, typer.Option(help="The history file to create.")],
-    rate: Annotated[float, typer.Option()],
-    duration_s: Annotated[float, typer.Option()],
-    seed: int = 0,
+    seed: int | None = None,
+    round_trip_s: Annotated[float, typer.Option(help="Injected. Each edge adds half of it to a token's time.")] = 0,
+    check_fraction: float = 0.003,
     clients: int = CORE_COUNT,
-    revoke_at_s: Annotated[float, typer.Option(help="When to revoke the last model's signer, as Unix time.")] = 0,
+    revoke_after_s: Annotated[float, typer.Option(help="When to revoke the last model; 0 means never.")] = 0,
 ) -> None:
-    """Write the history, and print the report of `shardex bench inference --json` without its answer check."""
+    """Write the history, and print the report of `shardex bench inference --json` without revoked requests."""
     description = read_cluster_file(cluster_path)
 
     async def run_recorder(record_event: history.RecordEvent) -> None:
-        target = LoadTarget(description.api_urls, description.api_key, await fetch_target_models(description))
-        context_length = min(model.context_length for model in target.models)
-        arrivals = generate_arrivals("short", rate, duration_s, len(target.models), context_length, seed)
-        names = {model.name for model in target.models}
+        models = await fetch_target_models(description, network_s_per_edge=round_trip_s / 2)
+        target = LoadTarget(description.api_urls, description.api_key, models)
+        schedule = create_schedule(phase, len(models), seed)
+        names = {model.name for model in models}
+        directories = {each.name: Path(each.directory) for each in description.models if each.name in names}
         async with open_recorder(description, record_event) as recorder:
-            await recorder.add_models(
-                {each.name: Path(each.directory) for each in description.models if each.name in names}
-            )
+            await recorder.add_models(directories)
             await wait_for_checks(description)
             await recorder.record_ledger()
-            load = asyncio.create_task(asyncio.to_thread(run_load, target, arrivals, clients, []))
-            if revoke_at_s:
-                await revoke_last_signer(cluster_path, recorder, revoke_at_s)
-            run = await load
-            print_json(summarize_run(run, duration_s, 0, [], []))
-            for result in run.results:
-                record_event(create_request_event(result, target, run.started_at_s))
+            with collect_samples(replace(description, nodes=[])) as samples:
+                load = asyncio.create_task(asyncio.to_thread(run_load, target, schedule.arrivals, clients, []))
+                if revoke_after_s:
+                    await revoke_last_model(cluster_path, recorder, revoke_after_s)
+                run = await load
+        for result in run.results:
+            record_event(create_request_event(result, target, run.started_at_s))
+        run = run._replace(results=[result for result in run.results if not result.error.endswith("revoked")])
+        completed = [result for result in run.results if result.outcome == "completed"]
+        checked = random.sample(completed, math.ceil(check_fraction * len(completed)))
+        wrong_results = find_wrong_answers(target, list(directories.values()), checked, CORE_COUNT)
+        report = summarize_run(run, schedule.duration_s, len(checked), wrong_results, description.nodes, samples)
+        print_json(report)
+        if schedule.surge:
+            print(format_surge(schedule, [second.miss_counts for second in report.series]), file=sys.stderr)
 
     with history.create_history(output) as record_event:
         for node in description.nodes:
@@ -207,17 +219,17 @@ def check_job_counts(events: history.History) -> Iterator[str | None]:
     yield description if surplus_count > unknown_count * MAX_BLOCK_COUNT else None
 
 
-def check_answer_share(worker_index: int) -> list[str | None]:
+def check_answer_share(worker_index: int, stride: int) -> list[str | None]:
     (events,) = _inherited_histories
     shared_types = (history.Model, history.Misbehavior, history.RequestLookup)
     shared_events = [event for event_type in shared_types for event in events.list_events(event_type)]
-    requests = sorted(events.list_events(history.Request)[worker_index::CORE_COUNT], key=lambda each: each.model_name)
+    requests = sorted(events.list_events(history.Request)[worker_index::stride], key=lambda each: each.model_name)
     return list(check_answers(history.History([*shared_events, *requests])))
 
 
 @app.command("check")
-def check_history(files: list[Path]) -> None:
-    """Run every checker. Set OPENBLAS_NUM_THREADS=1."""
+def check_history(files: list[Path], check_fraction: float = 1.0) -> None:
+    """Run every checker, and check `check_fraction` of the answers. Set OPENBLAS_NUM_THREADS=1."""
     gc.disable()  # Collections would rescan millions of events.
     events = history.read_history(files)
     events.list_events(history.LedgerSnapshot).sort(key=lambda snapshot: snapshot.time_s)
@@ -225,7 +237,8 @@ def check_history(files: list[Path]) -> None:
     add_expected_lookups(events)
     _inherited_histories.append(events)
     with multiprocessing.get_context("fork").Pool(CORE_COUNT) as pool:
-        answer_shares = pool.map_async(check_answer_share, range(CORE_COUNT))
+        stride = round(CORE_COUNT / check_fraction)
+        answer_shares = pool.starmap_async(check_answer_share, [(index, stride) for index in range(CORE_COUNT)])
         findings = {name: list(checker(events)) for name, checker in CHECKERS.items() if checker is not check_answers}
         findings["job counts"] = list(check_job_counts(events))
         findings["answers"] = [finding for share in answer_shares.get() for finding in share]

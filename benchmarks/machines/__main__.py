@@ -1,0 +1,16 @@
+"""Runs a benchmark co-op on separate machines; see README.md."""
+
+import typer
+
+from benchmarks.machines import bandwidth, provisioning, samples, supervisor
+
+app = typer.Typer(add_completion=False, pretty_exceptions_enable=False, help=__doc__)
+app.command("provision")(provisioning.provision_machines)
+app.command("serve")(supervisor.serve_machine)
+app.command("publish")(provisioning.publish_models)
+app.command("kill")(supervisor.kill_nodes)
+app.command("summarize")(samples.summarize_samples)
+app.command("bandwidth")(bandwidth.print_bandwidth)
+
+if __name__ == "__main__":
+    app()
