@@ -64,7 +64,7 @@ async def test_wrong_answers_are_attributed(gateway, model_directory, behavior, 
         nodes=[member],
     )
     target = create_target(gateway.url)
-    assert await fetch_target_models(description) == target.models
+    assert await fetch_target_models(description, network_s_per_token=60) == target.models
     report = await asyncio.to_thread(run_benchmark, description, target, [ARRIVAL] * 3, 1, client_count=2)
     assert (report.checked_count, report.on_time_count) == (3, 1)
     assert (report.wrong_cheating_chain_count, report.wrong_honest_chain_count) == expected_counts
