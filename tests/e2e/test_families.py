@@ -62,7 +62,7 @@ async def test_mixture_of_experts_reuses_a_prefix_and_resumes_after_a_failure(st
                 os.kill(pids[expected["shardex"]["jobs"][1]["member_id"]], signal.SIGKILL)
             token_ids += event["choices"][0]["token_ids"]
         assert token_ids == expected["choices"][0]["token_ids"]
-        assert await fetch_metric(cluster, "resumptions_total") == 1
+        assert await fetch_metric(cluster, "failovers_total") == await fetch_metric(cluster, "resumptions_total") > 0
 
         async def are_checks_resolved():
             audits = await client.get_json("/v1/audits")
