@@ -15,7 +15,9 @@ from pathlib import Path
 import numpy as np
 from msgspec.structs import replace
 
+from benchmarks.tolerance.ties import create_tied_states
 from shardex.audit.judge import judge_jobs, replay_job
+from shardex.audit.routing import MAX_SWAP_COUNT
 from shardex.audit.span import judge_span_states
 from shardex.model.block import Block
 from shardex.model.job import JobInput, Sampling
@@ -28,7 +30,21 @@ BLOCK_COUNT = 4
 OUTPUT_TOKEN_COUNT = 211
 
 
-def measure_verdicts(directory: Path, request_count: int, prompt_length: int, drift: float) -> dict[str, float]:
+def judge_tied_job(judges: list[Block], previous_job: JobInput, job: JobInput) -> dict[str, int]:
+    """The last member returns its input with wrong digests, after an accomplice has made near ties exact."""
+    previous, last = judges[-2:]
+    states = create_tied_states(last, last.embed_input(job.payload), job.prompt_token_count - 1, MAX_SWAP_COUNT + 4)
+    job = replace(job, payload=previous.layout.replace_output_states(job.payload, states))
+    digests = bytes(len(states) * last.layout.routing_size_bytes)
+    output = last.encode_output(job, states[job.prompt_token_count - 1 :], digests)
+    (verdict,) = judge_jobs(last, [(job, last.layout.create_trace(digests, job.prompt_token_count) + output)])
+    (previous_verdict,) = judge_jobs(previous, [(previous_job, job.payload)])
+    return {"tied": 1, "tied_convicted": verdict.is_mismatch, "accomplice_convicted": previous_verdict.is_mismatch}
+
+
+def measure_verdicts(
+    directory: Path, request_count: int, tied_request_count: int, prompt_length: int, drift: float
+) -> dict[str, float]:
     manifest, tensors = open_model(directory, BLOCK_COUNT)
     manifest = replace(manifest, contract=replace(manifest.contract, drift_bound=drift))
     experts = replace(manifest.architecture.experts, active_count=manifest.architecture.experts.active_count - 1)
@@ -44,7 +60,7 @@ def measure_verdicts(directory: Path, request_count: int, prompt_length: int, dr
     counts, honest_scores, cheater_scores = Counter(), [], []
     for seed in range(request_count):
         token_ids = np.random.default_rng(seed).integers(VOCABULARY_SIZE, size=prompt_length + OUTPUT_TOKEN_COUNT)
-        job = first_job = JobInput(encode_tokens(token_ids), prompt_length, Sampling())
+        job = previous_job = first_job = JobInput(encode_tokens(token_ids), prompt_length, Sampling())
         for index, (judge, member, cheater) in enumerate(zip(judges, members, cheaters, strict=True)):
             (output,), (expected,) = member.replay([job]), judge.replay([job])
             (verdict,) = judge_jobs(judge, [(job, output)])
@@ -59,12 +75,14 @@ def measure_verdicts(directory: Path, request_count: int, prompt_length: int, dr
                 (verdict,) = judge_jobs(judge, [(job, *cheater.replay([job]))])
                 counts.update(cheating=1, cheating_convicted=verdict.is_mismatch)
                 cheater_scores.append(verdict.score)
+            if index == BLOCK_COUNT - 1 and seed < tied_request_count:
+                counts.update(judge_tied_job(judges, previous_job, job))
             if index % 2:
                 verdict = asyncio.run(judge_span_states(replay, manifest, range(index + 1), first_job, output))
                 counts.update(
                     spans=1, spans_suspended=verdict.is_mismatch, spans_undecided=verdict.has_unverified_token
                 )
-            job = replace(job, payload=output)
+            previous_job, job = job, replace(job, payload=output)
     return {**counts, "max_honest_score": max(honest_scores), "min_cheating_score": min(cheater_scores)}
 
 
@@ -72,13 +90,16 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("family", choices=ROUTING)
     parser.add_argument("--request-count", type=int, default=100)
+    parser.add_argument("--tied-request-count", type=int, default=0, help="Requests that `judge_tied_job` repeats.")
     parser.add_argument("--prompt-length", type=int, default=1155)
     parser.add_argument("--drift", type=float, default=1e-6)
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as name:
         config = create_config(arguments.family, initializer_range=1 / 16, **SIZES, **ROUTING[arguments.family])
         write_checkpoint(Path(name), config)
-        results = measure_verdicts(Path(name), arguments.request_count, arguments.prompt_length, arguments.drift)
+        results = measure_verdicts(
+            Path(name), arguments.request_count, arguments.tied_request_count, arguments.prompt_length, arguments.drift
+        )
     print(json.dumps(results))
 
 

@@ -4,11 +4,17 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from benchmarks.tolerance.ties import create_tied_states
 from shardex.audit import routing
 from shardex.audit.judge import judge_jobs, replay_job
 from shardex.audit.probe import create_probe_input
-from shardex.audit.score import compute_token_scores
+from shardex.audit.score import compute_token_scores, do_outputs_agree
 from shardex.audit.span import judge_span_states
+from shardex.chain.layout import ChainLayout
+from shardex.chain.ticket import Ticket
+from shardex.errors import VerificationError
+from shardex.ledger.receipt import compute_digest
+from shardex.member.job import Job, LoadedBlock
 from shardex.member.selftest import check_block
 from shardex.model.block import Block, BlockStep
 from shardex.model.job import JobInput, Sampling
@@ -133,3 +139,50 @@ async def test_span_follows_flips_in_every_block_and_finds_later_garbage(model, 
     states[-1] *= 1.1
     wrong = layout.replace_output_states(output, states)
     assert (await judge_span_states(replay, model[0], block_indices, first_job, wrong)).is_mismatch
+
+
+@pytest.mark.parametrize("block_index", [1, 3], ids=["resumed", "last"])
+def test_prompt_with_more_ties_than_one_digest_identifies_is_decided(model, block_index):
+    block, job = Block(model[0], block_index, model[1]), create_job(model, block_index)
+    layout, tie_count = block.layout, 2 * routing.MAX_SWAP_COUNT
+    inputs = create_tied_states(block, block.embed_input(job.payload), PROMPT_LENGTH - 1, tie_count)
+    payload = Block(model[0], block_index - 1, model[1]).layout.replace_output_states(job.payload, inputs)
+    job = judged_job = replace(job, payload=payload)
+    if not layout.is_last:
+        prefix = payload[: (PROMPT_LENGTH - 1) * layout.input_row_size_bytes]
+        judged_job = replace(job, prefix_commitment=compute_digest(prefix))
+
+    def judge_states(states, digests):
+        trace = layout.create_trace(digests, PROMPT_LENGTH) if layout.is_last else b""
+        (verdict,) = judge_jobs(block, [(judged_job, trace + block.encode_output(job, states, digests))])
+        return verdict.is_mismatch, verdict.has_unverified_token
+
+    ((states, digests),) = Block(model[0], block_index, model[1], drift=1e-6)._run_jobs([job])
+    assert digests != block._run_jobs([job])[0][1]
+    assert judge_states(states, digests) == (False, False)
+    assert judge_states(inputs[-len(states) :], bytes(len(digests))) == (True, False)
+
+
+def test_screen_of_a_last_block_ignores_the_trace(model):
+    block, job = Block(model[0], 3, model[1]), create_job(model, 3)
+    (output,) = block.replay([job])
+    trace = block.layout.create_trace(bytes(POSITION_COUNT * block.layout.routing_size_bytes), PROMPT_LENGTH)
+    assert len(trace + output) == ChainLayout(model[0]).get_edge_size_bytes(4, POSITION_COUNT, PROMPT_LENGTH)
+    assert do_outputs_agree(model[0], 3, job, trace + output, output)
+
+
+def test_replacement_refuses_inherited_rows_whose_experts_it_did_not_run(model):
+    block, job_input = Block(model[0], 0, model[1]), create_job(model, 0)
+    ticket = Ticket(b"", "", 0, 0, Sampling(), [], [], [], prefix_digests=(compute_digest(job_input.payload),))
+
+    def inherit_rows(router):
+        job = Job(ticket, b"", LoadedBlock(None, 0, block, ChainLayout(model[0])), None, None)
+        job.cache = block.create_cache(POSITION_COUNT)
+        block.run_steps([BlockStep(job.cache, job_input.payload)])
+        for edge_index, edge in enumerate([job_input.payload, run_routed_job(block, job_input, router)]):
+            job.commit_prefix(edge_index, edge, edge)
+        job.verify_prefix()
+
+    inherit_rows(Router())
+    with pytest.raises(VerificationError, match="other experts"):
+        inherit_rows(FlippingRouter([0]))

@@ -11,7 +11,7 @@ from msgspec.structs import replace
 
 from benchmarks.tolerance.cheats import CHEATS
 from benchmarks.tolerance.inputs import search_zero_update
-from shardex.audit.judge import estimate_working_memory_bytes, judge_jobs
+from shardex.audit.judge import estimate_working_memory_bytes, judge_jobs, replay_job
 from shardex.audit.probe import create_probe_input
 from shardex.audit.score import do_outputs_agree
 from shardex.audit.span import judge_span_states
@@ -276,6 +276,20 @@ def test_resumed_job_answers_for_its_own_rows_and_for_no_inherited_one(model, bl
     assert "failed job's committed input" in case.judge(case.output).reason
     span = judge_span_states(None, case.manifest, range(block_index, 4), case.job, case.output)
     assert asyncio.run(span).is_mismatch
+
+
+async def test_span_of_a_resumed_job_scores_no_inherited_row(model):
+    first = Case(model, FIRST)
+    last = Case(model, MIDDLE, replace(first.job, payload=first.output))
+    inherited_count = first.job.prompt_token_count - 1
+    job = replace(first.job, prefix_commitment=blake3(first.job.payload[: 4 * inherited_count]).digest())
+
+    async def replay(block_index, *arguments):
+        return replay_job((first, last)[block_index].block, *arguments)
+
+    for rows, is_mismatch in ((slice(inherited_count), False), (inherited_count, True)):
+        verdict = await judge_span_states(replay, model[0], range(2), job, last.alter_state(rows, np.negative))
+        assert verdict.is_mismatch == is_mismatch
 
 
 def test_version_1_evidence_allows_either_token_of_a_tie(model):

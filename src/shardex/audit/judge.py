@@ -13,7 +13,7 @@ from blake3 import blake3
 from msgspec.structs import replace
 
 from shardex.audit.evidence import has_forged_prefix
-from shardex.audit.routing import ClaimedRouter, PinnedRouter, RoutingClaim
+from shardex.audit.routing import ClaimedRouter, PinnedRouter, RoutingClaim, read_routing_claim
 from shardex.audit.score import compute_token_scores
 from shardex.audit.verdict import Verdict
 from shardex.manifest.schema import Manifest
@@ -42,14 +42,15 @@ def judge_jobs(block: Block, claims: Sequence[tuple[JobInput, bytes]], has_exact
     """
     if block.drift:
         raise ValueError(f"the judge needs a block with drift=0, not drift={block.drift}")
-    claims = [(job, block.layout.drop_inherited_rows(job, edge)) for job, edge in claims]
-    verdicts = [_check_form(block, job, output) for job, output in claims]
+    layout = block.layout
+    parts = [(job, *layout.split_edge(job, edge, layout.count_positions(job.payload))) for job, edge in claims]
+    verdicts = [_check_form(block, job, output) for job, _, output in parts]
     replays = iter(
         block.compute_states([job for (job, _), verdict in zip(claims, verdicts, strict=True) if not verdict])
     )
     return [
-        verdict or _judge_job(block, job, output, next(replays), has_exact_tokens)
-        for (job, output), verdict in zip(claims, verdicts, strict=True)
+        verdict or _judge_job(block, *part, next(replays), has_exact_tokens)
+        for part, verdict in zip(parts, verdicts, strict=True)
     ]
 
 
@@ -71,7 +72,7 @@ def replay_job(block: Block, job: JobInput, noisy_run_index: int | None, routing
     if noisy_run_index is not None:
         seed = blake3(job.payload).digest() + bytes([noisy_run_index])
         matmul = NoisyMatmul(Drift(block.manifest.contract.drift_bound, seed), BIAS_SIGNS[noisy_run_index])
-    router = routing.create_router(block.layout.start_layer) if routing else Router()
+    router = ClaimedRouter(routing, block.layout.start_layer) if routing else Router()
     states = block.compute_routed_states(job, router, matmul=matmul)
     input_digests = block.layout.read_input_digests(job.payload)
     return block.encode_output(job, states, router.compute_digests(input_digests))
@@ -113,13 +114,15 @@ def _check_form(block: Block, job: JobInput, output: bytes) -> Verdict | None:
     return None
 
 
-def _judge_job(block: Block, job: JobInput, output: bytes, replayed: Array, has_exact_tokens: bool) -> Verdict:
+def _judge_job(
+    block: Block, job: JobInput, prefix: bytes, output: bytes, replayed: Array, has_exact_tokens: bool
+) -> Verdict:
     claimed = block.layout.read_output_states(output)
     inputs = block.embed_input(job.payload)[block.layout.get_first_output_position(job) :]
     scores = compute_token_scores(claimed, replayed, inputs, block.layout.is_output_rounded)
-    digests = block.layout.read_output_digests(output)
-    if digests.size and scores.max() > block.manifest.contract.tolerance_floor:  # A near tie may have flipped.
-        router = ClaimedRouter(digests, block.layout.get_first_output_position(job), block.layout.start_layer)
+    if block.layout.routing_size_bytes and scores.max() > block.manifest.contract.tolerance_floor:
+        # A near tie may have flipped.
+        router = ClaimedRouter(read_routing_claim(block.layout, job, prefix, output), block.layout.start_layer)
         replayed = block.compute_routed_states(job, router)
         scores = compute_token_scores(claimed, replayed, inputs, block.layout.is_output_rounded)
     max_score = float(scores.max(initial=0))
@@ -130,20 +133,19 @@ def _judge_job(block: Block, job: JobInput, output: bytes, replayed: Array, has_
     else:
         # One token convicts, and it depends only on earlier positions, so a short prefix is tried first.
         prefix_length = int(np.argmax(scores >= min(max_score, MAX_TOLERANCE))) + 1
-        verdict = _judge_adaptively(
-            block, job, claimed[:prefix_length], inputs[:prefix_length], digests[:prefix_length]
-        )
+        routing = read_routing_claim(block.layout, job, prefix, output)
+        verdict = _judge_adaptively(block, job, claimed[:prefix_length], inputs[:prefix_length], routing)
         if not verdict.is_mismatch and prefix_length < len(claimed):
-            verdict = _judge_adaptively(block, job, claimed, inputs, digests)
+            verdict = _judge_adaptively(block, job, claimed, inputs, routing)
     return verdict if verdict.is_mismatch else _check_tokens(block, job, output, has_exact_tokens) or verdict
 
 
-def _judge_adaptively(block: Block, job: JobInput, claimed: Array, inputs: Array, digests: Array) -> Verdict:
+def _judge_adaptively(block: Block, job: JobInput, claimed: Array, inputs: Array, routing: RoutingClaim) -> Verdict:
     """Judge the first `len(claimed)` output rows against a float64 reference and noisy float32 runs."""
     contract = block.manifest.contract
     first_position = block.layout.get_first_output_position(job)
     payload = job.payload[: (first_position + len(claimed)) * block.layout.input_row_size_bytes]
-    job, router = replace(job, payload=payload), ClaimedRouter(digests, first_position, block.layout.start_layer)
+    job, router = replace(job, payload=payload), ClaimedRouter(routing, block.layout.start_layer)
     reference = block.compute_routed_states(job, router, REFERENCE_DTYPE)
     scores = compute_token_scores(claimed, reference, inputs, block.layout.is_output_rounded)
     tolerances = np.full(len(scores), contract.tolerance_floor)
@@ -154,7 +156,9 @@ def _judge_adaptively(block: Block, job: JobInput, claimed: Array, inputs: Array
         # Noisy runs are not rounded to int16: the allowance would hide their error, but not all of a member's.
         noisy_router = PinnedRouter(router)
         noisy = block.compute_routed_states(job, noisy_router, matmul=NoisyMatmul(drift, bias_sign))
-        tolerances[router.count_decided_rows(noisy_router, TOLERANCE_FACTOR) :] = np.inf
+        if routing.digests:
+            decided_count = router.count_decided_positions(noisy_router, TOLERANCE_FACTOR)
+            tolerances[max(0, decided_count - first_position) :] = np.inf
         tolerances = np.maximum(tolerances, TOLERANCE_FACTOR * compute_token_scores(noisy, reference, inputs))
     return create_verdict(scores, tolerances, contract.tolerance_floor, first_position)
 

@@ -4,6 +4,8 @@ import numpy as np
 from msgspec import Struct
 
 from shardex.model.arrays import Array
+from shardex.model.job import TRACE_STRIDE, JobInput
+from shardex.model.job_layout import BlockLayout
 from shardex.model.routing import DIGEST_DTYPE, Router, hash_choices, hash_rows, select_largest
 
 MAX_TIE_GAP = 1e-2  # A member may swap two experts whose logits are this close.
@@ -11,42 +13,58 @@ MAX_SWAP_COUNT = 48  # Candidates per digest. Its remaining 16 bits make a false
 
 
 class RoutingClaim(Struct, frozen=True, array_like=True):
-    """The routing digests in the output of a span's last block."""
+    """The routing digests in an output edge, whose rows start at `first_position`."""
 
     digests: bytes
     layer_count: int
     first_position: int
+    trace: bytes = b""
+    trace_start_layer: int = 0
 
-    def create_router(self, start_layer: int) -> "ClaimedRouter":
-        digests = np.frombuffer(self.digests, DIGEST_DTYPE).reshape(-1, self.layer_count)
-        return ClaimedRouter(digests, self.first_position, start_layer)
+    def read_layer(self, layer: int, position_count: int) -> tuple[Array, Array]:
+        """Return those of the first `position_count` positions that have a digest of `layer`, and their digests."""
+        digests = np.frombuffer(self.digests, DIGEST_DTYPE)[layer :: self.layer_count]
+        positions = np.arange(self.first_position, position_count)
+        if self.trace and self.trace_start_layer <= layer < self.layer_count - 1:
+            trace = np.frombuffer(self.trace, DIGEST_DTYPE).reshape(-1, self.layer_count - 1 - self.trace_start_layer)
+            digests = np.concatenate([trace[:, layer - self.trace_start_layer], digests])
+            positions = np.concatenate([np.arange(TRACE_STRIDE - 1, self.first_position, TRACE_STRIDE), positions])
+        return positions, digests[: len(positions)]
+
+
+def read_routing_claim(layout: BlockLayout, job: JobInput, prefix: bytes, output: bytes) -> RoutingClaim:
+    """`prefix` and `output` are the result of `layout.split_edge`. Without experts, the claim has no digests."""
+    layer_count = layout.routing_size_bytes // DIGEST_DTYPE.itemsize
+    digests = layout.read_output_digests(output).tobytes()
+    if layout.is_last:
+        return RoutingClaim(digests, layer_count, job.prompt_token_count - 1, prefix, layout.start_layer)
+    return RoutingClaim(layout.read_output_digests(prefix).tobytes() + digests, layer_count, 0)
 
 
 class ClaimedRouter(Router):
-    """Follows `digests` from `start_layer` on, wherever they differ from its own choices by near ties.
+    """Follows `claim` from `start_layer` on, wherever it differs from this router's own choices by near ties.
 
-    `digests` has the shape (row, layer). Its rows are this block's or a later block's, from `first_position` on.
+    The claim is that of this block or of a later one.
     """
 
-    def __init__(self, digests: Array, first_position: int, start_layer: int) -> None:
+    def __init__(self, claim: RoutingClaim, start_layer: int) -> None:
         super().__init__()
-        self._digests = digests[:, start_layer:]
-        self._first_position = first_position
+        self._claim = claim
+        self._start_layer = start_layer
         # By layer: the (position, expert) pairs that lie under an unexplained digest and were not candidates.
         self._unsearched_pairs: dict[int, Array] = {}
 
     def select_experts(self, logits: Array, active_count: int) -> Array:
-        choices = select_largest(logits, active_count)
-        layer_index, first_position = len(self.choices), self._first_position
-        hashes = hash_rows(choices)
-        is_cumulative = layer_index < self._digests.shape[1] - 1
-        if is_cumulative:
-            differences = self._digests[:, layer_index] ^ np.bitwise_xor.accumulate(hashes)[first_position:]
+        choices, layer_index = select_largest(logits, active_count), len(self.choices)
+        positions, digests = self._claim.read_layer(self._start_layer + layer_index, len(logits))
+        if self._start_layer + layer_index < self._claim.layer_count - 1:  # The digests are cumulative.
+            differences = digests ^ np.bitwise_xor.accumulate(hash_rows(choices))[positions]
             differences[1:] ^= differences[:-1].copy()
+            starts = np.concatenate([[0], positions[:-1] + 1])
         else:
-            differences = self._digests[:, layer_index] ^ hashes[first_position:]
+            differences, starts = digests ^ hash_rows(choices)[positions], positions
         for row in np.flatnonzero(differences).tolist():
-            rows = slice(0 if is_cumulative and not row else first_position + row, first_position + row + 1)
+            rows = slice(starts[row], positions[row] + 1)
             is_searched = _apply_swaps(logits[rows], choices[rows], rows.start, int(differences[row]))
             if is_searched is not None:
                 if layer_index not in self._unsearched_pairs:
@@ -54,12 +72,12 @@ class ClaimedRouter(Router):
                 self._unsearched_pairs[layer_index][rows] = ~is_searched
         return choices
 
-    def count_decided_rows(self, noisy: Router, noise_factor: float) -> int:
-        """Return how many output rows precede the first unexplained digest that an honest flip could explain.
+    def count_decided_positions(self, noisy: Router, noise_factor: float) -> int:
+        """Return how many positions precede the first unexplained digest that an honest flip could explain.
 
         A flip counts as honest if `noise_factor` times the error of the logits of `noisy` causes it.
         """
-        row_count = len(self._digests)
+        position_count = len(self.logits[0])
         for layer_index, is_unsearched in self._unsearched_pairs.items():
             logits, choices = self.logits[layer_index], self.choices[layer_index]
             amplified = logits + noise_factor * (noisy.logits[layer_index] - logits)
@@ -67,8 +85,8 @@ class ClaimedRouter(Router):
                 choices, logits
             )
             if len(positions := np.flatnonzero((is_flipped & is_unsearched).any(1))):
-                row_count = min(row_count, max(int(positions[0]) - self._first_position, 0))
-        return row_count
+                position_count = min(position_count, int(positions[0]))
+        return position_count
 
 
 class PinnedRouter(Router):

@@ -77,6 +77,7 @@ def do_outputs_agree(manifest: Manifest, block_index: int, job: JobInput, output
     This needs no weights. False convicts nobody: it sends both outputs to the judge.
     """
     layout = BlockLayout(manifest, block_index)
+    _, output = layout.split_edge(job, output, layout.count_positions(job.payload))
     if not (
         is_job_admissible(manifest, block_index, job)
         and layout.has_output_size(job, output)

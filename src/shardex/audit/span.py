@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from shardex.audit.evidence import has_forged_prefix
 from shardex.audit.judge import MAX_TOLERANCE, TOLERANCE_FACTOR, create_verdict, find_outliers
-from shardex.audit.routing import RoutingClaim
+from shardex.audit.routing import RoutingClaim, read_routing_claim
 from shardex.audit.score import compute_token_scores
 from shardex.audit.verdict import Verdict
 from shardex.manifest.schema import Manifest
@@ -44,29 +44,30 @@ async def judge_span_states(
     """Judge the states of `output`, the last block's, given `job`, the first block's input. Token IDs are ignored."""
     if has_forged_prefix(job, BlockLayout(manifest, block_indices.start).input_row_size_bytes):
         return Verdict(True, False, math.inf, "the input does not start with the failed job's committed input")
-    job = replace(job, prefix_commitment=b"")  # The later blocks need every position.
     layout = BlockLayout(manifest, block_indices[-1])
+    position_count = BlockLayout(manifest, block_indices.start).count_positions(job.payload)
+    prefix, output = layout.split_edge(job, output, position_count)
     routing, first_position = None, layout.get_first_output_position(job)
-    row_count = BlockLayout(manifest, block_indices[0]).count_positions(job.payload) - first_position
-    if layout.routing_size_bytes and len(output) == row_count * layout.output_row_size_bytes:
-        digests = layout.read_output_digests(output)
-        routing = RoutingClaim(digests.tobytes(), digests.shape[1], first_position)
+    size_bytes = (position_count - first_position) * layout.output_row_size_bytes  # Inherited rows are not judged.
+    if layout.routing_size_bytes and len(output) == size_bytes:
+        routing = read_routing_claim(layout, job, prefix, output)
+    job = replace(job, prefix_commitment=b"")  # The later blocks need every position.
     last_job, replayed = await replay_span(replay, block_indices, job, None, routing)
     if not last_job.payload or not layout.has_output_size(last_job, replayed):
         is_mismatch = is_refused_by_every_member(manifest, block_indices.start, job.payload)
         return Verdict(is_mismatch, True, 0.0, "an input in the span is inadmissible")
-    if len(output) != len(replayed):
-        return Verdict(True, False, math.inf, f"the output has {len(output)} bytes; expected {len(replayed)}")
-    reference = layout.read_output_states(replayed)
+    if len(output) != size_bytes:
+        return Verdict(True, False, math.inf, f"the output has {len(output)} bytes; expected {size_bytes}")
+    reference = layout.read_output_states(replayed[-size_bytes:])
     if not np.isfinite(reference).all():
         return Verdict(False, True, math.inf, "the span's weights overflow float32 on this input")
     inputs = np.zeros_like(reference) if layout.is_first else layout.read_input(last_job.payload)[first_position:]
 
     async def compute_scores(content: bytes, rounded_count: int = 0) -> Array:
-        if len(content) != len(replayed):  # Noise made an inner edge inadmissible.
+        if not content:  # Noise made an inner edge inadmissible.
             return np.full(len(reference), np.inf)
         return await asyncio.to_thread(
-            compute_token_scores, layout.read_output_states(content), reference, inputs, rounded_count
+            compute_token_scores, layout.read_output_states(content[-size_bytes:]), reference, inputs, rounded_count
         )
 
     floor = min(SPAN_FLOOR_FACTOR * manifest.contract.tolerance_floor, MAX_TOLERANCE)

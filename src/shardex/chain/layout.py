@@ -1,7 +1,7 @@
 """Sizes and costs of the tensors on a chain's edges. Edge `i` is the input of block `i`."""
 
 from shardex.manifest.schema import Manifest
-from shardex.model.job import VALUE_SIZE_BYTES, list_row_sizes_bytes
+from shardex.model.job import VALUE_SIZE_BYTES, get_trace_size_bytes, list_row_sizes_bytes
 from shardex.model.kernels.program import PAGE_LENGTH
 from shardex.model.layout import compute_kv_size_bytes
 
@@ -16,8 +16,10 @@ ROWS_PER_MEMORY_READ = 8  # Reading weights or keys takes about as long as multi
 
 class ChainLayout:
     def __init__(self, manifest: Manifest) -> None:
+        self._manifest = manifest
         architecture = manifest.architecture
         self.block_count = len(manifest.blocks)
+        self.has_experts = architecture.experts is not None
         hidden_size_bytes = architecture.hidden_size * VALUE_SIZE_BYTES
         self.row_sizes_bytes = list_row_sizes_bytes(manifest)
         self.prefill_step_token_count = max(
@@ -49,9 +51,12 @@ class ChainLayout:
 
     def get_edge_size_bytes(self, edge_index: int, token_count: int, prompt_token_count: int) -> int:
         """Return the size of the first `token_count` positions on an edge. The last edge has sampled rows only."""
-        if edge_index == self.block_count:
-            token_count = max(0, token_count - prompt_token_count + 1)
-        return token_count * self.row_sizes_bytes[edge_index]
+        if edge_index < self.block_count:
+            return token_count * self.row_sizes_bytes[edge_index]
+        if token_count < prompt_token_count:
+            return 0
+        trace_size_bytes = get_trace_size_bytes(self._manifest, prompt_token_count)
+        return trace_size_bytes + (token_count - prompt_token_count + 1) * self.row_sizes_bytes[-1]
 
 
 def extend_timeout_s(timeout_s: float, elapsed_s: float) -> float:

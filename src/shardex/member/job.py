@@ -62,6 +62,8 @@ class Job:
         self._input_hasher: Hasher = blake3(ticket.ticket_id)
         self._output_hasher: Hasher = blake3(ticket.ticket_id)
         self._prefix_hasher: blake3 | None = None
+        self._inherited_digests = bytearray()  # The routing digests in a resumed job's cached output rows.
+        self.needs_trace = loaded.layout.has_experts and loaded.is_last
         self._handle_end = handle_end
 
     @property
@@ -89,16 +91,25 @@ class Job:
         self.active_at_s = get_monotonic_s()
 
     def commit_prefix(self, edge_index: int, part: bytes, committed_part: bytes) -> None:
-        """Add the next bytes of the cached positions to an edge's digest."""
+        """Add the next rows of the cached positions to an edge's digest."""
         (self._input_hasher if edge_index == self.loaded.block_index else self._output_hasher).update(committed_part)
         if self.ticket.is_resumed and edge_index == self.loaded.block_index:
             self._prefix_hasher = (self._prefix_hasher or blake3(self.ticket.prefix_ticket_id)).update(part)
+        elif self.ticket.is_resumed and self.block.layout.routing_size_bytes:
+            self._inherited_digests += self.block.layout.read_output_digests(part).tobytes()
 
     def verify_prefix(self) -> None:
-        """Raise VerificationError unless a resumed job has the failed one's input. Committing to another convicts."""
+        """Raise VerificationError unless a resumed job has the failed one's input and experts. Others convict."""
         digests, hasher = self.ticket.prefix_digests, self._prefix_hasher
         if digests and (hasher is None or hasher.digest() != digests[self.loaded.block_index]):
             raise VerificationError("the cached input is not the one that the failed ticket committed")
+        if self.cache and not self.cache.routing_digests.startswith(self._inherited_digests):
+            raise VerificationError("the cached positions ran other experts than the inherited rows claim")
+
+    def take_trace(self, cache: KvCache) -> bytes:
+        """Return the bytes that precede the first output row, if `needs_trace`."""
+        self.needs_trace = False
+        return self.block.layout.create_trace(cache.routing_digests, self.ticket.prompt_token_count)
 
     def complete_cached_step(self) -> None:
         """Drop the oldest pending step, which only rebuilt the cache."""

@@ -63,14 +63,15 @@ class Prefixes:
         for edge_index in range(block_index, min(block_index + 2, layout.block_count)):  # The last edge has no prefix.
             size_bytes = job.computed_count * layout.row_sizes_bytes[edge_index]
             edge = await self._spool.read_edge(ticket.prefix_ticket_id, edge_index, size_bytes)
-            for start in range(0, size_bytes, _COPY_SIZE_BYTES):
+            part_size_bytes = _COPY_SIZE_BYTES + -_COPY_SIZE_BYTES % layout.row_sizes_bytes[edge_index]  # Whole rows.
+            for start in range(0, size_bytes, part_size_bytes):
                 if not job.is_running:
                     raise NotFoundError(f"the job with ticket_id={ticket.ticket_id.hex()} has ended")
-                self.commit_part(job, edge_index, edge[start : start + _COPY_SIZE_BYTES])
+                self.commit_part(job, edge_index, edge[start : start + part_size_bytes])
                 await asyncio.sleep(0)
 
     def commit_part(self, job: Job, edge_index: int, part: bytes) -> None:
-        """Add the next bytes of the cached positions to a job's evidence and digests."""
+        """Add the next rows of the cached positions to a job's evidence and digests."""
         committed_part = self._behavior.alter_prefix(job, edge_index, part)
         self._spool.append_parts([(job.ticket.ticket_id, edge_index, committed_part)])
         job.commit_prefix(edge_index, part, committed_part)

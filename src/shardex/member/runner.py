@@ -243,6 +243,9 @@ class JobRunner:
                 job.end()
                 continue
             committed_input, committed_output = behavior.alter_committed_tensors(job, step_input, output)
+            if job.needs_trace and output:
+                trace = job.take_trace(job.cache)
+                output, committed_output = trace + output, trace + committed_output
             results.append((job, job.complete_step(output, committed_input, committed_output)))
             ticket_id, index = job.ticket.ticket_id, job.loaded.block_index
             parts += (ticket_id, index, committed_input), (ticket_id, index + 1, committed_output)

@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 from shardex.audit.judge import judge_jobs
 from shardex.audit.probe import create_probe_input
-from shardex.audit.routing import ClaimedRouter
+from shardex.audit.routing import ClaimedRouter, read_routing_claim
 from shardex.audit.score import compute_token_scores
 from shardex.model.arrays import REFERENCE_DTYPE
 from shardex.model.block import Block, BlockStep
@@ -32,7 +32,7 @@ def check_block(block: Block, reference_block: Block, first_seed: int) -> Selfte
     max_score = 0.0
     for job, output in claims:
         first_position = block.layout.get_first_output_position(job)
-        router = ClaimedRouter(block.layout.read_output_digests(output), first_position, block.layout.start_layer)
+        router = ClaimedRouter(read_routing_claim(block.layout, job, b"", output), block.layout.start_layer)
         reference = reference_block.compute_routed_states(job, router, REFERENCE_DTYPE)
         inputs = reference_block.embed_input(job.payload)[first_position:]
         scores = compute_token_scores(

@@ -3,7 +3,8 @@
 All values are little-endian. The input of the first block is one uint32 token ID per position. Every other
 input, and the output of every block but the last, is one state per position, as `wire.py` encodes it. The output of
 the last block has one row per sampled position: the float32 state before the final norm, then a uint32 token ID.
-In a mixture of experts, the routing digests of all layers so far follow the state in every output row.
+In a mixture of experts, the routing digests of all layers so far follow the state in every output row, and a
+chain's last edge starts with the trace that `routing.py` describes.
 """
 
 from msgspec import Struct
@@ -14,6 +15,7 @@ from shardex.model.kernels.program import GROUP_SIZE, WIRE_GROUP_SIZE_BYTES
 TOKEN_SIZE_BYTES = 4
 VALUE_SIZE_BYTES = 4
 ROUTING_DIGEST_SIZE_BYTES = 8
+TRACE_STRIDE = 8  # Prompt positions per row of a trace.
 
 
 class Sampling(Struct, frozen=True, array_like=True, gc=False):
@@ -40,6 +42,14 @@ def get_routing_size_bytes(manifest: Manifest, block_index: int) -> int:
     """Return the size of the routing digests in one output row of a block."""
     block = manifest.blocks[block_index]
     return ROUTING_DIGEST_SIZE_BYTES * block.stop_layer if manifest.architecture.experts else 0
+
+
+def get_trace_size_bytes(manifest: Manifest, prompt_token_count: int) -> int:
+    """Return the size of the trace that precedes the rows of the last edge."""
+    if not manifest.architecture.experts:
+        return 0
+    layer_count = manifest.blocks[-1].stop_layer - manifest.blocks[-1].start_layer - 1
+    return max(0, prompt_token_count - 1) // TRACE_STRIDE * layer_count * ROUTING_DIGEST_SIZE_BYTES
 
 
 def get_edge_dtype(manifest: Manifest, edge_index: int) -> WireDtype:

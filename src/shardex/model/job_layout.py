@@ -6,10 +6,12 @@ from shardex.manifest.schema import Manifest
 from shardex.model.arrays import TOKEN_DTYPE, Array
 from shardex.model.job import (
     TOKEN_SIZE_BYTES,
+    TRACE_STRIDE,
     JobInput,
     get_edge_dtype,
     get_routing_size_bytes,
     get_state_size_bytes,
+    get_trace_size_bytes,
     list_row_sizes_bytes,
 )
 from shardex.model.routing import DIGEST_DTYPE, insert_digests
@@ -20,6 +22,7 @@ class BlockLayout:
     """The sizes and types of one block's inputs and outputs."""
 
     def __init__(self, manifest: Manifest, block_index: int) -> None:
+        self._manifest = manifest
         self.hidden_size = manifest.architecture.hidden_size
         self.start_layer = manifest.blocks[block_index].start_layer
         self.is_first = block_index == 0
@@ -39,9 +42,18 @@ class BlockLayout:
     def get_first_output_position(self, job: JobInput) -> int:
         return job.prompt_token_count - 1 if self.is_last or job.prefix_commitment else 0
 
-    def drop_inherited_rows(self, job: JobInput, edge: bytes) -> bytes:
-        """Return the part of a job's output edge that the job itself computed."""
-        return edge if self.is_last else edge[self.get_first_output_position(job) * self.output_row_size_bytes :]
+    def split_edge(self, job: JobInput, edge: bytes, position_count: int) -> tuple[bytes, bytes]:
+        """Return an output edge's trace or inherited rows, and the rows that `job` itself computed.
+
+        The output of a screen or a probe has no trace.
+        """
+        first_position = self.get_first_output_position(job)
+        offset = first_position * self.output_row_size_bytes
+        if self.is_last:
+            offset = get_trace_size_bytes(self._manifest, job.prompt_token_count)
+            if len(edge) != offset + (position_count - first_position) * self.output_row_size_bytes:
+                offset = 0
+        return edge[:offset], edge[offset:]
 
     def count_output_rows(self, job: JobInput) -> int:
         return max(self.count_positions(job.payload) - self.get_first_output_position(job), 0)
@@ -83,6 +95,11 @@ class BlockLayout:
             .copy()
             .view(DIGEST_DTYPE)
         )
+
+    def create_trace(self, digests: bytes | bytearray, prompt_token_count: int) -> bytes:
+        """Return a last block's trace, given the routing digests of all its positions."""
+        rows = np.frombuffer(digests, DIGEST_DTYPE).reshape(-1, self.routing_size_bytes // DIGEST_DTYPE.itemsize)
+        return rows[TRACE_STRIDE - 1 : prompt_token_count - 1 : TRACE_STRIDE, self.start_layer : -1].tobytes()
 
     def add_output_digests(self, rows: bytes, digests: bytes | bytearray) -> bytes:
         """Complete output rows that lack their routing digests, with the final ones of `digests`."""

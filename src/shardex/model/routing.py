@@ -4,6 +4,9 @@ Rounding can flip a near tie between two experts, so each output row ends in one
 of every (position, expert) that the layer has run up to that row. A block's last layer runs only for output rows, so
 its digest covers only the row's own, and the next block accumulates it. Each block forwards the earlier digests, for
 the check of a span. `audit/routing.py` recovers the choices from the digests.
+
+One digest identifies at most 48 choices, and the last block has no rows for the prompt. So it sends a **trace** before
+its first row: the digests of its own layers, except the last, at every `TRACE_STRIDE`th position.
 """
 
 import numpy as np

@@ -14,6 +14,7 @@ from shardex.gateway.auditing.epochs import Epochs
 from shardex.gateway.committed import Model
 from shardex.gateway.routing.directory import Directory, MemberState
 from shardex.ledger.receipt import Receipt, SignedReceipt, compute_digest, verify_receipt
+from shardex.model.job_layout import BlockLayout
 from shardex.transport.connection import MIN_BYTES_PER_S
 
 MIN_SCREEN_TIMEOUT_S = 1.5
@@ -57,7 +58,8 @@ async def run_screen(
 
 async def _call_screener(screener: MemberState, model: Model, request: RunScreen, receipt: Receipt) -> Evidence:
     layout, index = model.layout, receipt.block_index
-    size_bytes = layout.get_edge_size_bytes(index + 1, receipt.token_count, receipt.prompt_token_count)
+    row_count = BlockLayout(model.manifest.content, index).count_output_rows(request.job)
+    size_bytes = row_count * layout.row_sizes_bytes[index + 1]
     compute_s = receipt.token_count * layout.parameter_counts[index] / MIN_MULTIPLICATIONS_PER_S
     transfer_s = (len(request.job.payload) + size_bytes) / MIN_BYTES_PER_S
     result = await screener.call(request, MIN_SCREEN_TIMEOUT_S + compute_s + transfer_s, size_bytes)

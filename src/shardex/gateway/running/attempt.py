@@ -22,7 +22,7 @@ from shardex.gateway.committed import CommittedAttempt, Model
 from shardex.gateway.routing.directory import MemberState
 from shardex.gateway.routing.speed import MIN_TIMED_PARAMETER_COUNT, StepTimer
 from shardex.model.admissibility import is_admissible
-from shardex.model.job import TOKEN_SIZE_BYTES
+from shardex.model.job import TOKEN_SIZE_BYTES, get_trace_size_bytes
 
 TokenHandler = Callable[["Attempt", int], bool]
 
@@ -247,7 +247,10 @@ class Attempt:
 
     def _accept_token(self, step: Step) -> None:
         token_count = max(self.committed_count + 1, self.ticket.prompt_token_count)
-        if step.position != token_count - 1 or len(step.payload) != self.model.layout.row_sizes_bytes[-1]:
+        row = step.payload
+        if not self.committed_count:
+            row = row[get_trace_size_bytes(self.model.manifest.content, token_count) :]
+        if step.position != token_count - 1 or len(row) != self.model.layout.row_sizes_bytes[-1]:
             raise ProtocolError(f"unexpected token with position={step.position} and {len(step.payload)} bytes")
         if token_count > self.issued_count:
             raise ProtocolError(f"position={step.position} was not issued")
@@ -259,7 +262,7 @@ class Attempt:
         self._edge_digests = self._verify_commitments(edge_index, step, token_count)
         self._copies.append_payload(edge_index, step.payload)
         self.committed_count = token_count
-        self._release_token(token_id, step.payload)
+        self._release_token(token_id, row)
 
     def _release_token(self, token_id: int, row: bytes) -> None:
         """`row` ends in `token_id`."""
