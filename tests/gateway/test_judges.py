@@ -57,7 +57,7 @@ async def chain(tmp_path):
     with contextlib.closing(
         JudgeQueue(lambda _, index, *sizes: contextlib.nullcontext(load_block(index)), 1, 1 << 20)
     ) as queue:
-        judge = Judge(mock.Mock(registry=registry), queue)
+        judge = Judge(mock.Mock(registry=registry), queue, mock.Mock())
         handlers = {ReplayBlock: judge.answer_replay, JudgeTokens: judge.answer_tokens}
         connection = SimpleNamespace(call=lambda request, *_, **__: handlers[type(request)](None, request))
         pool = mock.Mock(connections=dict.fromkeys("abcd", connection))

@@ -38,8 +38,10 @@ def live_counts(monkeypatch):
     return counts
 
 
-def create_pool(size_gib):
-    return block_pool.BlockPool(SimpleNamespace(trust=SimpleNamespace(require=lambda _: None)), size_gib * GIB)
+def create_pool(size_gib, *arguments):
+    return block_pool.BlockPool(
+        SimpleNamespace(trust=SimpleNamespace(require=lambda _: None)), size_gib * GIB, *arguments
+    )
 
 
 async def use_block(pool, manifest, block_index, working_bytes=0):
@@ -70,3 +72,11 @@ async def test_holder_waits_for_working_memory_while_a_small_one_passes(manifest
             await use_block(pool, manifest, 2)
             assert not waiter.done()
         await waiter
+
+
+async def test_free_memory_is_reported_before_a_block_loads(manifest, live_counts):
+    reports = []
+    pool = create_pool(8, lambda size_bytes: reports.append((size_bytes // GIB, len(live_counts))))
+    await use_block(pool, manifest, 1, 2 * GIB)
+    await use_block(pool, manifest, 2)
+    assert reports == [(5, 0), (6, 1)]

@@ -19,7 +19,7 @@ from shardex.audit.verdict import Verdict
 from shardex.manifest.schema import Manifest
 from shardex.model.admissibility import is_job_admissible, is_refused_by_every_member
 from shardex.model.arrays import REFERENCE_DTYPE, Array, Matmul
-from shardex.model.block import Block
+from shardex.model.block import Block, KvCache
 from shardex.model.drift import Drift, NoisyMatmul
 from shardex.model.executor import MAX_PASS_ROW_COUNT
 from shardex.model.head import MAX_BATCH_ROW_COUNT
@@ -52,6 +52,19 @@ def judge_jobs(block: Block, claims: Sequence[tuple[JobInput, bytes]], has_exact
         verdict or _judge_job(block, *part, next(replays), has_exact_tokens)
         for part, verdict in zip(parts, verdicts, strict=True)
     ]
+
+
+def judge_extension(block: Block, job: JobInput, edge: bytes, cache: KvCache) -> Verdict:
+    """Judge one job, and extend `cache` to its end. Its rows for the positions in `cache` must have passed before."""
+    layout = block.layout
+    prefix, output = layout.split_edge(job, edge, layout.count_positions(job.payload))
+    if verdict := _check_form(block, job, output):
+        return verdict
+    payload = job.payload[cache.token_count * layout.input_row_size_bytes :]
+    replayed = block.extend_cache(cache, payload, layout.count_output_rows(job))
+    passed_rows = output[: -len(replayed) * layout.output_row_size_bytes]
+    replayed = np.concatenate([layout.read_output_states(passed_rows), replayed])
+    return _judge_job(block, job, prefix, output, replayed, has_exact_tokens=True)
 
 
 def judge_tokens(block: Block, claims: Sequence[tuple[JobInput, bytes]]) -> list[Verdict]:

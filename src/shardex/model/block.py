@@ -130,6 +130,12 @@ class Block:
         states = self._view_states(b"".join(self._extend_sequences(extensions, len(steps))))
         return list(self.get_head().iterate_logits(states))
 
+    def extend_cache(self, cache: KvCache, payload: bytes, output_count: int) -> Array:
+        """Run the next positions of one sequence, and return the states of at most its final `output_count`."""
+        row_count = self._count_step_rows(BlockStep(cache, payload))
+        (output,) = self._extend_sequences([((cache, row_count, min(row_count, output_count)), payload)], 1)
+        return self._view_states(output)
+
     def replay(self, jobs: Sequence[JobInput]) -> list[bytes]:
         """Return the output of each whole job, in the layout of its concatenated steps."""
         return [self.encode_output(job, *result) for job, result in zip(jobs, self._run_jobs(jobs), strict=True)]

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import dataclasses
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 
 from shardex.chain.layout import BlockKey
 from shardex.clock import get_monotonic_s
@@ -28,9 +28,13 @@ class _Entry:
 
 
 class BlockPool:
-    """Blocks and their holders' working memory total at most `max_size_bytes`. One holder may exceed it alone."""
+    """Blocks and their holders' working memory total at most `max_size_bytes`. One holder may exceed it alone.
 
-    def __init__(self, node: Node, max_size_bytes: int) -> None:
+    `on_free_bytes` receives the unused remainder, periodically and before a holder uses any of it.
+    """
+
+    def __init__(self, node: Node, max_size_bytes: int, on_free_bytes: Callable[[int], None] = lambda _: None) -> None:
+        self._on_free_bytes = on_free_bytes
         self._node = node
         self._max_size_bytes = max_size_bytes
         self._entries: dict[BlockKey, _Entry] = {}
@@ -62,6 +66,7 @@ class BlockPool:
         entry.holder_count += 1
         self._working_bytes += working_bytes
         self._large_holder_count += is_large
+        self._report_free_bytes()
         try:
             async with entry.loading_lock:
                 if entry.block is None:
@@ -82,6 +87,11 @@ class BlockPool:
             is_expired = get_monotonic_s() - entry.used_at_s > IDLE_TIMEOUT_S
             if not entry.holder_count and (is_expired or self._node.trust.is_revoked(entry.manifest)):
                 del self._entries[key]
+        self._report_free_bytes()
+
+    def _report_free_bytes(self) -> None:
+        used_bytes = self._working_bytes + sum(entry.size_bytes for entry in self._entries.values())
+        self._on_free_bytes(self._max_size_bytes - used_bytes)
 
     def _free_memory(self, key: BlockKey, new_entry: _Entry, working_bytes: int) -> bool:
         """Return whether another holder of `key` may start. If so, drop as many idle blocks as it needs."""

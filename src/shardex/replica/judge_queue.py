@@ -185,7 +185,8 @@ class JudgeQueue:
     async def _run_batch(self, batch: list[Claim], is_large: bool) -> None:
         """A conviction on a large block takes minutes, so each of its verdicts is delivered before the next job."""
         manifest, block_index = batch[0].manifest, batch[0].block_index
-        groups = collections.deque([[claim] for claim in batch] if is_large else [batch])
+        runs = itertools.groupby(batch, lambda claim: claim.key if is_large else claim.compute_results)
+        groups = collections.deque(list(claims) for _, claims in runs)
         try:
             layout = ChainLayout(manifest.content)
             position_count = max(_count_rows(layout, group)[0] for group in groups)
@@ -230,8 +231,6 @@ def _take_batch(queue: collections.deque[Claim], max_size_bytes: int) -> list[Cl
     batch = [queue.popleft()]
     size_bytes = batch[0].size_bytes
     while queue and len(batch) < MAX_BATCH_JOB_COUNT and size_bytes + queue[0].size_bytes <= max_size_bytes:
-        if queue[0].compute_results != batch[0].compute_results:
-            break
         size_bytes += queue[0].size_bytes
         batch.append(queue.popleft())
     return batch

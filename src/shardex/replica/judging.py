@@ -4,7 +4,7 @@ import asyncio
 import logging
 
 from shardex.audit.evidence import Evidence, encode_evidence_file, verify_digests
-from shardex.audit.judge import BIAS_SIGNS, judge_tokens, replay_job
+from shardex.audit.judge import BIAS_SIGNS, judge_jobs, judge_tokens, replay_job
 from shardex.audit.probe import create_probe_input
 from shardex.audit.verdict import Verdict
 from shardex.chain.checks import GetBacklog, JudgeJobs, JudgeProbe, JudgeTokens, ReplayBlock
@@ -15,6 +15,7 @@ from shardex.node.evidence import convict_with_evidence
 from shardex.node.loading import get_block_file
 from shardex.node.runtime import Node
 from shardex.replica.judge_queue import Claim, JudgeQueue, compute_claim_key
+from shardex.replica.prefix_cache import PrefixCache
 from shardex.transport.connection import Connection
 from shardex.trust.identity import Role
 
@@ -26,10 +27,12 @@ _MAX_INLINE_SIZE_BYTES = 4 << 20
 
 
 class Judge:
-    def __init__(self, node: Node, queue: JudgeQueue) -> None:
+    def __init__(self, node: Node, queue: JudgeQueue, prefixes: PrefixCache) -> None:
+        self.position_count = 0
         self.mismatch_count = 0
         self._node = node
         self._queue = queue
+        self._prefixes = prefixes
         self._conviction_lock = asyncio.Lock()  # Concurrent convictions of one member would each store evidence.
 
     async def answer_jobs(self, connection: Connection, request: JudgeJobs) -> list[Verdict]:
@@ -42,8 +45,9 @@ class Judge:
         for evidence in request.evidence:
             await self._check_witness(connection, evidence.signed_receipt.witness_id)
         await _verify_batch(request.evidence)
-        claims = [await self._create_claim(evidence) for evidence in request.evidence]
+        claims = [await self._create_claim(evidence, request.has_reused_prefix) for evidence in request.evidence]
         verdicts = await self._queue.judge_claims(claims)
+        self.position_count += sum(each.signed_receipt.receipt.token_count for each in request.evidence)
         mismatch_indices = [index for index, verdict in enumerate(verdicts) if verdict.is_mismatch]
         for index in mismatch_indices:
             verify_receipt(request.evidence[index].signed_receipt)
@@ -104,11 +108,12 @@ class Judge:
         get_block_file(manifest, block_index)
         return manifest
 
-    async def _create_claim(self, evidence: Evidence) -> Claim:
+    async def _create_claim(self, evidence: Evidence, has_reused_prefix: bool) -> Claim:
         receipt = evidence.signed_receipt.receipt
         manifest = await self._get_manifest(receipt.manifest_id, receipt.block_index)
         key = compute_claim_key(receipt)
-        return Claim(key, manifest, receipt.block_index, evidence.create_job_input(), evidence.output)
+        compute_verdicts = self._prefixes.judge_jobs if has_reused_prefix else judge_jobs
+        return Claim(key, manifest, receipt.block_index, evidence.create_job_input(), evidence.output, compute_verdicts)
 
     async def _convict_member(self, manifest: VerifiedManifest, evidence: Evidence, verdict: Verdict) -> None:
         receipt = evidence.signed_receipt.receipt

@@ -21,6 +21,7 @@ from shardex.replica.block_pool import BlockPool
 from shardex.replica.chunk_audit import ChunkAuditor
 from shardex.replica.judge_queue import JudgeQueue
 from shardex.replica.judging import Judge
+from shardex.replica.prefix_cache import PrefixCache
 from shardex.replica.seeding import Seeder
 from shardex.replica.selecting import TokenSelectionService
 from shardex.replica.transfer_budget import TransferBudget
@@ -31,17 +32,19 @@ _BLOCK_SWEEP_INTERVAL_S = 5.0
 _MIN_QUEUE_SIZE_BYTES = 8 << 20
 # A queued tensor is in memory twice: decoded, and in its message.
 _BLOCK_SHARE_OF_MEMORY, _QUEUE_SHARE_OF_MEMORY = 3 / 4, 1 / 8
+_MAX_PREFIX_SHARE_OF_MEMORY = 1 / 4  # Taken from the blocks' share while they leave it unused.
 
 
 async def run_replica(node: Node) -> None:
     """Serve until cancelled."""
     seeder = Seeder(node)
     memory_bytes = node.config.get_usable_memory_bytes()
-    blocks = BlockPool(node, int(_BLOCK_SHARE_OF_MEMORY * memory_bytes))
+    prefixes = PrefixCache(int(_MAX_PREFIX_SHARE_OF_MEMORY * memory_bytes))
+    blocks = BlockPool(node, int(_BLOCK_SHARE_OF_MEMORY * memory_bytes), prefixes.limit_size)
     max_queued_bytes = max(_MIN_QUEUE_SIZE_BYTES, int(_QUEUE_SHARE_OF_MEMORY * memory_bytes))
     transfers = TransferBudget(max_queued_bytes)
     with contextlib.closing(JudgeQueue(blocks.hold_block, node.config.get_core_count(), max_queued_bytes)) as queue:
-        judge = Judge(node, queue)
+        judge = Judge(node, queue, prefixes)
         node.endpoint.on_request(ReplicateModel, seeder.answer_publisher, Role.PUBLISHER)
         node.endpoint.on_request(GetBacklog, judge.answer_backlog, Role.GATEWAY)
         node.endpoint.on_request(ReserveTransfer, transfers.answer_reservation, Role.GATEWAY)
@@ -56,6 +59,11 @@ async def run_replica(node: Node) -> None:
         ChunkAuditor(node)
         serve_archive(node.endpoint, node.data_directory)
         node.metrics.add("judged_jobs_total", "Jobs and probes replayed.", lambda: queue.judged_count)
+        node.metrics.add("judged_positions_total", "Positions of judged jobs.", lambda: judge.position_count)
+        node.metrics.add(
+            "reused_positions_total", "Judged positions with a kept KV cache.", lambda: prefixes.reused_position_count
+        )
+        node.metrics.add("prefix_cache_bytes", "KV caches kept for later checks.", lambda: prefixes.size_bytes)
         node.metrics.add("selected_tokens_total", "Tokens selected or scored.", lambda: selection.selected_count)
         node.metrics.add("mismatches_total", "Jobs judged wrong.", lambda: judge.mismatch_count)
         node.metrics.add("judge_queue_jobs", "Jobs that await a verdict.", lambda: queue.queued_count)

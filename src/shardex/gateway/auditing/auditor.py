@@ -160,7 +160,8 @@ class Auditor:
             if job.is_running:  # The final draw has no record.
                 member.lag.resolve_check(get_job_check_id(job))
         receipts = [job.signed_receipt.receipt for job in jobs]
-        route = RouteEvidence(self._directory, attempt.model, receipts, attempt.read_edge)
+        has_reused_prefix = attempt.ticket.cached_token_count > 0 and not attempt.ticket.is_resumed
+        route = RouteEvidence(self._directory, attempt.model, receipts, attempt.read_edge, has_reused_prefix)
         self._check_route(route, [job for job in jobs if job.disposition.opens_check], is_adopted=False)
         utilizations = (member.lag.get_utilization() for member in state.members)
         self._batches.observe_lags(attempt.ticket.manifest_id, utilizations)

@@ -56,7 +56,7 @@ class Checker:
             screen = await run_screen(self._directory, self._epochs, model, evidence, route_ids)
             if screen and await self._is_confirmed(model, evidence, screen):
                 return _CONFIRMED_BY_SCREEN
-        return await self._judge_job(model, evidence, is_random=disposition == Disposition.REPLICA)
+        return await self._judge_job(model, evidence, disposition == Disposition.REPLICA, route.has_reused_prefix)
 
     def record_outcome(self, receipt: Receipt, outcome: Outcome, has_remainder: bool = False) -> None:
         self.outcome_counts[outcome] += 1
@@ -94,8 +94,10 @@ class Checker:
         self.record_outcome(receipt, outcome)
         return does_agree and outcome == Outcome.PASSED
 
-    async def _judge_job(self, model: Model, evidence: Evidence, is_random: bool) -> Verdict:
-        verdict = await self._judges.judge_job(model, evidence)
+    async def _judge_job(
+        self, model: Model, evidence: Evidence, is_random: bool, has_reused_prefix: bool = False
+    ) -> Verdict:
+        verdict = await self._judges.judge_job(model, evidence, has_reused_prefix)
         self._writer.count_checks(replica_check_count=int(is_random), escalation_count=int(not is_random))
         member_id = evidence.signed_receipt.receipt.member_id
         if verdict.is_mismatch:

@@ -41,9 +41,11 @@ class RouteEvidence:
         model: Model,
         receipts: Iterable[Receipt],
         read_edge: Callable[[int], Awaitable[bytes | None]] | None = None,
+        has_reused_prefix: bool = False,
     ) -> None:
         """`read_edge` returns the gateway's own copies; an adopter has none."""
         self.model = model
+        self.has_reused_prefix = has_reused_prefix
         self.receipts = {receipt.block_index: receipt for receipt in receipts}
         self.members = {index: directory.get_member(receipt.member_id) for index, receipt in self.receipts.items()}
         self._read_edge = read_edge

@@ -84,11 +84,11 @@ class Judges:
     def close(self) -> None:
         self._pool.close()
 
-    async def judge_job(self, model: Model, evidence: Evidence) -> Verdict:
+    async def judge_job(self, model: Model, evidence: Evidence, has_reused_prefix: bool = False) -> Verdict:
         """The only error is RevokedError, for the model or for the gateway that witnessed the receipt."""
         receipt = evidence.signed_receipt.receipt
         size_bytes = len(evidence.input) + len(evidence.output)
-        request = JudgeJobs([evidence])
+        request = JudgeJobs([evidence], has_reused_prefix)
         (verdict,) = await self._call_holders(model, receipt.block_index, receipt.token_count, request, size_bytes)
         return verdict
 
