@@ -61,6 +61,7 @@ def run_cheaters(arguments):
             if strategy.min_token_count and arguments.workload != "full":
                 continue
             scenario = Scenario(strategy, workload_name=arguments.workload, requests_per_s=arguments.rate, **fields)
+            scenario = dataclasses.replace(scenario, has_self_paid_stake=arguments.self_paid_stake)
             if arguments.faults:
                 scenario = dataclasses.replace(
                     scenario,
@@ -122,6 +123,7 @@ def main():
     cheaters.add_argument("--workload", choices=WORKLOADS, default="full")
     cheaters.add_argument("--rate", type=float, default=4.0, help="Requests per second; one chain gets them all.")
     cheaters.add_argument("--faults", action="store_true", help="One fault per 24 requests, and slow members.")
+    cheaters.add_argument("--self-paid-stake", action="store_true", help="The cheater starts with a refundable stake.")
     arguments = parser.parse_args()
     violations = sum_counts(arguments.function(arguments), "violations")
     print(f"violations: {dict(violations)}")

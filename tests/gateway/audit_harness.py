@@ -66,7 +66,7 @@ class Gateway:
         node = SimpleNamespace(
             registry=self.registry, trust=trust, endpoint=mock.Mock(), node_id=gateway_id, identity=Identity.generate()
         )
-        node.config = SimpleNamespace(get_usable_memory_bytes=lambda: 0)
+        node.config = SimpleNamespace(get_usable_memory_bytes=lambda: 0, charge_screens=False)
         self.directory = Directory(node.endpoint, self.registry, trust, 0)
         self.members = [self.directory.get_member(member_id) for member_id in MEMBER_IDS]
         for state, member in zip(self.members, harness.members, strict=True):
@@ -133,6 +133,7 @@ class Request:
             self._gateway.auditor.end_attempt(ticket_id)
         record = await self._billing.commit_record(token_count if is_delivered else 0, is_interim=is_running)
         self.request_id = record.request_id
+        return record
 
 
 class Harness:

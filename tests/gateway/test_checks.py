@@ -6,10 +6,11 @@ from unittest import mock
 import pytest
 
 from shardex.accounting.adoption import ADOPTION_TIMEOUT_S
-from shardex.audit.draw import compute_draw
+from shardex.audit.draw import AuditEpoch, compute_draw
 from shardex.audit.lag import MIN_WINDOW_JOB_COUNT
 from shardex.audit.policy import OUTER_EDGE_TIMEOUT_S
 from shardex.audit.probation import compute_probation_rate
+from shardex.audit.rates import derive_rates
 from shardex.errors import NotFoundError
 from shardex.gateway.auditing import auditor, checker
 from shardex.gateway.auditing.overdue_checks import REPORT_LIFETIME_S
@@ -285,3 +286,15 @@ async def test_treasury_pays_for_no_screen_of_an_unpaid_job(harness, gateway):
             await wait_until(lambda: not gateway.auditor.count_unresolved_checks())
         assert run_screen.call_count == expected_screen_count
     assert harness.judged_jobs == [("b", 100)] * 3
+
+
+@simulate
+async def test_screen_fee_covers_the_expected_pay_for_probation_and_for_cached_positions(harness, gateway):
+    rates, gateway.auditor.charges_screens = derive_rates(0.005), True
+    screen_credit = 4 * 1000 * harness.model.manifest.content.credit_per_token
+    for cached_token_count, is_delivered, draw_rate in [(0, True, 1), (992, True, rates.total_rate), (0, False, 0)]:
+        request = await gateway.open_request(cached_token_count)
+        with mock.patch.object(AuditEpoch, "get_rates", return_value=rates):
+            assert (await request.commit_record(995, "", is_running=True, is_delivered=is_delivered)).fee == 0
+            record = await request.commit_record(1000, "", is_delivered=is_delivered)
+        assert 0 <= record.fee - max(0, draw_rate - rates.replica_rate) * screen_credit < 1

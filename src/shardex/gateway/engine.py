@@ -115,7 +115,9 @@ class Engine:
     async def _run_generation(self, generation: Generation) -> RequestRecord | ShardexError:
         request = generation.request
         try:
-            reservation = await self.writer.reserve(request.account_id, compute_max_credit(request))
+            reservation = await self.writer.reserve(
+                request.account_id, compute_max_credit(request, self.auditor.charges_screens)
+            )
             with contextlib.closing(Billing(request, reservation, self.writer, self.auditor)) as billing:
                 return await generation.run(billing)
         except ShardexError as error:

@@ -72,6 +72,9 @@ class NodeConfig(Struct, frozen=True, kw_only=True, omit_defaults=True):
     # Relaying every edge hides members' addresses from one another, but costs the gateway every activation.
     # Turn it on only where members cannot reach one another. See journal/direct-or-relayed.md.
     relay_all_edges: bool = False
+    # Requesters pay the expected cost of screens, so a coalition gains nothing from requests to its own members. It
+    # raises every price in screen mode, so turn it on only if that is abused. See journal/self-dealing.md.
+    charge_screens: bool = False
     min_prefix_multiplication_count: PositiveInt = 10**10  # A cheaper prefix is computed again.
     drafting: Literal["off", "lookup", "all"] = "all"  # "all" also runs the draft models that publishers name.
     # A request is refused unless token `i` is predicted within `first_token_deadline_s + i * token_interval_s`.

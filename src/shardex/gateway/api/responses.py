@@ -139,6 +139,6 @@ class ResponseEncoder:
             for job in record.jobs
         ]
         provenance: dict[str, Any] = {"manifest_id": request.manifest.manifest_id, "jobs": jobs}
-        if request.is_fully_verified:
+        if request.is_fully_verified or record.fee:
             provenance["fee"] = record.fee
         return provenance

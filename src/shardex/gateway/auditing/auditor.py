@@ -4,6 +4,7 @@ import asyncio
 import collections
 import dataclasses
 import functools
+import math
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -23,6 +24,7 @@ from shardex.gateway.auditing.overdue_checks import OVERDUE_CHECK_AGE_S, REPORT_
 from shardex.gateway.auditing.releases import Releases
 from shardex.gateway.committed import CommittedAttempt, Model
 from shardex.gateway.routing.directory import Directory, MemberState
+from shardex.gateway.running.pricing import compute_screen_credit
 from shardex.ledger.batch import CheckId, OpenCheck, get_job_check_id
 from shardex.ledger.records import Disposition, JobRecord, Outcome
 from shardex.node.runtime import Node
@@ -42,6 +44,7 @@ class _OpenAttempt:
     epoch: AuditEpoch
     computed_credit: int = 0  # The size of each job in its draw and its window, whatever it is paid.
     check_ids: dict[int, CheckId] = dataclasses.field(default_factory=dict)  # By block index.
+    screen_rates: dict[int, float] = dataclasses.field(default_factory=dict)  # Likewise, if `charges_screens`.
 
 
 class _Check(NamedTuple):
@@ -62,6 +65,7 @@ class Auditor:
         self._directory = directory
         self._writer = writer
         self._gateway_count = 1
+        self.charges_screens = node.config.charge_screens
         self._sharing = OverdueCheckSharing(node.endpoint, directory)
         self._epochs = Epochs(node.registry, directory, node.node_id)
         self.judges = Judges(node.endpoint, node.registry, node.trust)
@@ -143,8 +147,18 @@ class Auditor:
             disposition = Disposition.ESCALATION if is_forced else select_check(draw, rates, min_rate)
             if disposition.opens_check and not is_running:
                 state.check_ids[index] = (ticket.ticket_id, index, member.member_id)
+            if self.charges_screens and rates.uses_screens and not is_forced:
+                state.screen_rates[index] = max(min_rate, rates.total_rate) - rates.replica_rate
             dispositions.append(disposition)
         return dispositions
+
+    def compute_screen_fee(self, attempt: CommittedAttempt, jobs: list[JobRecord]) -> int:
+        """Return the expected pay for screens of `jobs`, or 0 unless `charges_screens`. Call before `start_checks`."""
+        rates, price = (
+            self._attempts[attempt.ticket.ticket_id].screen_rates,
+            attempt.model.manifest.content.credit_per_token,
+        )
+        return math.ceil(sum(rate * compute_screen_credit(jobs[index], price) for index, rate in rates.items()))
 
     def end_attempt(self, ticket_id: bytes) -> None:
         state = self._attempts[ticket_id]

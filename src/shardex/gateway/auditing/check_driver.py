@@ -13,7 +13,7 @@ from shardex.errors import RevokedError
 from shardex.gateway.auditing.byte_budget import EvidenceBudgets
 from shardex.gateway.auditing.checker import Checker
 from shardex.gateway.auditing.evidence import RouteEvidence, compute_overdue_delay_s
-from shardex.gateway.running.pricing import CACHED_POSITIONS_PER_PRICE
+from shardex.gateway.running.pricing import compute_screen_credit
 from shardex.ledger.batch import get_check_id
 from shardex.ledger.records import Disposition, JobRecord, Outcome
 from shardex.node.runtime import Node
@@ -26,9 +26,7 @@ _POLL_INTERVAL_S = 1.0
 
 
 def _select_disposition(job: JobRecord, credit_per_token: int) -> Disposition:
-    """The treasury pays for each screened position, so a replica judges a job that cost less than a cached prefix."""
-    screen_credit = job.signed_receipt.receipt.token_count * credit_per_token
-    if job.disposition == Disposition.SCREEN and CACHED_POSITIONS_PER_PRICE * job.credit < screen_credit:
+    if job.disposition == Disposition.SCREEN and not compute_screen_credit(job, credit_per_token):
         return Disposition.ESCALATION
     return job.disposition
 

@@ -50,8 +50,7 @@ class Checker:
             return verdict
         signed = await request_signature(route.members[index], route.receipts[index], self._identity)
         evidence = Evidence(signed, input_edge, output_edge)
-        is_screened = disposition == Disposition.SCREEN and not signed.receipt.prefix_commitment
-        if is_screened and is_admissible(model.manifest.content, index, input_edge):
+        if disposition == Disposition.SCREEN and is_admissible(model.manifest.content, index, input_edge):
             route_ids = {member.member_id for member in route.members.values()}
             screen = await run_screen(self._directory, self._epochs, model, evidence, route_ids)
             if screen and await self._is_confirmed(model, evidence, screen):

@@ -21,6 +21,7 @@ class _Entry:
     recorded_jobs: list[JobRecord] = dataclasses.field(default_factory=list)
     recorded_attempt: CommittedAttempt | None = None
     has_started_checks: bool = False
+    screen_fee: int = 0
 
     def create_jobs(self, attempt: CommittedAttempt, credit: int) -> list[JobRecord]:
         previous = self.recorded_jobs[0] if self.recorded_jobs else None
@@ -66,6 +67,11 @@ class Billing:
             ]
             jobs = [job for job_list in job_lists for job in job_list]
             fee = compute_fee(request, sum(credits))
+            if self._auditor.charges_screens:
+                for (entry, attempt, _), job_list in zip(snapshots, job_lists, strict=True):
+                    if not entry.has_started_checks:
+                        entry.screen_fee = self._auditor.compute_screen_fee(attempt, job_list)
+                    fee += 0 if is_interim else entry.screen_fee
             record = RequestRecord(
                 request.request_id, request.account_id, time.time(), jobs, fee=fee, is_interim=is_interim
             )

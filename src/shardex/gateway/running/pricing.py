@@ -5,16 +5,17 @@ from collections.abc import Sequence
 
 from shardex.gateway.committed import CommittedAttempt
 from shardex.gateway.request import GenerationRequest
+from shardex.ledger.records import JobRecord
 
 # A fully verified request is computed twice, once on the scarce replicas.
 FULL_VERIFICATION_PRICE_FACTOR = 4
 CACHED_POSITIONS_PER_PRICE = 10  # This many cached positions cost as much as a computed one.
 
 
-def compute_max_credit(request: GenerationRequest) -> int:
-    """Return the cost of `request` if it generates `max_tokens`."""
-    content = request.manifest.content
-    return _get_price_factor(request) * request.max_position_count * len(content.blocks) * content.credit_per_token
+def compute_max_credit(request: GenerationRequest, has_screen_fee: bool = False) -> int:
+    """Return the cost of `request` if it generates `max_tokens`. A member's first job is always screened."""
+    content, factor = request.manifest.content, max(_get_price_factor(request), 1 + has_screen_fee)
+    return factor * request.max_position_count * len(content.blocks) * content.credit_per_token
 
 
 def price_attempts(request: GenerationRequest, attempts: Sequence[CommittedAttempt], delivered_count: int) -> list[int]:
@@ -44,6 +45,13 @@ def count_billed_positions(start: int, stop: int, cached_token_count: int) -> in
 def compute_fee(request: GenerationRequest, block_credit: int) -> int:
     """Return the surcharge for the treasury, if the jobs of each block earn `block_credit` in total."""
     return (_get_price_factor(request) - 1) * len(request.manifest.content.blocks) * block_credit
+
+
+def compute_screen_credit(job: JobRecord, credit_per_token: int) -> int:
+    """Return the pay for a screen of `job`, or 0 if a replica must judge it: it is resumed, or was hardly paid."""
+    receipt = job.signed_receipt.receipt
+    credit = receipt.token_count * credit_per_token
+    return 0 if receipt.prefix_commitment or CACHED_POSITIONS_PER_PRICE * job.credit < credit else credit
 
 
 def _get_price_factor(request: GenerationRequest) -> int:

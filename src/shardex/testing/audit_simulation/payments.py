@@ -86,6 +86,7 @@ class Request:
         self._cached_token_count = world.request_random.randrange(prompt_count) if has_prefix else 0
         self._paid_credits: collections.Counter[str] = collections.Counter()  # By member ID.
         self._charged_credit = 0
+        self.charges_screens = False
         request = GenerationRequest("", _ACCOUNT_ID, world.ledger.manifest, [0] * prompt_count, output_count, _SAMPLING)
         self._billing = Billing(request, _UNUSED, cast(Any, self), cast(Any, self))
         self._record_process = self._record_periodically()

@@ -40,6 +40,7 @@ class Scenario:
     strategy: Strategy | None = None
     rates: AuditRates = REPLICA_MODE_RATES
     colluding_share: float = 0.0  # Of the screeners. A colluder passes every job.
+    has_self_paid_stake: bool = False  # The cheater's owner paid it a large stake, which a conviction refunds.
     policy_type: type[CheckPolicy] = CheckPolicy
     block_count: int = 8
     holder_count: int = 2  # Per block.

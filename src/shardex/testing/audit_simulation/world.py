@@ -104,6 +104,10 @@ class World:
         if strategy := scenario.strategy:
             self.cheater = self.holders[strategy.block_index][0]
             self.accomplice = self.holders[strategy.block_index + 1][0] if strategy.has_accomplice else None
+            if scenario.has_self_paid_stake:
+                self.cheater.stake_credit = 10**12
+                for window in self.cheater.windows:
+                    window.passed_check_count = SETTLEMENT_JOB_COUNT
         self.running_attempts: dict[Attempt, Process] = {}
         self.waiting_checks: dict[Process, list[Member]] = {}  # Each waits for a change of these members.
         self.open_checks: dict[Check, None] = {}  # An ordered set.
