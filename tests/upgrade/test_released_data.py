@@ -17,7 +17,7 @@ from tests.support import run_shardex
 
 OPTIONS = LocalClusterOptions(Path("co-op"), models=("model",), node_settings={"receipt_retention_days": 1e6})
 # These describe running processes, or placement, and not stored data.
-VOLATILE_FIELDS = {"time_s", "history", "holder_counts"}
+VOLATILE_FIELDS = {"time_s", "history", "health", "holder_counts"}
 
 
 @pytest.fixture(autouse=True, params=["1cf7ee6", "0.1.0"])
@@ -89,6 +89,7 @@ async def test_cooperative_resumes_with_the_same_state(is_restored):
         ApiClient(cluster.description.api_urls, cluster.description.api_key) as user,
         ApiClient(cluster.description.api_urls, cluster.description.admin_key) as admin,
     ):
+        assert (await admin.get_json("/healthz"))["are_services_responsive"]
         for path, released in released_responses.items():
             expected = normalize_response(released)
             assert select_released_fields(normalize_response(await admin.get_json(path)), expected) == expected, path

@@ -87,14 +87,17 @@ class LocalCluster:
         self._group.spawn_process(node)
         write_cluster_file(self.cluster_path, self.description)
 
-    async def wait_until_ready(self) -> None:
-        """Wait until every model is servable and every member is active or convicted."""
+    async def wait_until_ready(self, requires_all_services: bool = False) -> None:
+        """Wait until every model is servable and every member is active or convicted.
+
+        With `requires_all_services`, every coordinator and replica must also answer every gateway.
+        """
         previous_condition = None
         logged_at_s = changed_at_s = get_monotonic_s()
         while True:
             started_at_s = get_monotonic_s()
             try:
-                condition = await find_unmet_condition(self.registry, self.description)
+                condition = await find_unmet_condition(self.registry, self.description, requires_all_services)
             except UnavailableError as error:
                 condition = str(error)
             if condition is None:
@@ -124,7 +127,7 @@ class LocalCluster:
             member_count, options.outbound_only_count, options.behaviors, self._get_member_settings()
         )
         await self._start_members(dict(enumerate(settings)))
-        await self.wait_until_ready()
+        await self.wait_until_ready(requires_all_services=True)
         write_cluster_file(self.cluster_path, self.description)
 
     async def _initialize_store(self, services: list[ServiceRecord]) -> None:

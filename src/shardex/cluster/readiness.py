@@ -18,7 +18,9 @@ from shardex.trust.identity import Role
 _HTTP_TIMEOUT = aiohttp.ClientTimeout(total=10)
 
 
-async def find_unmet_condition(registry: Registry, description: ClusterDescription) -> str | None:
+async def find_unmet_condition(
+    registry: Registry, description: ClusterDescription, requires_all_services: bool
+) -> str | None:
     """Return what the co-op is waiting for, or None once every model is servable and every member is active."""
     await registry.refresh()
     manifests = registry.list_current_manifests()
@@ -43,7 +45,10 @@ async def find_unmet_condition(registry: Registry, description: ClusterDescripti
     headers = {"Authorization": f"Bearer {description.admin_key}"}
     async with aiohttp.ClientSession(headers=headers, timeout=_HTTP_TIMEOUT, raise_for_status=True) as session:
         conditions = await asyncio.gather(
-            *(_check_gateway(session, url, model_names, member_ids) for url in description.api_urls)
+            *(
+                _check_gateway(session, url, model_names, member_ids, requires_all_services)
+                for url in description.api_urls
+            )
         )
     return next(filter(None, conditions), None)
 
@@ -66,14 +71,16 @@ def _lacks_screeners(records: list[MemberRecord]) -> bool:
 
 
 async def _check_gateway(
-    session: aiohttp.ClientSession, url: str, model_names: set[str], member_ids: set[str]
+    session: aiohttp.ClientSession, url: str, model_names: set[str], member_ids: set[str], requires_all_services: bool
 ) -> str | None:
-    async def get_entries(route: str) -> Any:
+    async def get_json(route: str) -> Any:
         async with session.get(url + route) as response:
-            return (await response.json())["data"]
+            return await response.json()
 
     try:
-        members, models = await get_entries("/v1/members"), await get_entries("/v1/models")
+        if requires_all_services and not (await get_json("/healthz"))["are_services_responsive"]:
+            return f"{url} has not reached every coordinator and replica"
+        members, models = (await get_json("/v1/members"))["data"], (await get_json("/v1/models"))["data"]
     except (aiohttp.ClientError, TimeoutError) as error:
         return f"{url} does not answer yet: {error}"
     active_ids = {member["id"] for member in members if member["state"] in ("active", "suspended")}

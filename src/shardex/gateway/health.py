@@ -71,6 +71,11 @@ class HealthMonitor:
             node.metrics.add(f"health_{cause}", f"1 while /v1/status reports cause={cause}.", is_present)
         node.metrics.add("oldest_check_seconds", "Age of the co-op's oldest check.", lambda: self._oldest_check_age_s)
 
+    @property
+    def are_services_responsive(self) -> bool:
+        """Whether every coordinator and replica answered its latest probe."""
+        return self._coordinators.have_all_responded and self._replicas.have_all_responded
+
     async def run(self) -> None:
         await run_together(self._coordinators.run(), run_periodically(self._update_metrics, UPDATE_INTERVAL_S))
 

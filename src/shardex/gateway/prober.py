@@ -30,6 +30,10 @@ class ServiceProber(Generic[ResponseT]):
         self._request = request
         self._failure_counts: dict[str, int] = {}  # Of consecutive probes.
 
+    @property
+    def have_all_responded(self) -> bool:
+        return bool(self.responses) and not self._failure_counts
+
     async def run(self) -> NoReturn:
         await run_periodically(self._probe_services, PROBE_INTERVAL_S)
 

@@ -197,7 +197,8 @@ class Api:
         return web.Response(body=generate_latest(self._metrics.registry), headers={"Content-Type": CONTENT_TYPE_LATEST})
 
     async def _get_health(self, request: web.Request) -> web.Response:
-        return create_json_response({"status": "ok", "has_lease": self._node.trust.has_lease})
+        has_lease, are_responsive = self._node.trust.has_lease, self.health.are_services_responsive
+        return create_json_response({"status": "ok", "has_lease": has_lease, "are_services_responsive": are_responsive})
 
 
 async def _add_headers(request: web.Request, response: web.StreamResponse) -> None:
