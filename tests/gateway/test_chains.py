@@ -4,7 +4,7 @@ from unittest import mock
 
 import pytest
 
-from shardex.errors import OverloadedError
+from shardex.errors import OverloadedError, UnavailableError
 from shardex.gateway.routing.directory import MemberState
 from shardex.gateway.running.chains import (
     MAX_BATCH_INTERVAL_S,
@@ -65,3 +65,18 @@ async def test_only_the_first_request_of_an_overload_waits_for_a_route(model, tm
         durations_s.append(loop.time() - started_at_s)
         await asyncio.sleep(0.1)
     assert durations_s == pytest.approx([NEW_REQUEST_ROUTE_TIMEOUT_S] + [0] * 19, abs=0.01)
+
+
+@run_in_virtual_time
+async def test_request_waits_for_a_late_member_but_not_for_a_disconnected_one(model, tmp_path, monkeypatch):
+    monkeypatch.setattr("shardex.gateway.running.chains.Attempt", FakeAttempt)
+    results = [UnavailableError("unreachable")] * 50 + [mock.Mock(members=[MemberState("member")])]
+    router = mock.Mock(select_route=mock.Mock(side_effect=results))
+    chains = create_chains(tmp_path, router)
+    request = mock.Mock(prompt_token_ids=[1], max_tokens=1, max_position_count=1)
+    router.is_servable.return_value = False
+    with pytest.raises(UnavailableError):
+        await chains.start_attempt(model, request, [], (), 0, None)
+    assert router.select_route.call_count == 1
+    router.is_servable.return_value = True
+    assert (await chains.start_attempt(model, request, [], (), 0, None)).ticket.member_ids == ["member"]

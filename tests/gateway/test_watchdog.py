@@ -15,10 +15,14 @@ BLOCK_COUNT = 6
 PROMPT_TOKEN_COUNT = 8000
 
 
+class FakeConnection:
+    received_at_s = 0.0
+
+
 class DelayedMember(MemberState):
     def __init__(self, round_trip_s, report_progress):
         super().__init__("member")
-        self.connection = object()
+        self.connection = FakeConnection()
         self.round_trip_s = round_trip_s
         self.report_progress = report_progress
 
@@ -117,6 +121,11 @@ def test_attempt_fails_over_only_if_a_member_does_not_answer(model):
     healthy_delay_s, paused_delay_s = measure_failover_delays(model, routes)
     assert healthy_delay_s is None
     assert 0.4 <= paused_delay_s < 0.55
+
+
+def test_member_whose_answer_follows_an_upload_does_not_fail_over(model, monkeypatch):
+    monkeypatch.setattr(FakeConnection, "received_at_s", property(lambda _: asyncio.get_running_loop().time() - 0.1))
+    assert measure_failover_delays(model, [[0.001] * (BLOCK_COUNT - 1) + [0.9]]) == [None]
 
 
 def test_ping_timeout_adapts_to_a_minority_of_slow_members(model):

@@ -10,6 +10,7 @@ from collections.abc import Callable
 
 import msgspec
 
+from shardex.clock import get_monotonic_s
 from shardex.errors import ProtocolError, ShardexError, TooLargeError
 from shardex.transport.allowance import MessageAllowance
 from shardex.transport.calls import Caller, Responder
@@ -49,6 +50,7 @@ class Connection(TlsStream):
     def __init__(self, context: ssl.SSLContext, dispatcher: Dispatcher) -> None:
         super().__init__(context)
         self.frame_count = 0  # Frames received, and writes.
+        self.received_at_s = 0.0  # When the peer's latest bytes arrived.
         self.allowance: MessageAllowance | None = MessageAllowance()  # None for a trusted peer.
         self.max_message_size_bytes = MAX_ANONYMOUS_MESSAGE_SIZE_BYTES
         self._dispatcher = dispatcher
@@ -153,6 +155,7 @@ class Connection(TlsStream):
         self._dispatcher.announce_connection(self)
 
     def _handle_plaintext(self, plaintext: bytes) -> None:
+        self.received_at_s = get_monotonic_s()
         is_one_frame = int.from_bytes(plaintext[:HEADER_SIZE_BYTES]) == len(plaintext) - HEADER_SIZE_BYTES
         if is_one_frame and not self._received and not self._resume_timer:
             self._handle_frame(memoryview(plaintext)[HEADER_SIZE_BYTES:])

@@ -109,10 +109,9 @@ class Chains:
                     model, request, prefix.members if prefix else previous_members, failure_count
                 )
             except UnavailableError as error:
-                is_lag_bound = isinstance(error, OverloadedError)
-                if is_lag_bound:
+                if isinstance(error, OverloadedError):
                     self.auditor.expedite_checks(manifest_id)
-                if not (is_failover or is_lag_bound):
+                if not (is_failover or self._router.is_servable(manifest_id, model.layout.block_count)):
                     raise
                 if (now_s := get_monotonic_s()) >= deadline_s:
                     self._route_timed_out_at_s[manifest_id] = now_s

@@ -145,14 +145,13 @@ class Watchdog:
     def _expire_pings(self, now_s: float) -> None:
         # The mean is stale when a ping is sent, and current once the route's other members have answered.
         oldest_s = now_s - self._compute_ping_timeout_s()
-        expired = [
-            member
-            for member, pinged_at_s in self._pinged_at_s.items()
-            if pinged_at_s < oldest_s and not member.is_unresponsive
-        ]
-        for member in expired:
-            member.is_unresponsive = True
-        if len(expired) > 1 and now_s > self._pinged_all_at_s + _PING_ALL_INTERVAL_S:
+        expired_count = 0
+        for member, pinged_at_s in self._pinged_at_s.items():
+            # On a slow link, the answer follows the bytes that are in flight, and those show that the member runs.
+            is_silent = max(pinged_at_s, member.connection.received_at_s if member.connection else 0.0) < oldest_s
+            expired_count += is_silent and not member.is_unresponsive
+            member.is_unresponsive = is_silent
+        if expired_count > 1 and now_s > self._pinged_all_at_s + _PING_ALL_INTERVAL_S:
             # Members often fail together. Pinging all of them now avoids one timeout per failed member.
             self._pinged_all_at_s = now_s
             for member in self._directory.members.values():
