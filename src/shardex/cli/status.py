@@ -87,7 +87,7 @@ def _describe_status(status: dict[str, Any]) -> list[tuple[str, str]]:
         ),
     ]
     lines += [
-        ("Convicted", "{member_id}: {reason}".format(**conviction))
+        ("Convicted", "{member_id}: {summary}".format(**conviction))
         for conviction in status["convictions"][:_MAX_PRINTED_COUNT]
     ]
     return lines + [

@@ -1,5 +1,6 @@
 """The summary behind the status page and `shardex status`."""
 
+import re
 import time
 from collections import Counter
 from typing import Any
@@ -17,6 +18,11 @@ from shardex.gateway.health import HealthMonitor
 from shardex.node.runtime import Node
 
 MAX_LISTED_COUNT = 200  # Of the newest convictions, and of the newest revocations.
+_CONVICTION_SUMMARIES = {  # By the pattern of a stored reason; the first match applies.
+    r"block \d+ of .*: token_id=": "Returned a token that the model did not choose.",
+    r"block \d+ of ": "Returned a wrong result, which a trusted replica recomputed.",
+    r"served a tampered chunk": "Sent altered model data to another member.",
+}
 
 
 class StatusRoute:
@@ -92,6 +98,7 @@ class StatusRoute:
             {
                 "member_id": member_id,
                 "reason": conviction.reason,
+                "summary": _summarize_reason(conviction.reason),
                 "convicted_at_s": conviction.convicted_at_s,
                 "has_evidence": bool(conviction.evidence_blob_id),
             }
@@ -114,3 +121,7 @@ class StatusRoute:
             }
             for record in records[:MAX_LISTED_COUNT]
         ]
+
+
+def _summarize_reason(reason: str) -> str:
+    return next((summary for pattern, summary in _CONVICTION_SUMMARIES.items() if re.match(pattern, reason)), reason)

@@ -10,11 +10,6 @@ const STATUS_TIMEOUT_MS = 5000;
 const ACCOUNTS_INTERVAL_MS = 10000;
 const MAX_LAG_POINT_COUNT = 300;
 const HEALTH_CLASSES = { ok: "good", degraded: "warning", down: "bad" };
-const CONVICTION_SUMMARIES = [
-  [/^block \d+ of .*: token_id=/, "Returned a token that the model did not choose."],
-  [/^block \d+ of /, "Returned a wrong result, which a trusted replica recomputed."],
-  [/^served a tampered chunk/, "Sent altered model data to another member."],
-];
 
 const lagPoints = [];
 
@@ -82,16 +77,15 @@ async function downloadEvidence(memberId) {
   }
 }
 
-function describeConviction(reason) {
-  const [, summary] = CONVICTION_SUMMARIES.find(([pattern]) => pattern.test(reason)) ?? [];
-  return summary ? createElement("details", {}, createElement("summary", {}, summary), createText("muted", reason)) : reason;
+function describeConviction({ reason, summary }) {
+  return summary !== reason ? createElement("details", {}, createElement("summary", {}, summary), createText("muted", reason)) : reason;
 }
 
 function showSanctions({ convictions, revocations }) {
   showContent("convictions", createTable(["Member", "Time?", "Reason", ""], convictions.map((conviction) => [
     createId(conviction.member_id),
     formatTime(conviction.convicted_at_s),
-    describeConviction(conviction.reason),
+    describeConviction(conviction),
     conviction.has_evidence ? createElement("button", { onclick: () => downloadEvidence(conviction.member_id) }, "Evidence") : "",
   ]), "No member has been convicted."));
   showContent("revocations", createTable(["Kind", "ID", "Time?", "Models"], revocations.map((revocation) => [
