@@ -9,7 +9,7 @@ import pytest
 
 from shardex.audit import lag, policy
 from shardex.audit.rates import JOB_HORIZON, MAX_COLLUDING_SHARE, derive_rates
-from shardex.gateway.running import billing, generation
+from shardex.gateway.running import billing
 from shardex.gateway.running.pricing import price_attempts
 from shardex.ledger.records import Outcome
 from shardex.ledger.state import LedgerState
@@ -200,7 +200,7 @@ def test_simulation_detects_broken_pricing(monkeypatch, price_function, expected
 
 
 def test_simulation_detects_too_few_interim_records(monkeypatch):
-    monkeypatch.setattr(generation, "INTERIM_RECORD_INTERVAL_S", 60.0)
+    monkeypatch.setattr("shardex.testing.audit_simulation.payments.INTERIM_RECORD_INTERVAL_S", 60.0)
     assert set(run_scenario(LONG_STREAMS, 2)[1]) == {"gateway crash left over 30 s unpaid"}
 
 

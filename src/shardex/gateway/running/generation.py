@@ -4,29 +4,26 @@ import asyncio
 import logging
 from collections.abc import Callable
 
-from shardex.accounting.writer import MAX_BATCH_JOB_COUNT
 from shardex.clock import get_monotonic_s
-from shardex.errors import LeaseExpiredError, RevokedError, ShardexError, UnavailableError, VerificationError
+from shardex.errors import ShardexError, UnavailableError, VerificationError
 from shardex.gateway.committed import Model
 from shardex.gateway.request import GenerationRequest
 from shardex.gateway.running.attempt import Attempt
 from shardex.gateway.running.billing import Billing
 from shardex.gateway.running.chains import Chains
+from shardex.gateway.running.policy import (
+    FAILOVER_RECORD_DELAY_S,
+    INTERIM_RECORD_INTERVAL_S,
+    RequestPolicy,
+    RequestState,
+)
 from shardex.ledger.records import RequestRecord
-from shardex.manifest.limits import MAX_BLOCK_COUNT
 from shardex.model.job_layout import BlockLayout
 from shardex.model.selection import SelectedToken, Selection
 from shardex.tasks import start_task
 
 logger = logging.getLogger(__name__)
 
-# The ledger would refuse the record of more attempts, which would drop their checks and their charges.
-MAX_ATTEMPT_COUNT = MAX_BATCH_JOB_COUNT // MAX_BLOCK_COUNT
-MAX_FAILURE_COUNT = 8  # Attempts that fail without a token in between.
-# A neighbour may report a broken link before the gateway sees the member go, so one retry may reach it again.
-MAX_RESUMPTION_FAILURE_COUNT = 1
-INTERIM_RECORD_INTERVAL_S = 25.0  # Bounds what a crash of the gateway leaves unpaid.
-FAILOVER_RECORD_DELAY_S = 1.0  # A failed attempt's checks do not wait for a request that runs this much longer.
 FULL_VERIFICATION_TIMEOUT_S = 120.0
 
 
@@ -51,13 +48,13 @@ class Generation:
         self._on_token = on_token
         self._discard_output = discard_output
         self._attempt: Attempt | None = None
-        self._abort_error: ShardexError | None = None
+        self._policy: RequestPolicy[Attempt] = RequestPolicy(discard_output is not None, request.is_fully_verified)
         self._replay_timeout: asyncio.Timeout | None = None  # While the replicas replay the request.
         self._record_timer: asyncio.TimerHandle | None = None
         self._record_task: asyncio.Task[None] | None = None
 
     def abort(self, error: ShardexError) -> None:
-        self._abort_error = error
+        self._policy.abort(error)
         if self._attempt:
             self._attempt.end(error)
         if self._replay_timeout and not self._replay_timeout.expired():
@@ -65,73 +62,61 @@ class Generation:
 
     async def run(self, billing: Billing) -> RequestRecord:
         """Return or raise once the committed jobs are durable."""
-        has_succeeded = False
         self._schedule_record(billing, INTERIM_RECORD_INTERVAL_S)
         try:
             await self._run_attempts(billing)
-            has_succeeded = True
         finally:
             assert self._record_timer
             self._record_timer.cancel()
             self._attempt = self._record_timer = None
             if self._record_task:
                 await self._record_task
-            record = await billing.commit_record(self._count_delivered_tokens(has_succeeded), is_interim=False)
+            record = await billing.commit_record(self._count_delivered_tokens(), is_interim=False)
         return record
 
     async def _run_attempts(self, billing: Billing) -> None:
-        failure_count = 0
-        error, source = self._abort_error, None
-        for _ in range(MAX_ATTEMPT_COUNT):
-            if (
-                self._abort_error
-                or failure_count >= MAX_FAILURE_COUNT
-                or isinstance(error, RevokedError | LeaseExpiredError)
-            ):
-                break
-            if error:
-                logger.debug("request_id=%s fails over: %s", self.request.request_id, error)
+        policy = self._policy
+        while policy.state is RequestState.READY:
+            if policy.error:
+                logger.debug("request_id=%s fails over: %s", self.request.request_id, policy.error)
                 self._chains.failover_count += 1
-            previous_members = self._chains.resumption.get_preferred_members(self._attempt) if self._attempt else []
-            if self._attempt and self._is_resumable(self._attempt):
-                source = self._attempt
-            elif not 0 < failure_count <= MAX_RESUMPTION_FAILURE_COUNT:
-                source = None
-            self._attempt = attempt = await self._chains.start_attempt(
-                self._model,
-                self.request,
-                self.token_ids,
-                previous_members,
-                failure_count,
-                self._handle_token,
-                source,
-                self._select_token if self.request.selector else None,
-            )
-            if self.request.on_started:
-                self.request.on_started()
-            if self._abort_error:
-                attempt.end(self._abort_error)
-            try:
-                error = await attempt.ended
-            finally:
-                if attempt.committed_count:
-                    is_check_forced = self.request.is_fully_verified and not self._abort_error
-                    billing.update_attempt(attempt.get_committed(), False, is_check_forced)
-                self._chains.close_attempt(attempt, self.request, self.token_ids)
-            if error is None and self.request.is_fully_verified and not self._abort_error:
-                error = await self._verify_tokens(attempt)
-            if error is None and not (self._abort_error and self._discard_output):
-                return
-            failure_count = 0 if attempt.committed_count else failure_count + 1
+                if not policy.failure_count:
+                    self._schedule_record(billing, FAILOVER_RECORD_DELAY_S)
+            await self._run_attempt(billing)
+        if policy.error:
+            raise policy.error
+
+    async def _run_attempt(self, billing: Billing) -> None:
+        policy = self._policy
+        policy.start_attempt()
+        previous_members = self._chains.resumption.get_preferred_members(self._attempt) if self._attempt else []
+        self._attempt = attempt = await self._chains.start_attempt(
+            self._model,
+            self.request,
+            self.token_ids,
+            previous_members,
+            policy.failure_count,
+            self._handle_token,
+            policy.source,
+            self._select_token if self.request.selector else None,
+        )
+        if self.request.on_started:
+            self.request.on_started()
+        if policy.abort_error:
+            attempt.end(policy.abort_error)
+        try:
+            error = await attempt.ended
+        finally:
             if attempt.committed_count:
-                self._schedule_record(billing, FAILOVER_RECORD_DELAY_S)
-        error = self._abort_error or error
-        assert error
-        raise error
+                billing.update_attempt(attempt.get_committed(), False, policy.needs_replay)
+            self._chains.close_attempt(attempt, self.request, self.token_ids)
+        policy.end_attempt(error, attempt.committed_count > 0, attempt if self._is_resumable(attempt) else None)
+        if policy.state is RequestState.REPLAYING:
+            policy.end_replay(await self._verify_tokens(attempt))
 
     def _is_resumable(self, attempt: Attempt) -> bool:
         is_current = 0 < attempt.committed_count == len(self.request.prompt_token_ids) + len(self.token_ids) - 1
-        return is_current and attempt.ticket.is_retained and not self.request.is_fully_verified
+        return is_current and attempt.ticket.is_retained
 
     def _handle_token(self, attempt: Attempt, token_id: int) -> bool:
         self._chains.trust.require(self.request.manifest)
@@ -182,7 +167,7 @@ class Generation:
                 expected_ids = await self._replay_tokens()
         except TimeoutError:
             error = UnavailableError(f"the replicas gave no verdict in {FULL_VERIFICATION_TIMEOUT_S:g} s")
-            raise self._abort_error or error from None
+            raise self._policy.abort_error or error from None
         finally:
             self._replay_timeout = None
         if expected_ids == self.token_ids:
@@ -197,8 +182,8 @@ class Generation:
             member.back_off()
         return VerificationError(f"the token at index={index} differs from the replicas' replay")
 
-    def _count_delivered_tokens(self, has_succeeded: bool) -> int:
-        return len(self.token_ids) if has_succeeded or self._discard_output is None else 0
+    def _count_delivered_tokens(self) -> int:
+        return len(self.token_ids) if self._policy.is_output_delivered else 0
 
     def _schedule_record(self, billing: Billing, delay_s: float) -> None:
         """Start an interim record after `delay_s`, unless one is due sooner."""
@@ -215,7 +200,7 @@ class Generation:
         if (attempt := self._attempt) and attempt.committed_count and not attempt.ended.done():
             billing.update_attempt(attempt.get_committed(), True, self.request.is_fully_verified)
         if self._record_task is None or self._record_task.done():
-            self._record_task = start_task(self._commit_interim_record(billing, self._count_delivered_tokens(False)))
+            self._record_task = start_task(self._commit_interim_record(billing, self._count_delivered_tokens()))
 
     async def _commit_interim_record(self, billing: Billing, delivered_count: int) -> None:
         try:

@@ -1,4 +1,4 @@
-"""The simulator's driver of the production `Billing` and `LedgerState`, and the promises about credit."""
+"""Drives the production `RequestPolicy`, `Billing` and `LedgerState`, and checks the promises about credit."""
 
 import collections
 import contextlib
@@ -6,10 +6,11 @@ from types import SimpleNamespace
 from typing import Any, cast
 
 from shardex.chain.ticket import Ticket
+from shardex.errors import ShardexError
 from shardex.gateway.committed import CommittedAttempt
 from shardex.gateway.request import GenerationRequest
-from shardex.gateway.running import generation
 from shardex.gateway.running.billing import Billing
+from shardex.gateway.running.policy import INTERIM_RECORD_INTERVAL_S, RequestPolicy, RequestState
 from shardex.ledger.accounts import SETTLEMENT_AGE_S, Funding
 from shardex.ledger.batch import Batch, ClosedCheck
 from shardex.ledger.conservation import check_conservation
@@ -81,6 +82,7 @@ class Request:
         self.has_crashed = False
         self._world = world
         self._is_buffered = world.request_random.random() < BUFFERED_SHARE
+        self.policy: RequestPolicy[Attempt] = RequestPolicy(self._is_buffered)
         self._is_resumable = world.request_random.random() < RESUMABLE_SHARE
         has_prefix = world.request_random.random() < PREFIX_REUSE_SHARE
         self._cached_token_count = world.request_random.randrange(prompt_count) if has_prefix else 0
@@ -90,22 +92,26 @@ class Request:
         request = GenerationRequest("", _ACCOUNT_ID, world.ledger.manifest, [0] * prompt_count, output_count, _SAMPLING)
         self._billing = Billing(request, _UNUSED, cast(Any, self), cast(Any, self))
         self._record_process = self._record_periodically()
-        world.resume_process(self._record_process, generation.INTERIM_RECORD_INTERVAL_S)
+        world.resume_process(self._record_process, INTERIM_RECORD_INTERVAL_S)
 
-    def record_attempt(self, has_succeeded: bool) -> None:
+    def end_attempt(self, error: ShardexError | None) -> None:
         """Record the last attempt, which has just ended."""
         attempt = self.attempts[-1]
-        self._update_attempt(attempt, attempt.token_count, is_running=False)
-        self._commit_record(has_succeeded, is_interim=not has_succeeded)
-        attempt.job_revision = self._world.ledger.state.revision
+        if has_tokens := attempt.token_count > 0:
+            self._update_attempt(attempt, attempt.token_count, is_running=False)
+        self.policy.end_attempt(error, has_tokens, attempt if has_tokens and self._is_resumable else None)
+        if has_tokens:
+            self._commit_record(is_interim=self.policy.state is not RequestState.SUCCEEDED)
+            attempt.job_revision = self._world.ledger.state.revision
 
-    def finish(self, has_succeeded: bool) -> None:
+    def finish(self) -> None:
         """Compare the charge and the payments with the tally."""
         world, paid = self._world, self._paid_credits
         counts, violations = world.result.counts, world.result.violations
         world.stop_process(self._record_process)
+        has_succeeded = self.policy.state is RequestState.SUCCEEDED
         if not (has_succeeded or self.has_crashed):
-            self._commit_record(False, is_interim=False)
+            self._commit_record(is_interim=False)
         delivered_attempts = self.attempts if has_succeeded or not self._is_buffered else []
         earned = required = compute_earnings(delivered_attempts, self._cached_token_count, world.now_s)
         counts["requests that failed over with committed tokens"] += any(a.token_count for a in self.attempts[:-1])
@@ -150,14 +156,14 @@ class Request:
                 attempt.recorded_token_count = attempt.count_committed_positions(world.now_s)
                 if attempt.recorded_token_count:
                     self._update_attempt(attempt, attempt.recorded_token_count, is_running=True)
-            self._commit_record(False, is_interim=True)
-            yield generation.INTERIM_RECORD_INTERVAL_S
+            self._commit_record(is_interim=True)
+            yield INTERIM_RECORD_INTERVAL_S
 
     def _update_attempt(self, attempt: Attempt, token_count: int, is_running: bool) -> None:
         member_ids = [member.member_id for member in attempt.members]
         cached_token_count = self._cached_token_count
         if attempt.prompt_count > self.attempts[0].prompt_count:
-            cached_token_count = attempt.prompt_count - 1 if self._is_resumable else 0
+            cached_token_count = attempt.prompt_count - 1 if self.policy.source else 0
         ticket = Ticket(
             attempt.ticket_id,
             "",
@@ -172,9 +178,9 @@ class Request:
         digests = [b""] * (len(member_ids) + 1)
         self._billing.update_attempt(CommittedAttempt(_UNUSED, ticket, token_count, digests, _UNUSED), is_running)
 
-    def _commit_record(self, has_succeeded: bool, is_interim: bool) -> None:
+    def _commit_record(self, is_interim: bool) -> None:
         delivered_count = 0
-        if has_succeeded or not self._is_buffered:
+        if self.policy.is_output_delivered:
             now_s = self._world.now_s
             delivered_count = sum(each.count_generated_tokens(min(now_s, each.ended_at_s)) for each in self.attempts)
         with contextlib.suppress(StopIteration):

@@ -7,6 +7,8 @@ from shardex.audit.draw import compute_draw, select_check
 from shardex.audit.policy import MAX_RETRY_DELAY_S
 from shardex.audit.probation import compute_probation_rate
 from shardex.audit.rates import JOB_HORIZON, MAX_LAG_JOB_COUNT
+from shardex.errors import UnavailableError
+from shardex.gateway.running.policy import RequestState
 from shardex.testing.audit_simulation.checks import Check
 from shardex.testing.audit_simulation.payments import Ledger, Request
 from shardex.testing.audit_simulation.scenario import Result, Scenario
@@ -149,7 +151,8 @@ class _Simulation(World):
             abort_at_s = self.now_s + self.request_random.uniform(0, output_count * self.scenario.token_interval_s)
         request = Request(self, gateway_index, prompt_count, output_count)
         self._running_requests[request] = self.current_process
-        while output_count and self.now_s < abort_at_s and (members := (yield from self._wait_for_route(request))):
+        while request.policy.state is RequestState.READY and (members := (yield from self._wait_for_route(request))):
+            request.policy.start_attempt()
             attempt = self._start_attempt(gateway_index, members, prompt_count, output_count)
             request.attempts.append(attempt)
             self.running_attempts[attempt] = self.current_process
@@ -161,11 +164,13 @@ class _Simulation(World):
                     check.restart_at_adopter(ADOPTION_DELAY_S)
                 break
             self._end_attempt(attempt, attempt.count_committed_positions(self.now_s))
-            if generated_count := attempt.count_generated_tokens(self.now_s):
-                prompt_count, output_count = prompt_count + generated_count, output_count - generated_count
-                request.record_attempt(has_succeeded=not output_count)
+            generated_count = attempt.count_generated_tokens(self.now_s)
+            prompt_count, output_count = prompt_count + generated_count, output_count - generated_count
+            if self.now_s >= abort_at_s:
+                request.policy.abort(UnavailableError("the request was aborted"))
+            request.end_attempt(UnavailableError("a member was lost") if output_count else None)
         del self._running_requests[request]
-        request.finish(has_succeeded=not output_count)
+        request.finish()
 
     def _wait_for_route(self, request: Request) -> Generator[float, None, list[Member] | None]:
         deadline_s = self.now_s + ROUTE_TIMEOUT_S
