@@ -120,3 +120,18 @@ from -28 to 144 per co-op.
 | repeat-quit=1 | 1 | 2 | +1 |
 
 76 co-ops; 1,236,371 requests completed, 0 refused and 0 failed; 0 violations
+
+## Two races that a busy machine showed
+
+- `up` reported a co-op ready while a gateway still listed a replica as unresponsive: a resumed co-op needs no admission probe, so
+  nothing waited for the replica. With twelve upgrade tests at once, 41 of 72 starts showed it; none of 48 did once readiness
+  included the gateways' probes. The first guess, the fixture's stored ports, collides only when one fixture runs twice at once.
+- A sole holder on a slow uplink once caused a 503. The likely cause is that its ping's answer followed the tensor bytes in
+  flight; 14 further runs did not reproduce it. Any received byte now counts as an answer, which gives a cheater nothing, since it
+  can answer pings anyway. A new request waits 0.5 s for a connected holder that is late. A member 10 times slower, and one
+  on 10 Mbit/s, then each served 60 s of mixed 24- and 8,000-token prompts with no failover and no unpaid job.
+
+## The request's state machine
+
+At first only checks had a state machine, and the simulator had its own copy of the retry loop. `RequestPolicy` now decides
+retries, resumption, replay and whether output is paid, for both. Routing and timeouts are still modelled in the simulator.
