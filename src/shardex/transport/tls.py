@@ -17,8 +17,8 @@ DEAD_PEER_TIMEOUT_S = 20
 APPLICATION_PROTOCOL = "shardex/2"
 PREVIOUS_PROTOCOL = "shardex/1"  # Accepted only to tell the peer to upgrade.
 _RECORD_SIZE_BYTES = 16384
-# A memory BIO never shrinks, so large writes and reads pass through it in slices.
-_SLICE_SIZE_BYTES = 4 * _RECORD_SIZE_BYTES
+# A memory BIO never shrinks, so large writes and reads pass through it in slices. See journal/memory.md.
+_SLICE_SIZE_BYTES = _RECORD_SIZE_BYTES
 
 
 class Credentials(NamedTuple):
@@ -144,10 +144,12 @@ class TlsStream(asyncio.Protocol):
             self._tls.write(plaintext)
             self._send_ciphertext()
             return
-        view = memoryview(plaintext)
+        view, records = memoryview(plaintext), []
         for offset in range(0, len(view), _SLICE_SIZE_BYTES):
             self._tls.write(view[offset : offset + _SLICE_SIZE_BYTES])
-            self._send_ciphertext()
+            records.append(self._outgoing.read())
+        if not self._transport.is_closing():
+            self._transport.writelines(records)
 
     def _send_ciphertext(self) -> None:
         # uvloop closes the transport inside a write that fails, and raises on any later one.
