@@ -66,7 +66,7 @@ def create_flags(
         "auto-compaction-mode": "periodic",
         "auto-compaction-retention": "5s",
         "backend-batch-interval": "1s",  # Only the WAL makes a write durable; each batch costs two more fsyncs.
-        "snapshot-count": 5000,
+        "snapshot-count": 500,  # etcd keeps 5,000 Raft entries in memory, and up to this many more.
         "quota-backend-bytes": quota_bytes,
         "max-txn-ops": 2 * MAX_TRANSACTION_OPERATION_COUNT,
         "max-request-bytes": MAX_TRANSACTION_SIZE_BYTES + (1 << 20),
