@@ -25,5 +25,6 @@ def test_pages_keep_their_content_and_an_idle_pool_is_small(page_size_bytes):
         for address in generator.sample(sorted(marks), len(marks) * (round_index + 5) // 10):
             assert [end.value for end in view_ends(address)] == [marks.pop(address)] * 2
             pool.release_page(address)
-    assert not marks
-    assert pool.resident_size_bytes <= 4 << 20
+        assert marks or pool.resident_size_bytes <= 4 << 20
+        pool.release_spare_granules()
+    assert (marks, pool.resident_size_bytes) == ({}, 0)

@@ -11,8 +11,9 @@ from shardex.member.behavior import Behavior
 from shardex.member.status import keep_status_saved
 from shardex.member.worker import Worker
 from shardex.node.config import MEMBER_DRAIN_TIMEOUT_S
+from shardex.node.memory import TRIM_INTERVAL_S
 from shardex.node.runtime import Node
-from shardex.tasks import run_together
+from shardex.tasks import run_periodically, run_together
 
 logger = logging.getLogger(__name__)
 
@@ -41,7 +42,10 @@ async def run_member(node: Node, behavior: Behavior | None = None, observer: Mem
     node.metrics.add("admitted_blocks", "Blocks whose probe passed.", lambda: len(follower.assignment.admitted_blocks))
     member = Member(node, worker, follower, asyncio.Event())
     observers = [observer(member)] if observer else []
-    serving = asyncio.create_task(run_together(worker.run(), follower.run(), keep_status_saved(member), *observers))
+    trimming = run_periodically(worker.release_spare_memory, TRIM_INTERVAL_S)
+    serving = asyncio.create_task(
+        run_together(worker.run(), trimming, follower.run(), keep_status_saved(member), *observers)
+    )
     try:
         await asyncio.shield(serving)
     except asyncio.CancelledError:

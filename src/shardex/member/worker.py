@@ -110,6 +110,11 @@ class Worker:
                 logger.info("failing over %d running jobs to other members", jobs.running_count)
                 self._runner.fail_running_jobs()
 
+    async def release_spare_memory(self) -> None:
+        """Otherwise a member would keep the memory of its last job for as long as it is idle; see journal/memory.md."""
+        for loaded in self._blocks.values():
+            loaded.block.release_spare_memory()
+
     async def run(self) -> NoReturn:
         try:
             while True:

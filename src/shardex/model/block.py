@@ -15,7 +15,7 @@ from shardex.model.families import FAMILIES
 from shardex.model.head import Head
 from shardex.model.job import VALUE_SIZE_BYTES, JobInput, Sampling
 from shardex.model.job_layout import BlockLayout
-from shardex.model.kernels.launch import load_kernels
+from shardex.model.kernels.launch import load_kernels, release_workspace
 from shardex.model.kv_cache import KvCache
 from shardex.model.layer import apply_layer
 from shardex.model.quantization import widen_values
@@ -92,6 +92,11 @@ class Block:
         if capacity > context_length:
             raise TooLargeError(f"capacity={capacity} exceeds context_length={context_length}")
         return KvCache(self._executor.pool, capacity)
+
+    def release_spare_memory(self) -> None:
+        """Return the free KV pages and the calling thread's workspace to the operating system."""
+        self._executor.pool.release_spare_granules()
+        release_workspace()
 
     def run_steps(self, steps: Sequence[BlockStep]) -> list[bytes]:
         """Run steps of different requests as one batch, and return each step's output.

@@ -49,6 +49,11 @@ class PagePool:
             finally:
                 self._lock.release()
 
+    def release_spare_granules(self) -> None:
+        with self._lock:
+            self._reclaim_pages()
+            self._limit_spare_granules(0)
+
     def copy_page(self, source_address: int, target_address: int) -> None:
         ctypes.memmove(target_address, source_address, self._page_size_bytes)
 
@@ -66,7 +71,10 @@ class PagePool:
         is_idle = len(self._spare_granules) == len(self._page_counts)
         # The pages in use fluctuate with their number, and each granule that is returned has to be zeroed again.
         max_spare_count = max(_MAX_SPARE_GRANULE_COUNT, len(self._page_counts) // 3)
-        while len(self._spare_granules) > (_MAX_IDLE_GRANULE_COUNT if is_idle else max_spare_count):
+        self._limit_spare_granules(_MAX_IDLE_GRANULE_COUNT if is_idle else max_spare_count)
+
+    def _limit_spare_granules(self, max_count: int) -> None:
+        while len(self._spare_granules) > max_count:
             granule = max(self._spare_granules)
             self._spare_granules.remove(granule)
             del self._page_counts[granule]

@@ -72,6 +72,11 @@ class _Workspace(threading.local):
 _workspace = _Workspace()
 
 
+def release_workspace() -> None:
+    """The calling thread's next pass allocates a new one."""
+    _workspace.memory = memoryview(b"")
+
+
 class Program:
     """Operations on the first `buffer_size_bytes` of a workspace, with the input at `input_offset`."""
 
