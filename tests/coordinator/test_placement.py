@@ -6,6 +6,7 @@ import random
 import pytest
 from msgspec.structs import replace
 
+from shardex.coordinator.placement.holders import MAX_LOADING_SHARE
 from shardex.coordinator.placement.model import BlockCost
 from shardex.coordinator.placement.planner import PlacementInput, Planner
 from shardex.coordinator.placement.presence import LOST_AFTER_S, STALLED_AFTER_S
@@ -32,7 +33,7 @@ class Simulation:
 
     def add_members(self, count, memory_bytes=1000, is_outbound_only=False):
         member_ids = [f"member-{len(self.records) + index}" for index in range(count)]
-        self.records |= dict.fromkeys(member_ids, MemberRecord(Capacity(memory_bytes, 1000, 1, is_outbound_only)))
+        self.records |= dict.fromkeys(member_ids, MemberRecord(Capacity(memory_bytes, 1 << 40, 1, is_outbound_only)))
         return member_ids
 
     def run_for(self, duration_s, step_s=2.0):
@@ -167,8 +168,9 @@ def test_members_of_a_revoked_model_move_to_the_others():
 
 
 def test_spare_members_follow_demand_and_then_stay():
-    simulation = Simulation([4, 4, 4], 60).run_for(10)
-    simulation.demand = {"model-2": 50_000.0}
+    simulation = Simulation([4, 4, 4], 0)
+    simulation.add_members(60, memory_bytes=COST.memory_bytes)
+    simulation.run_for(10).demand = {"model-2": 50_000.0}
     simulation.run_for(400)
     assert min(len(simulation.list_holders("model-2", index)) for index in range(4)) >= 8
     assert simulation.get_min_holder_count() == 3
@@ -187,11 +189,40 @@ def test_large_idle_model_does_not_keep_spare_members_from_a_small_busy_one():
 def test_third_holder_comes_before_demand_once_every_block_can_have_one(member_count, expected_holder_count):
     simulation = Simulation([4, 4, 4], 0)
     simulation.demand = {"model-2": 50_000.0}
-    simulation.add_members(35)
-    simulation.run_for(100).add_members(member_count - 35)
+    simulation.add_members(35, memory_bytes=COST.memory_bytes)  # Too small to be standbys.
+    simulation.run_for(100).add_members(member_count - 35, memory_bytes=COST.memory_bytes)
     move_count = simulation.run_for(300).move_count
     assert simulation.get_min_holder_count() == expected_holder_count
     assert simulation.run_for(300).move_count == move_count
+
+
+@pytest.mark.parametrize("uses_screens", [False, True])
+def test_surge_takes_third_holders_of_blocks_that_have_backups(uses_screens):
+    simulation = Simulation([4] * 20, 240, uses_screens=uses_screens).run_for(70)
+    for name in ("model-3", "model-7"):
+        simulation.demand = {name: 100_000.0}
+        for _ in range(40):
+            records = simulation.run_for(2).records.values()
+            admitted_counts = collections.Counter(block for record in records for block in record.admitted_blocks)
+            assert len(admitted_counts) == 80
+            assert min(admitted_counts.values()) >= 3
+        assert min(len(simulation.list_holders(name, index)) for index in range(4)) >= 15
+        assert simulation.get_min_holder_count() == 2
+
+
+def test_moves_wait_for_earlier_downloads():
+    simulation = Simulation([4] * 4, 100).run_for(70)
+    simulation.failing_ids = set(simulation.records)
+    simulation.demand = {"model-0": 100_000.0}
+    assert simulation.run_for(100).move_count == MAX_LOADING_SHARE * 100
+
+
+@pytest.mark.parametrize(("disk_bytes", "is_followed"), [(1 << 20, True), (4 << 30, False)])
+def test_burst_is_followed_only_if_it_outlasts_a_download(disk_bytes, is_followed):
+    simulation = Simulation([4] * 3, 60)
+    simulation.block_costs = dict.fromkeys(simulation.block_costs, (COST._replace(disk_bytes=disk_bytes),) * 4)
+    simulation.run_for(5000, step_s=10).demand = {"model-0": 50_000.0}
+    assert bool(simulation.run_for(10).move_count) == is_followed
 
 
 def test_noisy_demand_moves_nobody():

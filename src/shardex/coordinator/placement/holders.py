@@ -1,11 +1,13 @@
 """Assigns each member the block that it runs in chains."""
 
+import collections
 import heapq
 import math
 
 from shardex.coordinator.placement.chains import plan_chains
 from shardex.coordinator.placement.model import (
     BASE_LOAD,
+    MIN_BACKUP_COUNT,
     MIN_HOLDER_COUNT,
     PREFERRED_HOLDER_COUNT,
     BlockCost,
@@ -17,8 +19,8 @@ from shardex.registry.records import BlockId
 
 # A member follows demand only if the pressure of its former slot stays this many times below that of its new one.
 MIN_PRESSURE_RATIO = 1.5
-MAX_MOVED_SHARE_PER_ROUND = 0.01
-MAX_REPAIR_COUNT_PER_ROUND = 50  # Each move scans every slot, and planning blocks the event loop.
+MAX_LOADING_SHARE = 0.04  # Of the members. Moves are therefore as fast as downloads and admissions turn out to be.
+MAX_MOVE_COUNT_PER_ROUND = 50  # Each move scans every slot, and planning blocks the event loop.
 
 
 def create_slots(models: list[ModelLoad], cells: list[int], members: list[Member]) -> list[Slot]:
@@ -34,8 +36,10 @@ def create_slots(models: list[ModelLoad], cells: list[int], members: list[Member
                     load = BASE_LOAD + model.demand * cost.work / len(hosting_cells)
                     slots[cell, block] = Slot(cell, block, cost, load, len(slots))
     if len(members) >= PREFERRED_HOLDER_COUNT * len(slots):
-        for new_slot in slots.values():
-            new_slot.required_holder_count = PREFERRED_HOLDER_COUNT
+        backup_counts = _count_backups(members)
+        for key, new_slot in slots.items():
+            if backup_counts[key] < MIN_BACKUP_COUNT:
+                new_slot.required_holder_count = PREFERRED_HOLDER_COUNT
     for member in members:
         slot = slots.get((member.record.cell, member.record.block))
         if slot and member.can_hold(slot.cost):
@@ -43,6 +47,14 @@ def create_slots(models: list[ModelLoad], cells: list[int], members: list[Member
         elif member.record.block:
             member.set_blocks(None, None)
     return list(slots.values())
+
+
+def _count_backups(members: list[Member]) -> collections.Counter[tuple[int | None, BlockId | None]]:
+    """Return the number of admitted standbys and screeners by cell and block."""
+    records = (member.record for member in members)
+    return collections.Counter(
+        (record.cell, block) for record in records for block in record.admitted_blocks if block != record.block
+    )
 
 
 def assign_free_members(slots: list[Slot], members: list[Member]) -> None:
@@ -75,7 +87,7 @@ def repair_coverage(slots: list[Slot]) -> None:
         if (slot.cost, kept_count) not in unmet_needs:
             if not _move_spare_member(slots, slot, kept_count):
                 unmet_needs.add((slot.cost, kept_count))
-            elif (move_count := move_count + 1) >= MAX_REPAIR_COUNT_PER_ROUND:
+            elif (move_count := move_count + 1) >= MAX_MOVE_COUNT_PER_ROUND:
                 return
     _cover_unservable_models(slots)
 
@@ -99,13 +111,17 @@ def _cover_unservable_models(slots: list[Slot]) -> None:
                     _move_spare_member(slots, slot, 1)
 
 
-def follow_demand(slots: list[Slot], member_count: int) -> None:
-    """Move a few settled spare members from the slots with the least pressure to those with the most."""
-    receivers = heapq.nlargest(math.ceil(MAX_MOVED_SHARE_PER_ROUND * member_count), slots, key=Slot.compute_pressure)
+def follow_demand(slots: list[Slot], members: list[Member]) -> None:
+    """Move settled spare members from the slots with the least pressure to those with the most."""
+    loading_count = sum(
+        record.is_online and not record.is_admitted for member in members if (record := member.record).block
+    )
+    move_count = min(math.ceil(MAX_LOADING_SHARE * len(members)) - loading_count, MAX_MOVE_COUNT_PER_ROUND)
+    receivers = heapq.nlargest(move_count, slots, key=Slot.compute_pressure)
     for _ in range(len(receivers)):
         receiver = max(receivers, key=Slot.compute_pressure)
         max_pressure = receiver.compute_pressure() / MIN_PRESSURE_RATIO
-        if not _move_spare_member(slots, receiver, receiver.required_holder_count, max_pressure):
+        if not _move_spare_member(slots, receiver, None, max_pressure):
             return
 
 
@@ -119,12 +135,19 @@ def _list_spare_members(slot: Slot, kept_count: int) -> list[Member]:
     return [holder for holder in online_holders if not holder.is_serving]
 
 
-def _move_spare_member(slots: list[Slot], receiver: Slot, kept_count: int, max_pressure: float | None = None) -> bool:
-    """With `max_pressure`, move only a settled member, and only if its slot's pressure then stays below that."""
-    donors = [slot for slot in slots if len(slot.holders) > kept_count and slot is not receiver]
+def _move_spare_member(
+    slots: list[Slot], receiver: Slot, kept_count: int | None, max_pressure: float | None = None
+) -> bool:
+    """The donor keeps `kept_count` holders or, if that is None, those that it requires.
+
+    With `max_pressure`, move only a settled member, and only if its slot's pressure then stays below that.
+    """
+    kept_counts = {slot: kept_count or slot.required_holder_count for slot in slots if slot is not receiver}
+    donors = [slot for slot, count in kept_counts.items() if len(slot.holders) > count]
     # A member that stays in its cell keeps its gateway connections.
     for donor in sorted(donors, key=lambda slot: (slot.cell != receiver.cell, slot.compute_pressure(-1))):
-        for member in sorted(_list_spare_members(donor, kept_count), key=lambda member: member.is_serving):
+        spare_members = _list_spare_members(donor, kept_counts[donor])
+        for member in sorted(spare_members, key=lambda member: (member.is_serving, bool(member.record.screen_blocks))):
             if member.can_hold(receiver.cost) and (
                 max_pressure is None
                 or (member.is_settled and donor.compute_pressure(-member.core_count) < max_pressure)

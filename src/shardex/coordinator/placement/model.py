@@ -13,13 +13,15 @@ from shardex.registry.records import BlockId, MemberRecord
 MIN_HOLDER_COUNT = 2
 # Where members suffice, this comes before demand. Losing a tenth of them takes 1 in 100 blocks that have two holders.
 PREFERRED_HOLDER_COUNT = 3
+# So many admitted standbys or screeners protect a block better than its third holder, which may then follow demand.
+MIN_BACKUP_COUNT = 2
 # A member states its own core count, so a false one must not be able to keep other holders away.
 MAX_CREDITED_CORE_COUNT = 4
 # The fixed cost of handling a token, as a number of multiply-adds.
 _TOKEN_OVERHEAD = 500_000
-# Added to every block's load, so that a few requests on an idle co-op move nobody. It does not grow with the block:
-# otherwise a large idle model would keep spare members from a small busy one.
-BASE_LOAD = 100 * _TOKEN_OVERHEAD
+# About a fifth of a core, added to every block's load so that demand moves nobody until holders are busy. It does not
+# grow with the block: otherwise a large idle model would keep spare members from a small busy one.
+BASE_LOAD = 4e9
 
 
 class BlockCost(NamedTuple):
@@ -106,6 +108,8 @@ class Slot:
         return coverage, -self.compute_pressure() if coverage >= MIN_HOLDER_COUNT else 0.0, self.order
 
     def add_holder(self, member: Member) -> None:
-        member.set_blocks(self.cell, self.block)
+        """The member keeps its extra blocks or, without any, its former one. Later steps drop those not needed."""
+        kept_blocks = member.record.screen_blocks or member.record.assigned_blocks
+        member.set_blocks(self.cell, self.block, tuple(block for block in kept_blocks if block != self.block))
         member.is_settled = False
         self.holders.append(member)

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from shardex.coordinator.placement.holders import assign_free_members, create_slots, follow_demand, repair_coverage
 from shardex.coordinator.placement.model import BlockCost, Member, ModelLoad
-from shardex.coordinator.placement.presence import PresenceTracker
+from shardex.coordinator.placement.presence import MIN_DOWNLOAD_BYTES_PER_S, PresenceTracker
 from shardex.coordinator.placement.screeners import assign_screeners
 from shardex.coordinator.placement.standbys import assign_standbys
 from shardex.registry.records import MemberRecord
@@ -17,8 +17,9 @@ from shardex.registry.records import MemberRecord
 # While members keep arriving they fill the gaps, so moves and screeners wait for a pause, but not forever.
 ARRIVAL_PAUSE_S = 1.0
 MAX_DEFERRAL_S = 30.0
-DEMAND_ROUND_INTERVAL_S = 5.0
-DEMAND_TIME_CONSTANT_S = 20.0
+# Demand is averaged over these times plus the download time of a block, since a move cannot serve a shorter change.
+RISING_DEMAND_TIME_CONSTANT_S = 1.0
+FALLING_DEMAND_TIME_CONSTANT_S = 20.0
 
 
 class PlacementInput(NamedTuple):
@@ -37,7 +38,7 @@ class Planner:
         self._generator = generator
         self._presence = PresenceTracker()
         self._demand: dict[str, float] = {}
-        self._planned_at_s = self._repaired_at_s = self._followed_demand_at_s = now_s
+        self._planned_at_s = self._repaired_at_s = self._started_at_s = now_s
 
     def plan_round(self, state: PlacementInput, now_s: float) -> dict[str, MemberRecord]:
         """Return the rows that must change."""
@@ -52,16 +53,21 @@ class Planner:
         }
 
     def _update_demand(self, state: PlacementInput, now_s: float) -> list[ModelLoad]:
-        retained_share = math.exp((self._planned_at_s - now_s) / DEMAND_TIME_CONSTANT_S)
-        self._planned_at_s = now_s
         self._demand = {
-            manifest_id: retained_share * self._demand.get(manifest_id, state.demand.get(manifest_id, 0.0))
-            + (1 - retained_share) * state.demand.get(manifest_id, 0.0)
-            for manifest_id in state.block_costs
+            manifest_id: self._average_demand(manifest_id, state, now_s) for manifest_id in state.block_costs
         }
+        self._planned_at_s = now_s
         return [
             ModelLoad(manifest_id, costs, self._demand[manifest_id]) for manifest_id, costs in state.block_costs.items()
         ]
+
+    def _average_demand(self, manifest_id: str, state: PlacementInput, now_s: float) -> float:
+        latest = state.demand.get(manifest_id, 0.0)
+        average = self._demand.get(manifest_id, latest)
+        time_constant_s = RISING_DEMAND_TIME_CONSTANT_S if latest > average else FALLING_DEMAND_TIME_CONSTANT_S
+        download_s = max(cost.disk_bytes for cost in state.block_costs[manifest_id]) / MIN_DOWNLOAD_BYTES_PER_S
+        time_constant_s += min(download_s, now_s - self._started_at_s)  # A new leader's first sample must not last.
+        return latest + (average - latest) * math.exp((self._planned_at_s - now_s) / time_constant_s)
 
     def _create_member(self, member_id: str, record: MemberRecord, now_s: float) -> Member:
         if record.is_online != self._presence.is_online(member_id, now_s):
@@ -89,9 +95,7 @@ class Planner:
         if now_s - self._presence.changed_at_s >= ARRIVAL_PAUSE_S or now_s - self._repaired_at_s >= MAX_DEFERRAL_S:
             self._repaired_at_s = now_s
             repair_coverage(slots)
-            if now_s - self._followed_demand_at_s >= DEMAND_ROUND_INTERVAL_S:
-                self._followed_demand_at_s = now_s
-                follow_demand(slots, len(members))
+            follow_demand(slots, members)
             if state.uses_screens:
                 assign_screeners(slots, self._generator)
             else:

@@ -18,7 +18,9 @@ _CANDIDATE_COUNT = 24  # Per block and round.
 def assign_standbys(slots: list[Slot], generator: random.Random) -> None:
     """Give each member at most one extra block. Standbys are added only if every block can have its holders."""
     slots_by_block = {(slot.cell, slot.block): slot for slot in slots}
-    missing_counts = {slot: LOADED_COUNT_WITH_STANDBYS - len(slot.holders) for slot in slots}
+    # A holder that is still loading ends the search for standbys, but replaces none.
+    loading_counts = {slot: sum(not holder.record.is_admitted for holder in slot.holders) for slot in slots}
+    missing_counts = {slot: LOADED_COUNT_WITH_STANDBYS - len(slot.holders) + loading_counts[slot] for slot in slots}
     candidates: dict[int, list[tuple[Member, Slot]]] = collections.defaultdict(list)  # By cell.
 
     def is_suitable(member: Member, own_slot: Slot, slot: Slot) -> bool:
@@ -42,8 +44,10 @@ def assign_standbys(slots: list[Slot], generator: random.Random) -> None:
             if member.record.is_online:
                 candidates[own_slot.cell].append((member, own_slot))
 
+    if sum(len(slot.holders) for slot in slots) < PREFERRED_HOLDER_COUNT * len(slots):
+        return
     for slot in slots:
-        if missing_counts[slot] > 0 and slot.required_holder_count == PREFERRED_HOLDER_COUNT:
+        if missing_counts[slot] > loading_counts[slot]:
             cell_candidates = candidates[slot.cell]
             for member, own_slot in generator.sample(cell_candidates, min(len(cell_candidates), _CANDIDATE_COUNT)):
                 if not member.record.screen_blocks and is_suitable(member, own_slot, slot):
