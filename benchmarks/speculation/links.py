@@ -22,7 +22,7 @@ _MTU_BYTES = 9000
 _TUNSETIFF, _IFF_TUN, _IFF_NO_PI = 0x400454CA, 0x1, 0x1000
 
 
-def forward_packets(descriptor: int, settings: Any) -> None:
+def forward_packets(descriptor: int, settings: Any, sites_by_port: Any) -> None:
     queue: list[tuple[float, int, bytes]] = []
     idle_times_s: dict[bytes, float] = {}  # When each flow, named by its ports, has sent its queue.
     packet_count = 0
@@ -30,7 +30,9 @@ def forward_packets(descriptor: int, settings: Any) -> None:
         timeout_s = max(0, queue[0][0] - time.monotonic()) if queue else None
         if select.select([descriptor], [], [], timeout_s)[0]:
             packet, now_s = os.read(descriptor, _MTU_BYTES), time.monotonic()
-            delay_s, bits_per_s = settings
+            delay_s, bits_per_s, remote_delay_s = settings
+            if len({sites_by_port[port] for port in struct.unpack_from("!HH", packet, 20)}) > 1:
+                delay_s = remote_delay_s
             sent_at_s = max(now_s, idle_times_s.get(packet[20:24], 0)) + 8 * len(packet) / bits_per_s
             idle_times_s[packet[20:24]] = sent_at_s
             packet_count += 1
@@ -42,10 +44,14 @@ def forward_packets(descriptor: int, settings: Any) -> None:
 
 class Links:
     def __init__(self) -> None:
-        self.settings = multiprocessing.RawArray("d", [0, float("inf")])
+        self.settings = multiprocessing.RawArray("d", [0, float("inf"), 0])
+        self.sites_by_port = multiprocessing.RawArray("B", 1 << 16)
 
-    def set_conditions(self, round_trip_ms: float = 0, mbit_per_s: float = float("inf")) -> None:
-        self.settings[:] = [round_trip_ms / 2000, mbit_per_s * 1e6]
+    def set_conditions(
+        self, round_trip_ms: float = 0, mbit_per_s: float = float("inf"), remote_round_trip_ms: float = 0
+    ) -> None:
+        """`remote_round_trip_ms` applies between ports of different sites."""
+        self.settings[:] = [round_trip_ms / 2000, mbit_per_s * 1e6, remote_round_trip_ms / 2000]
 
 
 @contextlib.contextmanager
@@ -63,7 +69,9 @@ def start_links() -> Iterator[Links]:
             subprocess.run(["ip", *command.split()], check=True)
         links = Links()
         context = multiprocessing.get_context("fork")
-        process = context.Process(target=forward_packets, args=(device.fileno(), links.settings), daemon=True)
+        process = context.Process(
+            target=forward_packets, args=(device.fileno(), links.settings, links.sites_by_port), daemon=True
+        )
         process.start()
         try:
             yield links
