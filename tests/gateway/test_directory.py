@@ -2,6 +2,8 @@ from unittest import mock
 
 from msgspec.structs import replace
 
+from shardex.chain.messages import MemberStatus
+from shardex.coordinator.members import _set_capacity
 from shardex.gateway.routing.directory import Directory
 from shardex.registry.records import BlockId, Capacity, MemberRecord
 
@@ -21,3 +23,23 @@ def test_member_that_moved_to_another_cell_gets_no_jobs_or_screens():
     registry.members.rows["member"] = replace(record, cell=4)
     handle_row_change("member", registry.members.rows["member"])
     assert directory.holders[key] == directory.loaders[key] == []
+
+
+def test_member_cannot_choose_its_ring_position_by_its_id():
+    block, key = BlockId("model", 0), ("model", 0)
+    member_ids = [f"{index:064x}" for index in range(32)]
+    rows = {
+        member_id: replace(_set_capacity(Capacity(1, 1), None), cell=0, block=block, admitted_blocks=(block,))
+        for member_id in member_ids
+    }
+    registry = mock.Mock(members=mock.Mock(rows=rows), convictions=mock.Mock(rows={}))
+    registry.suspensions.rows = registry.witness_periods.rows = {}
+
+    def list_ring(connected_ids):
+        directory = Directory(mock.Mock(), registry, mock.Mock(is_convicted=lambda _: False), cell=0)
+        for member_id in connected_ids:
+            directory._apply_status(directory.get_member(member_id), MemberStatus(None, [key], []))
+        return [member.member_id for member in directory.holders[key]]
+
+    assert list_ring(member_ids) == list_ring(member_ids[::-1]) != member_ids
+    assert sorted(list_ring(member_ids)) == member_ids

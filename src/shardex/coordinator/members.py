@@ -4,6 +4,7 @@ import collections
 import functools
 import logging
 import math
+import secrets
 
 from msgspec.structs import replace
 
@@ -134,4 +135,4 @@ class MemberService:
 
 
 def _set_capacity(capacity: Capacity, record: MemberRecord | None) -> MemberRecord:
-    return replace(record, capacity=capacity) if record else MemberRecord(capacity)
+    return replace(record, capacity=capacity) if record else MemberRecord(capacity, ring_position=secrets.randbits(32))

@@ -30,6 +30,8 @@ class MemberRecord(Struct, frozen=True, gc=False):
     screen_blocks: tuple[BlockId, ...] = ()  # Blocks that it loads as a screener or a standby.
     admitted_blocks: tuple[BlockId, ...] = ()  # Those of `assigned_blocks` whose probe it has passed.
     is_online: bool = True  # Connected to a coordinator; lags by several seconds.
+    # Orders a block's holders, and so selects neighbours. The coordinator draws it, because a member chooses its ID.
+    ring_position: int = 0
 
     @property
     def is_admitted(self) -> bool:

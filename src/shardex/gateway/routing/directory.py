@@ -39,6 +39,7 @@ class MemberState:
         self.loaded_blocks: list[BlockKey] = []  # As the member reports them.
         self.usable_blocks: set[BlockKey] = set()  # Loaded and admitted.
         self.chain_block: BlockKey | None = None  # The usable block that placement gave it for chains.
+        self.ring_position = 0
         self.linked_ids: frozenset[str] = frozenset()
         self.link_requested_at_s = 0.0
         self.lag = LagWindow()
@@ -84,10 +85,10 @@ class MemberState:
         self.relayed_job_count = max(self.relayed_job_count, job_count)
 
 
-def get_ring_position(member: MemberState) -> tuple[bool, str]:
+def get_ring_position(member: MemberState) -> tuple[bool, int, str]:
     """Put outbound-only members first in even blocks and last in odd ones, so that two are rarely adjacent."""
     assert member.chain_block
-    return bool(member.address) != bool(member.chain_block[1] % 2), member.member_id
+    return bool(member.address) != bool(member.chain_block[1] % 2), member.ring_position, member.member_id
 
 
 class Directory:
@@ -184,5 +185,5 @@ class Directory:
                 member.usable_blocks.add(key)
                 self.loaders[key].append(member)
                 if block == record.block:
-                    member.chain_block = key
+                    member.chain_block, member.ring_position = key, record.ring_position
                     bisect.insort(self.holders[key], member, key=get_ring_position)
