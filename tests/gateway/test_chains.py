@@ -47,7 +47,7 @@ async def test_batch_interval_follows_the_active_models_and_the_output_length(
 ):
     monkeypatch.setattr("shardex.gateway.running.chains.Attempt", FakeAttempt)
     route = mock.Mock(members=[MemberState("member")])
-    chains = create_chains(tmp_path, mock.Mock(select_route=lambda *_: route), is_saturated)
+    chains = create_chains(tmp_path, mock.Mock(select_route=mock.Mock(return_value=route)), is_saturated)
     request = mock.Mock(prompt_token_ids=[1], max_tokens=max_tokens, max_position_count=max_tokens)
     for _ in range(model_count):
         attempt = await chains.start_attempt(model._replace(manifest=mock.Mock()), request, [], (), 0, None)
@@ -61,7 +61,7 @@ async def test_only_the_first_request_of_an_overload_waits_for_a_route(model, tm
     for _ in range(20):
         started_at_s = loop.time()
         with pytest.raises(OverloadedError):
-            await chains.start_attempt(model, mock.Mock(prompt_token_ids=[1]), [], (), 0, None)
+            await chains.start_attempt(model, mock.Mock(prompt_token_ids=[1], max_tokens=1), [], (), 0, None)
         durations_s.append(loop.time() - started_at_s)
         await asyncio.sleep(0.1)
     assert durations_s == pytest.approx([NEW_REQUEST_ROUTE_TIMEOUT_S] + [0] * 19, abs=0.01)

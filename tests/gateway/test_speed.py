@@ -57,12 +57,15 @@ def test_running_jobs_spread_the_load_beyond_the_fast_members():
     assert 2 < statistics.mean(counts[0.1]) / statistics.mean(counts[0.4]) < 6
 
 
-def test_one_job_per_period_is_relayed_in_order_to_time_its_members(monkeypatch):
-    router, _ = create_router(1)
-    assert [sum(route.relayed_edges) for route in select_routes(router, 3)] == [5, 2, 2]
+def test_member_is_relayed_until_it_has_a_recent_sample(monkeypatch):
+    """Otherwise it could refuse one job, and then count as the fastest."""
+    router, directory = create_timed_router(lambda _: 0.1, 1)
+    directory.members["1-0"].step_times.clear()
+    assert [sum(route.relayed_edges) for route in select_routes(router, 3)] == [5, 4, 4]
     now_s = speed.get_monotonic_s()
     monkeypatch.setattr(speed, "get_monotonic_s", lambda: now_s + speed.MAX_SAMPLE_AGE_S + 1)
-    assert [sum(route.relayed_edges) for route in select_routes(router, 2)] == [5, 2]
+    assert [sum(route.relayed_edges) for route in select_routes(router, 2)] == [5, 5]
+    assert sum(router.select_route("model", LAYOUT, (), False, 2.0, has_decode_steps=False).relayed_edges) == 2
 
 
 async def test_only_decode_steps_between_relayed_edges_are_timed(model, monkeypatch):

@@ -59,6 +59,7 @@ class Router:
         previous_members: Sequence[MemberState],
         is_relayed: bool,
         turn_duration_s: float | None,
+        has_decode_steps: bool = True,
     ) -> Route:
         """Return a route that keeps the healthy `previous_members`. `is_relayed` forces every edge to be relayed.
 
@@ -87,8 +88,8 @@ class Router:
                 ring_fraction = self._move_ring_fraction(ring_fraction, key, members[0])
                 job_limit *= 2
         relayed_edges = self._select_relayed_edges(members, is_relayed)
-        for index, member in enumerate(members if is_timed else ()):
-            if member.step_times[manifest_id, index].claim_measurement():
+        for index, member in enumerate(members if is_timed and has_decode_steps else ()):
+            if member.step_times[manifest_id, index].needs_sample():
                 relayed_edges[index : index + 2] = True, True
         return Route(members, relayed_edges)
 

@@ -33,12 +33,9 @@ class StepTimes:
     def get_median_s(self) -> float | None:
         return statistics.median(self._samples_s) if self._samples_s else None
 
-    def claim_measurement(self) -> bool:
-        """Return whether the member's next job should be relayed in order to time it. One job is, per period."""
-        now_s = get_monotonic_s()
-        if is_due := now_s > self._sampled_at_s + MAX_SAMPLE_AGE_S:
-            self._sampled_at_s = now_s
-        return is_due
+    def needs_sample(self) -> bool:
+        """Return whether the member's jobs must be relayed to time it. If it refuses those, it gets no others."""
+        return get_monotonic_s() > self._sampled_at_s + MAX_SAMPLE_AGE_S
 
 
 class StepTimer:

@@ -159,6 +159,7 @@ class Chains:
             () if should_reroute else previous_members,
             request.is_fully_verified or self._node.config.relay_all_edges,
             None if should_reroute else self._select_turn_duration_s(model),
+            has_decode_steps=request.max_tokens > 1,
         )
 
     def _start_attempt(
