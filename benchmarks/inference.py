@@ -18,7 +18,6 @@ import os
 import random
 import re
 import signal
-import statistics
 import subprocess
 import sys
 import tempfile
@@ -122,9 +121,15 @@ def run_phase(cluster_path, cluster, phase, bench_arguments):
 def format_segments(phase, report):
     """Return the on-time rate of each segment of a phase, or nothing if it has only one."""
     ends_s = list(itertools.accumulate(map(float, phase.split(":")[2].split("+"))))
-    counts = [second["on_time_count"] for second in report["series"]]
-    rates = [statistics.mean(counts[int(start_s) : int(end_s)]) for start_s, end_s in itertools.pairwise([0, *ends_s])]
-    return f"by segment {'+'.join(f'{rate:.0f}' for rate in rates)}/s, " if len(rates) > 1 else ""
+    figures = []
+    for start_s, end_s in itertools.pairwise([0, *ends_s]):
+        seconds = report["series"][int(start_s) : int(end_s)]
+        on_time_count = sum(second["on_time_count"] for second in seconds)
+        admitted_count = sum(second["offered_count"] - second["refused_count"] for second in seconds)
+        figures.append(
+            f"{on_time_count / len(seconds):.1f}/s ({on_time_count / max(1, admitted_count):.2%} of admitted)"
+        )
+    return f"by segment {' + '.join(figures)}, " if len(figures) > 1 else ""
 
 
 def format_recovery(phase, report):
@@ -157,6 +162,7 @@ def format_report(phase, report):
         f"late {report['late_count']}, refused {report['refused_count']}, failed {report['failed_count']}, "
         f"wrong from honest chains {report['wrong_honest_chain_count']} of {report['checked_count']}; "
         f"first token p50 {report['first_token_ms'].get('p50')} p99 {report['first_token_ms'].get('p99')} ms; "
+        f"refusal p50 {report['refusal_ms'].get('p50')} p99 {report['refusal_ms'].get('p99')} ms; "
         f"send delay p99 {report['send_delay_ms'].get('p99')} ms; CPU ms {cpu_ms}; "
         f"client CPU ms per offered request {report['client_cpu_ms_per_request']:.2f}; "
         f"stolen cores {report['stolen_core_count']:.1f}; kernel cores {report['kernel_core_count']:.1f}; "

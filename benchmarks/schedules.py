@@ -1,6 +1,7 @@
 """Schedules of requests from a phase: WORKLOAD:RATE:DURATION_S, optionally followed by :surge.
 
 RATE and DURATION_S may list consecutive segments, as in short:2000+6000+2000:10+30+10.
+The WORKLOAD `mixed` is `full`, with 8,000 tokens in every tenth prompt.
 """
 
 import collections
@@ -13,6 +14,8 @@ from msgspec.structs import replace
 from shardex.testing.workloads import Arrival, generate_arrivals
 
 CONTEXT_LENGTH = 8192
+LONG_PROMPT_TOKEN_COUNT = 8000
+LONG_PROMPT_STRIDE = 10
 SURGE_SHARE = 0.5
 SURGE_REPORT_INTERVAL_S = 10
 
@@ -28,13 +31,22 @@ class Schedule(NamedTuple):
     surge: Surge | None
 
 
+def generate_segment(workload: str, rate: float, duration_s: float, model_count: int, seed: int) -> list[Arrival]:
+    is_mixed = workload == "mixed"
+    arrivals = generate_arrivals("full" if is_mixed else workload, rate, duration_s, model_count, CONTEXT_LENGTH, seed)
+    for index in range(0, len(arrivals), LONG_PROMPT_STRIDE) if is_mixed else ():
+        output_count = min(arrivals[index].output_tokens, CONTEXT_LENGTH - LONG_PROMPT_TOKEN_COUNT)
+        arrivals[index] = replace(arrivals[index], prompt_tokens=LONG_PROMPT_TOKEN_COUNT, output_tokens=output_count)
+    return arrivals
+
+
 def create_schedule(phase: str, model_count: int, seed: int | None = None) -> Schedule:
     """A surge starts halfway, and gives SURGE_SHARE of the requests to the model that had the fewest until then."""
     workload, rates, durations_s, *events = phase.split(":")
     seed = secrets.randbits(32) if seed is None else seed
     arrivals, end_s = [], 0.0
     for rate, duration_s in zip(map(float, rates.split("+")), map(float, durations_s.split("+")), strict=True):
-        segment = generate_arrivals(workload, rate, duration_s, model_count, CONTEXT_LENGTH, seed)
+        segment = generate_segment(workload, rate, duration_s, model_count, seed)
         arrivals += [replace(arrival, arrival_s=end_s + arrival.arrival_s) for arrival in segment]
         seed, end_s = seed + 1, end_s + duration_s
     if "surge" not in events:

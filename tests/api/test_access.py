@@ -103,12 +103,12 @@ async def test_full_gateway_refuses_before_the_engine_and_reserves_a_share(gatew
     gateway.engine.scripts = [[BLOCK, 1]] * 2
     blocked = asyncio.gather(*[client.post_json("/v1/completions", COMPLETION_BODY) for _ in range(2)])
     await wait_until(lambda: len(gateway.engine.requests) == 2)
-    gateway.engine.admission.limit = 0
+    gateway.engine.admission.limit.max_level = 0
     async with ApiClient([gateway.url], API_KEYS["bob"]) as bob:
-        with pytest.raises(ApiError, match="limit of 0 running requests"):
+        with pytest.raises(ApiError, match="limit of admitted work"):
             await bob.post_json("/v1/completions", COMPLETION_BODY)
         assert len(gateway.engine.requests) == 2
-        gateway.engine.admission.limit = 3
+        gateway.engine.admission.limit.max_level = 3
         with pytest.raises(ApiError, match="share of 1"):
             await client.post_json("/v1/completions", COMPLETION_BODY)
         await bob.post_json("/v1/completions", COMPLETION_BODY)

@@ -1,131 +1,154 @@
-import asyncio
+"""Admission control, against simulated cores that all models share and whose speed it does not know."""
+
+import collections
 import contextlib
+import copy
+import random
 import types
-import uuid
 
 import pytest
 
 from shardex.errors import OverloadedError
-from shardex.gateway.admission.control import BURST_CONCURRENCY, INTERVAL_S, MIN_CONCURRENCY, AdmissionControl
+from shardex.gateway.admission.control import INTERVAL_S, MIN_LOOP_DELAYING_COUNT, AdmissionControl
+from shardex.gateway.admission.limit import BURST_LEVEL, LoadLimit
 from shardex.gateway.admission.schedule import Deadlines
-from tests.virtual_time import run_in_virtual_time
+from shardex.gateway.running.chains import MAX_STREAM_BATCH_INTERVAL_S
+
+DEADLINES = Deadlines()
+MODEL_COUNT = 20
+OUTPUT_TOKEN_COUNT = 100
+TOKENS_PER_S = 1000
+CAPACITY_PER_S = TOKENS_PER_S / OUTPUT_TOKEN_COUNT
 
 
-class LoadedAdmission(AdmissionControl):
-    def __init__(self, model, running_count=1):
-        super().__init__(Deadlines())
-        self.model = model
-        self.requests = [self.add_request() for _ in range(running_count)]
+class SimulatedGateway:
+    """Chains are paced, and have 4 to 8 blocks. Once the cores are full, each block delays a step equally."""
 
-    def add_request(self):
-        request = types.SimpleNamespace(request_id=uuid.uuid4().hex, account_id="a", prompt_token_ids=[0], max_tokens=4)
-        self.admit_request(request, self.model, 1)
-        self.record_token(request, True, 0.01, 0.0)
-        return request
+    def __init__(self, layout):
+        self.admission = AdmissionControl(DEADLINES)
+        self.layout = layout
+        self.now_s = self.round_trip_s = self.loop_delay_s = 0.0
+        self.added_latencies_s = collections.defaultdict(float)  # By model index.
+        self.running, self.ended = [], []
+        self.generator = random.Random(1)
 
+    def offer_request(self, model_index, account_id="account", prompt_token_count=24):
+        request = types.SimpleNamespace(request_id=object(), account_id=account_id, admitted_at_s=self.now_s)
+        request.manifest = types.SimpleNamespace(manifest_id=model_index)
+        request.prompt_token_ids = [0] * prompt_token_count
+        request.max_tokens = self.generator.randint(OUTPUT_TOKEN_COUNT // 2, OUTPUT_TOKEN_COUNT * 3 // 2)
+        request.issued_at_s, request.token_count, request.is_late = self.now_s, 0, False
+        request.block_count = 4 + model_index % 5
+        with contextlib.suppress(OverloadedError):
+            model = types.SimpleNamespace(manifest=request.manifest, layout=self.layout)
+            self.admission.admit_request(request, model, 1)
+            member = types.SimpleNamespace(round_trip_s=self.round_trip_s)
+            self.admission.record_route(request, [member] * request.block_count)
+            self.running.append(request)
+            return True
+        return False
 
-def run_intervals(admission, count, latency_s, loop_delay_s=0.0):
-    for _ in range(count):
-        admission.record_token(admission.requests[0], False, latency_s, 0.0)
-        admission.update_limit(INTERVAL_S + loop_delay_s)
+    def offer_load(self, rate_per_s, duration_s, model_count=MODEL_COUNT):
+        """Return the share of the requests that was admitted."""
+        results = []
+        for _ in range(round(duration_s / INTERVAL_S)):
+            count = int(rate_per_s * INTERVAL_S + self.generator.random())
+            results += [self.offer_request(self.generator.randrange(model_count)) for _ in range(count)]
+            self.now_s += INTERVAL_S
+            for request in list(self.running):
+                self.deliver_token(request)
+            self.admission.update_limit(INTERVAL_S + self.loop_delay_s)
+        return sum(results) / len(results)
 
-
-@pytest.mark.parametrize(("latency_s", "loop_delay_s"), [(0.5, 0.0), (0.01, 0.2)], ids=["chains", "gateway"])
-def test_lasting_congestion_lowers_the_limit_until_it_ends(model, latency_s, loop_delay_s):
-    admission = LoadedAdmission(model)
-    run_intervals(admission, 1, 0.01)
-    for _ in range(MIN_CONCURRENCY):
-        admission.add_request()
-    run_intervals(admission, 30, latency_s, loop_delay_s)
-    with pytest.raises(OverloadedError):
-        admission.add_request()
-    run_intervals(admission, 30, 0.01)
-    assert admission.limit == BURST_CONCURRENCY
-
-
-def test_burst_lowers_no_limit(model):
-    admission = LoadedAdmission(model, MIN_CONCURRENCY)
-    run_intervals(admission, 1, 0.01)
-    run_intervals(admission, 3, 0.5)
-    assert admission.limit == BURST_CONCURRENCY
-
-
-def test_model_that_is_always_slow_is_not_congested(model):
-    admission = LoadedAdmission(model, BURST_CONCURRENCY)
-    run_intervals(admission, 30, 2.0)
-    assert admission.limit == 2 * BURST_CONCURRENCY
-
-
-def test_limit_allows_a_backlog_of_one_second_of_requests(model):
-    admission = LoadedAdmission(model)
-    requests_per_s = 1000
-    for _ in range(50):
-        for _ in range(round(requests_per_s * INTERVAL_S)):
-            admission.release_request(admission.add_request())
-        run_intervals(admission, 1, 0.01)
-    assert 0.8 * requests_per_s < admission.limit < requests_per_s
-
-
-@pytest.mark.parametrize(("offered_count", "is_overloaded"), [(0, False), (50, True)])
-def test_shorter_loop_delay_is_enforced_only_while_many_requests_are_refused(model, offered_count, is_overloaded):
-    admission = LoadedAdmission(model, BURST_CONCURRENCY)
-    for _ in range(10):
-        for _ in range(offered_count):
-            with contextlib.suppress(OverloadedError):
-                admission.add_request()
-        run_intervals(admission, 1, 0.01, loop_delay_s=0.05)
-    assert admission.is_overloaded == is_overloaded
-    assert (admission.limit < BURST_CONCURRENCY) == is_overloaded
-    run_intervals(admission, 100, 0.01)
-    assert not admission.is_overloaded
+    def deliver_token(self, request):
+        network_s = (request.block_count + 1) * self.round_trip_s / 2
+        compute_s = len(self.running) / TOKENS_PER_S * request.block_count / 6
+        latency_s = max(MAX_STREAM_BATCH_INTERVAL_S, network_s + compute_s)
+        latency_s += self.added_latencies_s[request.manifest.manifest_id]
+        if request.issued_at_s + latency_s > self.now_s:
+            return
+        request.issued_at_s += latency_s
+        self.admission.record_token(request, not request.token_count, latency_s, MAX_STREAM_BATCH_INTERVAL_S)
+        timeout_s = DEADLINES.first_token_s + request.token_count * (DEADLINES.token_interval_s + network_s)
+        request.is_late |= request.issued_at_s > request.admitted_at_s + timeout_s
+        request.token_count += 1
+        if request.token_count == request.max_tokens:
+            self.admission.release_request(request)
+            self.running.remove(request)
+            self.ended.append(request)
 
 
-def test_late_event_loop_saturates_the_gateway_before_any_refusal(model):
-    admission = LoadedAdmission(model)
-    run_intervals(admission, 1, 0.01, 0.04)
-    assert not admission.is_saturated
-    run_intervals(admission, 3, 0.01, 0.04)
-    assert (admission.is_saturated, admission.limit) == (True, BURST_CONCURRENCY)
-    run_intervals(admission, 3, 0.01)
-    assert not admission.is_saturated
+@pytest.fixture
+def gateway(model, monkeypatch):
+    gateway = SimulatedGateway(copy.copy(model.layout))
+    monkeypatch.setattr("shardex.gateway.admission.control.get_monotonic_s", lambda: gateway.now_s)
+    return gateway
 
 
-@pytest.mark.parametrize("tokens_per_s", [500, 1500])
-def test_streams_of_models_that_share_cores_are_limited_to_what_stays_on_time(model, tokens_per_s):
-    """Each model's own streams are too few to be refused, and every step takes 120 ms until the cores are full."""
-    admission, requests, stream_counts = AdmissionControl(Deadlines()), [], []
-    models = [model._replace(manifest=types.SimpleNamespace(manifest_id=index)) for index in range(200)]
+@pytest.mark.parametrize("overload_factor", [3, 10])
+def test_lasting_overload_keeps_the_cores_busy_and_the_longest_chains_on_time(gateway, overload_factor):
+    gateway.offer_load(overload_factor * CAPACITY_PER_S, 30)
+    gateway.ended.clear()
+    gateway.offer_load(overload_factor * CAPACITY_PER_S, 60)
+    assert len(gateway.ended) > 0.9 * CAPACITY_PER_S * 60
+    assert sum(request.is_late for request in gateway.ended) <= 0.01 * len(gateway.ended)
+    assert gateway.admission.is_saturated
+    gateway.offer_load(CAPACITY_PER_S / 2, 5)
+    assert gateway.offer_load(CAPACITY_PER_S / 2, 10) == 1
+    assert not gateway.admission.is_saturated
+
+
+@pytest.mark.parametrize("round_trip_s", [0, 0.04])
+def test_new_gateway_refuses_nothing_below_capacity(gateway, round_trip_s):
+    gateway.round_trip_s = round_trip_s
+    assert gateway.offer_load((0.35 if round_trip_s else 0.8) * CAPACITY_PER_S, 60) == 1
+
+
+def test_account_that_floods_all_models_does_not_lock_out_another(gateway):
+    gateway.offer_load(10 * CAPACITY_PER_S, 20)
+    for index in range(MODEL_COUNT):
+        assert gateway.offer_load(10 * CAPACITY_PER_S, 1) < 0.5
+        assert gateway.offer_request(index, "bystander")
+
+
+def test_surging_model_does_not_lock_out_others_of_the_same_account(gateway):
+    gateway.offer_load(10 * CAPACITY_PER_S, 20, model_count=1)
+    for index in range(1, MODEL_COUNT):
+        assert gateway.offer_load(10 * CAPACITY_PER_S, 1, model_count=1) < 0.5
+        assert gateway.offer_request(index)
+
+
+@pytest.mark.parametrize(("parameter_count", "slow_model_count"), [(200_000, 1), (300_000_000, MODEL_COUNT)])
+def test_one_slow_model_or_large_ones_do_not_lower_the_limit(gateway, parameter_count, slow_model_count):
+    gateway.layout.parameter_counts = [parameter_count] * gateway.layout.block_count
+    gateway.offer_load(CAPACITY_PER_S / 2, 10, model_count=3)
+    gateway.added_latencies_s.update(dict.fromkeys(range(slow_model_count), 1.0))
+    gateway.offer_load(CAPACITY_PER_S / 2, 10, model_count=3)
+    assert gateway.admission.limit.max_level == BURST_LEVEL
+
+
+def test_long_prompts_fill_the_limit_until_their_first_tokens(gateway):
+    admitted_count = sum(gateway.offer_request(index, prompt_token_count=8000) for index in range(MODEL_COUNT))
+    assert 2 <= admitted_count <= 6
+    gateway.offer_load(CAPACITY_PER_S, 0.5)
+    assert gateway.offer_request(0, prompt_token_count=8000)
+
+
+@pytest.mark.parametrize(("rate_per_s", "is_limited"), [(0.7 * CAPACITY_PER_S, False), (500, True)])
+def test_shorter_loop_delay_is_enforced_only_while_many_requests_are_refused(gateway, rate_per_s, is_limited):
+    gateway.loop_delay_s = 0.05
+    gateway.offer_load(rate_per_s, 40)
+    assert gateway.admission.is_saturated
+    assert (len(gateway.running) < 1.25 * MIN_LOOP_DELAYING_COUNT) == is_limited
+
+
+def test_limit_grows_to_twice_the_peak_level():
+    limit = LoadLimit()
     for _ in range(100):
-        for each in models:
-            request = types.SimpleNamespace(request_id=object(), account_id="a", prompt_token_ids=[0], max_tokens=900)
-            with contextlib.suppress(OverloadedError):
-                admission.admit_request(request, each, 1)
-                admission.record_token(request, True, 0.01, 0.12)
-                requests.append(request)
-        latency_s = max(0.12, len(requests) / tokens_per_s)
-        for request in requests[: round(len(requests) * INTERVAL_S / latency_s)]:
-            admission.record_token(request, False, 0.12, 0.12)
-        admission.update_limit(INTERVAL_S)
-        stream_counts.append(len(requests))
-    assert 0.15 < max(stream_counts) / tokens_per_s <= Deadlines().token_interval_s
-
-
-@run_in_virtual_time
-async def test_long_prompts_of_many_models_are_refused_while_they_queue(model):
-    admission = AdmissionControl(Deadlines())
-
-    def admit_prompt(model_index, token_count):
-        request = types.SimpleNamespace(
-            request_id=object(), account_id="a", prompt_token_ids=[0] * token_count, max_tokens=1
-        )
-        admission.admit_request(request, model._replace(manifest=types.SimpleNamespace(manifest_id=model_index)), 1)
-        return request
-
-    requests = [admit_prompt(index, 1000) for index in range(20)]
-    await asyncio.sleep(0.5)
-    with pytest.raises(OverloadedError, match="20 prompts"):
-        admit_prompt(20, 1000)
-    admit_prompt(20, 24)
-    for request in requests[5:]:
-        admission.record_token(request, True, 0.5, 0.0)
-    admit_prompt(20, 1000)
+        with contextlib.suppress(OverloadedError):
+            while limit.model_loads["model"] < BURST_LEVEL:
+                limit.require_room("model", "account")
+                limit.add_load("model", "account", 1)
+        limit.add_load("model", "account", -1)
+        limit.update_limit(0.0, INTERVAL_S)
+    assert limit.max_level == pytest.approx(2 * 3 * BURST_LEVEL, rel=0.01)

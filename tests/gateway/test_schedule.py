@@ -107,7 +107,8 @@ def test_streams_are_refused_while_tokens_are_slow_and_short_outputs_are_not(mod
     with pytest.raises(OverloadedError, match="10 streams"):
         schedule.reserve_request("account", 24, 100, 1, 2.0)
     schedule.reserve_request("account", 24, 4, 1, 2.0)
-    schedule.record_step(0.05, 0.0)
+    for _ in range(100):
+        schedule.record_step(0.05, 0.0)
     schedule.reserve_request("account", 24, 100, 1, 6.0)
 
 
@@ -128,3 +129,13 @@ def test_prompts_that_one_slow_route_holds_do_not_close_the_model(model):
             for prompt in held_prompts:
                 chain.schedule.record_first_token(prompt, chain.now_s, chain.now_s)
         assert chain.offer_prompt(24)
+
+
+def test_frequent_requests_do_not_slow_the_estimate_of_batched_steps(model):
+    schedule = ModelSchedule(model.layout, DEADLINES)
+    schedule.record_step(0.01, 0.0)
+    for index in range(300):
+        if index % 30 == 29:
+            schedule.record_step(0.3, 0.0)
+        schedule.release_request(schedule.reserve_request("account", 24, 4, 1, index * TICK_S))
+    assert schedule.mean_latency_s > 0.25

@@ -1,6 +1,7 @@
 import asyncio
 import contextlib
 import ssl
+import sys
 
 import msgspec
 import pytest
@@ -251,3 +252,9 @@ async def test_pool_keeps_a_peer_that_another_address_reaches(server, client):
     pool.close()
     await first.wait_closed()
     assert not pool.connections
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="reads Linux's tcp_info")
+async def test_loopback_round_trip_is_measured(server, client):
+    connection = await client.connect("127.0.0.1", server.port, Role.MEMBER)
+    assert 0 < connection.read_min_round_trip_s() < 0.1

@@ -68,7 +68,7 @@ async def _wait_for_task(task: asyncio.Task[None]) -> None:
 def _add_metrics(node: Node, engine: Engine) -> None:
     add = node.metrics.add
     add("running_requests", "Requests between admission and commit.", lambda: engine.admission.running_count)
-    add("concurrency_limit", "Running requests beyond which new ones are refused.", lambda: engine.admission.limit)
+    add("concurrency_limit", "The limit on weighted running requests.", lambda: engine.admission.limit.max_level)
     add("step_latency_seconds", "Recent mean time from a step to its token.", lambda: engine.admission.mean_latency_s)
     add("running_attempts", "Requests that are in a chain.", lambda: len(engine.chains.attempts))
     add("failovers_total", "Attempts that failed and were rerouted.", lambda: engine.chains.failover_count)

@@ -58,6 +58,7 @@ class LoadReport(Struct, kw_only=True):
     first_token_ms: dict[str, float]
     token_interval_ms: dict[str, float]
     latency_ms: dict[str, float]
+    refusal_ms: dict[str, float]
     send_delay_ms: dict[str, float]
     cpu_ms_per_request: dict[str, float]
     client_cpu_ms_per_request: float
@@ -108,6 +109,7 @@ def summarize_run(
         first_token_ms=_compute_percentiles_ms(_get_first_token_times(results)),
         token_interval_ms=_compute_percentiles_ms(_get_token_intervals(completed)),
         latency_ms=_compute_percentiles_ms([result.ended_s for result in completed]),
+        refusal_ms=_compute_percentiles_ms([result.ended_s for result in results if result.outcome == "refused"]),
         send_delay_ms=_compute_percentiles_ms([result.sent_s for result in results]),
         cpu_ms_per_request={
             role: 1000 * cpu_s / len(completed)

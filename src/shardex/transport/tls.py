@@ -6,6 +6,7 @@ Memory BIOs cost about a quarter of the CPU of uvloop's own TLS layer per small 
 import asyncio
 import socket
 import ssl
+import sys
 from pathlib import Path
 from typing import NamedTuple, cast
 
@@ -19,6 +20,7 @@ PREVIOUS_PROTOCOL = "shardex/1"  # Accepted only to tell the peer to upgrade.
 _RECORD_SIZE_BYTES = 16384
 # A memory BIO never shrinks, so large writes and reads pass through it in slices. See journal/memory.md.
 _SLICE_SIZE_BYTES = _RECORD_SIZE_BYTES
+_TCPI_MIN_RTT_OFFSET = 148  # In Linux's `struct tcp_info`; microseconds, or all ones before the first sample.
 
 
 class Credentials(NamedTuple):
@@ -79,6 +81,14 @@ class TlsStream(asyncio.Protocol):
         """Whether the peer's certificate was issued not by this node's authority, but by one that it has certified."""
         certificate = self._tls.getpeercert() or {}
         return certificate.get("issuer") != self._tls.context.get_ca_certs()[0]["subject"]
+
+    def read_min_round_trip_s(self) -> float:
+        """Return the kernel's shortest round trip, which excludes both processes' delays, or 0 if it is unknown."""
+        if sys.platform != "linux" or self._transport.is_closing():
+            return 0.0
+        peer_socket = self._transport.get_extra_info("socket")
+        tcp_info = peer_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCPI_MIN_RTT_OFFSET + 4)
+        return max(0, int.from_bytes(tcp_info[_TCPI_MIN_RTT_OFFSET:], sys.byteorder, signed=True)) / 1e6
 
     def create_closed_error(self) -> UnavailableError:
         return UnavailableError(f"connection to {self.peer_role} {self.peer_id[:12]} lost: {self.close_reason}")

@@ -5,6 +5,8 @@ the measured delay that reservations do not explain: the network, other gateways
 """
 
 import dataclasses
+import math
+import statistics
 from typing import NamedTuple
 
 from shardex.chain.layout import ROWS_PER_MEMORY_READ, ChainLayout, extend_timeout_s
@@ -21,12 +23,14 @@ LONG_PROMPT_TIMEOUT_FACTOR = 8
 LARGE_MODEL_PARAMETER_COUNT = 10**9
 # Before this many output tokens, the time left over from the first token's deadline hides slow steps.
 LONG_STREAM_TOKEN_COUNT = 8
+STEP_SLACK_TIMEOUT_SHARE = 0.5  # The share of the first token's timeout that a request's steps may use in addition.
 MIN_STREAM_COUNT = 4  # Slow members do not close a model.
 DELAY_HALF_LIFE_S = 0.5
 _LATENCY_HALF_LIFE_S = 1.0  # The time left over from earlier tokens covers a shorter slowdown.
 _MIN_MEASURED_COST = 200_000_000  # The latency of a smaller prompt is mostly not computation.
 _MAX_NEGLIGIBLE_COST = 50_000_000  # Such a prompt takes about as long as a batch of decode steps.
 _MAX_REORDERING_S = 0.1
+_MAX_ROUND_TRIP_S = 0.3  # A member can delay its acknowledgements.
 _MIN_BACKLOG_S = 0.5  # A prompt that queued this long was computed in the time since the previous first token.
 # The speed is the mean over this much recent computation, of which the initial speed counts as the second figure.
 _SPEED_WINDOW_S = 3.0
@@ -53,6 +57,13 @@ class Reservation:
     remaining_cost: float  # At the slowest block, as predicted.
     queued_cost: float  # Ahead of it when it was admitted.
     step_cost: float  # Of one decode step; 0 for a short output.
+    step_slack_s: float  # The time that each step may take beyond the token interval.
+    chain_share: float  # Of the time until its deadline, that the prompt needs; 0 for a large model.
+    load: int = 0  # See `LoadLimit`.
+
+    def compute_used_slack_share(self, latency_s: float) -> float:
+        """Return 0 for the first token's latency on an idle chain, and 1 for `timeout_s` or more."""
+        return min(1.0, (latency_s / self.timeout_s - self.chain_share) / (1 - self.chain_share))
 
     def get_deadline_s(self, now_s: float) -> float:
         return self.admitted_at_s + extend_timeout_s(self.timeout_s, now_s - self.admitted_at_s)
@@ -62,11 +73,12 @@ class ModelSchedule:
     def __init__(self, layout: ChainLayout, deadlines: Deadlines) -> None:
         self.cost_per_s = INITIAL_COST_PER_S
         self.base_latency_s = 0.0  # Of the fastest decode step, without the first member's wait.
+        self.network_latency_s = 0.0  # The time that a step spends on the links of recent routes.
         self.stream_count = 0  # Includes those before their first token.
         self._layout = layout
         self._deadlines = deadlines
         self._block_index = layout.parameter_counts.index(max(layout.parameter_counts))
-        is_large = sum(layout.parameter_counts) >= LARGE_MODEL_PARAMETER_COUNT
+        self.is_large = is_large = sum(layout.parameter_counts) >= LARGE_MODEL_PARAMETER_COUNT
         # A large model's streams spread over its blocks, and a stream waits only for those in its own batch.
         self._serial_block_count = 1 if is_large else layout.block_count
         self._max_short_share = 1 / LONG_PROMPT_TIMEOUT_FACTOR if is_large else MAX_TIMEOUT_SHARE
@@ -74,9 +86,13 @@ class ModelSchedule:
         self._measured_s = _INITIAL_SPEED_DURATION_S
         self._prompts: dict[Reservation, None] = {}  # Until their first tokens; an ordered set.
         self._prompt_delay_s = 0.0
+        self._prompt_utilization = 0.0  # The largest share of its slack that a recent prompt used.
         self.mean_latency_s = 0.0  # Of recent decode steps.
-        self._latency_sum_s = 0.0
-        self._latency_count = 0
+        self._step_slack_s = 0.0  # The least of recent steps.
+        self._max_latency_s = math.inf  # The longest mean time per token that is on time.
+        self._averaged_count = 0.0  # The steps in the mean; it decays.
+        self._step_count = 0  # The steps that are not yet in it, as are the next two.
+        self._latency_sum_s, self._min_slack_s = 0.0, math.inf
         self._has_base_latency = False
         self._unmeasured_step_cost = 0.0  # Of streams that began to decode too recently to show in the mean latency.
         self._last_served_admission_s = 0.0  # When the newest prompt that has its first token was admitted.
@@ -102,14 +118,17 @@ class ModelSchedule:
         cost = read_cost + layout.compute_step_cost(index, cached_token_count, token_count)
         last_step_cost = layout.compute_step_cost(index, prompt_token_count - step_token_count, step_token_count)
         prompt_cost = cost + (layout.block_count - 1) * (read_cost + last_step_cost)
-        step_cost = 0
+        step_cost, step_slack_s = 0, STEP_SLACK_TIMEOUT_SHARE * self._deadlines.first_token_s / max_tokens
         if max_tokens > LONG_STREAM_TOKEN_COUNT:
             step_cost = STEP_OVERHEAD_COST + layout.compute_step_cost(index, prompt_token_count + max_tokens // 2, 1)
-            self._require_stream_capacity(step_cost, gateways_per_chain)
+            self._require_stream_capacity(step_cost, step_slack_s, gateways_per_chain)
         timeout_s, idle_s = self._deadlines.first_token_s, prompt_cost / self._peak_cost_per_s
         if idle_s > self._max_short_share * timeout_s:
             timeout_s = LONG_PROMPT_TIMEOUT_FACTOR * idle_s
-        reservation = Reservation(self, account_id, now_s, timeout_s, prompt_cost, cost, 0.0, step_cost)
+        chain_share = 0 if self.is_large else idle_s / timeout_s
+        reservation = Reservation(
+            self, account_id, now_s, timeout_s, prompt_cost, cost, 0.0, step_cost, step_slack_s, chain_share
+        )
         self._require_prompt_capacity(reservation, gateways_per_chain, now_s)
         self._prompts[reservation] = None
         self.stream_count += step_cost > 0
@@ -132,46 +151,71 @@ class ModelSchedule:
         is_long = reservation.timeout_s > self._deadlines.first_token_s
         if self._is_overtaken(reservation) and not is_long:
             return
+        self._prompt_utilization = max(self._prompt_utilization, reservation.compute_used_slack_share(latency_s))
         self._last_served_admission_s = max(self._last_served_admission_s, reservation.admitted_at_s)
         if not is_long:
             delay_s = min(max(0.0, latency_s - cost / self.cost_per_s), reservation.timeout_s)
             self._prompt_delay_s += _DELAY_WEIGHT * (delay_s - self._prompt_delay_s)
         service_s, self._served_at_s = now_s - self._served_at_s, now_s
         if reservation.prompt_cost > _MIN_MEASURED_COST and latency_s > 0:
+            weight = _PEAK_SPEED_WEIGHT if self._measured_s >= _SPEED_WINDOW_S else 1.0
             if reservation.prompt_cost > 4 * reservation.queued_cost:
                 min_duration_s = min(latency_s / 2, cost / INITIAL_COST_PER_S) if batch_interval_s else latency_s / 2
                 self._record_speed(cost, max(latency_s - self._prompt_delay_s - batch_interval_s, min_duration_s))
             elif latency_s > _MIN_BACKLOG_S and not is_long:
                 self._record_speed(reservation.prompt_cost, min(service_s, latency_s))
+            self._peak_cost_per_s += weight * (self.cost_per_s - self._peak_cost_per_s)
+            self._peak_cost_per_s = max(self._peak_cost_per_s, self.cost_per_s, reservation.prompt_cost / latency_s)
+        if batch_interval_s:  # A paced chain may share its cores, so a slow prompt does not show its idle speed.
+            self._peak_cost_per_s = max(self._peak_cost_per_s, INITIAL_COST_PER_S)
 
-    def record_step(self, latency_s: float, batch_interval_s: float) -> None:
-        """Record a decode step."""
-        self._latency_sum_s += min(latency_s, 2 * self.get_max_latency_s()) if self._has_base_latency else latency_s
-        self._latency_count += 1
+    def record_route(self, round_trips_s: list[float]) -> None:
+        """Record the network's round trip to each member of a new route. A hop takes about half of one."""
+        round_trip_s = min(_MAX_ROUND_TRIP_S, statistics.median_low(round_trips_s))
+        weight = _DELAY_WEIGHT if self.network_latency_s else 1.0
+        self.network_latency_s += weight * ((len(round_trips_s) + 1) * round_trip_s / 2 - self.network_latency_s)
+
+    def record_step(self, latency_s: float, batch_interval_s: float, slack_s: float = 0.0) -> None:
+        """Record a decode step. `slack_s` is its reservation's `step_slack_s`."""
+        self._min_slack_s = min(self._min_slack_s, slack_s)
+        self._latency_sum_s += min(latency_s, 2 * self._max_latency_s) if self._has_base_latency else latency_s
+        self._step_count += 1
         if latency_s - batch_interval_s < self.base_latency_s or not self._has_base_latency:
             self.base_latency_s, self._has_base_latency = max(0.0, latency_s - batch_interval_s), True
         elif self.stream_count <= MIN_STREAM_COUNT:
             self.base_latency_s = min(latency_s - batch_interval_s, _BASE_LATENCY_GROWTH * self.base_latency_s + 1e-4)
 
+    def measure_utilization(self, now_s: float) -> float:
+        """Return the recent delay of steps or prompts, as a fraction of that at which this schedule refuses them."""
+        self._advance_time(now_s)
+        idle_latency_s = self._get_idle_latency_s()
+        prompts = [prompt for prompt in self._prompts if not self._is_overtaken(prompt)]
+        waited_shares = [prompt.compute_used_slack_share(now_s - prompt.admitted_at_s) for prompt in prompts]
+        return max(
+            (self.mean_latency_s - self._step_slack_s - idle_latency_s) / (self._max_latency_s - idle_latency_s),
+            max([self._prompt_utilization, *waited_shares]) / MAX_TIMEOUT_SHARE,
+        )
+
+    def _get_idle_latency_s(self) -> float:
+        return max(self.base_latency_s, self.network_latency_s)  # Each is a lower bound.
+
     def _record_speed(self, cost: float, duration_s: float) -> None:
-        peak_weight = _PEAK_SPEED_WEIGHT if self._measured_s >= _SPEED_WINDOW_S else 1.0
         self.cost_per_s = (self.cost_per_s * self._measured_s + cost) / (self._measured_s + duration_s)
         self._measured_s = min(_SPEED_WINDOW_S, self._measured_s + duration_s)
-        self._peak_cost_per_s += peak_weight * (self.cost_per_s - self._peak_cost_per_s)
-        self._peak_cost_per_s = max(self._peak_cost_per_s, self.cost_per_s)
-
-    def get_max_latency_s(self) -> float:
-        """Return the longest mean time per token that is on time."""
-        return max(self._deadlines.token_interval_s, self.base_latency_s) + self.base_latency_s
 
     def _advance_time(self, now_s: float) -> None:
         elapsed_s, self._updated_at_s = now_s - self._updated_at_s, now_s
         factor = 0.5 ** (elapsed_s / DELAY_HALF_LIFE_S)
-        self._unmeasured_step_cost *= 0.5 ** (elapsed_s / _LATENCY_HALF_LIFE_S)
-        if self._latency_count:
-            weight = 1 - 0.5 ** (elapsed_s / _LATENCY_HALF_LIFE_S)
-            self.mean_latency_s += weight * (self._latency_sum_s / self._latency_count - self.mean_latency_s)
-            self._latency_sum_s, self._latency_count = 0.0, 0
+        step_factor = 0.5 ** (elapsed_s / _LATENCY_HALF_LIFE_S)
+        self._unmeasured_step_cost *= step_factor
+        idle_latency_s = self._get_idle_latency_s()
+        self._max_latency_s = idle_latency_s + max(self._deadlines.token_interval_s, idle_latency_s)
+        self._averaged_count = step_factor * self._averaged_count + self._step_count
+        if count := self._step_count:  # Steps arrive in batches, so they are weighted by count and not by `elapsed_s`.
+            self.mean_latency_s += (self._latency_sum_s - count * self.mean_latency_s) / self._averaged_count
+            self._step_slack_s = self._min_slack_s
+            self._latency_sum_s, self._min_slack_s, self._step_count = 0.0, math.inf, 0
+        self._prompt_utilization *= step_factor
         if all(prompt.timeout_s > self._deadlines.first_token_s for prompt in self._prompts):  # No sample will come.
             self._prompt_delay_s *= factor
         if self._prompts:  # Crediting later prompts too would add up the errors of the speed.
@@ -185,31 +229,36 @@ class ModelSchedule:
     def _list_by_deadline(self, now_s: float) -> list[Reservation]:
         return sorted(self._prompts, key=lambda prompt: prompt.get_deadline_s(now_s))
 
-    def _require_stream_capacity(self, step_cost: float, gateways_per_chain: float) -> None:
+    def _require_stream_capacity(self, step_cost: float, slack_s: float, gateways_per_chain: float) -> None:
         if self.stream_count < MIN_STREAM_COUNT:
             return
         added_cost = step_cost + self._unmeasured_step_cost + sum([prompt.step_cost for prompt in self._prompts])
         cost_per_s = max(self._peak_cost_per_s, INITIAL_COST_PER_S)  # Prompts' waits make their speed an underestimate.
         added_s = added_cost * gateways_per_chain * self._serial_block_count / cost_per_s
-        if (latency_s := self.mean_latency_s + added_s) > self.get_max_latency_s():
+        if (latency_s := self.mean_latency_s + added_s) > self._max_latency_s + slack_s:
             raise OverloadedError(
                 f"the model has {self.stream_count} streams, and a token would take {latency_s:.2f} s with one more"
             )
 
+    def _compute_prompt_delay_s(self, now_s: float) -> float:
+        """Return the delay that reservations do not explain, of recent prompts or of those that still wait."""
+        overdue_s = [
+            now_s - prompt.admitted_at_s - (prompt.prompt_cost + prompt.queued_cost) / self.cost_per_s
+            for prompt in self._prompts
+            if prompt.timeout_s == self._deadlines.first_token_s and not self._is_overtaken(prompt)
+        ]
+        return max(self._prompt_delay_s, sorted([0.0, 0.0, *overdue_s])[-2])  # A single prompt may await a failover.
+
     def _require_prompt_capacity(self, reservation: Reservation, gateways_per_chain: float, now_s: float) -> None:
         is_long = reservation.timeout_s > self._deadlines.first_token_s
-        deadline_s, overdue_s, is_first = reservation.get_deadline_s(now_s), [0.0, 0.0], True
+        deadline_s, is_first = reservation.get_deadline_s(now_s), True
         for prompt in self._prompts:
             if is_long or prompt.get_deadline_s(now_s) <= deadline_s:
                 reservation.queued_cost += prompt.remaining_cost * gateways_per_chain
-            if prompt.timeout_s == self._deadlines.first_token_s and not self._is_overtaken(prompt):
-                overdue_s.append(
-                    now_s - prompt.admitted_at_s - (prompt.prompt_cost + prompt.queued_cost) / self.cost_per_s
-                )
             is_first &= prompt.account_id != reservation.account_id
         if not self._prompts and self.stream_count < MIN_STREAM_COUNT and self._prompt_delay_s < DELAY_HALF_LIFE_S:
             return  # An idle chain is as fast as it gets, and the request measures it.
-        delay_s = max(self._prompt_delay_s, sorted(overdue_s)[-2])  # A single prompt may await a failover.
+        delay_s = self._compute_prompt_delay_s(now_s)
         latency_s = delay_s + (reservation.queued_cost + reservation.prompt_cost) / self.cost_per_s
         if latency_s > reservation.timeout_s * (MAX_FIRST_PROMPT_TIMEOUT_SHARE if is_first else MAX_TIMEOUT_SHARE):
             raise OverloadedError(

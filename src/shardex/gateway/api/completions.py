@@ -180,7 +180,7 @@ class CompletionRoutes:
     def _require_capacity(self, manifest_id: str, account_id: str) -> None:
         """Refuse before the prompt is encoded, so that an overload costs the admitted requests little."""
         try:
-            self._engine.admission.require_capacity()
+            self._engine.admission.require_capacity(manifest_id, account_id)
         except OverloadedError:
             self._fair_share.acquire(manifest_id, account_id)
             self._fair_share.release(manifest_id, account_id, is_refused=True)

@@ -34,6 +34,7 @@ class MemberState:
         self.member_id = member_id
         self.connection: Connection | None = None
         self.session_key = b""
+        self.round_trip_s = 0.0  # Of the network alone.
         self.last_sequence = 0
         self.address: NodeAddress | None = None
         self.loaded_blocks: list[BlockKey] = []  # As the member reports them.
@@ -138,6 +139,7 @@ class Directory:
             previous.close("the member opened a new session")
             self._close_session(previous)
         member.connection = connection
+        member.round_trip_s = connection.read_min_round_trip_s()
         member.session_key = os.urandom(SESSION_KEY_SIZE_BYTES)
         member.is_unresponsive = False
         connection.on_close(self._close_session)

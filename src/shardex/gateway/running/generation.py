@@ -100,6 +100,7 @@ class Generation:
             policy.source,
             self._select_token if self.request.selector else None,
         )
+        self._chains.admission.record_route(self.request, attempt.members)
         if self.request.on_started:
             self.request.on_started()
         if policy.abort_error:

@@ -1,0 +1,51 @@
+"""A gateway's limit on admitted work, which follows one measured signal. No I/O and no clock.
+
+**Load** is in streams: a running request is 1, and a waiting prompt adds more. A new request's **level** is the load of
+the gateway, plus that of its account, plus that of its model. So the busiest account and model reach the limit first.
+**Pressure** is a measured delay divided by its target. The limit falls while it is above 1, and otherwise rises.
+"""
+
+from collections import Counter
+
+from shardex.errors import OverloadedError
+
+MIN_LEVEL = 48
+BURST_LEVEL = 600  # Beyond it, the limit is at most twice the recent peak, which bounds the queue of a sudden overload.
+MAX_TOTAL_LOAD = 4096  # Bounds the gateway's memory.
+GAIN_PER_S = 0.4  # The relative change of the limit, per relative error of the pressure.
+_MAX_PRESSURE_RATIO = 4.0
+_PEAK_HALF_LIFE_S = 5.0
+
+
+class LoadLimit:
+    def __init__(self) -> None:
+        self.max_level: float = BURST_LEVEL
+        self.model_loads = Counter[str]()  # By manifest ID; never zero.
+        self._account_loads = Counter[str]()
+        self._total_load = 0
+        self._admitted_level = 0  # The highest since the last update.
+        self._peak_level = 0.0
+
+    def require_room(self, manifest_id: str, account_id: str) -> None:
+        """The request's own size does not count, so that small requests cannot starve a large one."""
+        level = 1 + self._total_load + self._account_loads[account_id] + self.model_loads[manifest_id]
+        if level > self.max_level or self._total_load >= MAX_TOTAL_LOAD:
+            raise OverloadedError("the gateway is at its limit of admitted work")
+        self._admitted_level = max(self._admitted_level, level)
+
+    def add_load(self, manifest_id: str, account_id: str, load: int) -> None:
+        """A negative `load` removes load."""
+        self._total_load += load
+        for loads, key in ((self.model_loads, manifest_id), (self._account_loads, account_id)):
+            loads[key] += load
+            if not loads[key]:
+                del loads[key]
+
+    def update_limit(self, pressure: float, elapsed_s: float) -> None:
+        admitted_level, self._admitted_level = self._admitted_level, 0
+        self._peak_level = max(admitted_level, self._peak_level * 0.5 ** (elapsed_s / _PEAK_HALF_LIFE_S))
+        if pressure > 1 and not admitted_level:
+            return  # A lower limit would not end the running requests sooner, and would delay the recovery.
+        ceiling = self._peak_level if pressure > 1 else max(BURST_LEVEL, 2 * self._peak_level)
+        factor = min(_MAX_PRESSURE_RATIO, max(1 / _MAX_PRESSURE_RATIO, pressure)) ** (-GAIN_PER_S * elapsed_s)
+        self.max_level = max(MIN_LEVEL, min(factor * self.max_level, ceiling))
