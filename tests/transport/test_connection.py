@@ -13,7 +13,15 @@ from shardex.transport.allowance import BURST_MESSAGE_COUNT
 from shardex.transport.connection import MAX_MESSAGE_SIZE_BYTES
 from shardex.transport.dispatcher import Dispatcher
 from shardex.transport.endpoint import MAX_CONNECTIONS_PER_MEMBER, Endpoint
-from shardex.transport.messages import Acknowledgement, Message, MessageChunk, NodeAddress, Priority, Request
+from shardex.transport.messages import (
+    Acknowledgement,
+    Checkpoint,
+    Message,
+    MessageChunk,
+    NodeAddress,
+    Priority,
+    Request,
+)
 from shardex.transport.pool import ConnectionPool
 from shardex.transport.tls import create_context
 from shardex.trust.certificates import Authority
@@ -131,6 +139,7 @@ async def test_oversized_response_needs_an_allowance(server, client):
         encode_frame(b"\x91\x93\xa4Call\x01" + b"\x91" * 500_000),
         encode_frame(msgspec.msgpack.encode([Order()])),
         encode_frame(msgspec.msgpack.encode([Acknowledgement(1, 0.0)])),
+        encode_frame(msgspec.msgpack.encode([Checkpoint()])),
         encode_frame(msgspec.msgpack.encode([MessageChunk(Priority.BULK, 0, 1 << 30, 0, bytes(1 << 14))])),
         encode_frame(msgspec.msgpack.encode([MessageChunk(Priority.BULK, 0, 1 << 20, 1, bytes(1 << 14))])),
         encode_frame(msgspec.msgpack.encode([MessageChunk(Priority.BULK, 0, 1 << 20, 0, b"")])),
@@ -145,6 +154,7 @@ async def test_oversized_response_needs_an_allowance(server, client):
         "nested",
         "wrong_role",
         "excess_acknowledgement",
+        "early_checkpoint",
         "oversized_message",
         "chunk_offset",
         "short_chunk",

@@ -68,6 +68,33 @@ async def test_ping_overtakes_transfers_that_fill_the_link(peer, mbit_per_s, rou
     assert transfer_s / (get_time_s() - started_at_s) > MIN_UTILIZATION
 
 
+async def send_spaced_samples(peer, connection, sample_count):
+    for _ in range(sample_count):
+        connection.send(Sample(Priority.DECODE, bytes(8000)), Priority.DECODE)
+        await peer.samples.get()
+        await asyncio.sleep(0.1)
+
+
+@use_virtual_clock
+async def test_fast_link_that_is_mostly_idle_has_few_acknowledgements(peer):
+    connection = await peer.connect(1e9, 0.0002)
+    await send_spaced_samples(peer, connection, 200)
+    previous_frame_count = connection.frame_count
+    await send_spaced_samples(peer, connection, 200)
+    assert 0 < connection.frame_count - previous_frame_count - 200 < 20
+
+
+@use_virtual_clock
+async def test_spaced_messages_do_not_inflate_the_window_of_a_slow_link(peer):
+    connection = await peer.connect()
+    for _ in range(5):
+        await send_spaced_samples(peer, connection, 100)
+        connection.send(Sample(Priority.PREFILL, bytes(MIB)), Priority.PREFILL)
+        while peer.samples.empty():
+            await connection.call(Exchange(), 0.25)
+        peer.samples.get_nowait()
+
+
 @pytest.mark.parametrize("seed", range(4))
 @use_virtual_clock
 async def test_order_is_kept_within_each_priority(peer, seed):

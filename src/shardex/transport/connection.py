@@ -15,12 +15,13 @@ from shardex.errors import ProtocolError, ShardexError, TooLargeError
 from shardex.transport.allowance import MessageAllowance
 from shardex.transport.calls import Caller, Responder
 from shardex.transport.dispatcher import Dispatcher
-from shardex.transport.flow_control import CHECKPOINT_INTERVAL_BYTES, MAX_CHUNK_SIZE_BYTES, ProgressClock
+from shardex.transport.flow_control import MAX_CHUNK_SIZE_BYTES, MIN_CHECKPOINT_INTERVAL_BYTES, ProgressClock
 from shardex.transport.messages import (
     TRANSPORT_MESSAGE_TYPES,
     Acknowledgement,
     Call,
     CancelCall,
+    Checkpoint,
     Failure,
     Message,
     MessageChunk,
@@ -181,13 +182,8 @@ class Connection(TlsStream):
                 self.send(notice)
             return
         self.frame_count += 1
-        self._handle_messages(frame)
         self._bytes_since_checkpoint += len(frame)
-        if self._bytes_since_checkpoint >= CHECKPOINT_INTERVAL_BYTES:
-            if not self._received_checkpoint_count:
-                self._loop.call_soon(self.flush)
-            self._received_checkpoint_count += 1
-            self._bytes_since_checkpoint = 0
+        self._handle_messages(frame)
 
     def _handle_messages(self, content: memoryview, is_reassembled: bool = False) -> None:
         messages = self._dispatcher.decode_frame(content)
@@ -209,6 +205,9 @@ class Connection(TlsStream):
             self._responder.accept_call(message)
         elif type(message) is Reply or type(message) is Failure:
             return self._caller.complete_call(message.call_id, message)
+        elif type(message) is Checkpoint:
+            self._accept_checkpoint()
+            return True
         elif type(message) is Acknowledgement:
             if not self._acknowledged_checkpoint_count:
                 self._loop.call_soon(self._advance_window)
@@ -220,6 +219,14 @@ class Connection(TlsStream):
         elif type(message) is CancelCall:
             self._responder.cancel_call(message.call_id)
         return False
+
+    def _accept_checkpoint(self) -> None:
+        if self._bytes_since_checkpoint < MIN_CHECKPOINT_INTERVAL_BYTES:
+            raise ProtocolError(f"a checkpoint follows the previous one by only {self._bytes_since_checkpoint} bytes")
+        if not self._received_checkpoint_count:
+            self._loop.call_soon(self.flush)
+        self._received_checkpoint_count += 1
+        self._bytes_since_checkpoint = 0
 
     def _accept_chunk(self, chunk: MessageChunk) -> bool:
         """Return whether the chunk's charge is deferred until its message is complete or aborted."""

@@ -53,6 +53,10 @@ class MessageChunk(Message):
     content: memoryview
 
 
+class Checkpoint(Message):
+    """Asks the peer to acknowledge the frames so far."""
+
+
 class Acknowledgement(Message):
     checkpoint_count: Annotated[int, Meta(ge=1)]  # Received since the previous acknowledgement.
     time_s: float  # On the receiver's monotonic clock.
@@ -85,7 +89,7 @@ class Failure(Message):
         return error
 
 
-TRANSPORT_MESSAGE_TYPES = frozenset({MessageChunk, Acknowledgement, Call, CancelCall, Reply, Failure})
+TRANSPORT_MESSAGE_TYPES = frozenset({MessageChunk, Checkpoint, Acknowledgement, Call, CancelCall, Reply, Failure})
 
 
 def create_failure(call_id: int, error: errors.ShardexError) -> Failure:

@@ -14,7 +14,7 @@ from shardex.transport.flow_control import (
     ProgressClock,
     SendWindow,
 )
-from shardex.transport.messages import Message, MessageChunk, Priority
+from shardex.transport.messages import Checkpoint, Message, MessageChunk, Priority
 
 HEADER_SIZE_BYTES = 4
 MAX_SMALL_SIZE_BYTES = 48 << 10  # A larger call or reply is BULK.
@@ -22,6 +22,7 @@ MAX_SMALL_SIZE_BYTES = 48 << 10  # A larger call or reply is BULK.
 _COSTS_PER_BYTE = {Priority.CONTROL: 1, Priority.DECODE: 4, Priority.PREFILL: 16, Priority.BULK: 64}
 _CONTROL, _DECODE = Priority.CONTROL, Priority.DECODE
 _encoder = msgspec.msgpack.Encoder()
+_CHECKPOINT = _encoder.encode([Checkpoint()])
 
 
 @dataclasses.dataclass(slots=True, eq=False)
@@ -64,7 +65,8 @@ class Sender:
         """Append a frame to `output`, regardless of the queues and the window."""
         self.output += len(body).to_bytes(HEADER_SIZE_BYTES)
         self.output += body
-        self.window.record_frame(len(body))
+        if self.window.record_frame(len(body)):
+            self.output += len(_CHECKPOINT).to_bytes(HEADER_SIZE_BYTES) + _CHECKPOINT
 
     def add_transfer(self, transfer: Transfer, priority: Priority) -> None:
         if priority not in self.queues:
