@@ -65,26 +65,27 @@ def _run_head(batch: Batch, operation: Operation, segments: int, item: int, scra
     size, group_size, part_count = batch.head_size, batch.head_count // batch.kv_head_count, _count_head_parts(batch)
     kv_head, tile_index = item // part_count, item % part_count
     rows, context = batch.workspace + operation.source, batch.workspace + operation.target
-    rotations = batch.local_rotations if operation.has_local_rope else batch.rotations
-    offset = operation.page_offset + 4 * kv_head * PAGE_LENGTH * (size + batch.value_size)
-    stop_head, window_length = (kv_head + 1) * group_size, operation.window_length
+    stop_head = (kv_head + 1) * group_size
+    # One thread decodes adjacent KV heads in one tile, which the item of the first of them runs.
+    merged_count = max(TILE_ROW_COUNT // group_size, 1) if batch.thread_count == 1 else 1
     for index in range(batch.segment_count):
         page_table, position, row_count, output_count = _read_segment(segments, index)
         first_row = row_count - output_count if operation.is_output_only else 0
         step = int(row_count - first_row > 1)
         if operation.kind == program.APPEND:
             for row in range(0 if (item + index) % part_count else row_count):
-                keys = load_integer(page_table + 8 * ((position + row) // PAGE_LENGTH)) + offset
-                append_position(batch, rows + row * batch.qkv_stride, kv_head, position + row, keys, rotations)
-        else:
+                page = load_integer(page_table + 8 * ((position + row) // PAGE_LENGTH))
+                append_position(batch, operation, rows + row * batch.qkv_stride, kv_head, position + row, page)
+        elif step or kv_head % merged_count == 0:
+            kv_head_count = 1 if step else min(merged_count, batch.kv_head_count - kv_head)
             for head in range(kv_head * group_size, stop_head, 1 if step else TILE_ROW_COUNT):
                 for row in range(first_row, row_count, TILE_ROW_COUNT):
                     if tile_index % part_count == 0:
                         query_count = min(TILE_ROW_COUNT, row_count - row if step else stop_head - head)
                         queries = rows + row * batch.qkv_stride + 4 * head * size
                         target = context + 4 * ((row - first_row) * batch.head_count + head) * size
-                        arguments = (queries, target, position + row, query_count, step, window_length, scratch)
-                        attend_tile(batch, page_table, offset, *arguments)
+                        arguments = (queries, target, position + row, query_count, step, scratch)
+                        attend_tile(batch, operation, page_table, kv_head, kv_head_count, *arguments)
                     tile_index += 1
         rows += row_count * batch.qkv_stride
         context += 4 * (row_count - first_row) * batch.head_count * size
