@@ -256,6 +256,7 @@ class JobRunner:
             for job, _ in results:
                 job.fail(FailureCause.BUSY, str(error))
             return
+        self._outbox.begin_batch()  # The batcher flushes.
         for job, steps in results:
             is_prefill = job.computed_count <= job.ticket.prompt_token_count
             for step in steps:

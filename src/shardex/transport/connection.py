@@ -75,12 +75,16 @@ class Connection(TlsStream):
 
     def send(self, message: Message, priority: Priority = Priority.CONTROL) -> None:
         """Queue `message` behind those of the same priority. It is dropped if the connection is closed."""
-        if priority in self._outbox:
-            self._outbox[priority].append(message)
-            return
         if not self._outbox:
             self._loop.call_soon(self.flush)
-        self._outbox[priority] = [message]
+        self.queue_message(message, priority)
+
+    def queue_message(self, message: Message, priority: Priority) -> None:
+        """Like `send`, for a caller that will `flush` before it returns to the event loop."""
+        if priority in self._outbox:
+            self._outbox[priority].append(message)
+        else:
+            self._outbox[priority] = [message]
 
     def flush(self) -> None:
         """Write what the send window allows now, instead of in the next event loop iteration."""

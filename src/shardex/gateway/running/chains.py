@@ -238,9 +238,13 @@ class Chains:
 
     def _handle_steps(self, connection: Connection, message: Steps) -> bool:
         is_expected = False
-        for step in message.steps:
-            if attempt := self.attempts.get(step.ticket_id):
-                is_expected |= attempt.handle_step(connection.peer_id, message.edge_index, step)
+        self._outbox.begin_batch()
+        try:
+            for step in message.steps:
+                if attempt := self.attempts.get(step.ticket_id):
+                    is_expected |= attempt.handle_step(connection.peer_id, message.edge_index, step)
+        finally:
+            self._outbox.flush()
         return is_expected
 
     def _handle_failure(self, connection: Connection, failure: JobFailed) -> bool:
