@@ -14,6 +14,7 @@ import dataclasses
 import itertools
 import operator
 import os
+import struct
 import time
 from collections.abc import Iterable, Sequence, Set
 from pathlib import Path
@@ -27,6 +28,7 @@ SEGMENT_SIZE_BYTES = 8 << 20
 RETENTION_S = 30 * 86400.0  # Also for the tickets of a suspension.
 MIN_RETENTION_S = 600.0  # When the quota is full. Time asleep does not count.
 _SIZE_FIELD_BYTES = 4
+_EXTENT_FORMAT = struct.Struct("iiqq")  # Edge index, index in the entry's segments, offset, size.
 _MAX_INLINE_READ_SIZE_BYTES = 4 << 20
 
 EdgePart = tuple[bytes, int, bytes]  # Ticket ID, edge index, and the edge's next bytes.
@@ -48,8 +50,22 @@ class _Entry:
         self.created_at_s = created_at_s  # Unix time.
         self.ended_at_s = ended_at_s
         self.reserved_bytes = reserved_bytes  # Not yet written.
-        self.extents: list[tuple[int, _Segment, int, int]] = []  # Edge index, segment, offset, size.
+        self.extents = bytearray()  # In `_EXTENT_FORMAT`, so that a step leaves no object behind.
         self.segments: list[_Segment] = []
+
+    def add_extent(self, edge_index: int, segment: _Segment, offset: int, size_bytes: int) -> None:
+        segments = self.segments
+        if not segments or segments[-1] is not segment:
+            segments.append(segment)
+            segment.ticket_count += 1
+        self.extents += _EXTENT_FORMAT.pack(edge_index, len(segments) - 1, offset, size_bytes)
+
+    def list_extents(self, edge_index: int) -> list[tuple[_Segment, int, int]]:
+        return _apply_discards(
+            (self.segments[segment_index], offset, size_bytes)
+            for index, segment_index, offset, size_bytes in _EXTENT_FORMAT.iter_unpack(self.extents)
+            if index == edge_index
+        )
 
 
 class Spool:
@@ -98,20 +114,17 @@ class Spool:
         record = b"".join([len(header).to_bytes(_SIZE_FIELD_BYTES), header, *payloads])
         try:
             segment = self._segment or self._open_segment()
-            offset = segment.size_bytes + _SIZE_FIELD_BYTES + len(header)
+            offset = start_offset = segment.size_bytes + _SIZE_FIELD_BYTES + len(header)
             self._write_bytes(segment, record)
         except OSError as error:
             self.close_segment()
             raise UnavailableError(f"cannot write to the spool: {error.strerror}") from None
         for ticket_id, edge_index, size_bytes in extents:
             entry = self._entries[ticket_id]
-            entry.extents.append((edge_index, segment, offset, size_bytes))
+            entry.add_extent(edge_index, segment, offset, size_bytes)
             entry.reserved_bytes -= size_bytes
-            self.used_bytes -= size_bytes
             offset += size_bytes
-            if not entry.segments or entry.segments[-1] is not segment:
-                entry.segments.append(segment)
-                segment.ticket_count += 1
+        self.used_bytes -= offset - start_offset
         if segment.size_bytes >= min(SEGMENT_SIZE_BYTES, self._quota_bytes // 16):
             self.close_segment()
 
@@ -145,7 +158,7 @@ class Spool:
     async def read_edge(self, ticket_id: bytes, edge_index: int, size_bytes: int, offset_bytes: int = 0) -> bytes:
         """Return `size_bytes` of an edge, not yet verified. Raise NotFoundError if they are not held."""
         entry = self._entries.get(ticket_id)
-        extents = _apply_discards(extent[1:] for extent in entry.extents if extent[0] == edge_index) if entry else []
+        extents = entry.list_extents(edge_index) if entry else []
         with contextlib.suppress(OSError):  # The ticket may be released during the read.
             if size_bytes <= _MAX_INLINE_READ_SIZE_BYTES:
                 tensor = _read_extents(extents, offset_bytes, size_bytes)
@@ -203,17 +216,14 @@ class Spool:
         status = path.stat()
         segment = _Segment(path, status.st_size)
         self.used_bytes += segment.size_bytes
-        with path.open("rb") as file, contextlib.suppress(msgspec.DecodeError):
+        with path.open("rb") as file, contextlib.suppress(msgspec.DecodeError, struct.error):
             is_supported = file.read(len(FORMAT_HEADER)) == FORMAT_HEADER
             while is_supported:
                 header = file.read(min(int.from_bytes(file.read(_SIZE_FIELD_BYTES)), segment.size_bytes))
                 for ticket_id, edge_index, size_bytes in _decoder.decode(header):
                     entry = self._entries.setdefault(ticket_id, _Entry(status.st_mtime, 0, time.monotonic()))
-                    entry.extents.append((edge_index, segment, file.tell(), size_bytes))
+                    entry.add_extent(edge_index, segment, file.tell(), size_bytes)
                     file.seek(min(max(size_bytes, 0), segment.size_bytes), os.SEEK_CUR)
-                    if segment not in entry.segments:
-                        entry.segments.append(segment)
-                        segment.ticket_count += 1
         self._delete_if_unused(segment)
 
 

@@ -12,7 +12,6 @@ from shardex.chain.commitments import compute_tag
 from shardex.chain.layout import ChainLayout
 from shardex.chain.messages import FailureCause, JobFailed, Step
 from shardex.chain.ticket import Ticket
-from shardex.clock import get_monotonic_s
 from shardex.errors import InvalidInputError, VerificationError
 from shardex.manifest.schema import VerifiedManifest
 from shardex.model.block import Block, BlockStep, KvCache
@@ -58,7 +57,6 @@ class Job:
         self.received_count = self.computed_count = ticket.cached_token_count
         self.is_restoring = ticket.cached_token_count > 0  # No step runs until the digests cover the cached positions.
         self.progress: asyncio.Event | None = None  # Set when a cached step is rebuilt, and when the job ends.
-        self.active_at_s = get_monotonic_s()
         self._input_hasher: Hasher = blake3(ticket.ticket_id)
         self._output_hasher: Hasher = blake3(ticket.ticket_id)
         self._prefix_hasher: blake3 | None = None
@@ -88,7 +86,6 @@ class Job:
             raise InvalidInputError(f"the input at position={step.position} is outside the manifest's range")
         self.received_count += token_count
         self.pending_steps.append(PendingStep(step, token_count))
-        self.active_at_s = get_monotonic_s()
 
     def commit_prefix(self, edge_index: int, part: bytes, committed_part: bytes) -> None:
         """Add the next rows of the cached positions to an edge's digest."""
