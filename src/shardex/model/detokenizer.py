@@ -71,6 +71,11 @@ class Detokenizer:
         if special_text := self._tokenizer.special_texts.get(token_id):
             text = self._flush_pending() if self._stop_filter else ""
             return text + self._filter_text(special_text, is_output=False)
+        if self._tokenizer.is_concatenative and not self._pending_token_ids:
+            text = self._tokenizer.decode_token(token_id)
+            if text and _REPLACEMENT_CHARACTER not in text:  # Whole characters, which no context changes.
+                self._context_token_ids, self._context_text = [token_id], text
+                return self._filter_text(text, is_output=True)
         self._pending_token_ids.append(token_id)
         text = self._decode_pending()
         if text.endswith(_REPLACEMENT_CHARACTER) and len(self._pending_token_ids) < _MAX_PENDING_TOKEN_COUNT:

@@ -8,7 +8,7 @@ from typing import Annotated, NoReturn
 
 import msgspec
 from llguidance import LLTokenizer
-from tokenizers import Tokenizer, models
+from tokenizers import Tokenizer, decoders, models
 
 from shardex.errors import InvalidInputError
 from shardex.model.chat_template import render_template
@@ -28,6 +28,7 @@ _PRINTABLE_BYTES = (*range(0x21, 0x7F), *range(0xA1, 0xAD), *range(0xAE, 0x100))
 _BYTES_BY_CHARACTER = {chr(byte): byte for byte in _PRINTABLE_BYTES} | {
     chr(0x100 + index): byte for index, byte in enumerate(sorted(set(range(0x100)).difference(_PRINTABLE_BYTES)))
 }
+_MAX_CACHED_TEXT_COUNT = 4096
 _CHUNK_LENGTH = 1 << 14
 _MAX_BOUNDARY_TOKEN_COUNT = 256  # The allowance for the tokens that splitting a text at one index adds.
 
@@ -87,6 +88,9 @@ class ModelTokenizer:
         added_tokens = self._tokenizer.get_added_tokens_decoder()
         self._added_ids = set(added_tokens)
         self._is_byte_level = "ByteLevel" in repr(self._tokenizer.decoder)
+        # Whether the text of a sequence is that of its tokens' concatenated bytes.
+        self.is_concatenative = isinstance(self._tokenizer.decoder, decoders.ByteLevel)
+        self._token_texts: dict[int, str] = {}
         self.special_texts: dict[int, str] = {
             token_id: token.content for token_id, token in added_tokens.items() if token.special
         }
@@ -164,6 +168,14 @@ class ModelTokenizer:
         if re.fullmatch(r"<0x[0-9A-F]{2}>", token):
             return bytes.fromhex(token[3:5])
         return str(token).replace("\u2581", " ").encode()
+
+    def decode_token(self, token_id: int) -> str:
+        """Like `decode_tokens`, but cached."""
+        if (text := self._token_texts.get(token_id)) is None:
+            if len(self._token_texts) >= _MAX_CACHED_TEXT_COUNT:
+                self._token_texts.clear()
+            text = self._token_texts[token_id] = self.decode_tokens([token_id])
+        return text
 
     def decode_tokens(self, token_ids: list[int]) -> str:
         """Return the text of `token_ids`, without special tokens."""
