@@ -4,13 +4,15 @@ import asyncio
 import contextlib
 import logging
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any, NoReturn, TypeVar
 
 from shardex.clock import get_tick_delay_s
 from shardex.errors import OverloadedError, UnavailableError
 
 logger = logging.getLogger(__name__)
+ItemT = TypeVar("ItemT")
 ResultT = TypeVar("ResultT")
 
 # The event loop holds only weak references to tasks.
@@ -106,3 +108,13 @@ async def run_in_thread_to_completion(function: Callable[[], ResultT]) -> Result
     except asyncio.CancelledError:
         await asyncio.gather(future, return_exceptions=True)
         raise
+
+
+def apply_in_threads(function: Callable[[ItemT], None], items: Sequence[ItemT], thread_count: int) -> None:
+    """Call `function` on each item in up to `thread_count` threads. No call outlives this one, even after an error."""
+    if min(thread_count, len(items)) <= 1:
+        for item in items:
+            function(item)
+    else:
+        with ThreadPoolExecutor(thread_count) as executor:
+            list(executor.map(function, items))

@@ -2,6 +2,7 @@
 
 import collections
 import contextlib
+import itertools
 import mmap
 import os
 import threading
@@ -13,6 +14,7 @@ from shardex.cache.stored_shard import StoredShard, translate_disk_errors
 from shardex.errors import OverloadedError, VerificationError
 from shardex.files import sync_directory
 from shardex.manifest.schema import FileEntry, VerifiedManifest
+from shardex.tasks import apply_in_threads
 
 
 class ShardCache:
@@ -66,21 +68,26 @@ class ShardCache:
                 if key in self._shards and key not in self._pin_counts:
                     self._evict_shard(key)
 
-    def read_file(self, manifest: VerifiedManifest, file_entry: FileEntry) -> memoryview:
+    def read_file(self, manifest: VerifiedManifest, file_entry: FileEntry, thread_count: int = 1) -> memoryview:
         """Return the file in private, page-aligned memory, which is hashed after it is filled.
 
         If a shard is missing or corrupt, evict it and raise VerificationError.
         """
         size_bytes = file_entry.size_bytes
         content = memoryview(mmap.mmap(-1, max(size_bytes, 1), flags=mmap.MAP_PRIVATE))[:size_bytes]
-        keys, offset = get_shard_keys(manifest, file_entry), 0
+        keys = get_shard_keys(manifest, file_entry)
+        offsets = list(itertools.accumulate((key.size_bytes for key in keys), initial=0))
+
+        def read_shard(index: int) -> None:
+            shard, offset = shards[index], offsets[index]
+            for chunk_index in range(shard.key.chunk_count):
+                stop = offset + shard.key.get_chunk_size(chunk_index)
+                shard.read_chunk(chunk_index, content[offset:stop])
+                offset = stop
+
         shards = self.pin_shards(keys)
         try:
-            for shard in shards:
-                for chunk_index in range(shard.key.chunk_count):
-                    stop = offset + shard.key.get_chunk_size(chunk_index)
-                    shard.read_chunk(chunk_index, content[offset:stop])
-                    offset = stop
+            apply_in_threads(read_shard, range(len(shards)), thread_count)
         finally:
             self.unpin_shards(keys)
         return content

@@ -16,6 +16,10 @@ from shardex.model.kernels.program import PANEL_WIDTH, pad_to_panels
 from shardex.model.layout import EMBEDDING_NAME, get_tensor_shapes, list_mlp_names
 from shardex.model.matrix import Matrix, iterate_row_slices
 from shardex.model.quantization import get_value_shape
+from shardex.tasks import apply_in_threads
+
+MAX_LOADING_THREAD_COUNT = 8  # Each has one slice in memory twice.
+_MIN_SLICES_PER_THREAD = 2
 
 
 class MlpWeights(NamedTuple):
@@ -143,9 +147,14 @@ class WeightLoader:
         output_size, input_size = get_value_shape(tensor)
         matrix = Matrix(output_size, input_size, tensor.dtype, self._allocate_bytes)
         matrix.thread_count = self._thread_count
-        for rows in iterate_row_slices(output_size, input_size):
+
+        def copy_rows(rows: slice) -> None:
             matrix.write_rows(rows.start, tensor[rows])
             self._on_copied(tensor[rows])
+
+        row_slices = list(iterate_row_slices(output_size, input_size))
+        thread_count = min(self._thread_count, MAX_LOADING_THREAD_COUNT, len(row_slices) // _MIN_SLICES_PER_THREAD)
+        apply_in_threads(copy_rows, row_slices, thread_count)
         if self._drift.relative_error:
             matrix.drift_factors = self._drift.draw_factors((pad_to_panels(output_size),))
         return matrix

@@ -10,6 +10,7 @@ from shardex.manifest.schema import FileEntry, Manifest, VerifiedManifest
 from shardex.model.arrays import release_pages
 from shardex.model.block import Block
 from shardex.model.safetensors_format import read_tensors
+from shardex.model.weights import MAX_LOADING_THREAD_COUNT
 from shardex.node.runtime import Node
 from shardex.swarm.progress import Progress
 
@@ -42,7 +43,8 @@ async def load_draft_block(node: Node, manifest: VerifiedManifest, thread_count:
 def _read_block(
     node: Node, manifest: VerifiedManifest, model: Manifest, block_index: int, drift: float, thread_count: int
 ) -> Block:
-    tensors = read_tensors(node.cache.read_file(manifest, model.blocks[block_index].file))
+    file = model.blocks[block_index].file
+    tensors = read_tensors(node.cache.read_file(manifest, file, min(thread_count, MAX_LOADING_THREAD_COUNT)))
     # Releasing each copied part means that the weights are never in memory twice.
     return Block(model, block_index, tensors, drift, thread_count, on_copied=release_pages)
 
