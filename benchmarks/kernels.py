@@ -10,8 +10,7 @@ import copy
 import json
 import statistics
 import time
-from collections.abc import Callable, Mapping
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable
 from pathlib import Path
 
 import numpy as np
@@ -19,11 +18,8 @@ from msgspec.structs import replace
 
 from shardex.audit.judge import judge_jobs
 from shardex.audit.score import do_outputs_agree
-from shardex.manifest.schema import Quantization
-from shardex.model.arrays import Array
 from shardex.model.block import Block, BlockStep
 from shardex.model.job import JobInput, Sampling
-from shardex.model.quantization import quantize_values, select_group_dtype
 from shardex.model.reference import encode_tokens, open_model
 
 WORKLOADS = {"short": (24, 4), "medium": (128, 64)}
@@ -91,15 +87,6 @@ def measure_checks(blocks: list[Block], prompt_count: int, output_count: int) ->
     }
 
 
-def quantize_tensors(tensors: Mapping[str, Array], quantization: Quantization) -> dict[str, Array]:
-    def quantize_tensor(name: str) -> Array:
-        group_dtype = select_group_dtype(quantization, name, tensors[name].shape)
-        return tensors[name] if group_dtype is None else quantize_values(tensors[name], group_dtype)
-
-    with ThreadPoolExecutor(8) as executor:
-        return dict(zip(tensors, executor.map(quantize_tensor, tensors), strict=True))
-
-
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("model_directory", type=Path)
@@ -110,9 +97,7 @@ def main() -> None:
     parser.add_argument("--stream-counts", type=int, nargs="+", default=[1, 4, 8, 16])
     parser.add_argument("--prompt-lengths", type=int, nargs="+", default=[8, 24, 128, 1024])
     arguments = parser.parse_args()
-    manifest, tensors = open_model(arguments.model_directory, arguments.block_count, "int16")
-    if arguments.quantize:
-        tensors = quantize_tensors(tensors, arguments.quantize)
+    manifest, tensors = open_model(arguments.model_directory, arguments.block_count, "int16", arguments.quantize)
     for thread_count in arguments.thread_counts:
         blocks = [Block(manifest, index, tensors, 0, thread_count) for index in range(arguments.block_count)]
         if arguments.checks:

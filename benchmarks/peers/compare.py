@@ -30,10 +30,16 @@ def list_systems(arguments: argparse.Namespace) -> dict[str, Callable[[], dict[s
     systems = {}
     for count in arguments.thread_counts:
         systems[f"shardex, {count} threads"] = lambda count=count: uvloop.run(
-            measure_coop(arguments.model_directory, arguments.member_count, count)
+            measure_coop(
+                arguments.model_directory,
+                arguments.member_count,
+                count,
+                arguments.quantize,
+                bool(arguments.petals_python),
+            )
         )
         if arguments.llama_cpp_prefix:
-            gguf_path = arguments.converted_directory / "model.gguf"
+            gguf_path = arguments.converted_directory / f"{arguments.quantize or 'bf16'}.gguf"
             systems[f"llama.cpp, {count} threads"] = functools.partial(
                 measure_llama_cpp, arguments.llama_cpp_prefix, gguf_path, arguments.member_count, count
             )
@@ -50,6 +56,7 @@ def main() -> None:
     parser.add_argument("converted_directory", type=Path)
     parser.add_argument("--member-count", type=int, required=True, help="the model's block count")
     parser.add_argument("--thread-counts", type=int, nargs="+", default=[1], help="per member and per RPC server")
+    parser.add_argument("--quantize", choices=("q8", "q4"), help="without it, MODEL_DIRECTORY must be in bfloat16")
     parser.add_argument("--round-count", type=int, default=3)
     parser.add_argument("--llama-cpp-prefix", type=Path)
     parser.add_argument("--petals-python", type=Path)

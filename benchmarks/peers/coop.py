@@ -19,6 +19,7 @@ import msgspec
 from benchmarks.peers.workload import DECODE_TOKEN_COUNT, LOAD_DURATION_S, PROMPT_TOKEN_COUNT, STREAM_COUNT
 from shardex.cluster.api_client import ApiError
 from shardex.cluster.local import LocalClusterOptions, start_local_cluster
+from shardex.manifest.schema import Quantization
 from shardex.model.job import Sampling
 from shardex.model.reference import ReferenceModel
 from shardex.testing.load_connections import ConnectionPool
@@ -26,6 +27,8 @@ from shardex.testing.load_connections import ConnectionPool
 LOAD_CONCURRENCIES = (48, 256)  # The better rate is reported.
 GATEWAY_COUNT = 3  # Fewer gateways use less of the audit lag bound; see journal/peer-comparison.md.
 RETRY_DELAY_S = 0.1
+# The other systems neither draft tokens nor refuse slow requests.
+NODE_SETTINGS = {"drafting": "off", "first_token_deadline_s": 60, "token_interval_s": 5}
 
 
 class Completion(NamedTuple):
@@ -104,22 +107,22 @@ class Driver:
             "one_stream_tokens_per_s": statistics.median([await self.measure_decode_rate(1) for _ in range(3)]),
         }
 
-    async def measure_many_streams(self) -> dict[str, float]:
-        rates = [await self.measure_decode_rate(STREAM_COUNT) for _ in range(3)]
-        return {
-            "many_streams_tokens_per_s": statistics.median(rates),
-            "requests_per_s": max([await self.measure_request_rate(count) for count in LOAD_CONCURRENCIES]),
-        }
 
-
-async def measure_coop(model_directory: Path, member_count: int, core_count: int) -> dict[str, float]:
+async def measure_coop(
+    model_directory: Path,
+    member_count: int,
+    core_count: int,
+    quantization: Quantization | None,
+    should_measure_requests: bool,
+) -> dict[str, float]:
     with tempfile.TemporaryDirectory() as directory:
         options = LocalClusterOptions(
             Path(directory),
             (str(model_directory),),
             member_count=member_count,
-            gateway_count=GATEWAY_COUNT,
-            node_settings={"max_cores": core_count},
+            gateway_count=GATEWAY_COUNT if should_measure_requests else 1,
+            node_settings=NODE_SETTINGS | {"max_cores": core_count},
+            quantization=quantization,
         )
         async with start_local_cluster(options) as cluster, contextlib.AsyncExitStack() as stack:
             description = cluster.description
@@ -128,14 +131,16 @@ async def measure_coop(model_directory: Path, member_count: int, core_count: int
                 stack.callback(pool.close)
             driver = Driver(pools, description.models[0].name)
             figures = await driver.measure_one_stream()
-            if core_count == 1:
-                figures |= await driver.measure_many_streams()
-    check_completions(model_directory, driver.completions)
+            rates = [await driver.measure_decode_rate(STREAM_COUNT) for _ in range(3)]
+            figures["many_streams_tokens_per_s"] = statistics.median(rates)
+            if should_measure_requests:
+                rates = [await driver.measure_request_rate(count) for count in LOAD_CONCURRENCIES]
+                figures["requests_per_s"] = max(rates)
+    check_completions(ReferenceModel(model_directory, quantization), driver.completions)
     return figures
 
 
-def check_completions(model_directory: Path, completions: list[Completion]) -> None:
-    model = ReferenceModel(model_directory)
+def check_completions(model: ReferenceModel, completions: list[Completion]) -> None:
     with ThreadPoolExecutor(len(os.sched_getaffinity(0))) as executor:
         results = executor.map(
             lambda item: model.check_tokens(item.prompt_ids, item.output_ids, Sampling()), completions

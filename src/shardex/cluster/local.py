@@ -155,7 +155,8 @@ class LocalCluster:
         # Another contract would give another manifest, which a revocation of the earlier one would not cover.
         model = self.registry.models.rows.get(name)
         previous = self.registry.get_manifest(model.manifest_id) if model else None
-        options = PackingOptions(wire_dtype=previous.content.contract.wire_dtype if previous else None)
+        wire_dtype = previous.content.contract.wire_dtype if previous else None
+        options = PackingOptions(quantization=self.options.quantization, wire_dtype=wire_dtype)
         if self.options.draft_model and name in self.options.models:
             draft_directory = await asyncio.to_thread(resolve_model_directory, self.options.draft_model)
             options = options._replace(draft_directory=draft_directory)

@@ -9,6 +9,7 @@ from msgspec import Struct
 from shardex.audit.rates import derive_rates
 from shardex.errors import InvalidInputError
 from shardex.files import write_atomically
+from shardex.manifest.schema import Quantization
 
 _OPTIONS_FILE_NAME = "options.json"
 
@@ -32,6 +33,7 @@ class LocalClusterOptions(Struct, frozen=True):
     replica_budget: float = 0.08
     behaviors: tuple[tuple[int, str], ...] = ()  # (member count, specification).
     node_settings: dict[str, Any] = {}  # Configuration keys for every node.
+    quantization: Quantization | None = None  # Of every model.
 
     def __post_init__(self) -> None:
         derive_rates(self.replica_budget)

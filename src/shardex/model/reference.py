@@ -5,13 +5,22 @@ from pathlib import Path
 
 import numpy as np
 
-from shardex.manifest.schema import MANIFEST_FORMAT_VERSION, BlockEntry, FileEntry, Manifest, NumericContract, WireDtype
+from shardex.manifest.schema import (
+    MANIFEST_FORMAT_VERSION,
+    BlockEntry,
+    FileEntry,
+    Manifest,
+    NumericContract,
+    Quantization,
+    WireDtype,
+)
 from shardex.model.admissibility import is_job_admissible
 from shardex.model.arrays import TOKEN_DTYPE, Array
 from shardex.model.block import Block, BlockStep
 from shardex.model.checkpoint import open_checkpoint
 from shardex.model.job import TOKEN_SIZE_BYTES, JobInput, Sampling
 from shardex.model.layout import partition_layers
+from shardex.model.quantization import quantize_values, select_group_dtype
 from shardex.model.safetensors_format import read_tensors
 
 # Covers the drift of a whole chain at the default drift bound, which docs/tolerance.md gives.
@@ -19,7 +28,7 @@ DEFAULT_LOGIT_MARGIN = 2e-3
 
 
 def open_model(
-    directory: Path, block_count: int, wire_dtype: WireDtype = "float32"
+    directory: Path, block_count: int, wire_dtype: WireDtype = "float32", quantization: Quantization | None = None
 ) -> tuple[Manifest, Mapping[str, Array]]:
     """Return an unsigned manifest without files, and the memory-mapped tensors: what `Block` needs."""
     checkpoint = open_checkpoint(directory)
@@ -40,7 +49,11 @@ def open_model(
     )
     paths = {tensor.path for tensor in checkpoint.tensors.values()}
     files = {path: read_tensors(np.memmap(path, mode="r").data) for path in paths}
-    return manifest, {name: files[tensor.path][tensor.name] for name, tensor in checkpoint.tensors.items()}
+    tensors = {name: files[tensor.path][tensor.name] for name, tensor in checkpoint.tensors.items()}
+    for name, values in tensors.items():
+        if quantization and (group_dtype := select_group_dtype(quantization, name, values.shape)) is not None:
+            tensors[name] = quantize_values(values, group_dtype)
+    return manifest, tensors
 
 
 def encode_tokens(token_ids: Sequence[int]) -> bytes:
@@ -64,8 +77,8 @@ def generate_tokens(blocks: Sequence[Block], prompt_ids: Sequence[int], count: i
 class ReferenceModel:
     """The unsplit model in float32, without drift."""
 
-    def __init__(self, directory: Path) -> None:
-        self.manifest, tensors = open_model(directory, block_count=1)
+    def __init__(self, directory: Path, quantization: Quantization | None = None) -> None:
+        self.manifest, tensors = open_model(directory, block_count=1, quantization=quantization)
         self._block = Block(self.manifest, 0, tensors)
 
     def generate_tokens(self, prompt_ids: Sequence[int], count: int, sampling: Sampling) -> list[int]:
