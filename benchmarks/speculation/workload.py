@@ -38,7 +38,7 @@ def create_parser(description: str | None) -> argparse.ArgumentParser:
     parser.add_argument("--mbit-per-s", type=float, default=20)
     parser.add_argument("--core-count", type=int, default=4, help="Of each emulated machine.")
     parser.add_argument("--token-count", type=int, default=64)
-    parser.add_argument("--prompt-index", type=int, default=0, help="Selects one of each kind's three prompts.")
+    parser.add_argument("--prompt-index", type=int, default=0, help="Selects one of each kind's six prompts.")
     parser.add_argument("--stream-counts", type=int, nargs="*", default=[], help="Also time concurrent requests.")
     return parser
 
