@@ -46,6 +46,14 @@ def test_complete_shards_are_plain_files(cache, shard_path):
     assert cache.read_file(SAMPLE.manifest, SAMPLE.file) == SAMPLE.content
 
 
+@pytest.mark.parametrize("shard_index", [0, 1])
+def test_threaded_read_verifies_every_shard(cache, shard_index):
+    assert cache.read_file(SAMPLE.manifest, SAMPLE.file, thread_count=2) == SAMPLE.content
+    corrupt_file(cache.layout.cache_directory / get_keys(SAMPLE)[shard_index].file_name)
+    with pytest.raises(VerificationError):
+        cache.read_file(SAMPLE.manifest, SAMPLE.file, thread_count=2)
+
+
 def test_editing_a_file_does_not_change_what_was_loaded(cache, shard_path):
     content = cache.read_file(SAMPLE.manifest, SAMPLE.file)
     with open(shard_path, "r+b") as file:

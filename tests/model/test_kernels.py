@@ -64,6 +64,15 @@ def test_kernels_equal_the_reference(monkeypatch, dtype, head_size, thread_count
         np.testing.assert_allclose(block.compute_states([job], REFERENCE_DTYPE)[0], expected, atol=1e-12)
 
 
+@pytest.mark.parametrize("dtype", [BFLOAT16_DTYPE, Q4_DTYPE])
+def test_threaded_loading_copies_every_slice(monkeypatch, dtype):
+    monkeypatch.setattr("shardex.model.matrix.MAX_SLICE_WEIGHT_COUNT", 1024)  # One panel per slice.
+    manifest, tensors = create_model(np.random.default_rng(0), dtype=dtype)
+    matrix = Block(manifest, 0, tensors, thread_count=2).get_head().matrix
+    rows = matrix.read_rows(np.arange(matrix.output_size))
+    np.testing.assert_array_equal(rows, widen_values(tensors[OUTPUT_HEAD_NAME]))
+
+
 @pytest.mark.parametrize(("cpu_name", "features"), [("generic", ""), ("haswell", "+avx2,+fma,+f16c")])
 def test_kernels_are_correct_on_other_targets(cpu_name, features):
     if features and not binding.get_host_cpu_features().get("avx2"):
