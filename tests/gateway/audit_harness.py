@@ -142,6 +142,7 @@ class Harness:
         self.members = [Member() for _ in MEMBER_IDS]
         self.token_counts = collections.defaultdict(list)  # Of each record, by ticket ID.
         self.judged_jobs = []  # Member ID and token count.
+        self.reused_prefix_count = 0
         self.is_revoked = False
         self.verdict_delay_s = 0.05
         self.judges = mock.AsyncMock(judge_job=self._judge_job, judge_span=self._judge_span)
@@ -198,6 +199,7 @@ class Harness:
         receipt = evidence.signed_receipt.receipt
         assert (evidence.input[0], evidence.output[0]) == (receipt.block_index, receipt.block_index + 1)
         verdict = await self._judge_span(None, [receipt], evidence.input, evidence.output)
+        self.reused_prefix_count += has_reused_prefix
         self.judged_jobs.append((receipt.member_id, receipt.token_count))
         if verdict.is_mismatch:
             await self.registry.convict(receipt.member_id, "wrong", b"")

@@ -272,7 +272,7 @@ async def test_probation_weighs_computed_positions_against_the_stake_from_every_
     price = harness.model.manifest.content.credit_per_token
     assert {call.args[:2] for call in compute_rate.call_args_list} == {(4 * price, 10 * price)}
     await asyncio.sleep(1)
-    assert harness.judged_jobs == [("a", 100)]
+    assert (harness.judged_jobs, harness.reused_prefix_count) == ([("a", 100)], 1)
 
 
 @simulate
