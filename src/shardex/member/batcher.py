@@ -2,6 +2,9 @@
 
 A **turn** is one batch of decode steps, then prompts for as long as the running streams can wait, and then one write
 to each neighbour. Decode steps run in order of arrival, and prompts in order of deadline. See journal/scheduling.md.
+
+On an unpaced chain, prompts run while the streams' tokens are at other members, and then wait for the next decode
+step. The slices of all members thus overlap in time, and a token is delayed by the longest one instead of their sum.
 """
 
 import asyncio
@@ -29,6 +32,7 @@ MAX_PREFILL_DURATION_S = 0.1
 MIN_EFFICIENT_TOKEN_COUNT = 64
 MIN_SLICE_TOKEN_COUNT = 4  # Beside streams, as is the next.
 MIN_PREFILL_DURATION_S = 0.001
+MAX_TOKEN_GAP_FACTOR = 1.5  # Of a stream's time per token without prompts.
 # A smaller block's pass costs little more than a hop, so dividing its batches would only add passes.
 MIN_PIPELINED_PARAMETER_COUNT = 1_000_000
 MAX_SMALL_DECODE_COST = 120_000_000  # Unless long contexts make it take several milliseconds.
@@ -36,6 +40,7 @@ MIN_PIPELINED_JOB_COUNT = 4
 MIN_PIPELINED_PREFILL_TOKEN_COUNT = 128
 MAX_SKIPPED_INTERVAL_S = 0.1  # Two such intervals still meet the default deadline of a token.
 _SPEED_WEIGHT = 0.25
+_TIMER_RESOLUTION_S = 0.001
 
 
 @dataclasses.dataclass(slots=True)
@@ -73,6 +78,9 @@ class Batcher:
         self._streams: dict[Job, float] = {}  # Jobs past their prompt, and when their last turn started.
         self._cost_per_s = INITIAL_COST_PER_S  # Of recent prefill passes.
         self._decode_duration_s = 0.0  # Of the last decode pass.
+        self._prefill_duration_s = 0.0  # Of the last pass; 0 if that was a decode pass.
+        self._max_token_gap_s = 0.0  # 0 if no ticket has stated a time per token.
+        self._prefill_timer: asyncio.TimerHandle | None = None
         self._interval_s = 0.0  # Between turns, as the latest jobs' tickets ask.
         self._is_first_block = False
         self._is_scheduled = False
@@ -90,14 +98,20 @@ class Batcher:
             interval_s = job.ticket.batch_interval_s
             self._interval_s = min(self._interval_s, interval_s) if len(self._prompts) > 1 else interval_s
             self._is_first_block = job.loaded.block_index == 0
-        if not self._is_scheduled:
-            self._is_scheduled = True
-            self._loop.call_soon(self._run_turn)
+            # The time that a gateway measures includes this member's slices, so it must not lengthen them in turn.
+            gap_s = MAX_TOKEN_GAP_FACTOR * job.ticket.max_decode_wait_s * job.loaded.layout.block_count
+            self._max_token_gap_s = min(self._max_token_gap_s or gap_s, gap_s) if len(self._prompts) > 1 else gap_s
+        self._schedule_turn()
 
     def remove_job(self, job: Job) -> None:
         self._decoding_jobs.pop(job, None)
         self._prompts.pop(job, None)
         self._streams.pop(job, None)
+
+    def _schedule_turn(self) -> None:
+        if not self._is_scheduled:
+            self._is_scheduled = True
+            self._loop.call_soon(self._run_turn)
 
     def _wait_for_turn(self) -> None:
         """Let steps accumulate at the head of a paced chain. They then cross every later edge in one frame.
@@ -108,7 +122,7 @@ class Batcher:
         if self._interval_s > MAX_SKIPPED_INTERVAL_S and self._streams:
             due_at_s = max(min(self._streams.values()) + self._interval_s, due_at_s - self._interval_s / 2)
         delay_s = due_at_s - get_monotonic_s()
-        if delay_s > 0.001:
+        if delay_s > _TIMER_RESOLUTION_S:
             self._is_scheduled = True
             gateways = list(self._list_gateways())
             for gateway in gateways:
@@ -139,7 +153,7 @@ class Batcher:
                     return
                 self._complete_pass(next_pass, *_compute_pass(next_pass))
                 inline_cost += next_pass.cost
-            if not self._prompts or inline_cost >= MAX_INLINE_TURN_COST:
+            if not self._prompts or inline_cost >= MAX_INLINE_TURN_COST or self._compute_prefill_delay_s():
                 break
             is_first_prefill = prefill_budget is None
             if prefill_budget is None:
@@ -164,8 +178,13 @@ class Batcher:
     def _end_turn(self) -> None:
         self._flush_outputs()
         self._is_scheduled = bool(self._decoding_jobs) or any(job.pending_steps for job in self._prompts)
-        if self._is_scheduled:
-            self._loop.call_soon(self._run_remaining_steps)
+        if self._is_scheduled and not self._decoding_jobs and (delay_s := self._compute_prefill_delay_s()):
+            self._is_scheduled = False
+            if self._prefill_timer:
+                self._prefill_timer.cancel()
+            self._prefill_timer = self._loop.call_later(delay_s, self._schedule_turn)
+        elif self._is_scheduled:
+            self._loop.call_soon(self._run_remaining_steps if self._interval_s else self._run_turn)
         elif self._is_first_block and self._interval_s:
             self._wait_for_turn()
 
@@ -197,10 +216,28 @@ class Batcher:
         steps = [job.create_block_step(job.cache) for job in jobs if job.cache is not None]
         return _Pass(jobs, steps, len(jobs) * step_cost + ROWS_PER_MEMORY_READ * layout.parameter_counts[block_index])
 
+    def _compute_slack_s(self) -> float:
+        """Return the time until the next expected decode step has to start, or -inf if none is expected."""
+        if self._interval_s:
+            return -math.inf
+        offset_s, min_slack_s = self._max_token_gap_s - get_monotonic_s(), _TIMER_RESOLUTION_S - self._get_grace_s()
+        slacks_s = [started_at_s + offset_s for started_at_s in self._streams.values()]
+        return min([slack_s for slack_s in slacks_s if slack_s > min_slack_s], default=-math.inf)
+
+    def _get_grace_s(self) -> float:
+        """Return for how long an overdue decode step is still expected."""
+        return min(self._max_token_gap_s, MAX_PREFILL_DURATION_S)
+
+    def _compute_prefill_delay_s(self) -> float:
+        """Return how long to wait for a decode step that one more slice would delay."""
+        if not self._prefill_duration_s or (slack_s := self._compute_slack_s()) >= self._prefill_duration_s:
+            return 0.0
+        return max(0.0, slack_s + self._get_grace_s())
+
     def _compute_prefill_budget(self) -> float:
         duration_s = MAX_PREFILL_DURATION_S
         if self._streams:
-            wait_s = min([job.ticket.max_decode_wait_s for job in self._streams])
+            wait_s = max(self._compute_slack_s(), min([job.ticket.max_decode_wait_s for job in self._streams]))
             duration_s = max(MIN_PREFILL_DURATION_S, self._decode_duration_s, min(duration_s, wait_s))
         return duration_s * self._cost_per_s
 
@@ -253,9 +290,10 @@ class Batcher:
             if outputs is None:
                 self._handle_error(jobs)
             elif current_pass.slice_token_counts is None:
-                self._decode_duration_s = duration_s
+                self._decode_duration_s, self._prefill_duration_s = duration_s, 0.0
                 self._handle_outputs(jobs, outputs)
             else:
+                self._prefill_duration_s = duration_s
                 self._record_speed(current_pass.cost, duration_s)
                 self._complete_slices(jobs, outputs, current_pass.slice_token_counts)
         except Exception:
