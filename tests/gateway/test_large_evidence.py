@@ -20,6 +20,7 @@ from shardex.model.job import Sampling
 from shardex.transport.endpoint import Endpoint
 from shardex.transport.messages import NodeAddress
 from shardex.trust.identity import Identity, Role
+from tests.virtual_time import run_in_virtual_time
 
 TENSOR = bytes(2 << 20)
 BURST_COUNT = 16
@@ -79,6 +80,25 @@ async def test_check_goes_to_the_holder_that_can_answer(model, monkeypatch, caus
         judges.prober.responses = {"first": {model.manifest.manifest_id: 60.0}}
     verdict = await asyncio.wait_for(judges.judge_job(model, create_witnessed_evidence(model)), TIMEOUT_S)
     assert verdict == ("first" if cause == "both are slow" else "second")
+
+
+@pytest.mark.parametrize(("second_backlog_s", "expected_call_counts"), [(0.0, [1, 3]), (1.0, [3, 0])])
+@run_in_virtual_time
+async def test_slow_holder_is_left_only_for_one_without_a_backlog(
+    model, monkeypatch, second_backlog_s, expected_call_counts
+):
+    async def answer_slowly(*_):
+        return await asyncio.sleep(1.5, ["first"])
+
+    monkeypatch.setattr("shardex.gateway.auditing.judges.list_holders", lambda *_: ["first", "second"])
+    calls = {"first": mock.AsyncMock(side_effect=answer_slowly), "second": mock.AsyncMock(return_value=["second"])}
+    connections = {name: SimpleNamespace(call=call) for name, call in calls.items()}
+    with mock.patch("shardex.gateway.auditing.judges.ConnectionPool", return_value=mock.Mock(connections=connections)):
+        judges = Judges(mock.Mock(), mock.MagicMock(), SimpleNamespace(is_revoked=lambda _: False))
+    judges.prober.responses = {"first": {}, "second": {model.manifest.manifest_id: second_backlog_s}}
+    for _ in range(3):
+        await judges.judge_job(model, create_witnessed_evidence(model))
+    assert [call.call_count for call in calls.values()] == expected_call_counts
 
 
 async def test_receipt_of_a_removed_witness_is_not_retried(model):

@@ -36,7 +36,7 @@ from shardex.errors import (
     UnavailableError,
 )
 from shardex.gateway.committed import Model
-from shardex.gateway.prober import PROBE_INTERVAL_S, ServiceProber
+from shardex.gateway.prober import ServiceProber
 from shardex.ledger.receipt import Receipt
 from shardex.model.arrays import TOKEN_DTYPE, Array
 from shardex.model.job import JobInput, Sampling
@@ -59,6 +59,10 @@ MAX_CONCURRENT_CALL_COUNT = 64  # Per model.
 MIN_VERDICT_TIMEOUT_S = 2.0
 MAX_UNRESERVED_SIZE_BYTES = 4 << 20
 BACKLOG_STEP_S = 5.0  # The second holder must load the block, so a smaller difference of backlogs is ignored.
+# A busy member's window fills within a few seconds, so a call that is this late moves to a holder without a backlog.
+MAX_VERDICT_DELAY_S = 0.5
+SLOW_HOLDER_BACKOFF_S = 30.0
+_POLL_INTERVAL_S = 0.2
 _MAX_TIMEOUT_DOUBLING_COUNT = 6
 _MAX_TIMEOUT_EXTENSION_FACTOR = 8
 _RETRY_INTERVAL_S = 0.5
@@ -78,6 +82,7 @@ class Judges:
             lambda: asyncio.Semaphore(MAX_CONCURRENT_CALL_COUNT)
         )
         self._reply_counts: collections.Counter[tuple[str, str]] = collections.Counter()  # By replica and manifest.
+        self._backoff_until_s: dict[tuple[str, str], float] = {}  # Likewise.
         registry.services.add_listener(lambda *_: self._update_replicas())
         self._update_replicas()
 
@@ -164,11 +169,14 @@ class Judges:
             if self._trust.is_revoked(model.manifest):
                 break
             replica_ids = list_holders(self._registry, manifest_id, block_index)
-            for replica_id in sorted(replica_ids, key=lambda each: self._rank_replica(each, manifest_id)):
+            replica_ids.sort(key=lambda each: self._rank_replica(each, manifest_id))
+            for index, replica_id in enumerate(replica_ids):
                 scale = 2 ** min(round_index, _MAX_TIMEOUT_DOUBLING_COUNT)
                 is_avoided = functools.partial(self._is_avoided, replica_id, replica_ids)
+                due_at_s = get_monotonic_s() + scale * (timeout_s - MIN_VERDICT_TIMEOUT_S + MAX_VERDICT_DELAY_S)
+                is_slow = functools.partial(self._is_slow, manifest_id, due_at_s, replica_ids[index + 1 :])
                 result = await self._call_replica(
-                    replica_id, manifest_id, request, size_bytes, scale * timeout_s, is_avoided
+                    replica_id, manifest_id, request, size_bytes, scale * timeout_s, is_avoided, is_slow
                 )
                 if result is not None:
                     return result
@@ -179,9 +187,16 @@ class Judges:
         """If no holder answers probes, they may only be slow, and cancelling their calls would starve the block."""
         return replica_id in self.prober.unresponsive_ids and not self.prober.unresponsive_ids.issuperset(holder_ids)
 
-    def _rank_replica(self, replica_id: str, manifest_id: str) -> tuple[bool, float]:
+    def _is_slow(self, manifest_id: str, due_at_s: float, remaining_ids: list[str]) -> bool:
+        """Return whether a call is past `due_at_s` while one of `remaining_ids` keeps up with the model's checks."""
+        responses = [self.prober.responses[each] for each in remaining_ids if each in self.prober.responses]
+        backlogs_s = [response.get(manifest_id, 0.0) for response in responses]
+        return get_monotonic_s() > due_at_s and any(backlog_s < MAX_VERDICT_DELAY_S / 2 for backlog_s in backlogs_s)
+
+    def _rank_replica(self, replica_id: str, manifest_id: str) -> tuple[bool, float, float]:
+        backoff_s = max(0.0, self._backoff_until_s.get((replica_id, manifest_id), 0.0) - get_monotonic_s())
         backlog_s = self.prober.responses.get(replica_id, {}).get(manifest_id, 0.0)
-        return replica_id in self._failing_ids, backlog_s // BACKLOG_STEP_S
+        return replica_id in self._failing_ids, backlog_s // BACKLOG_STEP_S, backoff_s
 
     async def _call_replica(
         self,
@@ -191,6 +206,7 @@ class Judges:
         size_bytes: int,
         timeout_s: float,
         is_avoided: Callable[[], bool],
+        is_slow: Callable[[], bool],
     ) -> ResultT | None:
         async with self._call_slots[manifest_id]:
             connection = self._pool.connections.get(replica_id)
@@ -198,7 +214,7 @@ class Judges:
                 return None
             try:
                 call = asyncio.create_task(_send_call(connection, manifest_id, request, size_bytes, timeout_s))
-                return await self._wait_for_reply(call, (replica_id, manifest_id), timeout_s, is_avoided)
+                return await self._wait_for_reply(call, (replica_id, manifest_id), timeout_s, is_avoided, is_slow)
             except OverloadedError:
                 return None
             except ShardexError as error:
@@ -211,14 +227,22 @@ class Judges:
                 return None
 
     async def _wait_for_reply(
-        self, call: asyncio.Future[ResultT], key: tuple[str, str], timeout_s: float, is_avoided: Callable[[], bool]
+        self,
+        call: asyncio.Future[ResultT],
+        key: tuple[str, str],
+        timeout_s: float,
+        is_avoided: Callable[[], bool],
+        is_slow: Callable[[], bool],
     ) -> ResultT:
         """Wait while the replica answers the model's other calls: a failover would double the work of a backlog."""
         reply_count, deadline_s = self._reply_counts[key], get_monotonic_s() + timeout_s
         try:
-            while not (await asyncio.wait([call], timeout=min(PROBE_INTERVAL_S, deadline_s - get_monotonic_s())))[0]:
+            while not (await asyncio.wait([call], timeout=min(_POLL_INTERVAL_S, deadline_s - get_monotonic_s())))[0]:
                 if is_avoided():
                     raise UnavailableError("no reply to probes")
+                if is_slow():
+                    self._backoff_until_s[key] = get_monotonic_s() + SLOW_HOLDER_BACKOFF_S
+                    raise OverloadedError("another holder has no backlog")
                 if get_monotonic_s() >= deadline_s:
                     if self._reply_counts[key] == reply_count:
                         raise UnavailableError(f"no reply within timeout_s={timeout_s:.3g}")
