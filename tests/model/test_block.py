@@ -66,6 +66,8 @@ def test_batched_steps_equal_batched_replay(blocks, block_index):
         steps = [BlockStep(caches[index], *queues[index].pop(0)) for index in indices]
         for index, output in zip(indices, block.run_steps(steps), strict=True):
             outputs[index] += output
+        if len(indices) % 2:
+            block.release_spare_memory()
     for job, output, replayed in zip(jobs, outputs, block.replay(jobs), strict=True):
         assert block.layout.has_output_size(job, output)
         assert_outputs_close(block, output, replayed)

@@ -15,7 +15,9 @@ from shardex.member.behavior import Behavior
 from shardex.member.job import Job, LoadedBlock
 from shardex.model.block import KvCache
 
-RETENTION_S = 1800.0
+# A byte is kept in proportion to the work that it saves; see journal/memory.md.
+RETAINED_BYTE_SECONDS_PER_MULTIPLICATION = 1.0
+MIN_RETENTION_S, MAX_RETENTION_S = 120.0, 1800.0
 _COPY_SIZE_BYTES = 1 << 20
 
 
@@ -44,7 +46,7 @@ class Prefixes:
         if previous and ticket.cached_token_count > previous.prompt_token_count and not may_be_repeated:
             self._evict_prefix(ticket.prefix_ticket_id)
         size_bytes = loaded.layout.compute_job_memory_bytes(loaded.block_index, job.received_count, 0)
-        expires_at_s = get_monotonic_s() + RETENTION_S
+        expires_at_s = get_monotonic_s() + _compute_retention_s(loaded)
         self._prefixes[ticket.ticket_id] = _Prefix(cache, loaded, ticket.prompt_token_count, size_bytes, expires_at_s)
         self.size_bytes += size_bytes
 
@@ -103,3 +105,9 @@ class Prefixes:
         self.size_bytes -= prefix.size_bytes
         if prefix.is_released:
             self._spool.release_ticket(ticket_id)
+
+
+def _compute_retention_s(loaded: LoadedBlock) -> float:
+    _, block_index, _, layout = loaded
+    byte_seconds = RETAINED_BYTE_SECONDS_PER_MULTIPLICATION * layout.parameter_counts[block_index]
+    return min(MAX_RETENTION_S, max(MIN_RETENTION_S, byte_seconds / layout.position_sizes_bytes[block_index]))

@@ -112,6 +112,7 @@ class Worker:
 
     async def release_spare_memory(self) -> None:
         """Otherwise a member would keep the memory of its last job for as long as it is idle; see journal/memory.md."""
+        self._runner.prefixes.discard_unusable(list(self._blocks.values()))
         for loaded in self._blocks.values():
             loaded.block.release_spare_memory()
 
@@ -119,7 +120,6 @@ class Worker:
         try:
             while True:
                 await asyncio.sleep(_CLEANUP_INTERVAL_S)
-                self._runner.prefixes.discard_unusable(list(self._blocks.values()))
                 self._spool.discard_expired()
                 jobs = self._runner.jobs.values()
                 self._links.close_unused({edge for job in jobs for edge in (job.source, job.destination)})
