@@ -12,7 +12,7 @@ from pathlib import Path
 
 import aiohttp
 
-from shardex.cluster.api_client import ApiClient
+from shardex.cluster.api_client import ApiClient, ApiError
 from shardex.cluster.local import LocalCluster, LocalClusterOptions, start_local_cluster
 from shardex.cluster.processes import PortAllocator
 from shardex.node.config import RUNTIME_MEMORY_BYTES, update_config
@@ -23,6 +23,17 @@ TURN_COUNT = 30
 BLOCK_COUNT = 4
 
 
+async def generate_tokens(client: ApiClient, body: dict[str, object]) -> list[int]:
+    """Retry while the members' windows are full, because a closed loop can outrun the replica."""
+    while True:
+        try:
+            return (await client.post_json("/v1/completions", body))["choices"][0]["token_ids"]
+        except ApiError as error:
+            if error.status != 429:
+                raise
+            await asyncio.sleep(0.5)
+
+
 async def run_conversations(client: ApiClient, conversation_count: int) -> int:
     """Return the number of distinct positions of all blocks."""
     body = {"model": "standin-0", "max_tokens": ANSWER_TOKEN_COUNT, "ignore_eos": True, "return_token_ids": True}
@@ -31,8 +42,7 @@ async def run_conversations(client: ApiClient, conversation_count: int) -> int:
         token_ids = random.choices(range(3, 1000), k=SYSTEM_TOKEN_COUNT)
         for _ in range(TURN_COUNT):
             token_ids += random.choices(range(3, 1000), k=QUESTION_TOKEN_COUNT)
-            response = await client.post_json("/v1/completions", body | {"prompt": token_ids})
-            token_ids += response["choices"][0]["token_ids"]
+            token_ids += await generate_tokens(client, body | {"prompt": token_ids})
         position_count += BLOCK_COUNT * (len(token_ids) - 1)
     return position_count
 
