@@ -41,8 +41,29 @@ At first a row held only its own block's digests, and a span that differed after
 11 of 300 honest spans. Two colluders could have been honest up to the first near tie and skipped the rest. Rows now
 forward the earlier blocks' digests, at 8 bytes per layer, so the replicas replay a span with the claimed routing.
 
+## One digest for a whole prompt broke P4
+
+The first row of a last block, or of a resumed job, covered all earlier positions with 48 candidates. We guessed that only a
+requester could craft more ties than that. But the previous member can close the 52 smallest gaps of any prompt. At hidden
+size 1,024, 2 layers per block and 4,000 positions, that scored 2.0e-5 and passed. The last member then returned its input with zero
+digests, scored 0.51, and passed as undecided (one job). At hidden size 256 and 1,155 positions, the accomplice scored 1.8e-4 and was convicted.
+
+| Option | Verdict |
+|---|---|
+| An undecided job counts against its member | An upstream member or a requester could aim that at an honest one. |
+| Noisy runs that flip the ties set the tolerance | Flips have large effects, so the rows would mostly stay undecided. Not built. |
+| Ask the member for its choices afterwards | It is their only holder, so an honest crash would end in a suspension. |
+| The last edge starts with a **trace**: the digests of every eighth position | Chosen. It costs one byte per layer and position. The same job is now convicted. |
+
+A resumed job is judged by its inherited rows' digests. A replacement whose rebuilt cache ran other experts therefore refuses,
+and after a second failure every block recomputes. With injected drift, about 8% of rebuilds of 1,366 positions would differ, by the table above.
+
+At 6e3f533, `qwen3_moe --request-count 10 --tied-request-count 3` convicted none of 40 honest jobs (4 with a flip), and all 3 tied ones.
+Two co-ops ran a Mixtral with two near-identical router rows for 50 s each, one with screens, with 90% of jobs drawn and 0.4% of steps
+failing. Of 251 failovers, 212 were resumed, and 6 rebuilds refused; all 2,511 checks passed.
+
 ## Limits
 
 - A member may choose among experts within 0.01 of a tie. That saves no work.
-- The first row of a last block covers the whole prompt with 48 candidates. By estimate, that suffices to about 40,000
-  positions at 8 of 128 experts. Beyond it, or on a prompt crafted to tie, a wrong digest can leave a job undecided.
+- A screen has no trace, so crafted ties can leave a screener's own check undecided. A replica still judges a disputed job.
+- A span that ends in the last block has no trace of its earlier blocks. It never convicts, and its members are then witnessed.

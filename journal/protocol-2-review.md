@@ -54,7 +54,7 @@ Each has a test in `tests/gateway/` that failed first. The tests use scripted me
 
 ### Left
 
-These come from reading; none has a test.
+These come from reading. Later work took up [23](self-dealing.md), [24](resumed-failover.md#spans) and [26](reused-prefixes.md#one-replay-per-conversation).
 
 23. **A prefix pins a route.** A requester retries until the whole route is its own, and then keeps it. Its requests are free, build
     a stake that a conviction refunds, and in screen mode earn its screeners' share of the treasury's pay. A fix must charge

@@ -20,6 +20,14 @@ A resumed job's prefix is not announced, because a later turn's receipt would ma
 turn of that conversation recomputes. The rebuild is unpaid, as a failover's prefill was before. Its two edges pass through the gateway,
 128 rows at a time.
 
+## Spans
+
+A span check of a resumed job also scored the inherited rows, so a replaced cheater's rows suspended honest members. It could not dilute
+a cheater's score, because each row is judged alone. It now scores only the new rows.
+
+A wrong inherited edge inside the span still changes those rows through the next member's cache. Excusing that would let two
+colluders hide behind a forced failover. Honest members are then suspended until either end supplies the edge, and lose no credit.
+
 ## Results
 
 `benchmarks/failover.py`: SmolLM2-135M, 6,000 tokens, eight 1-core members on 4 cores, loopback. The first run was at e5e81f0 on a

@@ -21,11 +21,29 @@ Three alternating runs of `benchmarks/conversation.py` on SmolLM2-1.7B (17e689b,
 ## Limits
 
 Gateways of other cells do not learn of a prefix. A requester keeps its route by reusing a prefix, which helps a coalition to
-send requests to its own members; see [the review](protocol-2-review.md).
+send requests to its own members; see [self-dealing](self-dealing.md).
 
-## Not met: one replay per conversation
+## One replay per conversation
 
-A check replays the whole prefix, at the same rate of 8% as any job. For a system prompt of 1,500 tokens and 30 turns of 100,
-that is 0.08 x 91,500 / 4,500 = 1.6 replays of the distinct tokens (calculated, not measured), against 20 without sampling.
-A lower rate for later turns would weaken P4, because any turn may be the last. A KV cache at the replica would reach 1.0, but
-a conversation's checks are 12 turns apart, and a replica judges every conversation of dozens of blocks; it was not built.
+A check covers the whole prefix, at the same rate of 8% as any job. For a system prompt of 1,500 tokens and 30 turns of 100,
+that is 0.08 x 91,500 / 4,500 = 1.6 replays of the distinct tokens.
+
+| Option | Verdict |
+|---|---|
+| A lower rate for later turns | It weakens P4, because any turn may be the last. |
+| A drawn job waits for a later turn's check | No check may be older than 30 s. |
+| The replica keeps the KV cache of every large job | Single requests would evict the conversations. |
+| It keeps those of passed jobs that reused a prefix | Chosen. The gateway says which those are. |
+
+An entry is found by a running hash of input and output rows, so a member that changes a passed row is replayed from there. The
+adaptive judge never uses the cache, so a wrong entry could not convict. The cache takes memory that the blocks leave, up to a quarter of the replica's.
+
+`python -m benchmarks.conversation_checks` at ae31dac and 6e3f533. Without the cache, every judged position is replayed.
+
+| Per distinct position | Run 1 | Run 2 | Run 3 | `--replica-mib 256` |
+|---|---|---|---|---|
+| Judged | 1.61 | 1.63 | 1.60 | 1.64 |
+| Replayed | 0.82 | 0.84 | 0.84 | 1.21 |
+
+Another run ended at a 429 on busy cores; the benchmark now retries. The target needs a cache for most open conversations: about 430 MiB for
+each block of one on SmolLM2-1.7B. A check still transfers and scores all rows. In screen mode a random screener has no cache, which gives 2.0 by calculation.
