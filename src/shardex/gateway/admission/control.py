@@ -17,7 +17,7 @@ MAX_PROMPT_LOAD = 70  # So an idle gateway admits long prompts for four models a
 # Each pair of targets is for no refusals, and for OVERLOAD_REFUSAL_SHARE or more. A queue absorbs a burst, but in a
 # lasting overload it only adds delay. See journal/admission.md.
 LOOP_DELAY_TARGETS_S = 0.075, 0.02
-UTILIZATION_TARGETS = 0.85, 0.7
+UTILIZATION_TARGETS = 0.78, 0.68
 OVERLOAD_REFUSAL_SHARE = 0.25
 MIN_LOOP_DELAYING_COUNT = 48  # Fewer running requests are not the cause of a delayed event loop.
 CONGESTED_LOAD_SHARE = 0.25
