@@ -1,19 +1,24 @@
 """A near-tied expert flip never convicts, and any other deviation in routing does."""
 
+from types import SimpleNamespace
+from unittest import mock
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from benchmarks.tolerance.ties import create_tied_states
 from shardex.audit import routing
-from shardex.audit.judge import judge_jobs, replay_job
+from shardex.audit.judge import judge_jobs, judge_tokens, replay_job
 from shardex.audit.probe import create_probe_input
 from shardex.audit.score import compute_token_scores, do_outputs_agree
 from shardex.audit.span import judge_span_states
+from shardex.chain.checks import JudgeTokens
 from shardex.chain.layout import ChainLayout
 from shardex.chain.ticket import Ticket
 from shardex.errors import VerificationError
-from shardex.ledger.receipt import compute_digest
+from shardex.gateway.auditing.judges import Judges
+from shardex.ledger.receipt import Receipt, compute_digest
 from shardex.member.job import Job, LoadedBlock
 from shardex.member.selftest import check_block
 from shardex.model.block import Block, BlockStep
@@ -169,6 +174,27 @@ def test_screen_of_a_last_block_ignores_the_trace(model):
     trace = block.layout.create_trace(bytes(POSITION_COUNT * block.layout.routing_size_bytes), PROMPT_LENGTH)
     assert len(trace + output) == ChainLayout(model[0]).get_edge_size_bytes(4, POSITION_COUNT, PROMPT_LENGTH)
     assert do_outputs_agree(model[0], 3, job, trace + output, output)
+
+
+async def test_token_check_of_a_span_ignores_the_trace(model):
+    blocks, job = {index: Block(model[0], index, model[1]) for index in (2, 3)}, create_job(model, 2)
+
+    async def call_holders(_, block_index, token_count, request, size_bytes):
+        if isinstance(request, JudgeTokens):
+            return judge_tokens(blocks[block_index], [(request.job, request.output)])[0]
+        return replay_job(blocks[block_index], request.job, request.noisy_run_index, request.routing)
+
+    with mock.patch("shardex.gateway.auditing.judges.ConnectionPool"):
+        judges = Judges(None, mock.MagicMock(), None)
+    judges._call_holders = call_holders
+    chain_model = SimpleNamespace(manifest=mock.Mock(content=model[0]), layout=ChainLayout(model[0]))
+    receipts = [Receipt(b"", "", index, "", POSITION_COUNT, PROMPT_LENGTH, job.sampling, b"", b"") for index in blocks]
+    last_job = create_job(model, 3)
+    ((states, digests),) = blocks[3]._run_jobs([last_job])
+    edge = blocks[3].layout.create_trace(digests, PROMPT_LENGTH) + blocks[3].encode_output(last_job, states, digests)
+    assert not (await judges.judge_span(chain_model, receipts, job.payload, edge)).is_mismatch
+    wrong_edge = edge[:-4] + bytes([edge[-4] ^ 1]) + edge[-3:]
+    assert (await judges.judge_span(chain_model, receipts, job.payload, wrong_edge)).is_mismatch
 
 
 def test_replacement_refuses_inherited_rows_whose_experts_it_did_not_run(model):

@@ -105,6 +105,8 @@ class Judges:
         verdict = await judge_span_states(replay, model.manifest.content, block_indices, job, output)
         if verdict.is_mismatch or verdict.has_unverified_token or block_indices.stop < model.layout.block_count:
             return verdict
+        layout = BlockLayout(model.manifest.content, block_indices[-1])
+        _, output = layout.split_edge(job, output, receipts[-1].token_count)
         request = JudgeTokens(model.manifest.manifest_id, block_indices[-1], replace(job, payload=b""), output)
         token_verdict = await self._call_holders(
             model, block_indices[-1], receipts[-1].token_count, request, len(output)
