@@ -117,7 +117,7 @@ def test_failed_request_pays_for_its_delivered_positions(correct_events, token_c
 
 @pytest.mark.parametrize(
     ("seed", "is_complete", "cached_count", "expected"),
-    [(1, True, 2, []), (1, True, 0, ["P5"]), (1, False, 0, []), (2, False, 0, ["P5"])],
+    [(1, True, 2, []), (1, True, 0, ["P5"]), (1, False, 0, []), (2, False, 0, ["P5"]), (2, True, 2, ["P5"])],
 )
 def test_discount_needs_a_reported_prefix_or_a_failed_repeat(correct_events, seed, is_complete, cached_count, expected):
     request = replace(

@@ -14,7 +14,7 @@ async def test_recorded_and_observed_histories_are_checked_together(start_cluste
     directories = [node.data_dir for node in cluster.list_nodes(Role.MEMBER)]
     cluster_option = ["--cluster", cluster.cluster_path]
     observe_options = [*cluster_option, "--output", observer_path, "--duration-s", 600]
-    record_options = [*cluster_option, "--output", client_path, "--duration-s", 3, "--rate", 10]
+    record_options = [*cluster_option, "--output", client_path, "--duration-s", 3, "--rate", 10, "--seed", 0]
     with start_shardex("faults", "observe", *directories, *observe_options) as observer:
         await wait_until(lambda: observer_path.exists() and read_history([observer_path]).list_events(BlockProbe))
         run_shardex("faults", "record", *record_options, "--revoke", "standin-1", "--revoke-after-s", 2)

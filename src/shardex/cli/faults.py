@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import random
 import time
 from pathlib import Path
 from typing import Annotated, Literal
@@ -69,7 +70,7 @@ def record_clients(
     output: OutputOption,
     duration_s: DurationOption,
     rate: RateOption = _DEFAULTS.rate_per_s,
-    seed: int = _DEFAULTS.seed,
+    seed: Annotated[int | None, typer.Option(help="Default: random, so that no prompt is already cached.")] = None,
     models_directory: Annotated[
         Path | None, typer.Option("--models-dir", metavar="DIR", help="Holds a reference copy of each model, by name.")
     ] = None,
@@ -95,7 +96,7 @@ def record_clients(
         async with open_recorder(description, record_event) as recorder:
             await recorder.add_models(directories)
             await recorder.record_ledger()
-            background = [recorder.send_load(rate, seed)]
+            background = [recorder.send_load(rate, random.getrandbits(32) if seed is None else seed)]
             if description.operator_dir:
                 background.append(record_downloads(cluster_path, lambda: recorder.models, record_event))
             await run_together(follow_timetable(recorder), *background)

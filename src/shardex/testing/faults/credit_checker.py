@@ -56,7 +56,7 @@ def _find_request_violation(request: Request, lookup: RequestLookup, convicted_i
 def _check_prices(history: History, lookups: dict[str, RequestLookup]) -> Iterator[str]:
     """Each delivered position is paid once. Only a broken connection leaves the delivered count unknown.
 
-    A failed request reports no cached count, so one with a repeated seed may have had the discount on its prompt.
+    Only a prompt with a repeated seed may have a discount. A failed request does not report whether it had one.
     """
     prices = {model.name: model.credit_per_token for model in history.list_events(events.Model)}
     seed_counts = collections.Counter((each.model_name, each.arrival.seed) for each in history.list_events(Request))
@@ -64,8 +64,11 @@ def _check_prices(history: History, lookups: dict[str, RequestLookup]) -> Iterat
         if lookup := lookups.get(request.request_id):
             is_exact = request.jobs is not None or request.has_error_response
             output_count = len(request.token_ids) if is_exact else request.arrival.output_tokens
-            may_be_cached = request.jobs is None and seed_counts[request.model_name, request.arrival.seed] > 1
-            max_cached_count = request.arrival.prompt_tokens - 1 if may_be_cached else request.cached_token_count
+            is_repeated = seed_counts[request.model_name, request.arrival.seed] > 1
+            reusable_count = request.arrival.prompt_tokens - 1 if is_repeated else 0
+            if request.cached_token_count > reusable_count:
+                yield f"{request.request_id} has cached_token_count={request.cached_token_count}, over {reusable_count}"
+            max_cached_count = reusable_count if request.jobs is None else request.cached_token_count
             price, min_price = (
                 prices[request.model_name] * _count_billed_positions(request, output_count, cached_count)
                 for cached_count in (request.cached_token_count, max_cached_count)
