@@ -153,7 +153,7 @@ def publish_models(plan_directory: Path, standin_count: int = 40, replica_budget
             description.models = await asyncio.gather(*(publish_standin(node, index) for index in range(standin_count)))
         write_cluster_file(cluster_path, description)
         async with open_registry(cluster_path) as registry:
-            while condition := await find_unmet_condition(registry, description):
+            while condition := await find_unmet_condition(registry, description, requires_all_services=True):
                 print(f"Waiting: {condition}", flush=True)
                 await asyncio.sleep(POLL_INTERVAL_S)
 
