@@ -25,6 +25,8 @@ LARGE_MODEL_PARAMETER_COUNT = 10**9
 LONG_STREAM_TOKEN_COUNT = 8
 STEP_SLACK_TIMEOUT_SHARE = 0.5  # The share of the first token's timeout that a request's steps may use in addition.
 MIN_STREAM_COUNT = 4  # Slow members do not close a model.
+# So many prompts overlap by chance. Only further ones suggest that the chain's other gateways have a queue too.
+UNCORRELATED_PROMPT_COUNT = 2
 DELAY_HALF_LIFE_S = 0.5
 _LATENCY_HALF_LIFE_S = 1.0  # The time left over from earlier tokens covers a shorter slowdown.
 _MIN_MEASURED_COST = 200_000_000  # The latency of a smaller prompt is mostly not computation.
@@ -146,6 +148,7 @@ class ModelSchedule:
             return
         self._advance_time(now_s)
         del self._prompts[reservation]
+        latency_s -= min(self.network_latency_s, latency_s / 2)  # It does not grow with the cost.
         self._unmeasured_step_cost += reservation.step_cost
         cost = reservation.prompt_cost + reservation.queued_cost
         is_long = reservation.timeout_s > self._deadlines.first_token_s
@@ -252,9 +255,10 @@ class ModelSchedule:
     def _require_prompt_capacity(self, reservation: Reservation, gateways_per_chain: float, now_s: float) -> None:
         is_long = reservation.timeout_s > self._deadlines.first_token_s
         deadline_s, is_first = reservation.get_deadline_s(now_s), True
-        for prompt in self._prompts:
+        for index, prompt in enumerate(self._prompts):
             if is_long or prompt.get_deadline_s(now_s) <= deadline_s:
-                reservation.queued_cost += prompt.remaining_cost * gateways_per_chain
+                gateway_count = gateways_per_chain if index >= UNCORRELATED_PROMPT_COUNT else 1
+                reservation.queued_cost += prompt.remaining_cost * gateway_count
             is_first &= prompt.account_id != reservation.account_id
         if not self._prompts and self.stream_count < MIN_STREAM_COUNT and self._prompt_delay_s < DELAY_HALF_LIFE_S:
             return  # An idle chain is as fast as it gets, and the request measures it.
