@@ -122,7 +122,7 @@ def provision_machines(
 
 
 def publish_models(plan_directory: Path, standin_count: int = 40, replica_budget: float = 0.08) -> None:
-    """Add the API keys and the `tiny` stand-ins, and wait until every member is active."""
+    """Add the API keys and the `tiny` stand-ins, and wait until every member is active or has left through churn."""
     cluster_path = get_cluster_path(plan_directory)
     description = read_cluster_file(cluster_path)
     service_ids = {node.id for node in description.nodes if node.role in SERVICE_ROLES}
@@ -155,6 +155,8 @@ def publish_models(plan_directory: Path, standin_count: int = 40, replica_budget
         async with open_registry(cluster_path) as registry:
             while condition := await find_unmet_condition(registry, description, requires_all_services=True):
                 print(f"Waiting: {condition}", flush=True)
+                offline_ids = {node_id for node_id, record in registry.members.rows.items() if not record.is_online}
+                description.nodes = [node for node in description.nodes if node.id not in offline_ids]
                 await asyncio.sleep(POLL_INTERVAL_S)
 
     run_async(publish_and_wait())
