@@ -112,8 +112,10 @@ def kill_nodes(
     host: str,
     role: Role,
     count: int = 1,
+    at_s: Annotated[float, typer.Option(help="Unix time. Store machines need the same, or two leaders may die.")] = 0,
 ) -> None:
     """Send SIGKILL to `count` random nodes of ROLE on this machine; to a store node only if it is the leader."""
+    time.sleep(max(0.0, at_s - time.time()))
     directories = list((get_host_directory(plan_directory, host) / "nodes").glob(f"{role}-*"))
     if role == Role.STORE:
         operator = Operator.from_cluster_file(get_cluster_path(plan_directory))

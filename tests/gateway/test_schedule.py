@@ -70,6 +70,25 @@ def test_burst_is_admitted_only_as_far_as_it_will_be_on_time(model):
     assert max(chain.latencies_s.values()) < DEADLINES.first_token_s
 
 
+def test_only_a_queue_of_prompts_is_multiplied_by_the_gateway_count(model):
+    schedule = ModelSchedule(model.layout, DEADLINES)
+    for _ in range(3):
+        schedule.reserve_request("account", 3000, 4, 24, 0.0)
+    with pytest.raises(OverloadedError):
+        schedule.reserve_request("account", 3000, 4, 24, 0.0)
+
+
+def test_network_time_does_not_lower_the_measured_speed(model):
+    speeds = []
+    for round_trip_s in (0.0, 0.04):
+        schedule = ModelSchedule(model.layout, DEADLINES)
+        schedule.record_route([round_trip_s] * 4)
+        latency_s = 0.2 + 5 * round_trip_s / 2
+        schedule.record_first_token(schedule.reserve_request("account", 1000, 4, 1, 0.0), latency_s, latency_s)
+        speeds.append(schedule.cost_per_s)
+    assert speeds[1] == pytest.approx(speeds[0])
+
+
 @pytest.mark.parametrize("overload_factor", [3, 10])
 @pytest.mark.parametrize("cost_per_s", [5e9, 5e10])
 def test_overload_keeps_the_chain_busy_and_on_time(model, cost_per_s, overload_factor):
