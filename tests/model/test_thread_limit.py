@@ -1,19 +1,28 @@
 """The thread count follows the cores that are free."""
 
+import itertools
+
 from shardex.model.kernels.thread_limit import ThreadLimit
 
 
-def simulate_passes(limit, free_core_count, pass_count):
+def simulate_passes(limit, clock, free_core_count, pass_count):
     thread_counts = []
     for _ in range(pass_count):
         thread_counts.append(limit.thread_count)
-        limit.record_pass(limit.thread_count, 0.01, 0.01 * min(limit.thread_count, free_core_count))
+        limit.record_pass(limit.thread_count, 0.01, 0.01 * min(limit.thread_count, free_core_count), next(clock))
     return thread_counts
 
 
 def test_thread_count_falls_on_shared_cores_and_recovers():
-    limit = ThreadLimit(16)
-    assert set(simulate_passes(limit, 16, 100)) == {16}
-    assert sum(simulate_passes(limit, 1, 1000)) < 1250
-    assert set(simulate_passes(limit, 0.1, 100)[20:]) == {1}
-    assert set(simulate_passes(limit, 16, 300)[200:]) == {16}
+    limit, clock = ThreadLimit(16), itertools.count(1, 0.01)
+    assert set(simulate_passes(limit, clock, 16, 100)) == {16}
+    assert sum(simulate_passes(limit, clock, 1, 1000)) < 1250
+    assert set(simulate_passes(limit, clock, 0.1, 100)[20:]) == {1}
+    assert set(simulate_passes(limit, clock, 16, 300)[200:]) == {16}
+
+
+def test_thread_count_recovers_quickly_from_brief_contention():
+    limit, clock = ThreadLimit(8), itertools.count(1, 0.01)
+    for _ in range(2):
+        assert simulate_passes(limit, clock, 1, 20)[-1] <= 2
+        assert set(simulate_passes(limit, clock, 8, 3000)[30:]) == {8}

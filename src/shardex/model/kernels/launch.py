@@ -146,4 +146,4 @@ class Program:
         finally:
             self._run_thread(header, 0)  # No task may outlive this call, even after an interrupt.
         duration_s, cpu_time_s = time.perf_counter() - started_at_s, time.process_time() - cpu_started_at_s
-        self._thread_limit.record_pass(thread_count, duration_s, cpu_time_s)
+        self._thread_limit.record_pass(thread_count, duration_s, cpu_time_s, started_at_s + duration_s)

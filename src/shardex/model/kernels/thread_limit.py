@@ -5,7 +5,9 @@ A preempted thread that holds a task delays all others, so on shared cores fewer
 
 _WINDOW_S = 0.05
 _MIN_UTILIZATION = 0.65
-_WINDOW_COUNT_PER_INCREASE = 8
+# After a reduction, more threads are tried once this share of the contention's duration so far has passed.
+_BACKOFF_SHARE = 1 / 8
+_MAX_BACKOFF_S = 3.0
 
 
 class ThreadLimit:
@@ -14,9 +16,10 @@ class ThreadLimit:
     def __init__(self, max_thread_count: int) -> None:
         self.thread_count = self._max_thread_count = max_thread_count
         self._duration_s = self._thread_time_s = self._cpu_time_s = 0.0
-        self._utilized_window_count = 0
+        self._contended_since_s: float | None = None
+        self._increase_at_s = 0.0
 
-    def record_pass(self, thread_count: int, duration_s: float, cpu_time_s: float) -> None:
+    def record_pass(self, thread_count: int, duration_s: float, cpu_time_s: float, ended_at_s: float) -> None:
         """`cpu_time_s` is what all `thread_count` threads used in `duration_s`."""
         self._duration_s += duration_s
         self._thread_time_s += thread_count * duration_s
@@ -25,10 +28,10 @@ class ThreadLimit:
             return
         if self._cpu_time_s < _MIN_UTILIZATION * self._thread_time_s:
             self.thread_count = max(min(round(self._cpu_time_s / window_s), self.thread_count), 1)
-            self._utilized_window_count = 0
-        else:
-            self._utilized_window_count += int(window_s / _WINDOW_S)
-            if self._utilized_window_count >= _WINDOW_COUNT_PER_INCREASE:
-                self.thread_count = min(2 * self.thread_count, self._max_thread_count)
-                self._utilized_window_count = 0
+            since_s = self._contended_since_s = self._contended_since_s or ended_at_s
+            self._increase_at_s = ended_at_s + min(_BACKOFF_SHARE * (ended_at_s - since_s), _MAX_BACKOFF_S)
+        elif self.thread_count == self._max_thread_count:
+            self._contended_since_s = None
+        elif ended_at_s >= self._increase_at_s:
+            self.thread_count = min(2 * self.thread_count, self._max_thread_count)
         self._duration_s = self._thread_time_s = self._cpu_time_s = 0.0
