@@ -25,7 +25,8 @@ ended: 37 passed after the long prompts, the oldest at 156 s. Members, limited t
 prefixes. A replica on an 8 GiB machine, whose default limit is 5.9 GiB, peaked at 5.1 GiB. In the first run, a replica judged
 8,000 positions in 1.75 GiB beside the block's file. `audit verify` accepted both runs' convictions, for jobs of 9 positions.
 
-Q4 was not measured: `publish --quantize q4` used 1.2 cores, and was still hashing after 13 minutes.
+Q4 was not measured then: `publish --quantize q4` used 1.2 cores, and was still hashing after 13 minutes. That did not recur in
+the runs of [large-blocks.md](large-blocks.md).
 
 ## What broke
 
