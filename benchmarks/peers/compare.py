@@ -27,17 +27,16 @@ def measure_petals(python: Path, directory: Path, server_count: int) -> dict[str
 
 
 def list_systems(arguments: argparse.Namespace) -> dict[str, Callable[[], dict[str, float]]]:
+    def run_coop(**settings: object) -> dict[str, float]:
+        directory, has_petals = arguments.model_directory, bool(arguments.petals_python)
+        return uvloop.run(measure_coop(directory, arguments.member_count, settings, arguments.quantize, has_petals))
+
     systems = {}
     for count in arguments.thread_counts:
-        systems[f"shardex, {count} threads"] = lambda count=count: uvloop.run(
-            measure_coop(
-                arguments.model_directory,
-                arguments.member_count,
-                count,
-                arguments.quantize,
-                bool(arguments.petals_python),
-            )
-        )
+        systems[f"shardex, {count} threads"] = functools.partial(run_coop, max_cores=count)
+        if arguments.lockstep:
+            systems[f"lockstep, {count} threads"] = functools.partial(run_coop, max_cores=count, lockstep_batches=True)
+    for count in arguments.llama_cpp_thread_counts or arguments.thread_counts:
         if arguments.llama_cpp_prefix:
             gguf_path = arguments.converted_directory / f"{arguments.quantize or 'bf16'}.gguf"
             systems[f"llama.cpp, {count} threads"] = functools.partial(
@@ -57,6 +56,8 @@ def main() -> None:
     parser.add_argument("--member-count", type=int, required=True, help="the model's block count")
     parser.add_argument("--thread-counts", type=int, nargs="+", default=[1], help="per member and per RPC server")
     parser.add_argument("--quantize", choices=("q8", "q4"), help="without it, MODEL_DIRECTORY must be in bfloat16")
+    parser.add_argument("--lockstep", action="store_true", help="also measure the co-op with lockstep_batches")
+    parser.add_argument("--llama-cpp-thread-counts", type=int, nargs="+", help="default: --thread-counts")
     parser.add_argument("--round-count", type=int, default=3)
     parser.add_argument("--llama-cpp-prefix", type=Path)
     parser.add_argument("--petals-python", type=Path)

@@ -78,9 +78,10 @@ class Driver:
         return self.completions[-1]
 
     async def measure_decode_rate(self, stream_count: int) -> float:
-        """Return tokens/s from the first token of any stream to the end of the last response."""
+        """Return tokens/s from the first token of one stream, or the first request of several, to the last response."""
         streams = await asyncio.gather(*(self.request_completion(1 + DECODE_TOKEN_COUNT) for _ in range(stream_count)))
-        duration_s = max(stream.ended_at_s for stream in streams) - min(stream.first_token_at_s for stream in streams)
+        started_at_s = min(stream.sent_at_s if stream_count > 1 else stream.first_token_at_s for stream in streams)
+        duration_s = max(stream.ended_at_s for stream in streams) - started_at_s
         return stream_count * DECODE_TOKEN_COUNT / duration_s
 
     async def measure_request_rate(self, concurrency: int) -> float:
@@ -111,7 +112,7 @@ class Driver:
 async def measure_coop(
     model_directory: Path,
     member_count: int,
-    core_count: int,
+    settings: dict[str, Any],
     quantization: Quantization | None,
     should_measure_requests: bool,
 ) -> dict[str, float]:
@@ -121,7 +122,7 @@ async def measure_coop(
             (str(model_directory),),
             member_count=member_count,
             gateway_count=GATEWAY_COUNT if should_measure_requests else 1,
-            node_settings=NODE_SETTINGS | {"max_cores": core_count},
+            node_settings=NODE_SETTINGS | settings,
             quantization=quantization,
         )
         async with start_local_cluster(options) as cluster, contextlib.AsyncExitStack() as stack:

@@ -55,5 +55,5 @@ def measure_llama_cpp(prefix: Path, gguf_path: Path, server_count: int, thread_c
     return {
         "latency_ms": 1000 * get_median("t_pp", 1),
         "one_stream_tokens_per_s": get_median("speed_tg", 1),
-        "many_streams_tokens_per_s": get_median("speed_tg", STREAM_COUNT),
+        "many_streams_tokens_per_s": STREAM_COUNT * DECODE_TOKEN_COUNT / get_median("t", STREAM_COUNT),
     }

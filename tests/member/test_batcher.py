@@ -41,7 +41,7 @@ class FakeJob:
 
 
 class FakeMember:
-    def __init__(self, parameter_count, block_index=1):
+    def __init__(self, parameter_count, block_index=1, batcher_type=Batcher):
         layout = SimpleNamespace(
             block_count=BLOCK_COUNT,
             parameter_counts=[parameter_count] * BLOCK_COUNT,
@@ -50,7 +50,7 @@ class FakeMember:
         )
         self.loaded = LoadedBlock(None, block_index, self, layout)
         self.gateway = mock.Mock()
-        self.batcher = Batcher(self.complete_steps, self.end_jobs, lambda: None, lambda: [self.gateway])
+        self.batcher = batcher_type(self.complete_steps, self.end_jobs, lambda: None, lambda: [self.gateway])
         self.passes = []
         self.loop = asyncio.get_running_loop()
         self.started_at_s = self.loop.time()

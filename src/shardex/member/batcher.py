@@ -61,6 +61,8 @@ class _Pass:
 
 
 class Batcher:
+    min_pipelined_job_count = MIN_PIPELINED_JOB_COUNT
+
     def __init__(
         self,
         handle_outputs: Callable[[list[Job], list[bytes]], None],
@@ -209,7 +211,7 @@ class Batcher:
             pass_count = math.ceil(len(jobs) * max(step_cost / MAX_SMALL_DECODE_COST, 1 / MAX_PASS_TOKEN_COUNT))
             del jobs[math.ceil(len(jobs) / pass_count) :]
         else:
-            del jobs[max(MIN_PIPELINED_JOB_COUNT, math.ceil(len(self._streams) / layout.block_count)) :]
+            del jobs[max(self.min_pipelined_job_count, math.ceil(len(self._streams) / layout.block_count)) :]
         for job in jobs:
             del waiting_jobs[job]
             self._streams[job] = self._started_at_s

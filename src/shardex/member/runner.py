@@ -24,6 +24,7 @@ from shardex.member.batcher import Batcher
 from shardex.member.behavior import Behavior
 from shardex.member.job import Job, LoadedBlock
 from shardex.member.links import Links
+from shardex.member.lockstep import LockstepBatcher
 from shardex.member.prefixes import Prefixes
 from shardex.member.rebuilding import rebuild_cache
 from shardex.member.speculative_job import SpeculativeJob
@@ -66,7 +67,8 @@ class JobRunner:
         self._links = links
         self._spool = spool
         self._outbox = StepOutbox()
-        self._batcher = Batcher(self._forward_outputs, self._fail_batch, self._outbox.flush, self._list_gateways)
+        batcher_type = LockstepBatcher if node.config.lockstep_batches else Batcher
+        self._batcher = batcher_type(self._forward_outputs, self._fail_batch, self._outbox.flush, self._list_gateways)
         # Jobs that were ended before their first step arrived; an ordered set.
         self._cancelled_ids = collections.OrderedDict[bytes, None]()
         node.endpoint.on_message(Steps, self._handle_steps, Role.GATEWAY, Role.MEMBER)
