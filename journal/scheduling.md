@@ -71,5 +71,5 @@ On 32 vCPUs, one run each, with capped outputs. The loads differ, so the rows do
 The cause of the remaining lateness was not isolated. The stream limit uses the mean token rate of all models, so a popular
 model's streams may be slower than it allows for.
 
-Not tried: messages in columns, fewer acknowledgements, tokens sent from the last member to the first, and placement by measured
+request-cost.md continues with the CPU cost. Not tried: placement by measured
 speed. The pacing, the 300 s turn on one chain and the 128 jobs per holder were not measured separately.

@@ -1,0 +1,98 @@
+# The CPU cost of a request
+
+## Problem
+
+A `full` request cost 640 to 750 CPU ms on 32 vCPUs, against a target of 250, and `short` peaked near 2,500/s. The changes here
+save 4 to 5% on one machine. The targets remain far away.
+
+## Method
+
+Consecutive runs differ by 10% and more, so two co-ops ran **at once** on the same 8 cores of a busy Zen 5 VM, with the same
+trace. Each had 10 `tiny` models, 130 members, 4 gateways and etcd, and no cheaters. `full` ran at 7.5/s with outputs capped at 350,
+and `short` at 250/s. CPU time is from `/proc/PID/task/*/schedstat` over 20 s (8 s for `short`), per offered request. The `full`
+window ended before the longest streams did, so it has about 150 tokens per request.
+
+Pacing was forced on, because a gateway sees too few of 10 models to pace fully. Without that, a request had 165 turns instead
+of 73 to 107, and the profile was that of another system.
+
+## Profile
+
+ms per `full` request with 6 gateways, from a `SIGPROF` sampler in every process, after the first two changes below:
+
+| Members | 232 | Gateways | 64 |
+|---|---|---|---|
+| Kernels, with their page faults | 128 | TLS, sockets, frames and the outbox | 20 |
+| TLS, sockets, frames and the outbox | 33 | Event loop and timers | 10 |
+| Spool | 15 | Text and server-sent events | 9 |
+| Digests and tags | 11 | Digests and tags | 6 |
+| About 60 other functions | 45 | Other functions | 19 |
+
+No function but the kernels takes 5% of a member. In a gateway at 270 `short` requests/s, none takes 4%. Encoding and decoding
+all `Step` objects takes 4 ms, so frames in columns were not built: digests, tags and the spool's index are per job in any layout.
+
+Idle, a member uses 0.4 to 0.5 ms/s, a gateway 17 to 25 and the store about 260. The load generator's reading of 188 members' PSS
+took 0.3 cores, more than its requests.
+
+## Each change by itself
+
+CPU of the new co-op relative to the old, in three pairs.
+
+| Change | `full` | `short` |
+|---|---|---|
+| Acknowledgements on request (`6b48aa6`) | Members -1.1, -1.0, -1.6% | Members -4.6, -6.9, -5.0% |
+| A layer's keys contiguous, and adjacent heads decoded together (`6452fb8`) | Members -1.1, 0.0%; compiled for AVX2, -2.7% | |
+| No further event loop iterations after a batch (`8378f12`) | Members -1.0, +0.9, -1.5% | Members -2.4, -1.2, -2.4% |
+| The spool's index as packed bytes (`c2b39d9`) | Members -1.7, -1.3, -0.5% | Members +1.4, +1.6, 0.0% |
+| Cached text of byte-level tokens (`613fd31`) | Gateways -1.4, -4.5, -2.4% | Gateways +0.5, -1.3, -0.3% |
+| All five, members | -3.8, -4.8, -4.9% | -3.6, -7.5, -3.0% |
+| All five, gateways | -4.1, -4.4, -4.0% | -3.0, -2.2, -0.5% |
+
+**Acknowledgements.** One per 16 KiB woke the sender 31 to 39 times per `full` request. The sender now asks for one when half of its
+window is used. The first version failed the ping test at 5 Mbit/s. Its first delay sample had queued behind half a window, so the
+minimum delay was too high. A sample is therefore also taken early in a burst, at most every 10 s.
+
+**KV layout.** A C loop with prefetches read shuffled pages at 19 to 20 GB/s in runs of 8 KiB, and 23 to 24 in runs of 32 KiB;
+64 KiB added nothing. Ten cold steps at position 1,260 went from 741-858 to 663-803 µs, faster in each of six alternating runs. The order
+of the arithmetic is unchanged.
+
+## On 32 vCPUs
+
+750 members, 40 models and 12 gateways on Zen 3, with outputs capped at 160. CPU ms per request in three alternating runs:
+
+| Phase | `d869b19` | `613fd31` |
+|---|---|---|
+| `full:30:20` | 653, 637, 616 | 653, 710, 672 |
+| `short:2000:10` | 11.8, 10.7, 10.1 | 11.4, 9.4, 9.8 |
+
+`full` was **worse** in these runs. So were the coordinators, by 5 to 12%, although they run almost none of the changed code.
+
+## What failed
+
+| Design | Result |
+|---|---|
+| Non-temporal prefetch of keys and values | `full:55:25` on 32 vCPUs: 472, 460, 550 ms against 542, 499, 439. |
+| Prefetching 4,000 to 6,000 cache lines of Python objects as a member wakes | Members -0.3% on `full` and +2.8% on `short`; one pair. |
+| A gateway sleeps 15 ms between bursts of work | Gateways -19% on `full` with 40 models, which is 3% of the total. On `short`, 70% were on time. With 5 ms: -9%, and three times the latency. One pair each. |
+| Huge pages for a gateway's heap | 6% cheaper than an instrumented co-op, whose members differed by 4% too. |
+| Prompt steps of 256 rows | Members +0.7%; one pair. |
+| Debian's interpreter, built with PGO | Members -1%, gateways -3 to -5%; one pair. |
+| A batch interval of 160 ms instead of 120 | Members -8%, gateways -5%, in one pair. Slower streams put fewer tokens in the window, so this overstates it. It also holds KV a third longer. |
+
+The first three are in experiments/request_cost/.
+
+**Decoding one stream back to back,** so that its 7.8 MB of KV stays in L3, does not pay. An idle co-op does that: 1,155 + 211 tokens
+on 6 blocks cost members 486, 498 and 750 ms on one core, and 592 to 630 on eight. Batched at 12/s with about 190 tokens, they cost 325. A cached step saves 30 µs
+of arithmetic (37 against 66), and an unbatched hop costs about 300. Sending tokens from the last member to the first would remove only the
+gateway's hop, so it was not built again.
+
+## Wrong guesses
+
+- That the overhead was per step. A function of 20 lines takes 15 to 60 µs in a process that has just woken, whatever the batch.
+- That those were cache misses on Python's objects. Prefetching them changed nothing. Cold branch predictors, TLBs and native
+  code remain as causes; the VM has no performance counters to tell.
+- That the two machines had the same limits. The 32-vCPU one lacks AVX-512, and a prompt step at position 512 takes 1,430 µs there
+  against 675. A request's 54 prompt steps and 1,266 decode steps of 85 µs take at least 185 ms on an otherwise idle core, before
+  audits, and before the cores compete for memory.
+
+Not tried: fewer gateways for `full`, where 12 of them divide a chain's batch into frames of about two tokens; one pass for a turn's
+decode steps and short prompts; shapes other than `full` and `short`.
