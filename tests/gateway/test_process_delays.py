@@ -18,6 +18,8 @@ def create_member(round_trip_s, block_index=1):
         pytest.param(0.04, 1, 0.06, 0.005, True, id="busy machine"),
         pytest.param(0.2, 1, 0.005, 0.005, False, id="distant member"),
         pytest.param(0.04, 0, 0.06, 0.005, False, id="paced first member"),
+        pytest.param(0.04, 0, 0.11, 0.005, False, id="ping early in a batch interval"),
+        pytest.param(0.04, 0, 0.2, 0.005, True, id="busy first member"),
         pytest.param(0.04, 1, 0.06, 0.06, False, id="general overload"),
         pytest.param(0.0001, 1, 0.06, 0.005, False, id="loopback"),
     ],
@@ -28,6 +30,6 @@ def test_only_an_unusually_delayed_process_is_avoided(round_trip_s, block_index,
     process_delays = ProcessDelays()
     for now_s in range(1, 11):
         for member, member_delay_s in delays_s.items():
-            if process_delays.claim_sample(member, now_s):
+            if process_delays.claim_sample(member, 0.12, now_s):
                 process_delays.record_ping(member, member.round_trip_s + member_delay_s, now_s)
     assert [member for member in delays_s if member.backoff_until_s > now_s] == [tested_member] * is_avoided

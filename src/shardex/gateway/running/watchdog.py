@@ -87,7 +87,7 @@ class Watchdog:
     def _sample_process_delays(self, now_s: float) -> None:
         for attempt in random.sample(list(self._attempts), min(_SAMPLED_ATTEMPT_COUNT, len(self._attempts))):
             for member in attempt.members if attempt.ticket.batch_interval_s else ():
-                if self._process_delays.claim_sample(member, now_s):
+                if self._process_delays.claim_sample(member, attempt.ticket.batch_interval_s, now_s):
                     self._ping_member(member, now_s)
 
     def _inspect_attempt(self, attempt: Attempt, now_s: float) -> None:
