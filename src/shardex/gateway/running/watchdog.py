@@ -2,7 +2,6 @@
 
 import asyncio
 import dataclasses
-import random
 import weakref
 from collections.abc import Collection
 from typing import NoReturn
@@ -13,7 +12,6 @@ from shardex.clock import get_monotonic_s
 from shardex.errors import ShardexError, UnavailableError
 from shardex.gateway.admission.control import AdmissionControl
 from shardex.gateway.routing.directory import Directory, MemberState
-from shardex.gateway.routing.process_delays import ProcessDelays
 from shardex.gateway.routing.router import Router
 from shardex.gateway.running.attempt import Attempt
 from shardex.tasks import start_task
@@ -28,7 +26,6 @@ SLOW_STEP_S = 0.5  # New requests then avoid the member.
 MIN_STEP_TIMEOUT_S = 2.0  # The request then fails over.
 MAX_SLACK_S = 1.5
 _PING_ALL_INTERVAL_S = 5.0
-_SAMPLED_ATTEMPT_COUNT = 2  # Per sweep.
 _ROUND_TRIP_WEIGHT = 0.05
 _OUTAGE_ROUND_TRIP_S = 5.0  # Above any ping timeout. A later answer ends an outage, and does not measure latency.
 _PROGRESS_TIMEOUT_S = 1.0
@@ -64,7 +61,6 @@ class Watchdog:
         self._answered_at_s: dict[MemberState, float] = {}
         self._mean_round_trip_s = 0.0
         self._pinged_all_at_s = 0.0
-        self._process_delays = ProcessDelays()
         self._resumed_at_s = 0.0
         self._diagnosed_attempts: set[Attempt] = set()
         self._progress = weakref.WeakKeyDictionary[Attempt, _Progress]()
@@ -80,15 +76,8 @@ class Watchdog:
             elif now_s - self._resumed_at_s > MIN_PING_TIMEOUT_S:
                 self._ping_after_s = MIN_PING_AFTER_S + min(1.5 * self._admission.mean_latency_s, 1.0)
                 self._expire_pings(now_s)
-                self._sample_process_delays(now_s)
                 for attempt in self._attempts:
                     self._inspect_attempt(attempt, now_s)
-
-    def _sample_process_delays(self, now_s: float) -> None:
-        for attempt in random.sample(list(self._attempts), min(_SAMPLED_ATTEMPT_COUNT, len(self._attempts))):
-            for member in attempt.members if attempt.ticket.batch_interval_s else ():
-                if self._process_delays.claim_sample(member, attempt.ticket.batch_interval_s, now_s):
-                    self._ping_member(member, now_s)
 
     def _inspect_attempt(self, attempt: Attempt, now_s: float) -> None:
         waited_s = now_s - max(attempt.issued_at_s, self._resumed_at_s)
@@ -141,7 +130,6 @@ class Watchdog:
         else:
             self._answered_at_s[member] = now_s = get_monotonic_s()
             self._record_round_trip(now_s - self._pinged_at_s[member])
-            self._process_delays.record_ping(member, now_s - self._pinged_at_s[member], now_s)
             member.is_unresponsive = False
         finally:
             del self._pinged_at_s[member]
