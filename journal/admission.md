@@ -68,6 +68,10 @@ The gain in the rate is within the noise. `full:12+16+20:80+80+80` had no refusa
 On 32 vCPUs (docs/performance.md), most late requests were in the segment that started the overload. The targets were then lowered to
 0.78 and 0.68, which was not measured by itself. That machine served 33/s; the earlier 53/s had come from a 20 s phase.
 
+`benchmarks/inference.py mixed:15+45+150:150+150+150` at `edbee01`, on the 8 cores with uncapped outputs and `--set member_niceness=10`, had
+99.7, 99.4 and 99.2% of the admitted requests on time, and a refusal p99 of 16 ms. Its on-time rate fell from 12.8 to 11.6 and 8.4/s,
+which **misses** 90% of the peak. Whether the limit or other work on the host caused that was not isolated, nor were its 30 failovers.
+
 ## Refusal latency
 
 `shardex up` runs members at niceness 0, so its gateways wait for cores like any member. With the default of `shardex join`,
