@@ -36,3 +36,31 @@ Replicas had spent 270 to 420 ms per `full` request after `short` traffic, again
 job would cost 30 / 0.08 = 375 ms. The likely cause is probation, not the judge: it draws at `1.5 * tokens / (tokens + stake)`,
 which is 1 for a job of 1,366 tokens until the member has a stake of 683 at that gateway, or 24 `short` jobs. This is
 arithmetic; the draws of that run were not counted. The 30 GiB model was not run again.
+
+## Slow, paused and dead replicas under load
+
+`python -m benchmarks.replica_faults -- --standin-count 3 --replicas 6` stops both holders of one block: 30 members, one gateway
+and 4 cores, one run per row. One model has no other holder. The other two lose one holder of some blocks.
+
+| Fault and load | Build | Refused: the affected model | The other two | Peak MiB: gateway, replica | First metric |
+|---|---|---|---|---|---|
+| 100 times slower, `short` 100/s, 50 s | Before | 0 of 960 | 0 of 4,040 | 60, 102 | None; no check was late |
+| Paused, the same | Before | 1,826 of 2,113 | 0 of 2,887 | 71, 107 | `replica_unresponsive`, 10 s |
+| Killed, the same | Before | 1,837 of 2,168 | 0 of 2,832 | 74, 109 | `replica_unresponsive`, 4 s |
+| 400 times slower, `medium` 40/s, 70 s | Before | 359 of 1,015 | 0 of 1,785 | 81, 122 | `replica_backlog`, 15 s |
+| 400 times slower, `short` 400/s, 60 s | Before | 8,235 of 9,836 | **1,237 of 14,164** | 85, 114 | `replica_unresponsive`, 12 s |
+| The same | `4471152` | 8,711 of 9,798 | 0 of 14,202 | 78, 122 | `replica_backlog`, 15 s |
+
+Another co-op shared the cores during part of the fifth row, which may explain some of its refusals; but its status showed the
+slow replicas 14 s behind on all three models. `shardex status` named the replicas whenever a metric did, and so did the page
+in Chromium during the kill.
+
+A gateway stayed with a slow holder for as long as it answered anything, and preferred the other only at a backlog of 5 s. A busy
+member's window fills sooner. A call that is 0.5 s late now moves to a holder that has no backlog for the model, and that holder
+is preferred for 30 s. If both are behind, nothing moves, so overload does not double the work.
+
+Two inaccuracies remain. `replica_backlog` lists every model that waits at the replica, even one whose calls have moved. For up
+to 2 s after a replica returns, the status blames the oldest check on a member's evidence.
+
+The four checks of one 8,000-token SmolLM2-135M prompt used 3.7 of 4 cores for 8 s. In another run, all 3,821 requests to a second
+model succeeded during such a prompt and the 70 s after it.
