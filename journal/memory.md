@@ -89,3 +89,33 @@ was probably noise. Neither is zero. At 300 requests/s, coordinators stop at 61 
 before a rise of 0.5. The workspaces fit the replicas' remaining slope, but no run without them confirms it. A coordinator
 that does not settle still gains about 50 Python blocks, or 0.005 MiB, per minute. Part of that appears to be the free list of
 9-tuples (`refresh_tables`), which would be full after 75 minutes; no run was that long.
+
+## Growth under `full` traffic
+
+At `7ead16b`, members, gateways and the store grew by 5 to 6% between the last two quarters of `full:30:600`. The same probe in a
+co-op of 110 members again found no leak. A paced chain moves to other members every 300 s, so a 10-minute run keeps reaching
+members and connections that were never used, and each kept its high-water mark.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| An idle member kept 4 MiB of KV pages and a workspace of 1.5 MiB. | `smaps` of a member. | Both are released every 30 s (`b98cab2`). |
+| A connection's two TLS buffers never shrink. | One 700 kB call grew each end by 125 KiB. | Slices of one record: 39 KiB (`335a7fc`). Such calls cost 1.5 to 2.0 CPU ms per MB, against 1.7 to 2.1. Half a record gave 18 KiB, but 2.6 to 2.8 ms. |
+| etcd's log in memory swung between 5,000 and 10,000 entries. | Its heap grew linearly for 10 minutes. | `snapshot-count=500` (`1fa41b2`). Its CPU cost was not measured at a high rate. |
+| A long `tiny` prompt's KV cache was retained for 30 minutes. | Computed from 12 schedules of `full:30:600`: 290 to 670 MiB more in the last quarter. | Retention follows the work saved per byte (`569bf2b`): 2 minutes for `tiny`, and about 30 for real models. |
+
+`python benchmarks/inference.py PHASE -- --standin-count 8 --members 150 --gateways 4 --store etcd` on 4 cores, with a fixed seed,
+one run each. Growth between the last two quarters:
+
+| Build and phase | On time | Members | Gateways | Store | PSS afterwards, MiB: member, gateway |
+|---|---|---|---|---|---|
+| `b243471`, `full:3:600` | 77% | 2.9% | 2.4% | 11.8% | 28.7, 87 |
+| The first three changes, at the same time on the same cores | 75% | 6.4% | 2.0% | 5.7% | 23.6, 78 |
+| The first three changes, `full:5:600` | 99.97% | 10.9% | 3.5% | 5.9% | 27.4, 76 |
+| `569bf2b`, with the third quarter's arrival times and lengths in every quarter | 100% | -0.5% | 0.4% | 6.3% | 19.4, 73 |
+
+The first pair overloaded its cores, so only its last column compares the builds. In the third run, the schedule itself holds
+300 MiB more KV cache in its last quarter, which is 8% of the members' memory; at 30 requests/s that difference is at most 730 MiB.
+The fourth run removes it, and so is an experiment, not a sustained rate. The old build was not run that way.
+
+The store still fails here. etcd 3.4 and 3.5 always keep 5,000 entries, and at this co-op's 13 entries/s those take 7 minutes to
+fill. More gateways should fill them sooner. These runs do not show whether 750 members level off.

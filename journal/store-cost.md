@@ -76,3 +76,9 @@ The store's CPU per request at 4,000 requests/s on one site was 0.85 ms at `05a6
 `3aaa1e8`, with its events applied; the machines differed. At 2,000/s with 40 ms it fell from 1.5 ms (`bcb22a7`) to 0.9. I expected the
 join phase to gain most. It did not: the store still uses 2 to 5 cores then, and I did not find out why.
 Over 25 minutes at 2,000/s, a store node stayed between 372 and 393 MiB.
+
+## Versions
+
+The store and accounting tests, with the end-to-end tests of a full store and of a restore, pass on etcd 3.5.30: 197 tests, run
+before `snapshot-count` fell to 500 ([memory](memory.md)). Debian has nothing newer, and the newest conda-forge build found was
+3.4.16. So 3.6 and 3.7 have never run; only the choice of their flags is tested.
