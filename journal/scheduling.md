@@ -36,8 +36,40 @@ step. Admission counted requests, not work. Step timeouts assumed 5e8 multiplica
 | Another account's 300-token prompts meanwhile | 59 of 63 refused | 5 of 57 refused |
 | 120 streams at the KV limit | All failed | 17 completed, 103 refused |
 
-The p99 gap grows 3.7 times, which misses the target of 2. A likely cause is that even one row at position 8,000 takes longer
-than a short stream's whole step.
+That version's p99 gap grew 3.7 times, against a target of 2.
+
+## Slices that overlap along the chain
+
+A token waited for a slice at every member, so the waits added up. At position 8,000, a slice of any size reads about 100 MB of KV
+cache, so smaller slices cannot help. The gateway's measured time per token also included those waits, and lengthened later slices.
+
+A member now starts its slice right after a decode pass, ends it 1.5 times the stream's idle time per token later, and waits for
+the next step. The slices of all members overlap. That time cannot rise while the member has prompts. Paced chains are unchanged.
+
+`python -m benchmarks.mixed_lengths -- --model HuggingFaceTB/SmolLM2-135M-Instruct --members 4 --set max_cores=1`, with three
+streams, in alternating runs. Other programs shared the 4 cores, which raised the gaps alone and so lowered the later ratios.
+
+| | `6e3f533` | `cd77ab9` |
+|---|---|---|
+| p99 gap alone, ms | 23, 32, 47 | 32, 31, 41 |
+| p99 gap beside long prompts, ms | 82, 78, 71 | 48, 58, 53 |
+| Ratio | 3.5, 2.5, 1.5 | 1.5, 1.9, 1.3 |
+| Last long prompt's first token, s | 105, 105, 111 | 87, 95, 108 |
+| Short requests refused | 513 of 833, 517 of 821, 0 of 376 | 501 of 814, 687 of 1,002, 135 of 571 |
+
+Three clients retry after 50 ms, so those refusals amount to at most 12 s of a run. Their likely cause, not confirmed, is that a long
+prompt within 2 s of its deadline precedes every new one, even if it cannot finish in time. One run of the old build with two holders
+per block refused no short request. A comparison on idle cores timed out without a result.
+
+The simulation of `tests/member/test_batcher_chain.py`, with one prompt of 8,000 tokens, gave these ratios and prompt durations:
+
+| Streams | 1 | 3 | 8 | 16 |
+|---|---|---|---|---|
+| Before | 2.8, 16 s | 2.0, 16 s | 1.7, 27 s | 2.0, 31 s |
+| One overdue stream ends the wait for all | 1.8, 12 s | 1.4, 12 s | 1.7, 20 s | 2.3, 38 s |
+| Overdue streams are ignored (chosen) | | 1.5, 12 s | 1.6, 24 s | 1.2, 51 s |
+
+So beside many streams, a long prompt is now slower.
 
 ## Where the CPU goes
 
