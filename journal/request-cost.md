@@ -66,6 +66,28 @@ of the arithmetic is unchanged.
 
 `full` was **worse** in these runs. So were the coordinators, by 5 to 12%, although they run almost none of the changed code.
 
+Two co-ops of half that size, without cheaters, then ran `full:18:20` at once, six times. The newer commit also has other changes
+to admission, routing and scheduling, so the difference is not that of the five above.
+
+| | `16789e2` | `9154cf0` |
+|---|---|---|
+| CPU ms per request | 747, 713, 691, 665, 657, 658 | 675, 724, 562, 674, 553, 565 |
+| In gateways | 78, 79, 76, 72, 74, 70 | 75, 80, 72, 75, 68, 68 |
+| Refused, of 360 | None | 6, 12, 1, 0, 0, 0 |
+| Late | None | 0, 16, 0, 0, 0, 0 |
+
+The host's contention was highest in the first three runs.
+
+One copy of `benchmarks.cold_steps --process-count 6 --round-count 1200` on each vCPU, with its prompt step moved to position 896:
+
+| µs per pass | `16789e2` | `9154cf0` |
+|---|---|---|
+| One decode step at 1,260 | 374, 365, 336 | 335, 339, 310 |
+| Four of those | 972, 967, 924 | 850, 861, 799 |
+| 128 prompt rows | 3,341, 3,528, 3,409 | 3,557, 3,536, 2,913 |
+
+So with every vCPU busy, a request's kernels alone take about 400 ms: 54 prompt steps of 3.4 ms, and 1,266 decode steps of 170 µs.
+
 ## What failed
 
 | Design | Result |
