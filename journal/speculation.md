@@ -65,3 +65,9 @@ Lookup alone, one run each on 4 shared cores: 4.07 to 5.02 tokens/s over home li
 single request ran at 0.94 times the plain rate in both, which is within the spread of the plain runs.
 
 A round takes about 225 ms, and at 74% acceptance yields 3.8 tokens: 17 tokens/s if drafts were free. The median is 13.
+
+## Prompts that did not set the priors
+
+One pair at `a8d9a46` with `--prompt-index 3`, and every process on the same 6 cores of a busy host: 3.6 tokens/s without drafts, and 9.3
+(6.2 to 31.1) with them, a gain of 2.6 against the 2.9 above. All eight answers equalled the plain ones. llama.cpp with 4 drafts gave 1.8,
+far below its earlier 4.9 for an unknown reason, so this pair says nothing about the ratio between the systems.
