@@ -127,6 +127,15 @@ def test_one_slow_model_or_large_ones_do_not_lower_the_limit(gateway, parameter_
     assert gateway.admission.limit.max_level == BURST_LEVEL
 
 
+def test_idle_gateway_admits_a_burst_that_its_schedules_have_time_for(gateway, monkeypatch):
+    """Each prompt takes 38 ms on an idle chain, so 30 per model are on time."""
+    gateway.offer_request(2, prompt_token_count=300)
+    cost = gateway.admission.get_reservation(gateway.running[0]).prompt_cost
+    gateway.admission.release_request(gateway.running.pop())
+    monkeypatch.setattr("shardex.gateway.admission.schedule.INITIAL_COST_PER_S", cost / 0.038)
+    assert sum(gateway.offer_request(index % 2, prompt_token_count=300) for index in range(60)) == 60
+
+
 def test_long_prompts_fill_the_limit_until_their_first_tokens(gateway):
     admitted_count = sum(gateway.offer_request(index, prompt_token_count=8000) for index in range(MODEL_COUNT))
     assert 2 <= admitted_count <= 6

@@ -68,7 +68,7 @@ class AdmissionControl:
             get_monotonic_s(),
             cached_token_count,
         )
-        self._set_load(request, 1 + min(MAX_PROMPT_LOAD, int(CHAIN_LOAD * reservation.chain_share)))
+        self._set_load(request, min(MAX_PROMPT_LOAD, int(CHAIN_LOAD * reservation.chain_share)) or 1)
         self._admitted_count += 1
 
     def release_request(self, request: GenerationRequest) -> None:

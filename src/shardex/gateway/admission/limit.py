@@ -1,6 +1,6 @@
 """A gateway's limit on admitted work, which follows one measured signal. No I/O and no clock.
 
-**Load** is in streams: a running request is 1, and a waiting prompt adds more. A new request's **level** is the load of
+**Load** is in streams: a running request is 1, and a waiting prompt 1 or more. A new request's **level** is the load of
 the gateway, plus that of its account, plus that of its model. So the busiest account and model reach the limit first.
 **Pressure** is a measured delay divided by its target. The limit falls while it is above 1, and otherwise rises.
 """
