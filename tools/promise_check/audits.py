@@ -21,7 +21,7 @@ REPLICA_RATE = 0.08
 MAX_LAG_JOB_COUNT = 400
 MIN_WINDOW_JOB_COUNT = 64
 MIN_ADOPTED_CHECK_COUNT = 10
-TURN_DURATION_S = 60
+TURN_DURATION_S = 300
 # The signal, and the time until the gateway restarts or resumes. Adoption takes 4 s.
 GATEWAY_FAULTS = [(signal.SIGKILL, 0), (signal.SIGKILL, 7), (signal.SIGSTOP, 7), (signal.SIGTERM, 0)] * 2
 
@@ -93,7 +93,7 @@ def _check_drawn_jobs(report: Report, events: list[Json], epochs: list[Json], fa
 
 
 async def run_many_models(report: Report, directory: Path, seed: int) -> None:
-    """Keep five models active, so that turns last 60 s. Pause the replica, and then wait for the convictions."""
+    """Keep five models active, so that turns last 300 s. Pause the replica, and then wait for the convictions."""
     generator = random.Random(seed)
     coop = Coop(directory / "coop", "--standin-count", 5, "--members", 40, "--behavior", "1:skip=0.05")
     async with coop, Client(coop) as client:

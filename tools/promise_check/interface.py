@@ -168,7 +168,7 @@ async def run_long_prompts(report: Report, directory: Path, seed: int) -> None:
         await client.send_completion(create_body(generator, "standin-0", 4, 4))
         long_body = create_body(generator, "standin-0", 4000, 2)
         async with (
-            client.run_background_load(lambda: long_body, 20),
+            client.run_background_load(lambda: long_body, 80),
             client.run_background_load(lambda: create_body(generator, "standin-1", 255, 2), 5),
         ):
             await asyncio.sleep(10)
