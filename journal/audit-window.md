@@ -112,3 +112,9 @@ need an operator, and their credit stays pending until then.
 
 `tests/audit/test_simulation.py` shows that the checks fail for four broken prices, a 60 s record interval, and a conviction
 that voids honest members' credit.
+
+## 1,000 member-years with cheaters
+
+`python -m benchmarks.audit_policy cheaters --faults --count 7300` at `25dcf90` covered 1,011 member-years with no violation. Each
+strategy had at least 7,296 of 7,300 cheaters stopped. Of 59,877 suspensions of honest members, 3,162 needed an operator, because
+their edge was lost and the neighbour withheld it. A pair that withholds and stays below the span tolerance gained most: 810 mean jobs.
