@@ -23,10 +23,10 @@ A run with 68% on time had 12.7% of its jobs escalated, and one with 95% had 6.6
 |---|---|
 | `25dcf90` | 95% |
 | `6b8ef7c`, `4471152`, `5bc101e` | 87, 88, 91% |
-| `adc761c`, which barely differs from `5bc101e` | 71% |
+| `c6e33ef` and `adc761c`, which change only span checks and a test tool | 72, 71% |
 | `164bede` | 66% |
 | The same with one thread per replica; the guess was contention for the GIL | 64% |
 | The same, moving a late check only to a replica with no backlog in any model; the guess was duplicated work | 68% |
 
-So single runs cannot bisect it. Not tried: a compiled score, several jobs per call to a replica, more replicas, and sharing
+A bisection therefore ended at `c6e33ef`, with no plausible mechanism; repeat it with alternating runs. Not tried: a compiled score, several jobs per call to a replica, more replicas, and sharing
 stakes between gateways sooner than the ledger's checkpoint does.
