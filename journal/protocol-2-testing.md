@@ -135,3 +135,9 @@ from -28 to 144 per co-op.
 
 At first only checks had a state machine, and the simulator had its own copy of the retry loop. `RequestPolicy` now decides
 retries, resumption, replay and whether output is paid, for both. Routing and timeouts are still modelled in the simulator.
+
+## An unsent token was charged at shutdown
+
+One run of the launcher's stop test charged 14 tokens more than its 24 streams received. aiohttp closes a connection when it cancels
+the handler, and the cancellation reaches the generation a few event loop iterations later. A stopping gateway now aborts its
+requests a second before that.

@@ -126,6 +126,10 @@ class Engine:
             self.admission.release_request(request)
             self._demand[request.manifest.manifest_id] += len(generation.token_ids)
 
+    def abort_requests(self, error: UnavailableError) -> None:
+        for generation in self._waiters:
+            generation.abort(error)
+
     async def _fail_stalled_requests(self) -> None:
         """Answer 503 instead of waiting for a full or absent store. Tokens that were sent are paid when it recovers."""
         if self.writer.get_failure_duration_s() < LEDGER_TIMEOUT_S:

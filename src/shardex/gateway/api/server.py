@@ -1,5 +1,6 @@
 """The HTTP server and its routing table."""
 
+import asyncio
 import contextlib
 import logging
 from collections.abc import AsyncIterator, Awaitable, Callable
@@ -38,7 +39,9 @@ logger = logging.getLogger(__name__)
 REFRESH_INTERVAL_S = 0.5
 REFRESHES_PER_HISTORY_POINT = 4
 KEEPALIVE_TIMEOUT_S = 120.0
-DRAIN_TIMEOUT_S = 5.0
+DRAIN_TIMEOUT_S = 9.0
+# aiohttp closes connections after twice this time. Requests must end earlier, or an unsent token would be charged.
+_SHUTDOWN_TIMEOUT_S = 5.0
 MAX_HEADER_COUNT = 64
 
 _STATIC_FILES = {
@@ -244,12 +247,12 @@ async def serve_api(node: Node, engine: Engine, ledger_reader: LedgerReader) -> 
         auto_decompress=False,
         max_headers=MAX_HEADER_COUNT,
         keepalive_timeout=KEEPALIVE_TIMEOUT_S,
-        shutdown_timeout=DRAIN_TIMEOUT_S,
+        shutdown_timeout=_SHUTDOWN_TIMEOUT_S,
     )
     async with contextlib.AsyncExitStack() as resources:
         resources.push_async_callback(api.close)
         await runner.setup()
-        resources.push_async_callback(runner.cleanup)
+        resources.push_async_callback(_drain_requests, runner, engine)
         try:
             listener = LimitedListener(config, cast(web.Server, runner.server), api.certificate, api.connections)
         except OSError as error:
@@ -257,6 +260,15 @@ async def serve_api(node: Node, engine: Engine, ledger_reader: LedgerReader) -> 
         resources.callback(listener.close)
         logger.info("API is serving at %s", config.get_api_url())
         yield api
+
+
+async def _drain_requests(runner: web.AppRunner, engine: Engine) -> None:
+    error = UnavailableError("the gateway is stopping")
+    timer = asyncio.get_running_loop().call_later(DRAIN_TIMEOUT_S, lambda: engine.abort_requests(error))
+    try:
+        await runner.cleanup()
+    finally:
+        timer.cancel()
 
 
 async def run_api(node: Node, engine: Engine, ledger_reader: LedgerReader) -> None:
