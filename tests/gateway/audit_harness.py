@@ -33,10 +33,6 @@ from tests.accounting.simulation import run_simulation
 MEMBER_IDS = ["a", "b", "c", "d"]
 
 
-def create_edge(edge_index, token_count):
-    return bytes([edge_index]) * token_count
-
-
 class Member:
     """Stands for the connection to a member."""
 
@@ -66,6 +62,7 @@ class Gateway:
         node = SimpleNamespace(
             registry=self.registry, trust=trust, endpoint=mock.Mock(), node_id=gateway_id, identity=Identity.generate()
         )
+        node.data_directory = None  # No edge is large enough for a file.
         node.config = SimpleNamespace(get_usable_memory_bytes=lambda: 0, charge_screens=False)
         self.directory = Directory(node.endpoint, self.registry, trust, 0)
         self.members = [self.directory.get_member(member_id) for member_id in MEMBER_IDS]
@@ -120,11 +117,12 @@ class Request:
         self, token_count, drawn_ids, is_running=False, disposition=Disposition.REPLICA, is_delivered=True
     ):
         async def read_edge(index):
-            return create_edge(index, token_count) if index in (0, len(MEMBER_IDS)) else None
+            return harness.create_edge(index, token_count) if index in (0, len(MEMBER_IDS)) else None
 
         harness, ticket_id = self._gateway.harness, self.ticket.ticket_id
         harness.token_counts[ticket_id].append(token_count)
-        digests = [compute_digest(create_edge(index, token_count), ticket_id) for index in range(len(MEMBER_IDS) + 1)]
+        edges = [harness.create_edge(index, token_count) for index in range(len(MEMBER_IDS) + 1)]
+        digests = [compute_digest(edge, ticket_id) for edge in edges]
         attempt = CommittedAttempt(harness.model, self.ticket, token_count, digests, read_edge)
         dispositions = [disposition if each in drawn_ids else Disposition.UNDRAWN for each in MEMBER_IDS]
         with mock.patch.object(auditor, "select_check", side_effect=dispositions):
@@ -162,6 +160,9 @@ class Harness:
         self.cooperative.nodes.append(gateway)
         return gateway
 
+    def create_edge(self, edge_index, token_count):
+        return bytes([edge_index]) * self.model.layout.get_edge_size_bytes(edge_index, token_count, 1)
+
     def withhold_edge(self, edge_index):
         for member in self.members:
             member.withheld_indices.add(edge_index)
@@ -183,7 +184,7 @@ class Harness:
             for count in self.token_counts[request.ticket_id]
             if self.model.layout.get_edge_size_bytes(request.edge_index, count, 1) == request.size_bytes
         )
-        return create_edge(request.edge_index, token_count)
+        return self.create_edge(request.edge_index, token_count)
 
     async def list_ids(self, table_name):
         table = getattr(self.registry, table_name)

@@ -2,22 +2,26 @@
 
 import asyncio
 import contextlib
+import random
+import tracemalloc
 from types import SimpleNamespace
 from unittest import mock
 
 import pytest
 
-from shardex.audit.evidence import Evidence
+from shardex.audit.evidence import Evidence, verify_digests
 from shardex.audit.verdict import Verdict
 from shardex.chain.checks import FetchEdge, JudgeJobs
 from shardex.chain.spool import Spool
 from shardex.errors import RevokedError, UnauthorizedError
+from shardex.gateway.auditing.evidence import RouteEvidence
 from shardex.gateway.auditing.judges import Judges
 from shardex.ledger.receipt import Receipt, compute_digest, sign_receipt
 from shardex.member.behavior import Behavior
 from shardex.member.evidence import EvidenceServer
 from shardex.model.job import Sampling
 from shardex.transport.endpoint import Endpoint
+from shardex.transport.file_buffer import cast_to_field
 from shardex.transport.messages import NodeAddress
 from shardex.trust.identity import Identity, Role
 from tests.virtual_time import run_in_virtual_time
@@ -120,3 +124,31 @@ async def test_member_answers_a_burst_of_large_fetches(connect_gateway, tmp_path
     EvidenceServer(SimpleNamespace(endpoint=member), Behavior(), spool)
     calls = [connection.call(FetchEdge(b"ticket", 1, len(TENSOR)), TIMEOUT_S, len(TENSOR)) for _ in range(BURST_COUNT)]
     assert await asyncio.gather(*calls) == [TENSOR] * BURST_COUNT
+
+
+@pytest.mark.parametrize("is_altered", [False, True])
+async def test_large_edge_reaches_a_replica_without_being_loaded(connect_gateway, tmp_path, is_altered):
+    (member, to_member), (replica, to_replica) = [await connect_gateway(role) for role in (Role.MEMBER, Role.REPLICA)]
+    tensor = random.Random(0).randbytes(1_000_003) * 48
+    spool = Spool(tmp_path / "spool", 2 * len(tensor))
+    spool.reserve(b"ticket", len(tensor))
+    spool.append_parts([(b"ticket", 1, tensor[:-1] + bytes([tensor[-1] ^ is_altered]))])
+    EvidenceServer(SimpleNamespace(endpoint=member), Behavior(), spool)
+    receipt = Receipt(b"ticket", "", 1, "member", 1, 1, Sampling(), *[compute_digest(tensor, b"salt")] * 2, b"salt")
+    model = SimpleNamespace(layout=SimpleNamespace(get_edge_size_bytes=lambda *_: len(tensor)))
+    route = RouteEvidence(SimpleNamespace(get_member=lambda _: to_member), model, [receipt])
+    replica.on_request(JudgeJobs, judge_jobs := mock.AsyncMock(return_value=[]), Role.GATEWAY)
+    tracemalloc.start()
+    try:
+        edge = await route.load_edge(1, 1, tmp_path)
+        if is_altered:
+            assert edge is None
+            return
+        evidence = Evidence(sign_receipt(receipt, Identity.generate()), cast_to_field(edge), cast_to_field(edge))
+        call = asyncio.create_task(to_replica.call(JudgeJobs([evidence]), TIMEOUT_S))
+        await asyncio.sleep(0)  # The call is encoded. The replica, which shares this process, has received nothing.
+        assert tracemalloc.get_traced_memory()[1] < len(tensor) / 2
+    finally:
+        tracemalloc.stop()
+    await call
+    verify_digests(judge_jobs.call_args.args[1].evidence[0])

@@ -16,7 +16,7 @@ import operator
 import os
 import struct
 import time
-from collections.abc import Iterable, Sequence, Set
+from collections.abc import AsyncIterator, Iterable, Sequence, Set
 from pathlib import Path
 
 import msgspec
@@ -25,11 +25,11 @@ from shardex.errors import NotFoundError, OverloadedError, UnavailableError
 
 FORMAT_HEADER = b"shardex spool 1\n"
 SEGMENT_SIZE_BYTES = 8 << 20
+PART_SIZE_BYTES = 2 << 20  # A longer edge is read, hashed and fetched in parts.
 RETENTION_S = 30 * 86400.0  # Also for the tickets of a suspension.
 MIN_RETENTION_S = 600.0  # When the quota is full. Time asleep does not count.
 _SIZE_FIELD_BYTES = 4
 _EXTENT_FORMAT = struct.Struct("iiqq")  # Edge index, index in the entry's segments, offset, size.
-_MAX_INLINE_READ_SIZE_BYTES = 4 << 20
 
 EdgePart = tuple[bytes, int, bytes]  # Ticket ID, edge index, and the edge's next bytes.
 _encoder = msgspec.msgpack.Encoder()
@@ -71,7 +71,7 @@ class _Entry:
 class Spool:
     def __init__(self, directory: Path, quota_bytes: int) -> None:
         self.used_bytes = 0  # In segments, or reserved.
-        self._directory = directory
+        self.directory = directory
         self._quota_bytes = quota_bytes
         self._entries = collections.OrderedDict[bytes, _Entry]()  # By ticket ID, oldest first.
         self._segment: _Segment | None = None  # The one that `_descriptor` appends to.
@@ -159,14 +159,20 @@ class Spool:
         """Return `size_bytes` of an edge, not yet verified. Raise NotFoundError if they are not held."""
         entry = self._entries.get(ticket_id)
         extents = entry.list_extents(edge_index) if entry else []
-        with contextlib.suppress(OSError):  # The ticket may be released during the read.
-            if size_bytes <= _MAX_INLINE_READ_SIZE_BYTES:
-                tensor = _read_extents(extents, offset_bytes, size_bytes)
-            else:
-                tensor = await asyncio.to_thread(_read_extents, extents, offset_bytes, size_bytes)
+        with contextlib.suppress(OSError):
+            tensor = _read_extents(extents, offset_bytes, size_bytes)
             if len(tensor) == size_bytes:
                 return tensor
         raise NotFoundError(f"the spool lacks {size_bytes} bytes of edge_index={edge_index} of {ticket_id.hex()}")
+
+    async def iterate_parts(
+        self, ticket_id: bytes, edge_index: int, size_bytes: int, row_size_bytes: int = 1
+    ) -> AsyncIterator[bytes]:
+        """Yield an edge's first `size_bytes`, and let other tasks run between its parts. Raise like `read_edge`."""
+        for part_size_bytes, offset_bytes in list_parts(size_bytes, row_size_bytes):
+            if offset_bytes:
+                await asyncio.sleep(0)
+            yield await self.read_edge(ticket_id, edge_index, part_size_bytes, offset_bytes)
 
     def close_segment(self) -> None:
         """Close the open file. The next write starts a new segment."""
@@ -177,7 +183,7 @@ class Spool:
 
     def _open_segment(self) -> _Segment:
         self._segment_number += 1
-        path = self._directory / f"{self._segment_number:016d}"
+        path = self.directory / f"{self._segment_number:016d}"
         self._descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600)
         self._segment = _Segment(path, 0)
         self._write_bytes(self._segment, FORMAT_HEADER)
@@ -225,6 +231,12 @@ class Spool:
                     entry.add_extent(edge_index, segment, file.tell(), size_bytes)
                     file.seek(min(max(size_bytes, 0), segment.size_bytes), os.SEEK_CUR)
         self._delete_if_unused(segment)
+
+
+def list_parts(size_bytes: int, row_size_bytes: int = 1) -> list[tuple[int, int]]:
+    """Return the size and the offset of each part of an edge. Parts are whole rows."""
+    stride = PART_SIZE_BYTES + -PART_SIZE_BYTES % row_size_bytes
+    return [(min(stride, size_bytes - offset), offset) for offset in range(0, size_bytes, stride)]
 
 
 def _apply_discards(extents: Iterable[tuple[_Segment, int, int]]) -> list[tuple[_Segment, int, int]]:

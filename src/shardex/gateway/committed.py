@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 from shardex.chain.layout import ChainLayout
 from shardex.chain.ticket import Ticket
+from shardex.gateway.edges import Edge
 from shardex.ledger.receipt import Receipt
 from shardex.manifest.schema import VerifiedManifest
 
@@ -22,7 +23,7 @@ class CommittedAttempt(NamedTuple):
     token_count: int
     edge_digests: list[bytes]  # By edge index.
     # Returns the gateway's copy of the first, the last or a witnessed edge, and None for any other edge index.
-    read_edge: Callable[[int], Awaitable[bytes | None]]
+    read_edge: Callable[[int], Awaitable[Edge | None]]
 
     def create_receipt(self, block_index: int) -> Receipt:
         digests = self.edge_digests

@@ -1,10 +1,12 @@
 """Answers a gateway's checks from the spool, also after a restart and without the block."""
 
+from blake3 import blake3
+
 from shardex.chain.checks import FetchEdge, SignReceipt
 from shardex.chain.layout import ChainLayout
 from shardex.chain.spool import Spool
 from shardex.errors import NotFoundError
-from shardex.ledger.receipt import compute_digest, sign_receipt
+from shardex.ledger.receipt import sign_receipt
 from shardex.member.behavior import Behavior
 from shardex.node.runtime import Node
 from shardex.transport.connection import Connection
@@ -35,8 +37,10 @@ class EvidenceServer:
         layout = ChainLayout((await self._node.get_manifest(receipt.manifest_id)).content)
         for edge_index, digest in enumerate((receipt.input_digest, receipt.output_digest), receipt.block_index):
             size_bytes = layout.get_edge_size_bytes(edge_index, receipt.token_count, receipt.prompt_token_count)
-            tensor = await self._spool.read_edge(receipt.ticket_id, edge_index, size_bytes)
-            if compute_digest(tensor, receipt.salt) != digest:
+            hasher = blake3(receipt.salt)
+            async for part in self._spool.iterate_parts(receipt.ticket_id, edge_index, size_bytes):
+                hasher.update(part)
+            if hasher.digest() != digest:
                 raise NotFoundError(f"the spool's copy of edge_index={edge_index} does not match the receipt")
         signature = self._behavior.alter_signature(receipt, sign_receipt(receipt, self._node.identity).signature)
         if signature is None:

@@ -4,7 +4,6 @@ A job that extends a prefix copies the prefix's edges into its own evidence and 
 therefore that of a job that computed every position, and a check judges the whole prefix.
 """
 
-import asyncio
 import collections
 import dataclasses
 
@@ -18,7 +17,6 @@ from shardex.model.block import KvCache
 # A byte is kept in proportion to the work that it saves; see journal/memory.md.
 RETAINED_BYTE_SECONDS_PER_MULTIPLICATION = 1.0
 MIN_RETENTION_S, MAX_RETENTION_S = 120.0, 1800.0
-_COPY_SIZE_BYTES = 1 << 20
 
 
 @dataclasses.dataclass(slots=True)
@@ -63,14 +61,12 @@ class Prefixes:
         """Add the positions in its cache to a running job's evidence and digests, or raise a ShardexError."""
         ticket, (_, block_index, _, layout) = job.ticket, job.loaded
         for edge_index in range(block_index, min(block_index + 2, layout.block_count)):  # The last edge has no prefix.
-            size_bytes = job.computed_count * layout.row_sizes_bytes[edge_index]
-            edge = await self._spool.read_edge(ticket.prefix_ticket_id, edge_index, size_bytes)
-            part_size_bytes = _COPY_SIZE_BYTES + -_COPY_SIZE_BYTES % layout.row_sizes_bytes[edge_index]  # Whole rows.
-            for start in range(0, size_bytes, part_size_bytes):
+            row_bytes = layout.row_sizes_bytes[edge_index]
+            size_bytes = job.computed_count * row_bytes
+            async for part in self._spool.iterate_parts(ticket.prefix_ticket_id, edge_index, size_bytes, row_bytes):
                 if not job.is_running:
                     raise NotFoundError(f"the job with ticket_id={ticket.ticket_id.hex()} has ended")
-                self.commit_part(job, edge_index, edge[start : start + part_size_bytes])
-                await asyncio.sleep(0)
+                self.commit_part(job, edge_index, part)
 
     def commit_part(self, job: Job, edge_index: int, part: bytes) -> None:
         """Add the next rows of the cached positions to a job's evidence and digests."""

@@ -10,6 +10,7 @@ from msgspec import Raw
 from shardex.errors import OverloadedError, ProtocolError, ShardexError, UnavailableError
 from shardex.tasks import start_task, wait_for_event
 from shardex.transport.dispatcher import Dispatcher
+from shardex.transport.file_buffer import SplicingEncoder
 from shardex.transport.flow_control import ProgressClock
 from shardex.transport.messages import (
     Call,
@@ -58,7 +59,7 @@ class Caller:
         if connection.is_closed:
             raise connection.create_closed_error()
         self._last_call_id = call_id = self._last_call_id + 1
-        transfer = self._send_call(Call(call_id, Raw(_encoder.encode(request)), max_response_size_bytes))
+        transfer = self._send_call(call_id, request, max_response_size_bytes)
         if transfer or max_response_size_bytes or connection.peer_role in SERVICE_ROLES:
             timer = self._loop.call_later(timeout_s, self._expire_call, call_id, self._progress.elapsed_s)
         else:  # An untrusted peer cannot prolong a small call with a large, slow reply.
@@ -115,11 +116,13 @@ class Caller:
         for call_id in self._calls:
             self.complete_call(call_id, None)
 
-    def _send_call(self, call: Call) -> Transfer | None:
-        if len(call.body) <= MAX_SMALL_SIZE_BYTES:
+    def _send_call(self, call_id: int, request: object, max_response_size_bytes: int) -> Transfer | None:
+        encoder = SplicingEncoder()
+        call = Call(call_id, encoder.encode_request(request), max_response_size_bytes)
+        if len(call.body) <= MAX_SMALL_SIZE_BYTES and not encoder.buffers:
             self._connection.send(call)
             return None
-        content = _encoder.encode([call])
+        content = encoder.splice_buffers(_encoder.encode([call]))
         transfer = Transfer(content, reserved_bytes=len(content))
         self._sender.add_transfer(transfer, Priority.BULK)
         self._loop.call_soon(self._connection.flush)

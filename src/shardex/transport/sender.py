@@ -7,6 +7,7 @@ from collections.abc import Callable
 import msgspec
 
 from shardex.transport.dispatcher import MAX_FRAME_MESSAGE_COUNT
+from shardex.transport.file_buffer import SplicedContent
 from shardex.transport.flow_control import (
     MAX_CHUNK_SIZE_BYTES,
     MAX_WINDOW_SIZE_BYTES,
@@ -29,7 +30,7 @@ _CHECKPOINT = _encoder.encode([Checkpoint()])
 class Transfer:
     """Queued bytes: an array of messages, or the response to `reply_call_id` if that is not 0."""
 
-    content: bytes | bytearray
+    content: bytes | SplicedContent
     reply_call_id: int = 0
     reserved_bytes: int = 0  # The part that a call bounds, which is exempt from the limit on the backlog.
     on_done: Callable[[], object] | None = None
@@ -61,7 +62,7 @@ class Sender:
         for start in range(0, len(messages), group_size):
             self.add_messages(messages[start : start + group_size], priority)
 
-    def add_frame(self, body: bytes | bytearray) -> None:
+    def add_frame(self, body: bytes | memoryview) -> None:
         """Append a frame to `output`, regardless of the queues and the window."""
         self.output += len(body).to_bytes(HEADER_SIZE_BYTES)
         self.output += body
@@ -92,9 +93,10 @@ class Sender:
             _, priority = min((time, priority) for priority, time in self._virtual_times.items())
             transfer = self.queues[priority][0]
             content, offset = transfer.content, transfer.offset
-            part = memoryview(content)[offset : offset + self._get_chunk_size_bytes()]
+            view = content if isinstance(content, SplicedContent) else memoryview(content)
+            part = memoryview(view[offset : offset + self._get_chunk_size_bytes()])
             if len(part) == len(content) and not transfer.reply_call_id:
-                self.add_frame(content)
+                self.add_frame(part)
             else:
                 chunk = MessageChunk(priority, transfer.reply_call_id, len(content), offset, part)
                 self.add_frame(_encoder.encode([chunk]))

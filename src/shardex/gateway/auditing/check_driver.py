@@ -13,6 +13,7 @@ from shardex.errors import RevokedError
 from shardex.gateway.auditing.byte_budget import EvidenceBudgets
 from shardex.gateway.auditing.checker import Checker
 from shardex.gateway.auditing.evidence import RouteEvidence, compute_overdue_delay_s
+from shardex.gateway.edges import Edge
 from shardex.gateway.running.pricing import compute_screen_credit
 from shardex.ledger.batch import get_check_id
 from shardex.ledger.records import Disposition, JobRecord, Outcome
@@ -39,13 +40,14 @@ class CheckDriver:
         self.started_at_s = math.inf
         self._registry = node.registry
         self._trust = node.trust
+        self._data_directory = node.data_directory
         self._checker = checker
         self._budgets = budgets
         self._route = route
         self._disposition = _select_disposition(job, route.model.manifest.content.credit_per_token)
         self._receipt = job.signed_receipt.receipt
         self._check_key = create_check_key(self._receipt.ticket_id, self._receipt.block_index)
-        self._edges: dict[int, bytes] = {}  # The last two that were loaded.
+        self._edges: dict[int, Edge] = {}  # The last two that were loaded.
         self._reservation: contextlib.AsyncExitStack | None = None
         self._round_snapshot: tuple[policy.RouteStatus, list[bytes]] | None = None
 
@@ -119,7 +121,7 @@ class CheckDriver:
         delay_s = compute_overdue_delay_s(self._route.get_edge_size_bytes(edge_index))
         timer = asyncio.get_running_loop().call_later(delay_s, self._set_pause, edge_index, True)
         try:
-            edge = await self._route.load_edge(edge_index, self._receipt.block_index)
+            edge = await self._route.load_edge(edge_index, self._receipt.block_index, self._data_directory)
         finally:
             timer.cancel()
         self._set_pause(edge_index, edge is None)

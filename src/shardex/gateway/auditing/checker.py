@@ -14,11 +14,13 @@ from shardex.gateway.auditing.evidence import RouteEvidence, request_signature
 from shardex.gateway.auditing.judges import Judges
 from shardex.gateway.auditing.screens import Screen, run_screen
 from shardex.gateway.committed import Model
+from shardex.gateway.edges import Edge
 from shardex.gateway.routing.directory import Directory
 from shardex.ledger.batch import get_check_id
 from shardex.ledger.receipt import Receipt
 from shardex.ledger.records import TREASURY_ACCOUNT_ID, Disposition, JobRecord, Outcome, RequestRecord, Resolution
 from shardex.model.admissibility import is_admissible
+from shardex.transport.file_buffer import cast_to_field
 from shardex.trust.identity import Identity
 
 logger = logging.getLogger(__name__)
@@ -38,23 +40,24 @@ class Checker:
         self._identity = identity
 
     async def judge_blocks(
-        self, route: RouteEvidence, block_indices: range, edges: dict[int, bytes], disposition: Disposition
+        self, route: RouteEvidence, block_indices: range, edges: dict[int, Edge], disposition: Disposition
     ) -> Verdict:
         """`edges` has the outer edges of `block_indices`. Raise RevokedError if a revocation prevents a verdict."""
         model, index = route.model, block_indices.start
         input_edge, output_edge = edges[index], edges[block_indices.stop]
         if len(block_indices) > 1:
             receipts = [route.receipts[block_index] for block_index in block_indices]
-            verdict = await self._judges.judge_span(model, receipts, input_edge, output_edge)
+            verdict = await self._judges.judge_span(model, receipts, input_edge[:], output_edge[:])
             self._writer.count_checks(escalation_count=len(block_indices))
             return verdict
         signed = await request_signature(route.members[index], route.receipts[index], self._identity)
-        evidence = Evidence(signed, input_edge, output_edge)
-        if disposition == Disposition.SCREEN and is_admissible(model.manifest.content, index, input_edge):
+        if disposition == Disposition.SCREEN and is_admissible(model.manifest.content, index, input_edge[:]):
+            evidence = Evidence(signed, input_edge[:], output_edge[:])
             route_ids = {member.member_id for member in route.members.values()}
             screen = await run_screen(self._directory, self._epochs, model, evidence, route_ids)
             if screen and await self._is_confirmed(model, evidence, screen):
                 return _CONFIRMED_BY_SCREEN
+        evidence = Evidence(signed, cast_to_field(input_edge), cast_to_field(output_edge))
         return await self._judge_job(model, evidence, disposition == Disposition.REPLICA, route.has_reused_prefix)
 
     def record_outcome(self, receipt: Receipt, outcome: Outcome, has_remainder: bool = False) -> None:

@@ -3,12 +3,14 @@
 import asyncio
 import contextlib
 from collections.abc import Awaitable, Callable, Iterable
+from pathlib import Path
 
 from shardex.chain.checks import FetchEdge, SignReceipt
 from shardex.errors import ShardexError
 from shardex.gateway.committed import Model
+from shardex.gateway.edges import Edge, collect_edge, compute_edge_digest
 from shardex.gateway.routing.directory import Directory, MemberState
-from shardex.ledger.receipt import Receipt, SignedReceipt, compute_digest, sign_receipt, verify_receipt
+from shardex.ledger.receipt import Receipt, SignedReceipt, sign_receipt, verify_receipt
 from shardex.tasks import start_task
 from shardex.trust.identity import Identity
 
@@ -18,7 +20,6 @@ SIGNATURE_TIMEOUT_S = 0.5
 _HEDGE_DELAY_S = 0.25
 _HEDGE_BYTES_PER_S = 2e6  # Below a home uplink.
 _SLOW_UPLINK_BYTES_PER_S = 5e5
-_MAX_INLINE_HASH_SIZE_BYTES = 4 << 20
 
 
 def compute_fetch_timeout_s(size_bytes: int) -> float:
@@ -40,7 +41,7 @@ class RouteEvidence:
         directory: Directory,
         model: Model,
         receipts: Iterable[Receipt],
-        read_edge: Callable[[int], Awaitable[bytes | None]] | None = None,
+        read_edge: Callable[[int], Awaitable[Edge | None]] | None = None,
         has_reused_prefix: bool = False,
     ) -> None:
         """`read_edge` returns the gateway's own copies; an adopter has none."""
@@ -61,7 +62,7 @@ class RouteEvidence:
     def list_holder_indices(self, edge_index: int) -> list[int]:
         return [index for index in (edge_index - 1, edge_index) if index in self.receipts]
 
-    async def load_edge(self, edge_index: int, checked_index: int) -> bytes | None:
+    async def load_edge(self, edge_index: int, checked_index: int, temporary_directory: Path) -> Edge | None:
         """Return the gateway's copy or either end's. The end nearer to block `checked_index` is asked first."""
         indices = self.list_holder_indices(edge_index)
         if self._read_edge and (edge := await self._verify_edge(edge_index, await self._read_edge(edge_index))):
@@ -70,7 +71,7 @@ class RouteEvidence:
         fetches = []
         try:
             for index in sorted(indices, key=lambda index: abs(index - checked_index)):
-                fetches.append(start_task(self._fetch_edge(index, edge_index)))
+                fetches.append(start_task(self._fetch_edge(index, edge_index, temporary_directory)))
                 finished, _ = await asyncio.wait(fetches, timeout=hedge_delay_s, return_when=asyncio.FIRST_COMPLETED)
                 if any(fetch.result() for fetch in finished):
                     break
@@ -82,26 +83,23 @@ class RouteEvidence:
             for task in fetches:  # The slower copy must not outlive the check's memory reservation.
                 task.cancel()
 
-    async def _fetch_edge(self, block_index: int, edge_index: int) -> bytes | None:
-        size_bytes = self.get_edge_size_bytes(edge_index)
-        request = FetchEdge(self.receipts[block_index].ticket_id, edge_index, size_bytes)
-        timeout_s = compute_fetch_timeout_s(size_bytes)
+    async def _fetch_edge(self, block_index: int, edge_index: int, temporary_directory: Path) -> Edge | None:
+        async def fetch_part(size_bytes: int, offset_bytes: int) -> bytes:
+            request = FetchEdge(self.receipts[block_index].ticket_id, edge_index, size_bytes, offset_bytes)
+            return await self.members[block_index].call(request, compute_fetch_timeout_s(size_bytes), size_bytes)
+
         try:
-            edge = await self.members[block_index].call(request, timeout_s, size_bytes)
+            edge = await collect_edge(fetch_part, self.get_edge_size_bytes(edge_index), temporary_directory)
         except ShardexError:
             return None
         return await self._verify_edge(edge_index, edge)
 
-    async def _verify_edge(self, edge_index: int, edge: bytes | None) -> bytes | None:
+    async def _verify_edge(self, edge_index: int, edge: Edge | None) -> Edge | None:
         if edge is None:
             return None
         receipt = self.receipts.get(edge_index) or self.receipts[edge_index - 1]
         expected_digest = receipt.input_digest if receipt.block_index == edge_index else receipt.output_digest
-        if len(edge) > _MAX_INLINE_HASH_SIZE_BYTES:
-            digest = await asyncio.to_thread(compute_digest, edge, receipt.salt)
-        else:
-            digest = compute_digest(edge, receipt.salt)
-        return edge if digest == expected_digest else None
+        return edge if await compute_edge_digest(edge, receipt.salt) == expected_digest else None
 
 
 async def request_signature(member: MemberState, receipt: Receipt, witness: Identity) -> SignedReceipt:

@@ -19,21 +19,23 @@ from shardex.chain.ticket import Ticket, seal_ticket
 from shardex.clock import get_monotonic_s
 from shardex.errors import NotFoundError, OverloadedError, ProtocolError, ShardexError, UnavailableError
 from shardex.gateway.committed import CommittedAttempt, Model
+from shardex.gateway.edges import Edge, collect_edge
 from shardex.gateway.routing.directory import MemberState
 from shardex.gateway.routing.speed import MIN_TIMED_PARAMETER_COUNT, StepTimer
 from shardex.model.admissibility import is_admissible
 from shardex.model.job import TOKEN_SIZE_BYTES, get_trace_size_bytes
+from shardex.transport.file_buffer import FileBuffer
 
 TokenHandler = Callable[["Attempt", int], bool]
 
 
 class EdgeCopies:
-    """The gateway's evidence: the outer edges in memory, and witnessed edges in the spool until this is dropped."""
+    """The gateway's evidence: the outer edges in buffers, and witnessed edges in the spool until this is dropped."""
 
     def __init__(self, model: Model, ticket: Ticket, spool: Spool, witnessed_indices: list[int]) -> None:
         self._layout, self._ticket, self._spool = model.layout, ticket, spool
         self._witnessed_indices = witnessed_indices
-        self._buffers = {0: bytearray(), model.layout.block_count: bytearray()}
+        self._buffers = {index: FileBuffer(spool.directory) for index in (0, model.layout.block_count)}
         if witnessed_indices:
             token_count = ticket.max_token_count + ticket.max_rejected_count
             sizes_bytes = (self._get_size_bytes(index, token_count) for index in witnessed_indices)
@@ -43,24 +45,27 @@ class EdgeCopies:
 
     def append_payload(self, edge_index: int, payload: bytes) -> None:
         if edge_index in self._buffers:
-            self._buffers[edge_index] += payload
+            self._buffers[edge_index].append_bytes(payload)
         elif edge_index in self._witnessed_indices:
             self._spool.append_parts([(self._ticket.ticket_id, edge_index, payload)])
 
     def discard_rows(self, edge_index: int, row_count: int) -> None:
         size_bytes = row_count * self._layout.row_sizes_bytes[edge_index]
         if buffer := self._buffers.get(edge_index):
-            del buffer[len(buffer) - size_bytes :]
+            buffer.truncate(len(buffer) - size_bytes)
         elif edge_index in self._witnessed_indices:
             self._spool.discard_tail(self._ticket.ticket_id, edge_index, size_bytes)
 
-    async def read_edge(self, token_count: int, edge_index: int) -> bytes | None:
+    async def read_edge(self, token_count: int, edge_index: int) -> Edge | None:
         size_bytes = self._get_size_bytes(edge_index, token_count)
-        if edge_index in self._buffers:
-            return bytes(self._buffers[edge_index][:size_bytes])
         with contextlib.suppress(NotFoundError):
-            return await self._spool.read_edge(self._ticket.ticket_id, edge_index, size_bytes)
+            return await collect_edge(functools.partial(self._read_part, edge_index), size_bytes, self._spool.directory)
         return None
+
+    async def _read_part(self, edge_index: int, size_bytes: int, offset_bytes: int) -> bytes:
+        if edge_index in self._buffers:
+            return self._buffers[edge_index][offset_bytes : offset_bytes + size_bytes]
+        return await self._spool.read_edge(self._ticket.ticket_id, edge_index, size_bytes, offset_bytes)
 
     def _get_size_bytes(self, edge_index: int, token_count: int) -> int:
         return self._layout.get_edge_size_bytes(edge_index, token_count, self._ticket.prompt_token_count)
