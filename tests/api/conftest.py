@@ -1,7 +1,7 @@
 import pytest
 
 from shardex.cluster.api_client import ApiClient
-from tests.api.harness import API_KEYS, open_registry, pack_standin, start_gateway
+from tests.api.harness import API_KEYS, create_certificate_pem, open_registry, pack_standin, start_gateway
 
 
 @pytest.fixture(scope="session")
@@ -30,3 +30,10 @@ async def gateway(registry, packed_model):
 async def client(gateway):
     async with ApiClient([gateway.url], API_KEYS["alice"]) as client:
         yield client
+
+
+@pytest.fixture
+def certificate_file(tmp_path):
+    path = tmp_path / "api.pem"
+    path.write_bytes(create_certificate_pem())
+    return str(path)

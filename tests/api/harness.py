@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import datetime
+import ipaddress
 import itertools
 import socket
 import time
@@ -10,12 +12,16 @@ from dataclasses import dataclass
 from pathlib import Path
 from types import SimpleNamespace
 
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+
 from shardex.accounting.service import create_reader
 from shardex.clock import get_monotonic_s
 from shardex.gateway.admission.control import AdmissionControl
 from shardex.gateway.admission.schedule import Deadlines
 from shardex.gateway.api.server import Api, serve_api
-from shardex.gateway.request import GenerationRequest
+from shardex.gateway.request import GenerationRequest, OutputSink
 from shardex.ledger.receipt import Receipt, SignedReceipt
 from shardex.ledger.records import Disposition, JobRecord, RequestRecord
 from shardex.model.packing import PackedModel, pack_model
@@ -57,7 +63,7 @@ class ScriptedEngine:
     def create_request_id(self) -> str:
         return f"request-{next(self._request_numbers)}"
 
-    async def generate(self, request: GenerationRequest, on_token, discard_output=None) -> RequestRecord:
+    async def generate(self, request: GenerationRequest, sink: OutputSink) -> RequestRecord:
         self.requests.append(request)
         request.on_started()
         token_count = 0
@@ -67,12 +73,13 @@ class ScriptedEngine:
                 if isinstance(step, Exception):
                     raise step
                 if step is DISCARD:
-                    discard_output()
+                    sink.discard_tokens()
                     token_count = 0
                 if isinstance(step, int):
                     token_count += 1
-                    if not on_token(step) or token_count == request.max_tokens:
+                    if not sink.add_token(step) or token_count == request.max_tokens:
                         break
+            sink.end_output()
             await asyncio.sleep(self.step_duration_s)  # The commit of the receipts.
         except asyncio.CancelledError:
             self.cancelled.set()
@@ -110,13 +117,29 @@ async def open_registry(directory: Path, model: PackedModel) -> AsyncIterator[Re
         await store.close()
 
 
+def create_certificate_pem():
+    key = ec.generate_private_key(ec.SECP256R1())
+    name = x509.Name.from_rfc4514_string("CN=gateway")
+    now, day = datetime.datetime.now(datetime.UTC), datetime.timedelta(days=1)
+    certificate = (
+        x509.CertificateBuilder(name, name, key.public_key(), 1, now - day, now + day)
+        .add_extension(x509.SubjectAlternativeName([x509.IPAddress(ipaddress.ip_address("127.0.0.1"))]), False)
+        .sign(key, hashes.SHA256())
+    )
+    pem = serialization.Encoding.PEM
+    key_pem = key.private_bytes(pem, serialization.PrivateFormat.PKCS8, serialization.NoEncryption())
+    return certificate.public_bytes(pem) + key_pem
+
+
 def find_free_port() -> int:
     with socket.create_server(("127.0.0.1", 0)) as listener:
         return listener.getsockname()[1]
 
 
 @contextlib.asynccontextmanager
-async def start_gateway(registry: Registry, model: PackedModel, **settings: object) -> AsyncIterator[Gateway]:
+async def start_gateway(
+    registry: Registry, model: PackedModel, create_engine=lambda _: ScriptedEngine(), **settings: object
+) -> AsyncIterator[Gateway]:
     node = SimpleNamespace(
         node_id=Identity.generate().node_id,
         config=NodeConfig(role=Role.GATEWAY, api_port=find_free_port(), **settings),
@@ -128,7 +151,7 @@ async def start_gateway(registry: Registry, model: PackedModel, **settings: obje
         cache=SimpleNamespace(read_file=lambda _, file: model.files[file.path].read(0, file.size_bytes)),
     )
     node.trust.extend_lease(get_monotonic_s() + 3600)
-    engine = ScriptedEngine()
+    engine = create_engine(node)
     async with serve_api(node, engine, create_reader(registry.store, registry, endpoint=None)) as api:
         await api.refresh()
         yield Gateway(node.config.get_api_url(), engine, node, api)

@@ -74,9 +74,9 @@ async def test_token_is_streamed_before_generation_ends(gateway, client):
 
 
 @pytest.mark.parametrize("version", [aiohttp.HttpVersion10, aiohttp.HttpVersion11])
-@pytest.mark.parametrize("max_buffer_size_bytes", [0, streaming.MAX_WRITE_BUFFER_SIZE_BYTES])
-async def test_stream_has_every_token_once(monkeypatch, gateway, version, max_buffer_size_bytes):
-    monkeypatch.setattr(streaming, "MAX_WRITE_BUFFER_SIZE_BYTES", max_buffer_size_bytes)
+@pytest.mark.parametrize("poll_interval_bytes", [0, streaming.POLL_INTERVAL_BYTES])
+async def test_stream_has_every_token_once(monkeypatch, gateway, version, poll_interval_bytes):
+    monkeypatch.setattr(streaming, "POLL_INTERVAL_BYTES", poll_interval_bytes)
     gateway.engine.scripts = [list(range(400, 450))]
     body = {**BODY, "stream": True, "max_tokens": 50}
     async with aiohttp.request("POST", gateway.url + PATH, json=body, headers=HEADERS, version=version) as response:

@@ -1,6 +1,4 @@
 import asyncio
-import datetime
-import ipaddress
 import socket
 import ssl
 from pathlib import Path
@@ -8,9 +6,6 @@ from types import SimpleNamespace
 
 import aiohttp
 import pytest
-from cryptography import x509
-from cryptography.hazmat.primitives import hashes, serialization
-from cryptography.hazmat.primitives.asymmetric import ec
 
 from shardex.cluster.api_client import ApiClient, ApiError
 from shardex.errors import InsufficientCreditError, InvalidInputError, UnavailableError
@@ -20,7 +15,7 @@ from shardex.node.directory import NodeDirectory
 from shardex.registry.records import BlockId, Capacity, MemberRecord, ServiceRecord
 from shardex.transport.messages import NodeAddress
 from shardex.trust.identity import Role
-from tests.api.harness import API_KEYS, BLOCK, MODEL_NAME, find_free_port, start_gateway
+from tests.api.harness import API_KEYS, BLOCK, MODEL_NAME, create_certificate_pem, find_free_port, start_gateway
 from tests.support import wait_until
 
 PATH = "/v1/completions"
@@ -89,27 +84,6 @@ async def test_request_is_forwarded_at_most_once(registry, packed_model, gateway
     remote.engine.scripts = [[UnavailableError("no chain in cell 1")]]
     with pytest.raises(ApiError, match="no chain in cell 1"):
         await client.post_json(PATH, BODY)
-
-
-def create_certificate_pem():
-    key = ec.generate_private_key(ec.SECP256R1())
-    name = x509.Name.from_rfc4514_string("CN=gateway")
-    now, day = datetime.datetime.now(datetime.UTC), datetime.timedelta(days=1)
-    certificate = (
-        x509.CertificateBuilder(name, name, key.public_key(), 1, now - day, now + day)
-        .add_extension(x509.SubjectAlternativeName([x509.IPAddress(ipaddress.ip_address("127.0.0.1"))]), False)
-        .sign(key, hashes.SHA256())
-    )
-    pem = serialization.Encoding.PEM
-    key_pem = key.private_bytes(pem, serialization.PrivateFormat.PKCS8, serialization.NoEncryption())
-    return certificate.public_bytes(pem) + key_pem
-
-
-@pytest.fixture
-def certificate_file(tmp_path):
-    path = tmp_path / "api.pem"
-    path.write_bytes(create_certificate_pem())
-    return str(path)
 
 
 async def test_https_serves_and_forwards(registry, packed_model, certificate_file):

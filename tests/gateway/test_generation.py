@@ -27,8 +27,8 @@ async def test_abort_stops_the_work_of_full_verification(model, is_replaying):
     chains.auditor.judges.replay_tokens = replay_tokens
     billing = mock.Mock(commit_record=mock.AsyncMock())
     request = GenerationRequest("request", "account", model.manifest, [1], 5, Sampling(), is_fully_verified=True)
-    generation = Generation(request, model, chains, mock.Mock(), mock.Mock())
-    task = asyncio.create_task(generation.run(billing))
+    generation = Generation(request, model, chains, mock.Mock(is_buffered=True, sent_count=0))
+    task = asyncio.create_task(generation.run(billing, mock.AsyncMock()))
     if is_replaying:
         attempt.end(None)
     await asyncio.sleep(1)

@@ -3,7 +3,6 @@
 import asyncio
 import collections
 import contextlib
-from collections.abc import Callable
 
 from shardex.accounting.writer import LedgerWriter
 from shardex.chain.layout import ChainLayout
@@ -12,7 +11,7 @@ from shardex.gateway.admission.control import AdmissionControl
 from shardex.gateway.admission.schedule import Deadlines
 from shardex.gateway.auditing.auditor import Auditor
 from shardex.gateway.committed import Model
-from shardex.gateway.request import GenerationRequest
+from shardex.gateway.request import GenerationRequest, OutputSink
 from shardex.gateway.routing.directory import Directory
 from shardex.gateway.routing.router import Router
 from shardex.gateway.running.billing import Billing
@@ -49,7 +48,8 @@ class Engine:
         count = MAX_SELECTING_REQUEST_COUNT
         self._selections = ConcurrencyLimiter(count, count, "requests with penalties, biases, a schema or logprobs")
         self._waiters: dict[Generation, asyncio.Future[RequestRecord | ShardexError]] = {}
-        self._buffered_request_ids: set[str] = set()  # Their clients have received no token.
+        self.unrecorded_count = 0  # Admitted requests whose last record is not durable yet.
+        self._stop_error: UnavailableError | None = None
         self._models: dict[str, Model] = {}
         self._demand: collections.Counter[str] = collections.Counter()  # Tokens since the last report.
         node.registry.services.add_listener(lambda *_: self._update_gateways())
@@ -72,34 +72,23 @@ class Engine:
         manifest = self._node.registry.get_manifest(manifest_id)
         return manifest is not None and self._router.is_servable(manifest_id, len(manifest.content.blocks))
 
-    async def generate(
-        self,
-        request: GenerationRequest,
-        on_token: Callable[[int], bool],
-        discard_output: Callable[[], None] | None = None,
-    ) -> RequestRecord:
+    async def generate(self, request: GenerationRequest, sink: OutputSink) -> RequestRecord:
         """Run a `Generation`, and return once its record is durable.
 
         A cancellation stops it at once, and the tokens already sent are paid in the background.
         """
+        if self._stop_error:
+            raise self._stop_error
         self._node.trust.require(request.manifest)
-        generation = Generation(request, self._get_model(request.manifest), self.chains, on_token, discard_output)
-        if not (request.is_fully_verified or request.selector):
-            return await self._await_generation(generation, discard_output is not None)
-        async with (self._full_verifications if request.is_fully_verified else self._selections).hold_slot():
-            return await self._await_generation(generation, discard_output is not None)
-
-    async def _await_generation(self, generation: Generation, is_buffered: bool) -> RequestRecord:
-        request = generation.request
-        self._demand[request.manifest.manifest_id] += len(request.prompt_token_ids)
-        chain_count = len(self.directory.holders[request.manifest.manifest_id, 0]) or 1
-        gateways_per_chain = max(1.0, self._gateway_count / chain_count)
-        model = self._get_model(request.manifest)
-        prefix = self.chains.prefixes.find_prefix(model, request)
-        self.admission.admit_request(request, model, gateways_per_chain, prefix.token_count if prefix else 0)
-        self._waiters[generation] = waiter = asyncio.shield(start_task(self._run_generation(generation)))
-        if is_buffered:
-            self._buffered_request_ids.add(request.request_id)
+        generation = Generation(request, self._get_model(request.manifest), self.chains, sink)
+        async with contextlib.AsyncExitStack() as capacity:
+            if request.is_fully_verified or request.selector:
+                limiter = self._full_verifications if request.is_fully_verified else self._selections
+                await capacity.enter_async_context(limiter.hold_slot())
+            self._admit_request(request)
+            capacity.callback(self.admission.release_request, request)
+            task = start_task(self._run_generation(generation, capacity.pop_all()))
+        self._waiters[generation] = waiter = asyncio.shield(task)
         try:
             result = await waiter
         except asyncio.CancelledError:
@@ -107,26 +96,38 @@ class Engine:
             raise
         finally:
             del self._waiters[generation]
-            self._buffered_request_ids.discard(request.request_id)
         if isinstance(result, ShardexError):
             raise result
         return result
 
-    async def _run_generation(self, generation: Generation) -> RequestRecord | ShardexError:
+    def _admit_request(self, request: GenerationRequest) -> None:
+        self._demand[request.manifest.manifest_id] += len(request.prompt_token_ids)
+        chain_count = len(self.directory.holders[request.manifest.manifest_id, 0]) or 1
+        gateways_per_chain = max(1.0, self._gateway_count / chain_count)
+        model = self._get_model(request.manifest)
+        prefix = self.chains.prefixes.find_prefix(model, request)
+        self.admission.admit_request(request, model, gateways_per_chain, prefix.token_count if prefix else 0)
+
+    async def _run_generation(
+        self, generation: Generation, capacity: contextlib.AsyncExitStack
+    ) -> RequestRecord | ShardexError:
         request = generation.request
+        self.unrecorded_count += 1
         try:
             reservation = await self.writer.reserve(
                 request.account_id, compute_max_credit(request, self.auditor.charges_screens)
             )
             with contextlib.closing(Billing(request, reservation, self.writer, self.auditor)) as billing:
-                return await generation.run(billing)
+                return await generation.run(billing, capacity.aclose)
         except ShardexError as error:
             return error
         finally:
-            self.admission.release_request(request)
+            self.unrecorded_count -= 1
+            await capacity.aclose()
             self._demand[request.manifest.manifest_id] += len(generation.token_ids)
 
     def abort_requests(self, error: UnavailableError) -> None:
+        self._stop_error = error
         for generation in self._waiters:
             generation.abort(error)
 
@@ -135,7 +136,6 @@ class Engine:
         if self.writer.get_failure_duration_s() < LEDGER_TIMEOUT_S:
             return
         error = UnavailableError(f"the store has accepted no ledger write for {LEDGER_TIMEOUT_S:g} s")
-        self.writer.withdraw_requests(self._buffered_request_ids, error)
         for generation, waiter in self._waiters.items():
             generation.abort(error)
             if not waiter.done():

@@ -1,8 +1,11 @@
 """What the HTTP API asks of the engine."""
 
+import asyncio
 from collections.abc import Callable
 from dataclasses import dataclass
+from typing import Protocol
 
+from shardex.errors import ShardexError
 from shardex.gateway.selector import TokenSelector
 from shardex.manifest.schema import VerifiedManifest
 from shardex.model.job import Sampling
@@ -32,3 +35,23 @@ class GenerationRequest:
     def max_position_count(self) -> int:
         """The positions that each block computes at most. The last token is sampled, but never computed."""
         return len(self.prompt_token_ids) + self.max_tokens - 1
+
+
+class OutputSink(Protocol):
+    """Receives a generation's tokens, and counts those that were written to the client's socket."""
+
+    is_buffered: bool  # The output is sent whole, after its record is durable, so `sent_count` stays 0.
+    sent_count: int
+    is_ready: asyncio.Event | None  # While it is clear, output waits for the client or for other choices.
+
+    def add_token(self, token_id: int) -> bool:
+        """Return whether generation continues."""
+
+    def discard_tokens(self) -> None:
+        """Forget all tokens of a buffered output."""
+
+    def end_output(self) -> None:
+        """Mark the output as complete. Raise a ShardexError if it cannot be sent."""
+
+    def abort(self, error: ShardexError) -> None:
+        """Ensure that no further token of a stream is sent."""

@@ -32,7 +32,7 @@ async def run_gateway(node: Node) -> None:
         # Closing the API has aborted the requests, so only their records are left.
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(DRAIN_TIMEOUT_S):
-                while engine.admission.running_count:
+                while engine.unrecorded_count:
                     await asyncio.sleep(_POLL_INTERVAL_S)
                 await engine.auditor.drain()
         await engine.writer.close()

@@ -5,78 +5,74 @@ from collections.abc import Awaitable, Callable
 
 from shardex.clock import get_monotonic_s
 from shardex.errors import OverloadedError, ShardexError
-from shardex.gateway.api.output import OutputBuffer
 from shardex.gateway.api.responses import ResponseEncoder
+from shardex.gateway.api.streaming import EventStream
 
 MAX_RUNNING_CHOICE_COUNT = 16
 ADMISSION_RETRY_INTERVAL_S = 0.5
 ADMISSION_TIMEOUT_S = 60.0
 
+_GenerateChoice = Callable[[int], Awaitable[bytes]]
+
 
 class Batch:
     """The first choice decides admission: the others start with its first output, and wait if they are refused.
 
-    A finished choice is paid for, so a failure of another one is reported in that choice and not as an HTTP error.
+    The failure of a later choice is reported in that choice, and not as an HTTP error.
     """
 
-    def __init__(
-        self,
-        encoder: ResponseEncoder,
-        generate_choice: Callable[[int, Callable[[OutputBuffer], None]], Awaitable[bytes]],
-    ) -> None:
-        """`generate_choice(index, on_output)` returns the choice's last bytes."""
+    def __init__(self, encoder: ResponseEncoder, stream: EventStream | None) -> None:
+        self.is_complete = asyncio.Event()  # No choice will generate another token.
         self._encoder = encoder
-        self._generate_choice = generate_choice
         self._semaphore = asyncio.Semaphore(MAX_RUNNING_CHOICE_COUNT)
         self._is_admitted = asyncio.Event()
-        self._updated_outputs: set[OutputBuffer] = set()
-        self._last_parts: list[bytes] = []
+        self._started_indexes: set[int] = set()
+        self._ended_indexes: set[int] = set()
+        self._body_parts: list[bytes] = []
+        self._add_part: Callable[[bytes], None] = stream.send_event if stream else self._body_parts.append
         self._progressed_at_s = get_monotonic_s()
 
-    def take_events(self) -> bytes:
-        parts = [*(output.take_events() for output in self._updated_outputs), *self._last_parts]
-        self._updated_outputs.clear()
-        self._last_parts.clear()
-        return b"".join(parts)
-
-    async def generate_choices(self, on_events: Callable[[], None] | None = None) -> bytes:
-        """Return what is left to send. A stream passes `on_events`, which may call `take_events`."""
-        tasks = [asyncio.create_task(self._run_choice(index, on_events)) for index in range(self._encoder.choice_count)]
+    async def generate_choices(self, generate_choice: _GenerateChoice) -> bytes:
+        """Return the body, unless the choices are streamed. `generate_choice(index)` returns a choice's last bytes."""
+        indexes = range(self._encoder.choice_count)
+        tasks = [asyncio.create_task(self._run_choice(index, generate_choice)) for index in indexes]
         try:
             await asyncio.gather(*tasks)
         finally:
             for task in tasks:
                 task.cancel()
-        return self.take_events()
+        return b"".join(self._body_parts)
 
-    async def _run_choice(self, index: int, on_events: Callable[[], None] | None) -> None:
-        has_output = False
-
-        def handle_output(output: OutputBuffer) -> None:
-            nonlocal has_output
-            has_output = True
-            self._record_progress()
-            if on_events:
-                self._updated_outputs.add(output)
-                on_events()
-
-        if index:
-            await self._is_admitted.wait()
-        async with self._semaphore:
-            while True:
-                try:
-                    self._last_parts.append(await self._generate_choice(index, handle_output))
-                    self._record_progress()
-                    return
-                except ShardexError as error:
-                    if not self._is_admitted.is_set():
-                        raise
-                    is_expired = get_monotonic_s() > self._progressed_at_s + ADMISSION_TIMEOUT_S
-                    if has_output or is_expired or not isinstance(error, OverloadedError):
-                        self._last_parts.append(self._encoder.fail_choice(index, error))
-                        return
-                await asyncio.sleep(ADMISSION_RETRY_INTERVAL_S)
-
-    def _record_progress(self) -> None:
+    def record_output(self, index: int) -> None:
+        self._started_indexes.add(index)
         self._progressed_at_s = get_monotonic_s()
         self._is_admitted.set()
+
+    def end_choice(self, index: int) -> None:
+        """Let another choice start. A choice that waits for `is_complete` must call this first."""
+        if index not in self._ended_indexes:
+            self._ended_indexes.add(index)
+            self._semaphore.release()
+            if len(self._ended_indexes) == self._encoder.choice_count:
+                self.is_complete.set()
+
+    async def _run_choice(self, index: int, generate_choice: _GenerateChoice) -> None:
+        if index:
+            await self._is_admitted.wait()
+        await self._semaphore.acquire()
+        self._add_part(await self._retry_choice(index, generate_choice))
+        self.end_choice(index)
+
+    async def _retry_choice(self, index: int, generate_choice: _GenerateChoice) -> bytes:
+        while True:
+            try:
+                return await generate_choice(index)
+            except ShardexError as error:
+                if not self._is_admitted.is_set():
+                    raise
+                if self._started_indexes - self._ended_indexes:
+                    self._progressed_at_s = get_monotonic_s()
+                is_expired = get_monotonic_s() > self._progressed_at_s + ADMISSION_TIMEOUT_S
+                if index in self._started_indexes or is_expired or not isinstance(error, OverloadedError):
+                    return self._encoder.fail_choice(index, error)
+            await asyncio.sleep(ADMISSION_RETRY_INTERVAL_S)

@@ -3,7 +3,6 @@
 import asyncio
 import dataclasses
 import functools
-from collections.abc import Callable
 
 from aiohttp import web
 
@@ -26,7 +25,8 @@ from shardex.gateway.api.parameters import (
 from shardex.gateway.api.prompts import PromptEncoder, check_token_ids, resolve_max_tokens
 from shardex.gateway.api.responses import REQUEST_ID_KEY, ResponseEncoder
 from shardex.gateway.api.selectors import create_selector_factory, needs_selector
-from shardex.gateway.api.streaming import stream_tokens
+from shardex.gateway.api.sink import ChoiceSink
+from shardex.gateway.api.streaming import EventStream
 from shardex.gateway.api.tokenizer_cache import TokenizerCache
 from shardex.gateway.engine import Engine
 from shardex.gateway.request import GenerationRequest
@@ -136,7 +136,6 @@ class CompletionRoutes:
         prompt_token_count = sum(len(token_ids) for token_ids, _ in prompts)
         encoder = ResponseEncoder(parameters, request_id, prompt_token_count, len(prompts) * sample_count)
         is_fully_verified = parameters.verification == "full"
-        is_buffered = is_fully_verified or not parameters.stream
 
         def create_completion(index: int) -> _Completion:
             prompt_index, sample_index = divmod(index, sample_count)
@@ -155,27 +154,17 @@ class CompletionRoutes:
                 parameters, generation_request, tokenizer, received_at_s, encoder, index, echo_texts[prompt_index]
             )
 
-        async def generate_choice(index: int, on_output: Callable[[OutputBuffer], None]) -> bytes:
-            completion = create_completion(index)
-            if is_buffered:
-                return await self._generate_buffered(completion)
-            output = completion.create_output()
-            return await self._generate_output(completion, output, functools.partial(on_output, output))
-
-        if encoder.choice_count > 1:
-            batch = Batch(encoder, generate_choice)
-            if parameters.stream:
-                return await stream_tokens(request, batch.take_events, batch.generate_choices, admitted)
-            return web.Response(body=await batch.generate_choices(), content_type="application/json")
-        completion = create_completion(0)
-        if not parameters.stream:
-            return web.Response(body=await self._generate_buffered(completion), content_type="application/json")
-        if is_buffered:
-            return await stream_tokens(request, bytes, lambda _: self._generate_buffered(completion), admitted)
-        output = completion.create_output()
-        return await stream_tokens(
-            request, output.take_events, functools.partial(self._generate_output, completion, output), admitted
-        )
+        stream = EventStream(request) if parameters.stream else None
+        if encoder.choice_count == 1:
+            generation = self._generate_choice(create_completion(0), stream, None)
+        else:
+            batch = Batch(encoder, stream)
+            generation = batch.generate_choices(
+                lambda index: self._generate_choice(create_completion(index), stream, batch)
+            )
+        if stream:
+            return await stream.send_response(generation, admitted)
+        return web.Response(body=await generation, content_type="application/json")
 
     def _require_capacity(self, manifest_id: str, account_id: str) -> None:
         """Refuse before the prompt is encoded, so that an overload costs the admitted requests little."""
@@ -215,37 +204,40 @@ class CompletionRoutes:
             raise InvalidInputError(f"`max_tokens` of all choices together exceeds {MAX_BATCH_OUTPUT_TOKEN_COUNT}")
         return prompts
 
-    async def _generate_buffered(self, completion: _Completion) -> bytes:
-        """Return the whole output, which costs nothing unless it is complete."""
-        return await self._generate_output(completion, completion.create_output())
-
-    async def _generate_output(
-        self, completion: _Completion, output: OutputBuffer, on_output: Callable[[], None] | None = None
-    ) -> bytes:
-        """Run one generation into `output`. Once its receipts are durable, return what is left to send."""
+    async def _generate_choice(self, completion: _Completion, stream: EventStream | None, batch: Batch | None) -> bytes:
+        """Run one generation. Once its receipts are durable, return what is left to send."""
         request = completion.request
+        token_stream = None if request.is_fully_verified or completion.parameters.max_tokens == 0 else stream
+        has_share, is_refused = True, False
 
-        def add_token(token_id: int) -> bool:
-            if not output.token_ids:
-                self._metrics.record_first_token(get_monotonic_s() - completion.received_at_s)
-            is_continued = output.add_token(token_id)
-            if on_output and output.error is None:
-                on_output()
-            return is_continued
+        def release_share() -> None:
+            nonlocal has_share
+            if has_share:
+                self._fair_share.release(request.manifest.manifest_id, request.account_id, is_refused)
+            has_share = False
 
-        def discard_output() -> None:
-            nonlocal output
-            output = completion.create_output()
+        def handle_first_token() -> None:
+            self._metrics.record_first_token(get_monotonic_s() - completion.received_at_s)
+            if batch and token_stream:
+                batch.record_output(completion.choice_index)
 
-        is_refused = False
+        def handle_end() -> None:
+            release_share()
+            if batch:
+                batch.record_output(completion.choice_index)
+                if not stream:  # A streamed choice keeps its slot until the client has read it.
+                    batch.end_choice(completion.choice_index)
+
+        is_ready = stream.is_flushed if stream else batch.is_complete if batch else None
+        sink = ChoiceSink(completion.create_output, token_stream, is_ready, handle_first_token, handle_end)
         self._fair_share.acquire(request.manifest.manifest_id, request.account_id)
         try:
-            record = await self._engine.generate(request, add_token, None if on_output else discard_output)
+            record = await self._engine.generate(request, sink)
         except OverloadedError:
             is_refused = not request.is_fully_verified  # Full verification has a separate cap.
             raise
         finally:
-            self._fair_share.release(request.manifest.manifest_id, request.account_id, is_refused)
+            release_share()
         duration_s = get_monotonic_s() - completion.received_at_s
-        self._metrics.record_completion(len(request.prompt_token_ids), len(output.token_ids), duration_s)
-        return output.finish_output(record)
+        self._metrics.record_completion(len(request.prompt_token_ids), len(sink.output.token_ids), duration_s)
+        return sink.output.finish_output(record)

@@ -25,6 +25,7 @@ MAX_KEYLESS_CONNECTION_COUNT = 8192  # Of all addresses together.
 # A client that opens a burst of connections has this long to present its key on each.
 GRACE_PERIOD_S = 2.0
 MAX_KEYLESS_REQUESTS_PER_S = 100
+MAX_UNSENT_SOCKET_SIZE_BYTES = 32768  # The kernel would otherwise hold megabytes of tokens, which count as sent.
 _IPV6_PREFIX_LENGTH = 64  # One subscriber usually owns the whole prefix.
 
 
@@ -56,7 +57,7 @@ class ConnectionLimiter:
 
     def begin_request(self, request: web.Request) -> socket.socket | None:
         """Exempt the connection of an authenticated request. Pass the result to `end_request`."""
-        if entry := self._entries.get(_get_descriptor(request)):
+        if entry := self._entries.get(get_descriptor(request)):
             connection, group = entry
             group.added_at_s.pop(connection, None)
             return connection
@@ -68,7 +69,7 @@ class ConnectionLimiter:
 
     async def pace_request(self, request: web.Request) -> None:
         """Delay a keyless request until its address is within MAX_KEYLESS_REQUESTS_PER_S, with 1 s of burst."""
-        if entry := self._entries.get(_get_descriptor(request)):
+        if entry := self._entries.get(get_descriptor(request)):
             _, group = entry
             async with group.pacing_lock:
                 now_s = get_monotonic_s()
@@ -133,6 +134,7 @@ class LimitedListener(Listener):
     async def _start_protocol(self, connection: socket.socket) -> None:
         try:
             host = connection.getpeername()[0]
+            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, MAX_UNSENT_SOCKET_SIZE_BYTES)
         except OSError:  # The client has already reset the connection.
             connection.close()
             return
@@ -141,7 +143,7 @@ class LimitedListener(Listener):
         await super()._start_protocol(connection)
 
 
-def _get_descriptor(request: web.Request) -> int:
+def get_descriptor(request: web.Request) -> int:
     connection = request.get_extra_info("socket")
     return connection.fileno() if connection else -1
 

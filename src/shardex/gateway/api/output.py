@@ -14,8 +14,6 @@ from shardex.model.tokenizer import ModelTokenizer
 
 
 class OutputBuffer:
-    """Holds what has not been sent, so its size is bounded by `max_tokens` however slowly the client reads."""
-
     def __init__(
         self,
         parameters: Parameters,
@@ -26,7 +24,7 @@ class OutputBuffer:
         echo_text: str = "",
     ) -> None:
         self.token_ids: list[int] = []
-        self.error: Exception | None = None  # Of the tokenizer; `finish_output` raises it.
+        self.error: Exception | None = None  # Of the tokenizer; `end_output` raises it.
         self._parameters = parameters
         self._request = request
         self._encoder = encoder
@@ -38,7 +36,7 @@ class OutputBuffer:
         tool_names = parameters.get_callable_tool_names()
         self._tool_call_parser = ToolCallParser(tool_names) if tool_names else None
         self._texts: list[str] = []  # One per token.
-        self._sent_count = 0
+        self._taken_count = 0
         self._has_stop_token = False
         self._echo_text = echo_text
         self._logprobs: LogprobEncoder | None = None
@@ -61,7 +59,7 @@ class OutputBuffer:
 
     def take_events(self) -> bytes:
         """Return the events of the tokens added since the last call."""
-        start, self._sent_count = self._sent_count, len(self.token_ids)
+        start, self._taken_count = self._taken_count, len(self.token_ids)
         encode_event, index = self._encoder.encode_token_event, self._choice_index
         if self._logprobs or self._echo_text:
             return b"".join(
@@ -71,14 +69,14 @@ class OutputBuffer:
                     self.token_ids[row],
                     self._encode_logprobs(row, row + 1),
                 )
-                for row in range(start, self._sent_count)
+                for row in range(start, self._taken_count)
             )
-        if start == self._sent_count - 1:
+        if start == self._taken_count - 1:
             return encode_event(index, self._texts[start], self.token_ids[start])
         return b"".join(map(encode_event, itertools.repeat(index), self._texts[start:], self.token_ids[start:]))
 
-    def finish_output(self, record: RequestRecord) -> bytes:
-        """Return what is left to send."""
+    def end_output(self) -> None:
+        """Decode the rest of the output. A failure here precedes the record, and so costs nothing."""
         if self.error:
             raise self.error
         text = self._detokenizer.flush_text()
@@ -95,10 +93,14 @@ class OutputBuffer:
             events, token_ids = self.take_events(), []
         else:
             text = "".join(self._texts) + text
-        choice = self._encoder.create_choice(
+        self._last_events = events
+        self._choice = self._encoder.create_choice(
             self._choice_index, self._take_echo_text() + text, token_ids, reason, calls, logprobs
         )
-        return events + self._encoder.finish_choice(choice, len(self.token_ids), self._request, record)
+
+    def finish_output(self, record: RequestRecord) -> bytes:
+        """Return what is left to send, after `end_output`."""
+        return self._last_events + self._encoder.finish_choice(self._choice, len(self.token_ids), self._request, record)
 
     def _take_echo_text(self) -> str:
         text, self._echo_text = self._echo_text, ""

@@ -40,8 +40,8 @@ REFRESH_INTERVAL_S = 0.5
 REFRESHES_PER_HISTORY_POINT = 4
 KEEPALIVE_TIMEOUT_S = 120.0
 DRAIN_TIMEOUT_S = 9.0
-# aiohttp closes connections after twice this time. Requests must end earlier, or an unsent token would be charged.
-_SHUTDOWN_TIMEOUT_S = 5.0
+# aiohttp closes connections after twice this time, which leaves an aborted request 1 s to send its error.
+_SHUTDOWN_TIMEOUT_S = (DRAIN_TIMEOUT_S + 1) / 2
 MAX_HEADER_COUNT = 64
 
 _STATIC_FILES = {

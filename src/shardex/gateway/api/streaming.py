@@ -1,15 +1,25 @@
-"""Sends a generation's tokens as server-sent events."""
+"""Sends server-sent events only as fast as the client's socket accepts them. See journal/sent-tokens.md."""
 
 import asyncio
+import collections
+import contextlib
+import os
+import select
 from collections.abc import Callable, Coroutine
-from typing import Any
+from typing import Any, cast
 
 from aiohttp import HttpVersion11, web
+from aiohttp.http import StreamWriter
 
+from shardex.errors import ShardexError, UnavailableError
+from shardex.gateway.api.connections import get_descriptor
 from shardex.gateway.api.errors import encode_error
 from shardex.gateway.api.responses import REQUEST_ID_KEY, EventStreamResponse, frame_event
+from shardex.gateway.request import OutputSink
 
-MAX_WRITE_BUFFER_SIZE_BYTES = 1 << 16  # Beyond it, a slow client's tokens stay in the OutputBuffer.
+SEND_TIMEOUT_S = 120.0
+# A writable socket accepts more than this, so no event stays in a transport's buffer, which TLS would hide.
+POLL_INTERVAL_BYTES = 8192
 KEEPALIVE_INTERVAL_S = 10.0
 # An early first token shares the headers' packet, and a member's refusal is still an HTTP 429.
 HEADER_DELAY_S = 0.5
@@ -37,55 +47,129 @@ class _KeepaliveTimer:
         self._callback()
 
 
-async def stream_tokens(
-    request: web.Request,
-    take_events: Callable[[], bytes],
-    generate: Callable[[Callable[[], None]], Coroutine[Any, Any, bytes]],
-    admitted: asyncio.Future[None],
-) -> web.StreamResponse:
-    """Run `generate`, which calls its argument whenever `take_events` has a new event, and returns the last events.
+class EventStream:
+    """One streamed response. A token counts as sent, and so is charged, when its event is written to the socket."""
 
-    The status line is sent with the first token, or `HEADER_DELAY_S` after `admitted`. An earlier failure is an HTTP
-    error.
-    """
-    has_started = asyncio.Event()
-    has_events = False
-    response = EventStreamResponse()
-    transport: asyncio.Transport | None = None  # Set once the headers are sent.
-    is_chunked = request.version >= HttpVersion11
+    def __init__(self, request: web.Request) -> None:
+        self.is_flushed = asyncio.Event()  # Set while no event is queued.
+        self.is_flushed.set()
+        self._request = request
+        self._transport = request.transport
+        self._response = EventStreamResponse()
+        self._is_chunked = request.version >= HttpVersion11
+        self._queue: collections.deque[tuple[bytes, OutputSink | None]] = collections.deque()
+        self._is_direct = False  # The headers were sent, and the queue is empty.
+        self._unpolled_size_bytes = 0
+        self._wakeup = asyncio.Event()
+        self._error: ShardexError | None = None
 
-    # Writing to the transport saves waking this task for every token; see journal/http-layer.md.
-    def send_events() -> None:
-        nonlocal has_events
-        if transport is None:
-            has_events = True
-            has_started.set()
-        elif not transport.is_closing() and transport.get_write_buffer_size() < MAX_WRITE_BUFFER_SIZE_BYTES:
-            events = take_events() or _KEEPALIVE_COMMENT
-            transport.write(b"%x\r\n%b\r\n" % (len(events), events) if is_chunked else events)
+    async def send_response(
+        self, generation: Coroutine[Any, Any, bytes], admitted: asyncio.Future[None]
+    ) -> web.StreamResponse:
+        """Run `generation`, which calls `send_event` and returns the last events.
 
-    timer = _KeepaliveTimer(send_events)
-    admitted.add_done_callback(lambda _: None if has_events else timer.restart(HEADER_DELAY_S))
-    task = asyncio.create_task(generate(send_events))
-    task.add_done_callback(lambda _: has_started.set())
-    try:
-        await has_started.wait()
-        if not has_events:
-            task.result()
-        timer.restart(KEEPALIVE_INTERVAL_S)
-        await response.prepare(request)
-        if not task.done():
-            await response.write(take_events() or _KEEPALIVE_COMMENT)
-            transport = request.transport
+        The status line is sent with the first token, or `HEADER_DELAY_S` after `admitted`. An earlier failure is an
+        HTTP error.
+        """
+        response, timer = self._response, _KeepaliveTimer(self._send_keepalive)
+        admitted.add_done_callback(lambda _: None if response.prepared else timer.restart(HEADER_DELAY_S))
+        task = asyncio.create_task(generation)
+        task.add_done_callback(lambda _: self._wakeup.set())
         try:
-            last_events = await task
+            await self._wakeup.wait()
+            if not self._queue:
+                await task
+                if self._error:
+                    raise self._error
+            timer.restart(KEEPALIVE_INTERVAL_S)
+            await response.prepare(self._request)
+            while not (task.done() or self._error):
+                await self._send_next_event()
+            timer.cancel()
+            last_events = self._get_last_events(task)
+            task.cancel()
+            await response.write_eof(b"".join(event for event, _ in self._queue) + last_events)
+        except ConnectionError:
+            pass  # The client has disconnected.
+        finally:
+            self._is_direct = False
+            timer.cancel()
+            task.cancel()
+        return response
+
+    def send_event(self, event: bytes, sink: OutputSink | None = None) -> None:
+        """Write or queue `event`. If it is a token of `sink`, increment `sink.sent_count` when it is written."""
+        # Writing to the transport saves waking the handler for every token; see journal/http-layer.md.
+        if self._is_direct and (self._unpolled_size_bytes < POLL_INTERVAL_BYTES or self._poll_socket()):
+            self._unpolled_size_bytes += len(event)
+            if (transport := self._transport) and not transport.is_closing():
+                transport.write(b"%x\r\n%b\r\n" % (len(event), event) if self._is_chunked else event)
+                if sink and not transport.is_closing():  # A failed write closes it.
+                    sink.sent_count += 1
+        elif not self._error:
+            if not self._queue:
+                self._is_direct = False
+                self.is_flushed.clear()
+                self._wakeup.set()
+            self._queue.append((event, sink))
+
+    def abort(self, error: ShardexError) -> None:
+        """Drop the queued tokens, and end the stream with `error`."""
+        self._error, self._is_direct = self._error or error, False
+        self._queue = collections.deque((event, sink) for event, sink in self._queue if not sink)
+        self._wakeup.set()
+
+    async def _send_next_event(self) -> None:
+        """Write one queued event, or wait until the queue, the socket or the generation changes."""
+        self._wakeup.clear()
+        if not self._transport or self._transport.is_closing():
+            raise ConnectionResetError
+        if not self._queue:
+            self._is_direct = True
+            self.is_flushed.set()
+            await self._wakeup.wait()
+        elif self._unpolled_size_bytes < POLL_INTERVAL_BYTES or self._poll_socket():
+            event, sink = self._queue.popleft()
+            self._unpolled_size_bytes += len(event)
+            if sink:
+                sink.sent_count += 1
+            await cast(StreamWriter, self._request.writer).write(event, drain=False)
+        else:
+            await self._wait_for_socket()
+
+    def _poll_socket(self) -> bool:
+        """Return whether the socket accepts another POLL_INTERVAL_BYTES."""
+        poller = select.poll()
+        if (descriptor := get_descriptor(self._request)) >= 0:
+            poller.register(descriptor, select.POLLOUT)
+        if is_writable := bool(poller.poll(0)):
+            self._unpolled_size_bytes = 0
+        return is_writable
+
+    async def _wait_for_socket(self) -> None:
+        loop = asyncio.get_running_loop()
+        with contextlib.ExitStack() as resources:
+            try:
+                descriptor = os.dup(get_descriptor(self._request))  # `add_writer` refuses a transport's descriptor.
+                resources.callback(os.close, descriptor)
+                loop.add_writer(descriptor, self._wakeup.set)
+                resources.callback(loop.remove_writer, descriptor)
+                async with asyncio.timeout(SEND_TIMEOUT_S):
+                    await self._wakeup.wait()
+            except TimeoutError:
+                self.abort(UnavailableError(f"the client has read nothing for {SEND_TIMEOUT_S:g} s"))
+            except OSError as error:
+                self.abort(UnavailableError(f"cannot wait for the client: {error}"))
+
+    def _send_keepalive(self) -> None:
+        if not self._queue:
+            self.send_event(_KEEPALIVE_COMMENT)
+
+    def _get_last_events(self, task: asyncio.Task[bytes]) -> bytes:
+        try:
+            last_events = task.result() if task.done() else b""
+            if self._error:
+                raise self._error
         except Exception as error:
-            last_events = take_events() + frame_event(encode_error(error, request[REQUEST_ID_KEY]))
-        transport = None
-        await response.write_eof(last_events)
-    except ConnectionError:
-        pass  # The client has disconnected.
-    finally:
-        timer.cancel()
-        task.cancel()
-    return response
+            return frame_event(encode_error(error, self._request[REQUEST_ID_KEY]))
+        return last_events

@@ -5,6 +5,7 @@ import dataclasses
 import time
 
 from shardex.accounting.writer import LedgerWriter, Reservation
+from shardex.errors import ShardexError
 from shardex.gateway.auditing.auditor import Auditor
 from shardex.gateway.committed import CommittedAttempt
 from shardex.gateway.request import GenerationRequest
@@ -84,6 +85,10 @@ class Billing:
                     entry.has_started_checks = True
                     self._auditor.start_checks(attempt, job_list)
             return record
+
+    def withdraw_record(self, error: ShardexError) -> None:
+        """Make a running `commit_record` raise `error`, unless its record may already be in the store."""
+        self._writer.withdraw_requests((self._request.request_id,), error)
 
     def close(self) -> None:
         """Release the reservation. If the last commit failed, check what an earlier one recorded."""

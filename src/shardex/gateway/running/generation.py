@@ -1,13 +1,14 @@
 """Runs a request as a sequence of attempts, each of which continues from the tokens of those before it."""
 
 import asyncio
+import contextlib
 import logging
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 
 from shardex.clock import get_monotonic_s
 from shardex.errors import ShardexError, UnavailableError, VerificationError
 from shardex.gateway.committed import Model
-from shardex.gateway.request import GenerationRequest
+from shardex.gateway.request import GenerationRequest, OutputSink
 from shardex.gateway.running.attempt import Attempt
 from shardex.gateway.running.billing import Billing
 from shardex.gateway.running.chains import Chains
@@ -28,51 +29,85 @@ FULL_VERIFICATION_TIMEOUT_S = 120.0
 
 
 class Generation:
-    """`on_token` returns whether to continue.
-
-    `discard_output` is given if the tokens reach the client only when the request succeeds, and forgets them all.
-    """
-
-    def __init__(
-        self,
-        request: GenerationRequest,
-        model: Model,
-        chains: Chains,
-        on_token: Callable[[int], bool],
-        discard_output: Callable[[], None] | None,
-    ) -> None:
+    def __init__(self, request: GenerationRequest, model: Model, chains: Chains, sink: OutputSink) -> None:
         self.request = request
         self.token_ids: list[int] = []
         self._model = model
         self._chains = chains
-        self._on_token = on_token
-        self._discard_output = discard_output
+        self._sink = sink
         self._attempt: Attempt | None = None
-        self._policy: RequestPolicy[Attempt] = RequestPolicy(discard_output is not None, request.is_fully_verified)
-        self._replay_timeout: asyncio.Timeout | None = None  # While the replicas replay the request.
+        self._policy: RequestPolicy[Attempt] = RequestPolicy(sink.is_buffered, request.is_fully_verified)
+        self._wait_timeout: asyncio.Timeout | None = None  # While it waits for the replicas or the client.
+        self._withdraw_record: Callable[[ShardexError], None] | None = None  # While a buffered output is charged.
         self._record_timer: asyncio.TimerHandle | None = None
         self._record_task: asyncio.Task[None] | None = None
 
     def abort(self, error: ShardexError) -> None:
         self._policy.abort(error)
+        self._sink.abort(error)
+        if self._withdraw_record:
+            self._withdraw_record(error)
         if self._attempt:
             self._attempt.end(error)
-        if self._replay_timeout and not self._replay_timeout.expired():
-            self._replay_timeout.reschedule(0)
+        if self._wait_timeout and not self._wait_timeout.expired():
+            self._wait_timeout.reschedule(0)
 
-    async def run(self, billing: Billing) -> RequestRecord:
-        """Return or raise once the committed jobs are durable."""
+    async def run(self, billing: Billing, release_capacity: Callable[[], Awaitable[None]]) -> RequestRecord:
+        """Return or raise once the committed jobs are durable. Call `release_capacity` before waiting for a client."""
+        sink = self._sink
         self._schedule_record(billing, INTERIM_RECORD_INTERVAL_S)
         try:
-            await self._run_attempts(billing)
+            try:
+                await self._run_attempts(billing)
+                sink.end_output()
+            except ShardexError:
+                if not sink.is_buffered:
+                    await self._wait_for_sink(billing, release_capacity)
+                raise
+            await self._wait_for_sink(billing, release_capacity)
+        except BaseException:
+            await self._stop_interim_records()
+            await billing.commit_record(sink.sent_count, is_interim=False)
+            raise
+        await self._stop_interim_records()
+        if sink.is_buffered:
+            return await self._charge_buffered_output(billing)
+        return await billing.commit_record(sink.sent_count, is_interim=False)
+
+    async def _wait_for_sink(self, billing: Billing, release_capacity: Callable[[], Awaitable[None]]) -> None:
+        is_ready = self._sink.is_ready
+        if is_ready is None or is_ready.is_set() or self._policy.abort_error or not self.token_ids:
+            return
+        self._schedule_record(billing, FAILOVER_RECORD_DELAY_S)  # The checks do not wait for the client.
+        try:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(None) as self._wait_timeout:
+                    await release_capacity()
+                    await is_ready.wait()
         finally:
-            assert self._record_timer
-            self._record_timer.cancel()
-            self._attempt = self._record_timer = None
-            if self._record_task:
-                await self._record_task
-            record = await billing.commit_record(self._count_delivered_tokens(), is_interim=False)
-        return record
+            self._wait_timeout = None
+
+    async def _stop_interim_records(self) -> None:
+        assert self._record_timer
+        self._record_timer.cancel()
+        self._attempt = self._record_timer = None
+        if self._record_task:
+            await self._record_task
+
+    async def _charge_buffered_output(self, billing: Billing) -> RequestRecord:
+        """An abort before the record is sent to the store replaces it with one that charges nothing."""
+        if not self._policy.abort_error:
+            self._withdraw_record = billing.withdraw_record
+            try:
+                return await billing.commit_record(len(self.token_ids), is_interim=False)
+            except ShardexError as error:
+                if error is not self._policy.abort_error:
+                    raise
+            finally:
+                self._withdraw_record = None
+        assert self._policy.abort_error
+        await billing.commit_record(0, is_interim=False)
+        raise self._policy.abort_error
 
     async def _run_attempts(self, billing: Billing) -> None:
         policy = self._policy
@@ -126,7 +161,7 @@ class Generation:
         self.token_ids.append(token_id)
         if attempt.ticket.is_retained and not self.request.is_fully_verified:
             self._chains.resumption.start_due_handover(attempt)
-        return self._on_token(token_id)
+        return self._sink.add_token(token_id)
 
     async def _select_token(self, row: bytes) -> int:
         selector = self.request.selector
@@ -164,27 +199,23 @@ class Generation:
         """End the output at the replicas' first differing token, if any. Return an error if it must then continue."""
         request = self.request
         try:
-            async with asyncio.timeout(FULL_VERIFICATION_TIMEOUT_S) as self._replay_timeout:
+            async with asyncio.timeout(FULL_VERIFICATION_TIMEOUT_S) as self._wait_timeout:
                 expected_ids = await self._replay_tokens()
         except TimeoutError:
             error = UnavailableError(f"the replicas gave no verdict in {FULL_VERIFICATION_TIMEOUT_S:g} s")
             raise self._policy.abort_error or error from None
         finally:
-            self._replay_timeout = None
+            self._wait_timeout = None
         if expected_ids == self.token_ids:
             return None
         index = next(index for index, token_id in enumerate(expected_ids) if token_id != self.token_ids[index])
         self.token_ids = expected_ids[: index + 1]
-        assert self._discard_output
-        self._discard_output()
-        if not all(map(self._on_token, self.token_ids)) or len(self.token_ids) == request.max_tokens:
+        self._sink.discard_tokens()
+        if not all(map(self._sink.add_token, self.token_ids)) or len(self.token_ids) == request.max_tokens:
             return None
         for member in attempt.members:  # Any of them may have caused it.
             member.back_off()
         return VerificationError(f"the token at index={index} differs from the replicas' replay")
-
-    def _count_delivered_tokens(self) -> int:
-        return len(self.token_ids) if self._policy.is_output_delivered else 0
 
     def _schedule_record(self, billing: Billing, delay_s: float) -> None:
         """Start an interim record after `delay_s`, unless one is due sooner."""
@@ -201,7 +232,7 @@ class Generation:
         if (attempt := self._attempt) and attempt.committed_count and not attempt.ended.done():
             billing.update_attempt(attempt.get_committed(), True, self.request.is_fully_verified)
         if self._record_task is None or self._record_task.done():
-            self._record_task = start_task(self._commit_interim_record(billing, self._count_delivered_tokens()))
+            self._record_task = start_task(self._commit_interim_record(billing, self._sink.sent_count))
 
     async def _commit_interim_record(self, billing: Billing, delivered_count: int) -> None:
         try:

@@ -51,7 +51,7 @@ class RequestPolicy(Generic[AttemptT]):
         return self._is_fully_verified and not self.abort_error
 
     def abort(self, error: ShardexError) -> None:
-        self.abort_error = error
+        self.abort_error = self.abort_error or error
         if self.state is RequestState.READY:
             self.state, self.error = RequestState.FAILED, error
 

@@ -1,0 +1,259 @@
+"""A requester pays for exactly what it was sent. The server, engine and ledger are real; the tests emit the tokens."""
+
+import asyncio
+import contextlib
+import json
+import socket
+import ssl
+from types import SimpleNamespace
+from unittest import mock
+
+import pytest
+
+from shardex.chain.ticket import Ticket
+from shardex.cluster.api_client import ApiClient
+from shardex.errors import InvalidInputError, RevokedError, UnavailableError
+from shardex.gateway.api import server
+from shardex.gateway.api.batch import MAX_RUNNING_CHOICE_COUNT
+from shardex.gateway.committed import CommittedAttempt
+from shardex.gateway.engine import MAX_FULLY_VERIFIED_REQUEST_COUNT, Engine
+from shardex.ledger.records import Disposition
+from tests.api.harness import API_KEYS, MEMBER_ID, MODEL_NAME, start_gateway
+from tests.support import wait_until
+
+TOKEN_ID = 500
+TOKEN_COUNT = 1000  # Their events exceed the socket buffers.
+# With one prompt token, a job's credit is the number of paid output tokens.
+BODY = {"model": MODEL_NAME, "prompt": [5], "max_tokens": TOKEN_COUNT, "return_token_ids": True}
+
+
+class ManualAttempt:
+    def __init__(self, model, request, handle_token):
+        block_count = model.layout.block_count
+        self.ticket = Ticket(
+            bytes.fromhex(request.request_id)[-16:],
+            model.manifest.manifest_id,
+            1,
+            request.max_position_count,
+            request.sampling,
+            [MEMBER_ID] * block_count,
+            [0] * block_count,
+            [True] * (block_count + 1),
+        )
+        self.ended = asyncio.get_running_loop().create_future()
+        self.members, self.committed_count, self.issued_at_s, self.is_first_token = [], 0, 0.0, False
+        self._model, self._handle_token = model, handle_token
+
+    def emit_tokens(self, token_count):
+        for _ in range(token_count):
+            if not self.ended.done():
+                self.committed_count += 1
+                if not self._handle_token(self, TOKEN_ID) or self.committed_count == self.ticket.max_token_count:
+                    self.end(None)
+
+    def end(self, error):
+        if not self.ended.done():
+            self.ended.set_result(error)
+
+    def get_committed(self):
+        digests = [bytes(32)] * len(self.ticket.relayed_edges)
+        return CommittedAttempt(self._model, self.ticket, self.committed_count, digests, None)
+
+
+class Exchange:
+    """One HTTP request, whose client reads only when it is told to."""
+
+    def __init__(self):
+        self.attempts, self.final_records = [], []
+        self.pending_commit_count = 0
+        self.connection = socket.socket()
+        self.server_resources = contextlib.AsyncExitStack()
+
+    def create_engine(self, node):
+        self.config = node.config
+        node = SimpleNamespace(**vars(node), endpoint=mock.Mock(), store=node.registry.store)
+        with mock.patch("shardex.gateway.engine.Chains"), mock.patch("shardex.gateway.engine.Auditor"):
+            self.engine = engine = Engine(node)
+        engine.chains.prefixes.find_prefix.return_value = None
+        engine.chains.start_attempt = self._start_attempt
+        engine.chains.admission.get_reservation = engine.admission.get_reservation
+        engine.chains.auditor.judges.replay_tokens = mock.AsyncMock(side_effect=lambda *arguments: arguments[2])
+        engine.auditor.charges_screens = False
+        engine.auditor.draw_jobs = lambda *_: [Disposition.UNDRAWN]
+        self._commit, engine.writer.commit = engine.writer.commit, self._commit_record
+        return engine
+
+    async def send_request(self, **fields):
+        """Return the attempt of the first choice."""
+        self.connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 16384)
+        self.connection.settimeout(60)
+        self.connection.connect(("127.0.0.1", self.config.api_port))
+        if self.config.api_certificate_file:
+            context = ssl.create_default_context(cafile=self.config.api_certificate_file)
+            self.connection = await asyncio.to_thread(context.wrap_socket, self.connection, server_hostname="127.0.0.1")
+        body = json.dumps(BODY | fields)
+        headers = f"Authorization: Bearer {API_KEYS['alice']}\r\nContent-Length: {len(body)}"
+        self.connection.sendall(f"POST /v1/completions HTTP/1.0\r\n{headers}\r\n\r\n{body}".encode())
+        return await self.wait_for_attempt(0)
+
+    async def start_stream(self, **fields):
+        """Return the attempt of the first choice, once its first token was sent."""
+        attempt = await self.send_request(stream=True, **fields)
+        attempt.emit_tokens(1)
+        assert await asyncio.to_thread(self.connection.recv, 12) == b"HTTP/1.0 200"
+        return attempt
+
+    async def wait_for_attempt(self, index):
+        return (await wait_until(lambda: self.attempts[index:]))[0]
+
+    async def read_response(self):
+        with self.connection.makefile("rb") as file:
+            return await asyncio.to_thread(file.read)
+
+    async def wait_for_paid_count(self):
+        await wait_until(lambda: len(self.final_records) == len(self.attempts))
+        return sum(job.credit for record in self.final_records for job in record.jobs)
+
+    async def _start_attempt(self, model, request, _token_ids, _members, _failure_count, handle_token, *_):
+        self.attempts.append(ManualAttempt(model, request, handle_token))
+        return self.attempts[-1]
+
+    async def _commit_record(self, record, reservation):
+        self.pending_commit_count += 1
+        try:
+            await self._commit(record, reservation)
+        finally:
+            self.pending_commit_count -= 1
+        if not record.is_interim:
+            self.final_records.append(record)
+
+
+@pytest.fixture
+def uses_tls():
+    return False
+
+
+@pytest.fixture
+async def exchange(registry, packed_model, certificate_file, uses_tls):
+    exchange, settings = Exchange(), {"api_certificate_file": certificate_file} if uses_tls else {}
+    async with start_gateway(registry, packed_model) as gateway, ApiClient([gateway.url], API_KEYS["admin"]) as admin:
+        await admin.post_json("/v1/grants", {"account_id": "alice", "credit": 10**9, "grant_id": "grant"})
+    async with exchange.server_resources as resources:
+        await resources.enter_async_context(start_gateway(registry, packed_model, exchange.create_engine, **settings))
+        await exchange.engine.writer.start()
+        writing = asyncio.create_task(exchange.engine.writer.run())
+        yield exchange
+        exchange.connection.close()
+    writing.cancel()
+    await exchange.engine.writer.close()
+
+
+def count_tokens(response):
+    return response.count(b'"token_ids":[%d]}]}\n\n' % TOKEN_ID)
+
+
+@pytest.mark.parametrize("uses_tls", [False, True])
+@pytest.mark.parametrize("error", [None, RevokedError("revoked")])
+async def test_slow_client_gets_and_pays_for_every_token_and_holds_no_capacity(exchange, error):
+    attempt = await exchange.start_stream(max_tokens=TOKEN_COUNT + bool(error))
+    attempt.emit_tokens(TOKEN_COUNT - 1)
+    attempt.end(error)
+    await wait_until(lambda: exchange.engine.auditor.start_checks.called)
+    assert (exchange.engine.admission.running_count, exchange.final_records) == (0, [])
+    response = await exchange.read_response()
+    assert count_tokens(response) == await exchange.wait_for_paid_count() == TOKEN_COUNT
+    assert (b"revoked" if error else b"[DONE]") in response.split(b"\n\n")[-2]
+
+
+@pytest.mark.parametrize("is_complete", [False, True])
+async def test_client_that_disconnects_does_not_pay_for_queued_tokens(exchange, is_complete):
+    attempt = await exchange.start_stream()
+    attempt.emit_tokens(TOKEN_COUNT - 2 + is_complete)
+    exchange.connection.close()
+    assert 0 < await exchange.wait_for_paid_count() < TOKEN_COUNT / 2
+
+
+async def test_tokens_between_a_reset_and_the_cancellation_cost_nothing(exchange):
+    attempt = await exchange.start_stream()
+    exchange.connection.close()  # It has unread bytes, so this resets the connection.
+    attempt.emit_tokens(10)
+    assert await exchange.wait_for_paid_count() == 1
+
+
+@pytest.mark.parametrize("uses_tls", [False, True])
+@pytest.mark.parametrize("choice_count", [1, 3])
+async def test_stopping_gateway_charges_what_a_slow_client_receives(monkeypatch, exchange, choice_count):
+    monkeypatch.setattr(server, "DRAIN_TIMEOUT_S", 0)
+    await exchange.start_stream(n=choice_count)
+    for index in range(choice_count):
+        (await exchange.wait_for_attempt(index)).emit_tokens(TOKEN_COUNT - 2 + index)
+    await exchange.server_resources.aclose()
+    response = await exchange.read_response()
+    assert count_tokens(response) == await exchange.wait_for_paid_count() < TOKEN_COUNT / 2
+    assert b"the gateway is stopping" in response.split(b"\n\n")[-2]
+
+
+@pytest.mark.parametrize(
+    ("limit_name", "limit", "max_unpaid_count"),
+    [("sink.MAX_UNSENT_TOKEN_COUNT", 100, 100), ("streaming.SEND_TIMEOUT_S", 0.01, TOKEN_COUNT)],
+)
+async def test_client_that_does_not_read_gets_bounded_unpaid_work(
+    monkeypatch, exchange, limit_name, limit, max_unpaid_count
+):
+    monkeypatch.setattr(f"shardex.gateway.api.{limit_name}", limit)
+    attempt = await exchange.start_stream()
+    attempt.emit_tokens(TOKEN_COUNT)
+    paid_count = await exchange.wait_for_paid_count()
+    assert 0 < attempt.committed_count - paid_count <= max_unpaid_count
+    response = await exchange.read_response()
+    assert count_tokens(response) == paid_count
+    assert b"the client has" in response.split(b"\n\n")[-2]
+
+
+@pytest.mark.parametrize(
+    "fields", [{}, {"stream": True, "verification": "full"}, {"stream": True, "echo": True, "max_tokens": 0}]
+)
+async def test_disconnect_while_the_record_is_queued_costs_nothing(exchange, fields):
+    attempt = await exchange.send_request(**fields)
+    async with exchange.engine.writer._append_lock:
+        attempt.emit_tokens(TOKEN_COUNT)
+        await wait_until(lambda: exchange.pending_commit_count)
+        exchange.connection.close()
+        await wait_until(lambda: not exchange.engine._waiters)
+    assert (await exchange.wait_for_paid_count(), exchange.final_records[0].fee) == (0, 0)
+    exchange.engine.auditor.start_checks.assert_called_once()
+
+
+async def test_finished_choice_of_an_unsent_body_costs_nothing(exchange):
+    (await exchange.send_request(n=2)).emit_tokens(TOKEN_COUNT)
+    (await exchange.wait_for_attempt(1)).emit_tokens(1)
+    exchange.connection.close()
+    assert await exchange.wait_for_paid_count() == 0
+
+
+async def test_stopping_gateway_starts_no_further_choice(exchange):
+    (await exchange.send_request(n=MAX_RUNNING_CHOICE_COUNT + 2, max_tokens=2)).emit_tokens(2)
+    await exchange.wait_for_attempt(MAX_RUNNING_CHOICE_COUNT)
+    for attempt in exchange.attempts:
+        attempt.emit_tokens(1)
+    exchange.engine.abort_requests(UnavailableError("stopping"))
+    assert (await exchange.read_response()).startswith(b"HTTP/1.0 503")
+    assert await exchange.wait_for_paid_count() == 0
+
+
+@pytest.mark.parametrize("is_streamed", [False, True])
+async def test_batch_with_more_choices_than_slots_pays_for_all(exchange, is_streamed):
+    choice_count = MAX_FULLY_VERIFIED_REQUEST_COUNT + 1
+    await exchange.send_request(n=choice_count, max_tokens=2, verification="full", stream=is_streamed)
+    for index in range(choice_count):
+        (await exchange.wait_for_attempt(index)).emit_tokens(2)
+    assert (await exchange.read_response()).count(b'"finish_reason":"length"') == choice_count
+    assert await exchange.wait_for_paid_count() == 2 * choice_count
+
+
+@pytest.mark.parametrize(("is_streamed", "method"), [(False, "add_token"), (False, "flush_text"), (True, "add_token")])
+async def test_output_that_cannot_be_decoded_costs_nothing(monkeypatch, exchange, is_streamed, method):
+    monkeypatch.setattr(f"shardex.model.detokenizer.Detokenizer.{method}", mock.Mock(side_effect=InvalidInputError("")))
+    (await exchange.send_request(stream=is_streamed)).emit_tokens(TOKEN_COUNT)
+    assert (await exchange.read_response()).startswith(b"HTTP/1.0 400")
+    assert await exchange.wait_for_paid_count() == 0
