@@ -1,12 +1,15 @@
-"""A fully verified request whose client leaves. It no longer holds one of the gateway's slots, and pays nothing."""
+"""A request whose client leaves during full verification, or whose members are full."""
 
 import asyncio
 from unittest import mock
 
 import pytest
 
-from shardex.errors import UnavailableError
+from shardex.errors import OverloadedError, UnavailableError
+from shardex.gateway.admission.control import AdmissionControl
+from shardex.gateway.admission.schedule import Deadlines
 from shardex.gateway.request import GenerationRequest
+from shardex.gateway.routing.directory import MemberState
 from shardex.gateway.running.generation import Generation
 from shardex.model.job import Sampling
 from tests.virtual_time import run_in_virtual_time
@@ -24,6 +27,7 @@ async def test_abort_stops_the_work_of_full_verification(model, is_replaying):
         await replay
 
     chains = mock.Mock(start_attempt=mock.AsyncMock(return_value=attempt))
+    chains.admission.get_reservation().prompt_cost = 0
     chains.auditor.judges.replay_tokens = replay_tokens
     billing = mock.Mock(commit_record=mock.AsyncMock())
     request = GenerationRequest("request", "account", model.manifest, [1], 5, Sampling(), is_fully_verified=True)
@@ -38,3 +42,44 @@ async def test_abort_stops_the_work_of_full_verification(model, is_replaying):
     assert replay.cancelled() == is_replaying
     billing.update_attempt.assert_called_once_with(mock.ANY, False, is_replaying)  # Whether its checks are forced.
     billing.commit_record.assert_awaited_once_with(0, is_interim=False)
+
+
+class FullChain:
+    """Its members are full until `free_at_s`, except for the first attempt if `has_first_token`."""
+
+    def __init__(self, model, has_first_token, free_at_s):
+        self.loop = asyncio.get_running_loop()
+        self.has_first_token, self.free_at_s = has_first_token, self.loop.time() + free_at_s
+        self.request = GenerationRequest("request", "account", model.manifest, [1], 5, Sampling())
+        self.admission = AdmissionControl(Deadlines())
+        self.admission.admit_request(self.request, model, 1)
+        chains = mock.Mock(start_attempt=self.start_attempt, admission=self.admission, failover_count=0)
+        generation = Generation(self.request, model, chains, mock.Mock(is_buffered=False, is_ready=None))
+        self.task = asyncio.create_task(generation.run(mock.Mock(commit_record=mock.AsyncMock()), mock.AsyncMock()))
+
+    async def start_attempt(self, _model, _request, token_ids, _members, _failure_count, handle_token, *_):
+        attempt = mock.Mock(ended=self.loop.create_future(), committed_count=0, issued_at_s=self.loop.time())
+        attempt.members, attempt.ticket.batch_interval_s = [MemberState("member")], 0.0
+        if self.has_first_token and not token_ids:
+            attempt.committed_count = 1
+            handle_token(attempt, 7)
+            attempt.ended.set_result(UnavailableError("disconnected"))
+        else:
+            attempt.ended.set_result(OverloadedError("full") if self.loop.time() < self.free_at_s else None)
+        return attempt
+
+
+@run_in_virtual_time
+async def test_new_request_is_refused_at_once_by_full_members(model):
+    with pytest.raises(OverloadedError, match="full"):
+        await asyncio.wait_for(FullChain(model, False, 20).task, 0.1)
+
+
+@run_in_virtual_time
+async def test_running_stream_waits_for_a_full_replacement_and_precedes_new_requests(model):
+    chain = FullChain(model, True, 20)
+    await asyncio.sleep(10)
+    with pytest.raises(OverloadedError, match="wait for a member"):
+        chain.admission.admit_request(chain.request, model, 1)
+    await chain.task
+    chain.admission.admit_request(chain.request, model, 1)

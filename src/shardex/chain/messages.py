@@ -59,6 +59,14 @@ class JobFailed(Message):
     reason: Annotated[str, Meta(max_length=1000)]
 
 
+class StartJob(Request[None]):
+    """Gateway to member: reserve a job's resources before its first step. A JobFailed precedes the response."""
+
+    ticket_id: TicketId
+    block_index: Count
+    ticket: SealedTicket
+
+
 class EndJob(Message):
     """Gateway to member: stop a job before its ticket's last position. Its tensors remain evidence."""
 

@@ -25,7 +25,7 @@ class GenerationRequest:
     sampling: Sampling
     is_fully_verified: bool = False
     selector: TokenSelector | None = None
-    on_started: Callable[[], None] | None = None  # Called once it is admitted, funded and routed.
+    on_started: Callable[[], None] | None = None  # Called once it is funded, and its members have reserved its jobs.
 
     @property
     def max_job_credit(self) -> int:

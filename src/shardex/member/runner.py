@@ -13,6 +13,7 @@ from shardex.chain.messages import (
     PreparePrefix,
     QueryProgress,
     ReleaseJobs,
+    StartJob,
     Step,
     Steps,
 )
@@ -74,6 +75,7 @@ class JobRunner:
         node.endpoint.on_message(Steps, self._handle_steps, Role.GATEWAY, Role.MEMBER)
         node.endpoint.on_message(EndJob, self._handle_end, Role.GATEWAY)
         node.endpoint.on_message(ReleaseJobs, self._handle_release, Role.GATEWAY)
+        node.endpoint.on_request(StartJob, self._handle_start, Role.GATEWAY)
         node.endpoint.on_request(PreparePrefix, self._prepare_prefix, Role.GATEWAY)
         node.endpoint.on_request(QueryProgress, self._report_progress, Role.GATEWAY)
 
@@ -93,7 +95,7 @@ class JobRunner:
         is_expected = False
         for step in message.steps:
             job = self.jobs.get(step.ticket_id)
-            if job is None and step.ticket is not None and step.ticket_id not in self._cancelled_ids:
+            if job is None and step.ticket is not None:
                 job = self._start_job(connection, message.edge_index, step.ticket_id, step.ticket)
             if job is not None and connection is job.source:
                 is_expected = True
@@ -115,18 +117,22 @@ class JobRunner:
         elif job.pending_steps and not job.is_restoring:
             self._batcher.add_job(job)
 
-    def _start_job(self, source: Connection, block_index: int, ticket_id: bytes, sealed: SealedTicket) -> Job | None:
+    async def _handle_start(self, gateway: Connection, request: StartJob) -> None:
+        if request.ticket_id not in self.jobs:
+            self._start_job(gateway, request.block_index, request.ticket_id, request.ticket)
+
+    def _start_job(self, sender: Connection, block_index: int, ticket_id: bytes, sealed: SealedTicket) -> Job | None:
         session = self._sessions.get(sealed.gateway_id)
-        if session is None:
+        if session is None or ticket_id in self._cancelled_ids:
             return None
         try:
             ticket, job_key = session.verifier.verify_ticket(sealed, block_index)
             if ticket.ticket_id != ticket_id:
                 raise VerificationError(f"the ticket is not that of ticket_id={ticket_id.hex()}")
-            self._check_route(ticket, sealed.gateway_id, source.peer_id, block_index)
+            self._check_route(ticket, sealed.gateway_id, sender.peer_id, block_index)
             session.verifier.consume_sequence(ticket.sequences[block_index])
         except VerificationError as error:
-            logger.debug("ignored a step from peer_id=%s: %s", source.peer_id, error)
+            logger.debug("ignored a step from peer_id=%s: %s", sender.peer_id, error)
             return None
         loaded = self._blocks.get((ticket.manifest_id, block_index))
         if loaded is None:
@@ -134,13 +140,14 @@ class JobRunner:
             return None
         arguments = ticket, job_key, loaded, session.connection, self._remove_job
         job = SpeculativeJob(*arguments, self._spool, self.jobs) if ticket.max_rejected_count else Job(*arguments)
-        job.source = source
-        if not ticket.relayed_edges[block_index + 1]:
-            destination = self._links.connections.get(ticket.member_ids[block_index + 1])
-            if destination is None:
-                job.fail(FailureCause.LINK, "there is no link to the next member")
-                return None
-            job.destination = destination
+        try:
+            if not ticket.relayed_edges[block_index]:
+                job.source = self._links.connections[ticket.member_ids[block_index - 1]]
+            if not ticket.relayed_edges[block_index + 1]:
+                job.destination = self._links.connections[ticket.member_ids[block_index + 1]]
+        except KeyError as error:
+            job.fail(FailureCause.LINK, f"there is no link to member_id={error}")
+            return None
         if ticket.is_resumed and (failed_job := self.jobs.get(ticket.prefix_ticket_id)):
             failed_job.end()  # This step overtook its EndJob.
         prefix_cache = self.prefixes.get_cache(job) if job.is_restoring else None
@@ -197,7 +204,7 @@ class JobRunner:
     def _check_route(self, ticket: Ticket, gateway_id: str, sender_id: str, index: int) -> None:
         if ticket.member_ids[index : index + 1] != [self._node.identity.node_id]:
             raise VerificationError(f"the ticket does not give block_index={index} to this member")
-        if sender_id != (gateway_id if ticket.relayed_edges[index] else ticket.member_ids[index - 1]):
+        if sender_id != gateway_id and (ticket.relayed_edges[index] or sender_id != ticket.member_ids[index - 1]):
             raise VerificationError(f"the ticket does not give edge_index={index} to the sender")
 
     def _reserve_resources(self, job: Job) -> None:

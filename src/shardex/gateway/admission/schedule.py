@@ -4,9 +4,11 @@ Costs are in multiplications at the model's slowest block. A prediction is the r
 the measured delay that reservations do not explain: the network, other gateways, and other users of the same cores.
 """
 
+import contextlib
 import dataclasses
 import math
 import statistics
+from collections.abc import Iterator
 from typing import NamedTuple
 
 from shardex.chain.layout import ROWS_PER_MEMORY_READ, ChainLayout, extend_timeout_s
@@ -99,6 +101,16 @@ class ModelSchedule:
         self._unmeasured_step_cost = 0.0  # Of streams that began to decode too recently to show in the mean latency.
         self._last_served_admission_s = 0.0  # When the newest prompt that has its first token was admitted.
         self._served_at_s = self._updated_at_s = 0.0
+        self._suspension_count = 0
+
+    @contextlib.contextmanager
+    def suspend_admission(self) -> Iterator[None]:
+        """Refuse new requests, which would take the memory that a running one waits for."""
+        self._suspension_count += 1
+        try:
+            yield
+        finally:
+            self._suspension_count -= 1
 
     def reserve_request(
         self,
@@ -110,6 +122,8 @@ class ModelSchedule:
         cached_token_count: int = 0,
     ) -> Reservation:
         """Raise OverloadedError if the request, or one that is already admitted, would be late."""
+        if self._suspension_count:
+            raise OverloadedError(f"{self._suspension_count} running requests wait for a member with free memory")
         self._advance_time(now_s)
         layout, index = self._layout, self._block_index
         token_count = prompt_token_count - cached_token_count

@@ -21,8 +21,7 @@ SEND_TIMEOUT_S = 120.0
 # A writable socket accepts more than this, so no event stays in a transport's buffer, which TLS would hide.
 POLL_INTERVAL_BYTES = 8192
 KEEPALIVE_INTERVAL_S = 10.0
-# An early first token shares the headers' packet, and a member's refusal is still an HTTP 429.
-HEADER_DELAY_S = 0.5
+HEADER_DELAY_S = 0.5  # An early first token shares the headers' packet.
 _KEEPALIVE_COMMENT = b": keep-alive\n\n"
 
 

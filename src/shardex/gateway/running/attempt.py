@@ -12,7 +12,7 @@ from blake3 import blake3
 
 from shardex.chain.branches import Hasher
 from shardex.chain.commitments import DIGEST_SIZE_BYTES, find_invalid_tag, split_digests
-from shardex.chain.messages import FailureCause, JobFailed, Step
+from shardex.chain.messages import FailureCause, JobFailed, StartJob, Step
 from shardex.chain.outbox import StepOutbox
 from shardex.chain.spool import Spool
 from shardex.chain.ticket import Ticket, seal_ticket
@@ -25,6 +25,8 @@ from shardex.gateway.routing.speed import MIN_TIMED_PARAMETER_COUNT, StepTimer
 from shardex.model.admissibility import is_admissible
 from shardex.model.job import TOKEN_SIZE_BYTES, get_trace_size_bytes
 from shardex.transport.file_buffer import FileBuffer
+
+_START_TIMEOUT_S = 5.0
 
 TokenHandler = Callable[["Attempt", int], bool]
 
@@ -130,6 +132,16 @@ class Attempt:
         self._copies.append_payload(0, cached_payload)
         for start in range(self.issued_count, len(token_ids), step_token_count):
             self._issue_tokens(array.array("I", token_ids[start : start + step_token_count]).tobytes())
+
+    async def reserve_jobs(self) -> bool:
+        """Return whether every member has reserved its job. Otherwise each does so when the prompt reaches it."""
+        if self.ended.done():
+            return False
+        calls = [
+            member.call(StartJob(self.ticket.ticket_id, block_index, self._sealed_ticket), _START_TIMEOUT_S)
+            for block_index, member in enumerate(self.members)
+        ]
+        return not any(await asyncio.gather(*calls, return_exceptions=True)) and not self.ended.done()
 
     @property
     def is_first_token(self) -> bool:

@@ -6,7 +6,7 @@ import logging
 from collections.abc import Awaitable, Callable
 
 from shardex.clock import get_monotonic_s
-from shardex.errors import ShardexError, UnavailableError, VerificationError
+from shardex.errors import OverloadedError, ShardexError, UnavailableError, VerificationError
 from shardex.gateway.committed import Model
 from shardex.gateway.request import GenerationRequest, OutputSink
 from shardex.gateway.running.attempt import Attempt
@@ -26,6 +26,11 @@ from shardex.tasks import start_task
 logger = logging.getLogger(__name__)
 
 FULL_VERIFICATION_TIMEOUT_S = 120.0
+# A first token proves that all members have reserved their jobs. Asking them costs one call each, so it is done at once
+# only for a prompt of this many multiplications, and for others once the token is this late.
+MIN_EARLY_RESERVATION_COST = 5e9
+RESERVATION_DELAY_S = 1.5
+FULL_MEMBER_RETRY_INTERVAL_S = 0.5  # It doubles with each failure, to a total of about a minute.
 
 
 class Generation:
@@ -37,8 +42,10 @@ class Generation:
         self._sink = sink
         self._attempt: Attempt | None = None
         self._policy: RequestPolicy[Attempt] = RequestPolicy(sink.is_buffered, request.is_fully_verified)
-        self._wait_timeout: asyncio.Timeout | None = None  # While it waits for the replicas or the client.
+        self._wait_timeout: asyncio.Timeout | None = None  # While it waits for the replicas, memory or the client.
         self._withdraw_record: Callable[[ShardexError], None] | None = None  # While a buffered output is charged.
+        self._is_started = False  # The client may have received status 200.
+        self._reservation_due_at_s = get_monotonic_s() + RESERVATION_DELAY_S
         self._record_timer: asyncio.TimerHandle | None = None
         self._record_task: asyncio.Task[None] | None = None
 
@@ -118,8 +125,17 @@ class Generation:
                 if not policy.failure_count:
                     self._schedule_record(billing, FAILOVER_RECORD_DELAY_S)
             await self._run_attempt(billing)
+            if self._is_started and policy.state is RequestState.READY and isinstance(policy.error, OverloadedError):
+                await self._wait_for_capacity()
         if policy.error:
             raise policy.error
+
+    async def _wait_for_capacity(self) -> None:
+        """A started request can no longer be refused, so it waits for the jobs of a full replacement to end."""
+        delay_s = FULL_MEMBER_RETRY_INTERVAL_S * (2 ** (self._policy.failure_count - 1) - 1)
+        with self._chains.admission.get_schedule(self._model).suspend_admission(), contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(delay_s) as self._wait_timeout:
+                await asyncio.Event().wait()
 
     async def _run_attempt(self, billing: Billing) -> None:
         policy = self._policy
@@ -136,19 +152,33 @@ class Generation:
             self._select_token if self.request.selector else None,
         )
         self._chains.admission.record_route(self.request, attempt.members)
-        if self.request.on_started:
-            self.request.on_started()
+        reservation_timer = self._schedule_reservation(attempt)
         if policy.abort_error:
             attempt.end(policy.abort_error)
         try:
             error = await attempt.ended
         finally:
+            reservation_timer.cancel()
             if attempt.committed_count:
                 billing.update_attempt(attempt.get_committed(), False, policy.needs_replay)
             self._chains.close_attempt(attempt, self.request, self.token_ids)
         policy.end_attempt(error, attempt.committed_count > 0, attempt if self._is_resumable(attempt) else None)
         if policy.state is RequestState.REPLAYING:
             policy.end_replay(await self._verify_tokens(attempt))
+
+    def _schedule_reservation(self, attempt: Attempt) -> asyncio.TimerHandle:
+        is_early = self._chains.admission.get_reservation(self.request).prompt_cost >= MIN_EARLY_RESERVATION_COST
+        delay_s = 0 if is_early else self._reservation_due_at_s - get_monotonic_s()
+        return asyncio.get_running_loop().call_later(delay_s, lambda: start_task(self._reserve_jobs(attempt)))
+
+    async def _reserve_jobs(self, attempt: Attempt) -> None:
+        if not self._is_started and await attempt.reserve_jobs():
+            self._report_start()
+
+    def _report_start(self) -> None:
+        if not self._is_started and self.request.on_started:
+            self.request.on_started()
+        self._is_started = True
 
     def _is_resumable(self, attempt: Attempt) -> bool:
         is_current = 0 < attempt.committed_count == len(self.request.prompt_token_ids) + len(self.token_ids) - 1
@@ -158,6 +188,7 @@ class Generation:
         self._chains.trust.require(self.request.manifest)
         latency_s, interval_s = get_monotonic_s() - attempt.issued_at_s, attempt.ticket.batch_interval_s
         self._chains.admission.record_token(self.request, attempt.is_first_token, latency_s, interval_s)
+        self._report_start()
         self.token_ids.append(token_id)
         if attempt.ticket.is_retained and not self.request.is_fully_verified:
             self._chains.resumption.start_due_handover(attempt)
