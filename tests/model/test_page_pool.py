@@ -2,6 +2,8 @@
 
 import ctypes
 import random
+import subprocess
+import sys
 
 import pytest
 
@@ -28,3 +30,14 @@ def test_pages_keep_their_content_and_an_idle_pool_is_small(page_size_bytes):
         assert marks or pool.resident_size_bytes <= 4 << 20
         pool.release_spare_granules()
     assert (marks, pool.resident_size_bytes) == ({}, 0)
+
+
+def test_cache_that_is_alive_at_exit_prints_no_error():
+    source = """
+import sys
+from shardex.model.kv_cache import KvCache, PagePool
+sys.main_module = sys.modules[__name__]  # The cache then outlives the globals of other modules.
+cache = KvCache(PagePool(1 << 22), 1024)
+cache.reserve_pages(1024)
+"""
+    assert subprocess.run([sys.executable, "-c", source], capture_output=True, text=True, check=True).stderr == ""

@@ -1,6 +1,8 @@
 """The keys and values of a block's sequences, in pages that are reused."""
 
+import sys
 from array import array
+from collections.abc import Callable
 
 from shardex.errors import InvalidInputError
 from shardex.model.kernels.program import PAGE_LENGTH
@@ -16,8 +18,9 @@ class _PageLease:
         self._pool = pool
         self.address = pool.acquire_page()
 
-    def __del__(self) -> None:
-        self._pool.release_page(self.address)
+    def __del__(self, is_finalizing: Callable[[], bool] = sys.is_finalizing) -> None:
+        if not is_finalizing():  # At exit, imports fail and module globals may be None.
+            self._pool.release_page(self.address)
 
 
 class KvCache:
