@@ -24,7 +24,7 @@ from shardex.cluster.description import (
 from shardex.cluster.local import ADMIN_ACCOUNT_ID, INITIAL_CREDIT, USER_ACCOUNT_ID
 from shardex.cluster.members import list_member_settings
 from shardex.cluster.operator import Operator
-from shardex.cluster.readiness import find_unmet_condition
+from shardex.cluster.readiness import find_unmet_condition, find_unreached_service
 from shardex.cluster.services import OPERATOR_DIRECTORY_NAME
 from shardex.model.packing import PackingOptions
 from shardex.model.standin import get_standin_name, write_standin
@@ -153,7 +153,9 @@ def publish_models(plan_directory: Path, standin_count: int = 40, replica_budget
             description.models = await asyncio.gather(*(publish_standin(node, index) for index in range(standin_count)))
         write_cluster_file(cluster_path, description)
         async with open_registry(cluster_path) as registry:
-            while condition := await find_unmet_condition(registry, description, requires_all_services=True):
+            while condition := (
+                await find_unmet_condition(registry, description) or await find_unreached_service(description)
+            ):
                 print(f"Waiting: {condition}", flush=True)
                 offline_ids = {node_id for node_id, record in registry.members.rows.items() if not record.is_online}
                 description.nodes = [node for node in description.nodes if node.id not in offline_ids]

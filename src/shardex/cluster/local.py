@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import AsyncIterator, Mapping
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 from pathlib import Path
 from typing import Any, NoReturn
 
@@ -26,7 +26,7 @@ from shardex.cluster.members import list_member_settings, needs_invitation, star
 from shardex.cluster.operator import Operator
 from shardex.cluster.options import LocalClusterOptions, save_options
 from shardex.cluster.processes import NodeGroup, PortAllocator, open_node_group
-from shardex.cluster.readiness import find_unmet_condition
+from shardex.cluster.readiness import find_unmet_condition, find_unreached_service
 from shardex.cluster.services import provision_services, start_store
 from shardex.coordinator.placement.model import MIN_HOLDER_COUNT
 from shardex.errors import InvalidInputError, RevokedError, UnavailableError
@@ -87,17 +87,17 @@ class LocalCluster:
         self._group.spawn_process(node)
         write_cluster_file(self.cluster_path, self.description)
 
-    async def wait_until_ready(self, requires_all_services: bool = False) -> None:
-        """Wait until every model is servable and every member is active or convicted.
+    async def wait_until_ready(self) -> None:
+        """Wait until every model is servable and every member is active or convicted."""
+        await self._wait_for_conditions(lambda: find_unmet_condition(self.registry, self.description))
 
-        With `requires_all_services`, every coordinator and replica must also answer every gateway.
-        """
+    async def _wait_for_conditions(self, find_condition: Callable[[], Awaitable[str | None]]) -> None:
         previous_condition = None
         logged_at_s = changed_at_s = get_monotonic_s()
         while True:
             started_at_s = get_monotonic_s()
             try:
-                condition = await find_unmet_condition(self.registry, self.description, requires_all_services)
+                condition = await find_condition()
             except UnavailableError as error:
                 condition = str(error)
             if condition is None:
@@ -127,7 +127,8 @@ class LocalCluster:
             member_count, options.outbound_only_count, options.behaviors, self._get_member_settings()
         )
         await self._start_members(dict(enumerate(settings)))
-        await self.wait_until_ready(requires_all_services=True)
+        await self.wait_until_ready()
+        await self._wait_for_conditions(lambda: find_unreached_service(self.description))
         write_cluster_file(self.cluster_path, self.description)
 
     async def _initialize_store(self, services: list[ServiceRecord]) -> None:

@@ -2,6 +2,8 @@
 
 import asyncio
 import collections
+import functools
+from collections.abc import Awaitable, Callable
 from typing import Any
 
 import aiohttp
@@ -18,9 +20,7 @@ from shardex.trust.identity import Role
 _HTTP_TIMEOUT = aiohttp.ClientTimeout(total=10)
 
 
-async def find_unmet_condition(
-    registry: Registry, description: ClusterDescription, requires_all_services: bool
-) -> str | None:
+async def find_unmet_condition(registry: Registry, description: ClusterDescription) -> str | None:
     """Return what the co-op is waiting for, or None once every model is servable and every member is active."""
     await registry.refresh()
     manifests = registry.list_current_manifests()
@@ -42,15 +42,12 @@ async def find_unmet_condition(
         return "screeners are being assigned"
     if not uses_screens and are_first_standbys_pending(registry.members.rows, manifests, cells):
         return "standbys are being assigned"
-    headers = {"Authorization": f"Bearer {description.admin_key}"}
-    async with aiohttp.ClientSession(headers=headers, timeout=_HTTP_TIMEOUT, raise_for_status=True) as session:
-        conditions = await asyncio.gather(
-            *(
-                _check_gateway(session, url, model_names, member_ids, requires_all_services)
-                for url in description.api_urls
-            )
-        )
-    return next(filter(None, conditions), None)
+    return await _check_gateways(description, functools.partial(_check_members_and_models, model_names, member_ids))
+
+
+async def find_unreached_service(description: ClusterDescription) -> str | None:
+    """Return what the co-op is waiting for, or None once every coordinator and replica answers every gateway."""
+    return await _check_gateways(description, _check_services)
 
 
 def lacks_chains(records: list[MemberRecord], slot_count: int) -> bool:
@@ -70,19 +67,34 @@ def _lacks_screeners(records: list[MemberRecord]) -> bool:
     return any(count < min(LOADED_COUNT_PER_BLOCK, cell_sizes[cell]) for (cell, _), count in loaded_counts.items())
 
 
-async def _check_gateway(
-    session: aiohttp.ClientSession, url: str, model_names: set[str], member_ids: set[str], requires_all_services: bool
+async def _check_gateways(
+    description: ClusterDescription, check_gateway: Callable[[aiohttp.ClientSession, str], Awaitable[str | None]]
 ) -> str | None:
-    async def get_json(route: str) -> Any:
-        async with session.get(url + route) as response:
-            return await response.json()
+    async def check_url(url: str) -> str | None:
+        try:
+            return await check_gateway(session, url)
+        except (aiohttp.ClientError, TimeoutError) as error:
+            return f"{url} does not answer yet: {error}"
 
-    try:
-        if requires_all_services and not (await get_json("/healthz"))["are_services_responsive"]:
-            return f"{url} has not reached every coordinator and replica"
-        members, models = (await get_json("/v1/members"))["data"], (await get_json("/v1/models"))["data"]
-    except (aiohttp.ClientError, TimeoutError) as error:
-        return f"{url} does not answer yet: {error}"
+    headers = {"Authorization": f"Bearer {description.admin_key}"}
+    async with aiohttp.ClientSession(headers=headers, timeout=_HTTP_TIMEOUT, raise_for_status=True) as session:
+        return next(filter(None, await asyncio.gather(*map(check_url, description.api_urls))), None)
+
+
+async def _get_json(session: aiohttp.ClientSession, url: str) -> Any:
+    async with session.get(url) as response:
+        return await response.json()
+
+
+async def _check_services(session: aiohttp.ClientSession, url: str) -> str | None:
+    health = await _get_json(session, f"{url}/healthz")
+    return None if health["are_services_responsive"] else f"{url} has not reached every coordinator and replica"
+
+
+async def _check_members_and_models(
+    model_names: set[str], member_ids: set[str], session: aiohttp.ClientSession, url: str
+) -> str | None:
+    members, models = [(await _get_json(session, f"{url}/v1/{name}"))["data"] for name in ("members", "models")]
     active_ids = {member["id"] for member in members if member["state"] in ("active", "suspended")}
     if inactive_ids := member_ids - active_ids:
         return f"{len(inactive_ids)} members are not active at {url}"
