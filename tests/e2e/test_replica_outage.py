@@ -22,7 +22,15 @@ from shardex.transport.endpoint import Endpoint
 from shardex.trust.identity import Role
 from tests.support import wait_until
 
-CHEATER_BEHAVIOR = "sleeper=0.2,100"  # Its first skip usually comes after the outage has begun.
+CHEATER_SOURCE = """
+from shardex.testing.behaviors.cheater import Cheater
+
+
+class OutageCheater(Cheater):
+    def should_skip(self, job):
+        return (self.data_directory / "outage").exists() and super().should_skip(job)
+"""
+CHEATER_BEHAVIOR = "outage_cheater:OutageCheater=0.2"  # Its first skip comes after the outage has begun.
 CHEATER_COUNT = 4
 TIMEOUT_S = 200
 
@@ -67,9 +75,10 @@ async def interrupt_replicas(cluster, signal_number, outage_s):
         for replica in replicas:
             os.kill(replica.pid, signal_number)
         try:
+            for member in cluster.list_nodes(Role.MEMBER):
+                Path(member.data_dir, "outage").touch()
             await wait_for_audit_field("oldest_unresolved_s", outage_s)
             members = (await admin.get_json("/v1/members"))["data"]
-            judged_ids = read_judged_cheater_ids(replicas)
             print(
                 f"open checks at the end of the outage: {(await sum_gateway_metrics(cluster))['shardex_open_checks']}"
             )
@@ -79,14 +88,7 @@ async def interrupt_replicas(cluster, signal_number, outage_s):
                     os.kill(replica.pid, signal.SIGCONT)
                 else:
                     await cluster.restart_node(replica)
-    # The ledger's job_count lags the load, so a replica may have judged a cheater before the outage.
-    assert {row["id"] for row in members if row["state"] == "convicted"} <= judged_ids
-    assert len(judged_ids) < CHEATER_COUNT
-
-
-def read_judged_cheater_ids(replicas):
-    logs = "".join(Path(replica.data_dir, "node.log").read_text() for replica in replicas)
-    return set(re.findall(r"convicted member_id=(\w+)", logs))
+    assert "convicted" not in [row["state"] for row in members]
 
 
 def list_cheater_states(members):
@@ -95,7 +97,11 @@ def list_cheater_states(members):
 
 @pytest.mark.parametrize("outage_s", [5, pytest.param(20, marks=pytest.mark.slow)])
 @pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP], ids=["kill", "pause"])
-async def test_replica_outage_delays_checks_and_drops_none(start_cluster, signal_number, outage_s):
+async def test_replica_outage_delays_checks_and_drops_none(
+    start_cluster, tmp_path, monkeypatch, signal_number, outage_s
+):
+    (tmp_path / "outage_cheater.py").write_text(CHEATER_SOURCE)
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=":")
     behaviors = ((CHEATER_COUNT, CHEATER_BEHAVIOR),)
     cluster = await start_cluster(
         member_count=20, gateway_count=3, replica_count=2, replica_budget=0.005, behaviors=behaviors
