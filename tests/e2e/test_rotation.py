@@ -61,59 +61,57 @@ async def test_cooperative_resumes_after_both_rotations(tmp_path):
             await call_coordinator_once(forged, cluster.operator.config, forged.load_credentials(), RenewCertificate())
 
 
-async def test_running_member_follows_two_rotations_and_refuses_the_old_authority(tmp_path):
+@pytest.fixture
+async def enrolment(tmp_path):
+    """A control plane with one coordinator, a running member, and that member's invitation."""
     plane = ControlPlane(tmp_path, 1)
     try:
         await plane.start_coordinator(0)
         async with plane.operator.open_registry() as registry:
             (invitation,) = await plane.operator.create_invitations(registry, Role.MEMBER, 1, 600)
         accept_invitation(tmp_path / "member", Role.MEMBER, invitation, {})
-        member = await plane.run_node("member")
-        await plane.revoke(revocation := Revocation(RevocationKind.MANIFEST, "ab" * 32))
-        await wait_until(lambda: member.directory.load_trust().revocations)
-        old_signature = member.trust.revocations[revocation].signature
-        plane.operator.provision_node(tmp_path / "lost", Role.GATEWAY, {})
-        lost = Endpoint(NodeDirectory(tmp_path / "lost").load_credentials())
-        lost_port = await lost.listen("127.0.0.1", 0)
-        connection = await member.endpoint.connect("127.0.0.1", lost_port)
-
-        await plane.stop_node("coordinator-0")
-        plane.operator.rotate_authority()
-        plane.operator.rotate_authority()
-        coordinator = await plane.start_coordinator(0)
-        await wait_until(lambda: member.directory.load_trust().revocations[0].signature != old_signature, 30)
-        authority_id = coordinator.directory.load_authority().identity.node_id
-        verify_revocation(member.directory.load_trust().revocations[0], authority_id)
-        assert connection.is_closed
-        with pytest.raises(UnavailableError, match="certificate verify failed"):
-            await member.endpoint.connect("127.0.0.1", lost_port)
-        lost.close()
-
-        # Joining with the saved invitation does not bring back the authority that it names.
-        accept_invitation(tmp_path / "member", Role.MEMBER, invitation, {})
-        assert member.directory.authority_path.read_text() == coordinator.directory.authority_path.read_text()
+        yield plane, await plane.run_node("member"), invitation
     finally:
         await plane.close()
 
 
-async def test_status_of_a_stopped_member_names_a_rotation_and_a_conviction(tmp_path):
-    plane = ControlPlane(tmp_path, 1)
-    try:
-        await plane.start_coordinator(0)
-        async with plane.operator.open_registry() as registry:
-            (invitation,) = await plane.operator.create_invitations(registry, Role.MEMBER, 1, 600)
-        accept_invitation(tmp_path / "member", Role.MEMBER, invitation, {})
-        member = await plane.run_node("member")
-        await plane.revoke(Revocation(RevocationKind.MEMBER, member.node_id))
-        await wait_until(lambda: member.directory.load_trust().revocations)
-        await plane.stop_node("member")
-        await plane.stop_node("coordinator-0")
-        plane.operator.rotate_authority()
-        await plane.start_coordinator(0)
+async def test_running_member_follows_two_rotations_and_refuses_the_old_authority(tmp_path, enrolment):
+    plane, member, invitation = enrolment
+    await plane.revoke(revocation := Revocation(RevocationKind.MANIFEST, "ab" * 32))
+    await wait_until(lambda: member.directory.load_trust().revocations)
+    old_signature = member.trust.revocations[revocation].signature
+    plane.operator.provision_node(tmp_path / "lost", Role.GATEWAY, {})
+    lost = Endpoint(NodeDirectory(tmp_path / "lost").load_credentials())
+    lost_port = await lost.listen("127.0.0.1", 0)
+    connection = await member.endpoint.connect("127.0.0.1", lost_port)
 
-        output = await asyncio.to_thread(run_shardex, "status", "--data-dir", tmp_path / "member")
-        assert "State      convicted" in output
-        assert "Check a conviction" in output
-        assert "authority was rotated; a member enrols again when `shardex join` runs" in output
-    finally:
-        await plane.close()
+    await plane.stop_node("coordinator-0")
+    plane.operator.rotate_authority()
+    plane.operator.rotate_authority()
+    coordinator = await plane.start_coordinator(0)
+    await wait_until(lambda: member.directory.load_trust().revocations[0].signature != old_signature, 30)
+    authority_id = coordinator.directory.load_authority().identity.node_id
+    verify_revocation(member.directory.load_trust().revocations[0], authority_id)
+    assert connection.is_closed
+    with pytest.raises(UnavailableError, match="certificate verify failed"):
+        await member.endpoint.connect("127.0.0.1", lost_port)
+    lost.close()
+
+    # Joining with the saved invitation does not bring back the authority that it names.
+    accept_invitation(tmp_path / "member", Role.MEMBER, invitation, {})
+    assert member.directory.authority_path.read_text() == coordinator.directory.authority_path.read_text()
+
+
+async def test_status_of_a_stopped_member_names_a_rotation_and_a_conviction(tmp_path, enrolment):
+    plane, member, _ = enrolment
+    await plane.revoke(Revocation(RevocationKind.MEMBER, member.node_id))
+    await wait_until(lambda: member.directory.load_trust().revocations)
+    await plane.stop_node("member")
+    await plane.stop_node("coordinator-0")
+    plane.operator.rotate_authority()
+    await plane.start_coordinator(0)
+
+    output = await asyncio.to_thread(run_shardex, "status", "--data-dir", tmp_path / "member")
+    assert "State      convicted" in output
+    assert "Check a conviction" in output
+    assert "authority was rotated; a member enrols again when `shardex join` runs" in output
