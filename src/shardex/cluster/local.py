@@ -182,7 +182,6 @@ class LocalCluster:
         manifests = [manifest.content for manifest in self.registry.list_current_manifests()]
         return {
             **compute_member_limits(self._count_members(), manifests),
-            "member_niceness": 0,
             **self.options.node_settings,
             "coordinators": self.operator.config.coordinators,
             "drift": self.options.drift,
