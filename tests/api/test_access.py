@@ -132,7 +132,8 @@ def test_account_that_fills_model_is_held_to_its_share(monkeypatch):
     fair_share.release("model", "light", is_refused=True)
     with pytest.raises(OverloadedError, match="share of 5"):
         fair_share.acquire("model", "heavy")
-    fair_share.acquire("model", "light")
+    for _ in range(10):
+        fair_share.acquire("model", "light")
     fair_share.acquire("other-model", "heavy")
     monkeypatch.setattr(access, "get_monotonic_s", lambda: float("inf"))
     fair_share.acquire("model", "heavy")

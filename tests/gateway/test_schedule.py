@@ -34,7 +34,7 @@ class SimulatedChain:
         for _ in range(round(duration_s / TICK_S)):
             self.now_s += TICK_S
             budget = TICK_S * self.cost_per_s
-            for prompt in sorted(self.remaining_costs, key=lambda prompt: prompt.get_deadline_s(self.now_s)):
+            for prompt in sorted(self.remaining_costs, key=lambda prompt: prompt.compute_rank_s(self.now_s)):
                 cost = min(budget, self.remaining_costs[prompt])
                 budget -= cost
                 self.busy_s += cost / self.cost_per_s
@@ -115,6 +115,19 @@ def test_account_that_floods_a_model_does_not_lock_out_another(model, cost_per_s
         prompts.append(chain.offer_prompt(300, "bystander"))
     chain.advance_time(2)
     assert all(chain.latencies_s[prompt] < DEADLINES.first_token_s for prompt in prompts)
+
+
+def test_late_long_prompts_do_not_lock_out_concurrent_short_ones(model):
+    chain = SimulatedChain(model, 1e9)
+    chain.offer_prompt(2000)
+    chain.advance_time(5)
+    long_prompts = [chain.offer_prompt(8000, "flooder") for _ in range(3)]
+    for prompt in long_prompts:
+        chain.remaining_costs[prompt] *= 100
+    while chain.now_s < 1.5 * long_prompts[0].timeout_s:
+        prompts = [chain.offer_prompt(token_count, "bystander") for token_count in (24, 24, 300)]
+        chain.advance_time(1)
+        assert all(prompt in chain.latencies_s for prompt in prompts)
 
 
 def test_streams_are_refused_while_tokens_are_slow_and_short_outputs_are_not(model):

@@ -64,3 +64,11 @@ def extend_timeout_s(timeout_s: float, elapsed_s: float) -> float:
     while 0 < timeout_s < elapsed_s:
         timeout_s *= 2
     return timeout_s
+
+
+def compute_prompt_rank_s(timeout_s: float, elapsed_s: float) -> float:
+    """The prompt with the lowest rank runs first: its remaining time, but at least a quarter of `timeout_s`.
+
+    So a long prompt that nears its deadline does not block prompts whose timeout is a fraction of its own.
+    """
+    return extend_timeout_s(timeout_s, elapsed_s) - 0.75 * elapsed_s

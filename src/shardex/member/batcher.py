@@ -13,7 +13,7 @@ import logging
 import math
 from collections.abc import Callable, Iterable
 
-from shardex.chain.layout import ROWS_PER_MEMORY_READ, extend_timeout_s
+from shardex.chain.layout import ROWS_PER_MEMORY_READ, compute_prompt_rank_s
 from shardex.clock import get_monotonic_s
 from shardex.member.job import Job
 from shardex.model.block import BlockStep
@@ -247,7 +247,7 @@ class Batcher:
         """Take one step from each prompt that fits `budget`. Only the first step of a turn is sliced to fit."""
         now_s = get_monotonic_s()
         waiting_jobs = [job for job in self._prompts if job.pending_steps]
-        waiting_jobs.sort(key=lambda job: self._get_deadline_s(job, now_s))
+        waiting_jobs.sort(key=lambda job: self._compute_rank_s(job, now_s))
         jobs: list[Job] = []
         token_counts: list[int] = []
         steps, total_cost = [], 0
@@ -280,9 +280,8 @@ class Batcher:
                 break  # Its next step has an earlier deadline than any other job's.
         return _Pass(jobs, steps, total_cost, token_counts) if jobs else None
 
-    def _get_deadline_s(self, job: Job, now_s: float) -> float:
-        started_at_s = self._prompts[job].started_at_s
-        return started_at_s + extend_timeout_s(job.ticket.first_token_timeout_s, now_s - started_at_s)
+    def _compute_rank_s(self, job: Job, now_s: float) -> float:
+        return compute_prompt_rank_s(job.ticket.first_token_timeout_s, now_s - self._prompts[job].started_at_s)
 
     def _complete_pass(self, current_pass: _Pass, outputs: list[bytes] | None, duration_s: float) -> None:
         """`outputs` is None if the computation failed."""

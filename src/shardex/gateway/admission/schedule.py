@@ -11,7 +11,7 @@ import statistics
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from shardex.chain.layout import ROWS_PER_MEMORY_READ, ChainLayout, extend_timeout_s
+from shardex.chain.layout import ROWS_PER_MEMORY_READ, ChainLayout, compute_prompt_rank_s, extend_timeout_s
 from shardex.errors import OverloadedError
 
 INITIAL_COST_PER_S = 2e10
@@ -68,6 +68,9 @@ class Reservation:
     def compute_used_slack_share(self, latency_s: float) -> float:
         """Return 0 for the first token's latency on an idle chain, and 1 for `timeout_s` or more."""
         return min(1.0, (latency_s / self.timeout_s - self.chain_share) / (1 - self.chain_share))
+
+    def compute_rank_s(self, now_s: float) -> float:
+        return compute_prompt_rank_s(self.timeout_s, now_s - self.admitted_at_s)
 
     def get_deadline_s(self, now_s: float) -> float:
         return self.admitted_at_s + extend_timeout_s(self.timeout_s, now_s - self.admitted_at_s)
@@ -236,15 +239,15 @@ class ModelSchedule:
         if all(prompt.timeout_s > self._deadlines.first_token_s for prompt in self._prompts):  # No sample will come.
             self._prompt_delay_s *= factor
         if self._prompts:  # Crediting later prompts too would add up the errors of the speed.
-            prompt = self._list_by_deadline(now_s)[0]
+            prompt = self._list_by_rank(now_s)[0]
             prompt.remaining_cost = max(0.0, prompt.remaining_cost - elapsed_s * self.cost_per_s)
 
     def _is_overtaken(self, prompt: Reservation) -> bool:
         """Return whether a later prompt has its first token, so that the delay of `prompt` is that of one route."""
         return prompt.admitted_at_s < self._last_served_admission_s - _MAX_REORDERING_S
 
-    def _list_by_deadline(self, now_s: float) -> list[Reservation]:
-        return sorted(self._prompts, key=lambda prompt: prompt.get_deadline_s(now_s))
+    def _list_by_rank(self, now_s: float) -> list[Reservation]:
+        return sorted(self._prompts, key=lambda prompt: prompt.compute_rank_s(now_s))
 
     def _require_stream_capacity(self, step_cost: float, slack_s: float, gateways_per_chain: float) -> None:
         if self.stream_count < MIN_STREAM_COUNT:
@@ -268,9 +271,10 @@ class ModelSchedule:
 
     def _require_prompt_capacity(self, reservation: Reservation, gateways_per_chain: float, now_s: float) -> None:
         is_long = reservation.timeout_s > self._deadlines.first_token_s
-        deadline_s, is_first = reservation.get_deadline_s(now_s), True
+        is_first, earlier_count = True, 0
         for index, prompt in enumerate(self._prompts):
-            if is_long or prompt.get_deadline_s(now_s) <= deadline_s:
+            if is_long or prompt.compute_rank_s(now_s) <= reservation.timeout_s:
+                earlier_count += 1
                 gateway_count = gateways_per_chain if index >= UNCORRELATED_PROMPT_COUNT else 1
                 reservation.queued_cost += prompt.remaining_cost * gateway_count
             is_first &= prompt.account_id != reservation.account_id
@@ -283,12 +287,13 @@ class ModelSchedule:
                 f"{len(self._prompts)} prompts are waiting for the model, "
                 f"and the first token would take {latency_s:.1f} s of its {reservation.timeout_s:.1f} s"
             )
-        if not is_first and not is_long and reservation.remaining_cost > _MAX_NEGLIGIBLE_COST:
+        fills_chain = earlier_count >= self._layout.block_count  # Fewer prompts leave members to the long ones.
+        if fills_chain and not is_first and not is_long and reservation.remaining_cost > _MAX_NEGLIGIBLE_COST:
             self._require_long_prompts_on_time(reservation.remaining_cost, now_s)
 
     def _require_long_prompts_on_time(self, added_cost: float, now_s: float) -> None:
         """A short prompt overtakes the long ones, so it may use only the time that they can spare."""
-        for prompt in self._list_by_deadline(now_s):
+        for prompt in self._list_by_rank(now_s):
             added_cost += prompt.remaining_cost
             spare_s = prompt.get_deadline_s(now_s) - now_s - added_cost / self.cost_per_s
             if prompt.timeout_s > self._deadlines.first_token_s > spare_s:
