@@ -24,7 +24,10 @@ def write_ticket(spool, ticket_id, payload):
 
 
 @pytest.mark.parametrize("seed", range(5))
-async def test_unreleased_edges_survive_restarts(tmp_path, seed):
+@pytest.mark.parametrize("min_private_size_bytes", [200, 400, 1000])
+async def test_unreleased_edges_survive_restarts(tmp_path, monkeypatch, seed, min_private_size_bytes):
+    monkeypatch.setattr(spool_module, "MIN_PRIVATE_RESERVATION_BYTES", 0)
+    monkeypatch.setattr(spool_module, "MIN_PRIVATE_RECORD_SIZE_BYTES", min_private_size_bytes)
     generator = random.Random(seed)
     spool, edges, running_ids = Spool(tmp_path, QUOTA_BYTES * 4), {}, []
     for _ in range(300):
@@ -121,3 +124,36 @@ async def test_expiry_and_eviction_spare_retained_and_running_tickets(tmp_path, 
     with pytest.raises(OverloadedError):
         spool.reserve(b"large", QUOTA_BYTES - 1000)
     assert [await spool.read_edge(ticket_id, 1, 1) for ticket_id in (FIRST, b"running")] == [b"\0", b"x"]
+
+
+async def test_long_stream_does_not_keep_the_prompts_of_released_jobs(tmp_path):
+    spool, prompt = Spool(tmp_path, 1 << 30), random.Random(0).randbytes(200_000)
+    ticket_ids = [bytes([index]) * 16 for index in range(20)]
+    for index, ticket_id in enumerate(ticket_ids):
+        spool.reserve(ticket_id, 2 * len(prompt))
+        spool.append_parts([(ticket_id, 1, prompt), *((each, 1, b"row") for each in ticket_ids[:index])])
+    long_id = ticket_ids.pop(-3)
+    spool.discard_tail(long_id, 1, 1)
+    spool.append_parts([(long_id, 1, prompt[:10_000])])
+    for ticket_id in ticket_ids:
+        spool.release_ticket(ticket_id)
+    spool.end_ticket(long_id)
+    assert get_disk_usage_bytes(tmp_path) == spool.used_bytes < 1.1 * len(prompt)
+    spool.close_segment()
+    expected = prompt + b"rowro" + prompt[:10_000]
+    assert await Spool(tmp_path, 1 << 30).read_edge(long_id, 1, len(expected)) == expected
+
+
+def test_spools_that_share_a_disk_refuse_jobs_before_it_is_full(tmp_path, monkeypatch):
+    def measure_disk_usage(_):
+        used_bytes = sum(map(get_disk_usage_bytes, tmp_path.iterdir()))
+        return QUOTA_BYTES, used_bytes, QUOTA_BYTES - used_bytes
+
+    monkeypatch.setattr(spool_module.shutil, "disk_usage", measure_disk_usage)
+    monkeypatch.setattr(spool_module, "_DISK_MEASUREMENT_INTERVAL_S", 0)
+    first, second = (Spool(tmp_path / name, QUOTA_BYTES) for name in "ab")
+    write_ticket(first, FIRST, bytes(32_000))
+    with pytest.raises(OverloadedError, match="the disk allows 30"):
+        second.reserve(SECOND, 32_000)
+    first.release_ticket(FIRST)
+    write_ticket(second, SECOND, bytes(32_000))

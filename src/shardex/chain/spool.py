@@ -3,6 +3,9 @@
 A segment file is FORMAT_HEADER, then one record per batch: a 4-byte size, the MessagePack list of its extents, and
 their bytes. An extent with a negative size discards that many of its edge's last bytes.
 
+A shared segment stays until the last of its tickets is released. So a long job's leading large parts, such as its
+prompt, go to a private segment, which precedes all shared ones.
+
 Nothing is synced, so most segments are deleted before they reach the disk. A killed process loses nothing. A power cut
 may lose or corrupt the tail, which the reader's digest check reveals.
 """
@@ -12,8 +15,10 @@ import collections
 import contextlib
 import dataclasses
 import itertools
+import math
 import operator
 import os
+import shutil
 import struct
 import time
 from collections.abc import AsyncIterator, Iterable, Sequence, Set
@@ -24,21 +29,28 @@ import msgspec
 from shardex.errors import NotFoundError, OverloadedError, UnavailableError
 
 FORMAT_HEADER = b"shardex spool 1\n"
-SEGMENT_SIZE_BYTES = 8 << 20
+SEGMENT_SIZE_BYTES = 1 << 20
 PART_SIZE_BYTES = 2 << 20  # A longer edge is read, hashed and fetched in parts.
 RETENTION_S = 30 * 86400.0  # Also for the tickets of a suspension.
 MIN_RETENTION_S = 600.0  # When the quota is full. Time asleep does not count.
+MIN_FREE_DISK_BYTES = 1 << 30  # For other programs, and for what other spools on the disk have reserved.
+MIN_FREE_DISK_SHARE = 0.05  # Instead, if that is less.
+MIN_PRIVATE_RESERVATION_BYTES = 128 << 10
+MIN_PRIVATE_RECORD_SIZE_BYTES = 4 << 10
+_DISK_MEASUREMENT_INTERVAL_S = 1.0
+_PRIVATE_SUFFIX = ".private"
 _SIZE_FIELD_BYTES = 4
 _EXTENT_FORMAT = struct.Struct("iiqq")  # Edge index, index in the entry's segments, offset, size.
 
 EdgePart = tuple[bytes, int, bytes]  # Ticket ID, edge index, and the edge's next bytes.
+_Extent = tuple[bytes, int, int]  # Ticket ID, edge index, size.
 _encoder = msgspec.msgpack.Encoder()
-_decoder = msgspec.msgpack.Decoder(list[tuple[bytes, int, int]])  # Ticket ID, edge index, size.
+_decoder = msgspec.msgpack.Decoder(list[_Extent])
 
 
 @dataclasses.dataclass(slots=True, eq=False)
 class _Segment:
-    path: Path
+    path: str  # Python 3.12 never frees the name of a Path.
     size_bytes: int
     ticket_count: int = 0
 
@@ -78,55 +90,100 @@ class Spool:
         self._descriptor = -1
         self._segment_number = 0
         self._retained_ids: Set[bytes] = frozenset()
+        self._private_ids: set[bytes] = set()  # The tickets that may still write to a private segment.
+        self._disk_limit_bytes, self._disk_measured_at_s = 0, -math.inf
         directory.mkdir(mode=0o700, exist_ok=True)
-        for path in sorted(directory.glob("[0-9]" * 16)):
-            self._segment_number = int(path.name)
-            self._load_segment(path)
+        for suffix in (_PRIVATE_SUFFIX, ""):
+            for path in sorted(directory.glob("[0-9]" * 16 + suffix)):
+                self._segment_number = max(self._segment_number, int(path.stem))
+                self._load_segment(path)
 
     def has_room(self, size_bytes: int) -> bool:
-        return self.used_bytes + size_bytes <= self._quota_bytes
+        return self.used_bytes + size_bytes <= min(self._quota_bytes, self._measure_disk_limit_bytes())
 
     def reserve(self, ticket_id: bytes, size_bytes: int) -> None:
-        """Set space aside for a ticket's edges. Raise OverloadedError if the quota does not allow it."""
+        """Set space aside for a ticket's edges. Raise OverloadedError if the quota or the disk does not allow it."""
         if not self.has_room(size_bytes):
             self._evict_entries(self._quota_bytes - size_bytes)
         if not self.has_room(size_bytes):
             raise OverloadedError(
                 f"the job needs {size_bytes} bytes, and {self.used_bytes} of max_spool_bytes={self._quota_bytes} "
-                "are in use"
+                f"are in use; the disk allows {max(0, self._disk_limit_bytes)}"
             )
         self._entries[ticket_id] = _Entry(time.time(), size_bytes)
         self.used_bytes += size_bytes
+        if size_bytes >= MIN_PRIVATE_RESERVATION_BYTES:
+            self._private_ids.add(ticket_id)
 
     def append_parts(self, parts: Sequence[EdgePart]) -> None:
-        """Write parts of reserved tickets. Raise UnavailableError, and record none, if the disk fails."""
-        extents = [(ticket_id, edge_index, len(payload)) for ticket_id, edge_index, payload in parts]
-        self._append_record(extents, [part[2] for part in parts])
+        """Write parts of reserved tickets. Raise UnavailableError if the disk fails; their jobs must then end."""
+        if self._private_ids:
+            parts = self._append_private_parts(parts)
+        if parts:
+            self._append_shared_record(*_split_parts(parts))
 
     def discard_tail(self, ticket_id: bytes, edge_index: int, size_bytes: int) -> None:
         """Remove an edge's last `size_bytes`, which still count against its reservation. Raise like `append_parts`."""
-        self._append_record([(ticket_id, edge_index, -size_bytes)], [])
+        self._private_ids.discard(ticket_id)
+        self._append_shared_record([(ticket_id, edge_index, -size_bytes)], [])
         self._entries[ticket_id].reserved_bytes -= size_bytes
         self.used_bytes -= size_bytes
 
-    def _append_record(self, extents: list[tuple[bytes, int, int]], payloads: list[bytes]) -> None:
-        header = _encoder.encode(extents)
-        record = b"".join([len(header).to_bytes(_SIZE_FIELD_BYTES), header, *payloads])
+    def _append_private_parts(self, parts: Sequence[EdgePart]) -> list[EdgePart]:
+        """Return the parts that belong in the shared segment."""
+        shared_parts, parts_by_ticket = [], collections.defaultdict(list)
+        for part in parts:
+            if part[0] in self._private_ids:
+                parts_by_ticket[part[0]].append(part)
+            else:
+                shared_parts.append(part)
+        for ticket_id, ticket_parts in parts_by_ticket.items():
+            if sum(len(part[2]) for part in ticket_parts) >= MIN_PRIVATE_RECORD_SIZE_BYTES:
+                self._append_private_record(self._entries[ticket_id], ticket_parts)
+            else:
+                self._private_ids.remove(ticket_id)
+                shared_parts += ticket_parts
+        return shared_parts
+
+    def _append_private_record(self, entry: _Entry, parts: list[EdgePart]) -> None:
+        if not entry.segments:
+            entry.segments.append(_Segment(self._create_path(_PRIVATE_SUFFIX), 0, ticket_count=1))
+        (segment,) = entry.segments
+        try:
+            descriptor = os.open(segment.path, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o600)
+            try:
+                self._write_record(segment, descriptor, *_split_parts(parts))
+            finally:
+                os.close(descriptor)
+        except OSError as error:
+            raise UnavailableError(f"cannot write to the spool: {error.strerror}") from None
+
+    def _append_shared_record(self, extents: list[_Extent], payloads: list[bytes]) -> None:
         try:
             segment = self._segment or self._open_segment()
-            offset = start_offset = segment.size_bytes + _SIZE_FIELD_BYTES + len(header)
-            self._write_bytes(segment, record)
+            self._write_record(segment, self._descriptor, extents, payloads)
         except OSError as error:
             self.close_segment()
             raise UnavailableError(f"cannot write to the spool: {error.strerror}") from None
+        if segment.size_bytes >= min(SEGMENT_SIZE_BYTES, self._quota_bytes // 16):
+            self.close_segment()
+
+    def _write_record(self, segment: _Segment, descriptor: int, extents: list[_Extent], payloads: list[bytes]) -> None:
+        header = _encoder.encode(extents)
+        header = (b"" if segment.size_bytes else FORMAT_HEADER) + len(header).to_bytes(_SIZE_FIELD_BYTES) + header
+        offset = start_offset = segment.size_bytes + len(header)
+        content = b"".join([header, *payloads])
+        while content:
+            size_bytes = os.write(descriptor, content)
+            segment.size_bytes += size_bytes
+            self.used_bytes += size_bytes
+            content = content[size_bytes:]
         for ticket_id, edge_index, size_bytes in extents:
             entry = self._entries[ticket_id]
             entry.add_extent(edge_index, segment, offset, size_bytes)
             entry.reserved_bytes -= size_bytes
             offset += size_bytes
         self.used_bytes -= offset - start_offset
-        if segment.size_bytes >= min(SEGMENT_SIZE_BYTES, self._quota_bytes // 16):
-            self.close_segment()
 
     def end_ticket(self, ticket_id: bytes) -> None:
         """Return the unused part of a ticket's reservation."""
@@ -135,6 +192,7 @@ class Spool:
             entry.reserved_bytes, entry.ended_at_s = 0, time.monotonic()
 
     def release_ticket(self, ticket_id: bytes) -> None:
+        self._private_ids.discard(ticket_id)
         if entry := self._entries.pop(ticket_id, None):
             self.used_bytes -= entry.reserved_bytes
             for segment in entry.segments:
@@ -181,25 +239,32 @@ class Spool:
             os.close(self._descriptor)
             self._delete_if_unused(segment)
 
-    def _open_segment(self) -> _Segment:
+    def _create_path(self, suffix: str = "") -> str:
         self._segment_number += 1
-        path = self.directory / f"{self._segment_number:016d}"
+        return f"{self.directory}/{self._segment_number:016d}{suffix}"
+
+    def _open_segment(self) -> _Segment:
+        path = self._create_path()
         self._descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600)
         self._segment = _Segment(path, 0)
-        self._write_bytes(self._segment, FORMAT_HEADER)
         return self._segment
 
-    def _write_bytes(self, segment: _Segment, content: bytes) -> None:
-        while content:
-            size_bytes = os.write(self._descriptor, content)
-            segment.size_bytes += size_bytes
-            self.used_bytes += size_bytes
-            content = content[size_bytes:]
+    def _measure_disk_limit_bytes(self) -> int:
+        """Return the `used_bytes` at which the disk would have its minimum of free space."""
+        if (now_s := time.monotonic()) >= self._disk_measured_at_s + _DISK_MEASUREMENT_INTERVAL_S:
+            written_bytes = self.used_bytes - sum(entry.reserved_bytes for entry in self._entries.values())
+            self._disk_limit_bytes, self._disk_measured_at_s = 0, now_s
+            with contextlib.suppress(OSError):
+                total_bytes, _, free_bytes = shutil.disk_usage(self.directory)
+                min_free_bytes = min(MIN_FREE_DISK_BYTES, int(MIN_FREE_DISK_SHARE * total_bytes))
+                self._disk_limit_bytes = written_bytes + free_bytes - min_free_bytes
+        return self._disk_limit_bytes
 
     def _delete_if_unused(self, segment: _Segment) -> None:
         if not segment.ticket_count and segment is not self._segment:
             self.used_bytes -= segment.size_bytes
-            segment.path.unlink(missing_ok=True)
+            with contextlib.suppress(FileNotFoundError):
+                os.unlink(segment.path)
 
     def _evict_entries(self, max_used_bytes: int) -> None:
         for ticket_id in self._list_ended_ids(MIN_RETENTION_S):
@@ -220,7 +285,7 @@ class Spool:
     def _load_segment(self, path: Path) -> None:
         """Index the records of a segment, up to the first that is malformed."""
         status = path.stat()
-        segment = _Segment(path, status.st_size)
+        segment = _Segment(str(path), status.st_size)
         self.used_bytes += segment.size_bytes
         with path.open("rb") as file, contextlib.suppress(msgspec.DecodeError, struct.error):
             is_supported = file.read(len(FORMAT_HEADER)) == FORMAT_HEADER
@@ -239,6 +304,10 @@ def list_parts(size_bytes: int, row_size_bytes: int = 1) -> list[tuple[int, int]
     return [(min(stride, size_bytes - offset), offset) for offset in range(0, size_bytes, stride)]
 
 
+def _split_parts(parts: Sequence[EdgePart]) -> tuple[list[_Extent], list[bytes]]:
+    return [(ticket_id, index, len(payload)) for ticket_id, index, payload in parts], [part[2] for part in parts]
+
+
 def _apply_discards(extents: Iterable[tuple[_Segment, int, int]]) -> list[tuple[_Segment, int, int]]:
     kept: list[tuple[_Segment, int, int]] = []
     for extent in extents:
@@ -254,7 +323,7 @@ def _apply_discards(extents: Iterable[tuple[_Segment, int, int]]) -> list[tuple[
 def _read_extents(extents: list[tuple[_Segment, int, int]], offset_bytes: int, size_bytes: int) -> bytes:
     parts = []
     for segment, group in itertools.groupby(extents, operator.itemgetter(0)):
-        with segment.path.open("rb", buffering=0) as file:
+        with open(segment.path, "rb", buffering=0) as file:
             for _, offset, extent_size_bytes in group:
                 if offset_bytes < extent_size_bytes and size_bytes:
                     read_size_bytes = min(extent_size_bytes - offset_bytes, size_bytes)
