@@ -7,6 +7,8 @@ import sys
 
 import pytest
 
+from shardex.model.kernels.program import PAGE_LENGTH
+from shardex.model.kv_cache import KvCache
 from shardex.model.page_pool import PagePool
 
 
@@ -41,3 +43,23 @@ cache = KvCache(PagePool(1 << 22), 1024)
 cache.reserve_pages(1024)
 """
     assert subprocess.run([sys.executable, "-c", source], capture_output=True, text=True, check=True).stderr == ""
+
+
+def test_long_sequence_does_not_keep_the_memory_of_an_earlier_peak():
+    def view_pages(cache, page_count):
+        addresses = (ctypes.c_int64 * page_count).from_address(cache.reserve_pages(page_count * PAGE_LENGTH))
+        return [ctypes.c_int64.from_address(address + 65528) for address in addresses]
+
+    pool = PagePool(65536)
+    caches = [KvCache(pool, 8192) for _ in range(32)]
+    for index in range(20):
+        for cache in caches:
+            view_pages(cache, index + 1)[-1].value = index if cache is caches[-1] else -1
+    extension = KvCache(pool, 8192)
+    extension.share_prefix(caches[-1], 2 * PAGE_LENGTH)
+    del caches[:-1]
+    assert pool.resident_size_bytes >= 20 << 20
+    assert [page.value for page in view_pages(caches[0], 21)[:20]] == list(range(20))
+    pool.release_spare_granules()
+    assert [page.value for page in view_pages(extension, 3)[:2]] == [0, 1]
+    assert pool.resident_size_bytes <= 8 << 20

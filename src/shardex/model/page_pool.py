@@ -1,7 +1,9 @@
 """The memory of a block's KV caches, as pages of one size that are named by their addresses."""
 
+import bisect
 import ctypes
 import heapq
+import math
 import threading
 
 from shardex.model.arrays import HUGE_PAGE_SIZE_BYTES, Array, allocate_huge_pages, release_pages
@@ -10,6 +12,8 @@ from shardex.model.arrays import HUGE_PAGE_SIZE_BYTES, Array, allocate_huge_page
 _MIN_ARENA_SIZE_BYTES = 32 << 20
 _MAX_SPARE_GRANULE_COUNT = 6
 _MAX_IDLE_GRANULE_COUNT = 2  # While no page is in use.
+_MAX_MOVED_PAGE_SIZE_BYTES = HUGE_PAGE_SIZE_BYTES // 4  # A larger page keeps few free ones resident.
+_COMPACTION_SLACK = 1 / 8  # Pages would otherwise move whenever a job ends.
 
 
 class PagePool:
@@ -17,6 +21,8 @@ class PagePool:
 
     def __init__(self, page_size_bytes: int) -> None:
         self._page_size_bytes = page_size_bytes
+        self._arena_page_count = max(_MIN_ARENA_SIZE_BYTES // page_size_bytes, 8)
+        self._arena_addresses: list[int] = []  # Sorted.
         self._free_pages: list[int] = []  # A heap.
         self._released_pages: list[int] = []  # Not yet in the heap.
         self._huge_pages: dict[int, Array] = {}  # By granule.
@@ -54,6 +60,18 @@ class PagePool:
             self._reclaim_pages()
             self._limit_spare_granules(0)
 
+    def compute_address_limit(self) -> float:
+        """Return the address from which a page in use should move to a new one, so that its granule can be released."""
+        if self._page_size_bytes > _MAX_MOVED_PAGE_SIZE_BYTES:
+            return math.inf
+        with self._lock:
+            used_count = len(self._arena_addresses) * self._arena_page_count - len(self._free_pages)
+            kept_count = int(used_count * (1 + _COMPACTION_SLACK)) + HUGE_PAGE_SIZE_BYTES // self._page_size_bytes
+            arena_index, page_index = divmod(kept_count, self._arena_page_count)
+            if arena_index >= len(self._arena_addresses):
+                return math.inf
+            return self._arena_addresses[arena_index] + page_index * self._page_size_bytes
+
     def copy_page(self, source_address: int, target_address: int) -> None:
         ctypes.memmove(target_address, source_address, self._page_size_bytes)
 
@@ -81,8 +99,9 @@ class PagePool:
             release_pages(self._huge_pages[granule])
 
     def _add_arena(self) -> None:
-        size_bytes = max(_MIN_ARENA_SIZE_BYTES // self._page_size_bytes, 8) * self._page_size_bytes
+        size_bytes = self._arena_page_count * self._page_size_bytes
         arena = allocate_huge_pages(size_bytes)
         start = arena.ctypes.data
+        bisect.insort(self._arena_addresses, start)
         self._free_pages = list(range(start, start + size_bytes, self._page_size_bytes))
         self._huge_pages |= dict(enumerate(arena.reshape(-1, HUGE_PAGE_SIZE_BYTES), start // HUGE_PAGE_SIZE_BYTES))
