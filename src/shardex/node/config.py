@@ -78,7 +78,7 @@ class NodeConfig(Struct, frozen=True, kw_only=True, omit_defaults=True):
     # Requesters pay the expected cost of screens, so a coalition gains nothing from requests to its own members. It
     # raises every price in screen mode, so turn it on only if that is abused. See journal/self-dealing.md.
     charge_screens: bool = False
-    min_prefix_multiplication_count: PositiveInt = 10**10  # A cheaper prefix is computed again.
+    min_prefix_multiplication_count: PositiveInt = 2 * 10**10  # A cheaper prefix is computed again.
     drafting: Literal["off", "lookup", "all"] = "all"  # "all" also runs the draft models that publishers name.
     # A request is refused unless token `i` is predicted within `first_token_deadline_s + i * token_interval_s`.
     first_token_deadline_s: Annotated[float, Meta(ge=0.5)] = 2.0
