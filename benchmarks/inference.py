@@ -151,6 +151,7 @@ def format_report(phase, report):
     cpu_ms = " ".join(f"{role} {value:.2f}" for role, value in report["cpu_ms_per_request"].items())
     memory_mib = " ".join(
         f"{role} {memory['peak_node_mib']:.0f}/{memory['peak_total_mib']:.0f}"
+        + ("" if memory["growth"] is None else f" {memory['growth']:+.1%}")
         for role, memory in report["memory"].items()
     )
     oldest_check = "unknown" if report["oldest_check_s"] is None else f"{report['oldest_check_s']:.1f} s"
@@ -166,7 +167,7 @@ def format_report(phase, report):
         f"send delay p99 {report['send_delay_ms'].get('p99')} ms; CPU ms {cpu_ms}; "
         f"client CPU ms per offered request {report['client_cpu_ms_per_request']:.2f}; "
         f"stolen cores {report['stolen_core_count']:.1f}; kernel cores {report['kernel_core_count']:.1f}; "
-        f"oldest check {oldest_check}; peak PSS MiB (node/total) {memory_mib}; "
+        f"oldest check {oldest_check}; peak PSS MiB (node/total) and growth {memory_mib}; "
         f"{f'not sustained: {reasons}' if reasons else 'sustained'}"
     )
 
