@@ -75,6 +75,24 @@ def test_family_matches(tmp_path, model_type):
     assert read_config(tmp_path).architecture.family == model_type
 
 
+@pytest.mark.parametrize(("head_size", "rotary_size"), [(12, 12), (72, 36), (128, 96)])
+def test_longrope_matches_within_the_original_context(tmp_path, head_size, rotary_size):
+    factors = [1 + index / 7 for index in range(rotary_size // 2)]
+    config = create_config(
+        "phi3",
+        hidden_size=2 * head_size,
+        num_attention_heads=2,
+        num_key_value_heads=1,
+        initializer_range=0.9 * head_size**-0.5,
+        max_position_embeddings=9600,
+        original_max_position_embeddings=300,  # The length of the compared sequence.
+        partial_rotary_factor=rotary_size / head_size,
+        rope_scaling={"type": "longrope", "short_factor": factors, "long_factor": [8.0] * len(factors)},
+    )
+    assert_logits_match(tmp_path, write_checkpoint(tmp_path, config))
+    assert read_config(tmp_path).architecture.context_length == 300
+
+
 def test_experts_match_without_normalized_weights(tmp_path):
     assert_logits_match(tmp_path, write_checkpoint(tmp_path, create_config("qwen3_moe", norm_topk_prob=False)))
 

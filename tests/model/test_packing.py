@@ -25,6 +25,12 @@ from shardex.trust.identity import Identity
 IDENTITY = Identity(bytes(32))
 NORM_NAME = "model.norm.weight"
 
+LONGROPE_SETTINGS = {
+    "model_type": "phi3",
+    "architectures": None,
+    "rope_scaling": {"type": "longrope", "short_factor": [1, 0]},
+}
+
 
 @pytest.fixture
 def directory(tmp_path):
@@ -193,6 +199,10 @@ def test_generation_config_overrides_the_eos_token(directory):
         ({"rope_scaling": {"type": "yarn", "factor": 2, "mscale": 1}}, "mscale"),
         ({"rope_scaling": {"type": "yarn", "factor": 2, "truncate": False}}, "truncate"),
         ({"rope_scaling": {"type": "linear"}}, "factor"),
+        ({"rope_scaling": {"type": "longrope"}}, "rope_type='longrope'"),
+        ({"rope_scaling": {"type": "yarn", "factor": 2, "short_factor": [1]}}, "short_factor"),
+        (LONGROPE_SETTINGS, "short_factor of 16 entries"),
+        (LONGROPE_SETTINGS | {"partial_rotary_factor": 0.125}, "rope_divisors entry=0"),
         ({"hidden_size": "128"}, "hidden_size"),
         ({"num_attention_heads": 0}, "head_count=0"),
         ({"intermediate_size": 300}, "gate_proj.weight has shape"),

@@ -69,6 +69,10 @@ def check_architecture(architecture: Architecture) -> None:
         raise InvalidInputError(f"head_size={architecture.head_size} must be even")
     if architecture.rope_scaling:
         _check_rope_scaling(architecture.rope_scaling)
+    if (divisors := architecture.rope_divisors) is not None:
+        check_range("rope_divisors count", len(divisors), 1, architecture.head_size // 2)
+        for divisor in divisors:
+            check_range("rope_divisors entry", divisor, 1e-3, 1e6)
     if architecture.attention_scale is not None:
         check_range("attention_scale", architecture.attention_scale, 1e-3, 1e3)
     if window := architecture.window:

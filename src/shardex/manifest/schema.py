@@ -61,6 +61,12 @@ class Architecture(Record, frozen=True, omit_defaults=True):
     window: SlidingWindow | None = None
     experts: Experts | None = None
     attention_scale: float | None = None  # Of the scores, in place of `head_size ** -0.5`.
+    rope_divisors: tuple[float, ...] | None = None  # Of the frequencies; one per pair of rotated channels.
+
+    @property
+    def rotary_size(self) -> int:
+        """The number of a head's leading channels that RoPE rotates."""
+        return 2 * len(self.rope_divisors) if self.rope_divisors else self.head_size
 
     @property
     def layer_parameter_count(self) -> int:

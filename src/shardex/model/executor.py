@@ -97,6 +97,7 @@ class Executor:
         )
         self._batch_fields = (
             *(architecture.head_count, kv_head_count, head_size, program.pad_value_size(head_size)),
+            architecture.rotary_size,
             *self._qkv_offsets,
             *(experts.count, experts.active_count, experts.is_normalized, table),
         )

@@ -8,7 +8,7 @@ import msgspec
 
 from shardex.errors import InvalidInputError, TooLargeError
 from shardex.files import read_text_file
-from shardex.manifest.limits import MAX_METADATA_FILE_SIZE_BYTES, check_architecture, check_eos_token_ids
+from shardex.manifest.limits import MAX_METADATA_FILE_SIZE_BYTES, check_architecture, check_eos_token_ids, check_range
 from shardex.manifest.schema import Architecture, Experts, RopeScaling, SlidingWindow
 from shardex.model.families import FAMILIES
 from shardex.model.families.family import Family
@@ -20,7 +20,6 @@ _SUPPORTED_VALUES: dict[str, list[object]] = {
     "attention_bias": [False],
     "mlp_bias": [False],
     "rope_interleaved": [False],
-    "partial_rotary_factor": [1],
     "is_causal": [True],
     "auto_map": [{}],
     "use_bidirectional_attention": [False],
@@ -45,6 +44,13 @@ class _RopeParameters(msgspec.Struct, forbid_unknown_fields=True):
     beta_fast: float | None = None
     beta_slow: float | None = None
     attention_factor: float | None = None
+    partial_rotary_factor: float | None = None
+    short_factor: tuple[float, ...] | None = None
+    long_factor: tuple[float, ...] | None = None
+
+    @property
+    def kind(self) -> str:
+        return self.rope_type or self.type
 
 
 class _GenerationConfig(msgspec.Struct):
@@ -67,6 +73,7 @@ class _Config(msgspec.Struct):
     rope_scaling: dict[str, Any] | None = None
     rope_parameters: dict[str, Any] | None = None
     rope_local_base_freq: float = 10_000.0
+    partial_rotary_factor: float | None = None
     sliding_window: int | None = None
     use_sliding_window: bool = True
     sliding_window_pattern: Annotated[int, msgspec.Meta(ge=1)] = 1
@@ -170,12 +177,12 @@ def _create_architecture(config: _Config, family: Family) -> Architecture:
     parameters, local_theta = config.rope_parameters or {}, None
     if family.has_local_rope:
         by_layer_type = msgspec.convert(parameters, dict[str, dict[str, Any]])
-        local_rope = _parse_rope_parameters(by_layer_type.get("sliding_attention", {}))
+        local_rope = _parse_rope_parameters(by_layer_type.get("sliding_attention", {}), config, family)
         if _create_rope_scaling(local_rope, config):
             raise InvalidInputError("RoPE scaling of sliding_attention layers is not supported")
         parameters = by_layer_type.get("full_attention", {})
         local_theta = local_rope.rope_theta or config.rope_local_base_freq
-    rope = _parse_rope_parameters(config.rope_scaling or parameters)
+    rope = _parse_rope_parameters(config.rope_scaling or parameters, config, family)
     window, experts, intermediate_size = _create_window(config, family, local_theta), None, config.intermediate_size
     if family.expert_names:
         expert_count = config.num_experts or config.num_local_experts
@@ -183,15 +190,23 @@ def _create_architecture(config: _Config, family: Family) -> Architecture:
         intermediate_size = getattr(config, family.expert_names.size_setting)
     # Without a window, Mistral is Llama, so its manifest has the ID that earlier releases gave it.
     family_name: Any = "llama" if config.model_type == "mistral" and not window else config.model_type
+    head_size = config.head_dim or config.hidden_size // max(config.num_attention_heads, 1)
+    context_length = config.max_position_embeddings
+    if rope.kind == "longrope":
+        # Beyond this length transformers recomputes every position with `long_factor`, which no commitment allows.
+        context_length = min(context_length, _get_original_length(rope, config))
+        expected_count = head_size * (rope.partial_rotary_factor or 1) // 2
+        if len(rope.short_factor or ()) != expected_count:
+            raise InvalidInputError(f"rope_type=longrope needs a short_factor of {expected_count:g} entries")
     return Architecture(
         hidden_size=config.hidden_size,
         intermediate_size=intermediate_size,
         layer_count=config.num_hidden_layers,
         head_count=config.num_attention_heads,
         kv_head_count=config.num_key_value_heads or config.num_attention_heads,
-        head_size=config.head_dim or config.hidden_size // max(config.num_attention_heads, 1),
+        head_size=head_size,
         vocabulary_size=config.vocab_size,
-        context_length=config.max_position_embeddings,
+        context_length=context_length,
         rms_norm_epsilon=config.rms_norm_eps,
         rope_theta=config.rope_theta if rope.rope_theta is None else rope.rope_theta,
         rope_scaling=_create_rope_scaling(rope, config),
@@ -200,6 +215,7 @@ def _create_architecture(config: _Config, family: Family) -> Architecture:
         window=window,
         experts=experts,
         attention_scale=config.query_pre_attn_scalar and config.query_pre_attn_scalar**-0.5,
+        rope_divisors=rope.short_factor,
     )
 
 
@@ -217,31 +233,44 @@ def _create_window(config: _Config, family: Family, rope_theta: float | None) ->
     return SlidingWindow(length, layer_indices, rope_theta) if layer_indices and has_effect else None
 
 
-def _parse_rope_parameters(parameters: dict[str, Any]) -> _RopeParameters:
-    kind = parameters.get("rope_type", parameters.get("type", "default"))
-    if kind not in ("default", "linear", "llama3", "yarn"):
-        raise InvalidInputError(f"rope_type={kind!r} is not supported; expected default, linear, llama3 or yarn")
-    neutral_values = {"truncate": True, "partial_rotary_factor": 1}
-    effective = {name: value for name, value in parameters.items() if (name, value) not in neutral_values.items()}
+def _parse_rope_parameters(parameters: dict[str, Any], config: _Config, family: Family) -> _RopeParameters:
+    kinds = ["default", "linear", "llama3", "yarn", *(["longrope"] if family.supports_longrope else [])]
+    if (kind := parameters.get("rope_type", parameters.get("type", "default"))) not in kinds:
+        raise InvalidInputError(f"rope_type={kind!r} is not supported; expected one of {', '.join(kinds)}")
+    effective = {name: value for name, value in parameters.items() if (name, value) != ("truncate", True)}
+    effective.setdefault("partial_rotary_factor", config.partial_rotary_factor)
+    for name in ("partial_rotary_factor", "short_factor", "long_factor"):
+        if kind != "longrope" and effective.get(name) not in (None, 1):
+            raise InvalidInputError(f"{name} is supported only with rope_type=longrope")
     try:
         return msgspec.convert(effective, _RopeParameters)
     except msgspec.ValidationError as error:
         raise InvalidInputError(f"unsupported RoPE parameters: {error}") from None
 
 
-def _create_rope_scaling(rope: _RopeParameters, config: _Config) -> RopeScaling | None:
-    kind = rope.rope_type or rope.type
-    if kind == "default":
-        return None
-    if rope.factor is None or rope.factor < 1:
-        raise InvalidInputError(f"rope_type={kind} needs a factor of at least 1; got factor={rope.factor}")
-    if kind == "linear":
-        return RopeScaling("linear", rope.factor)
-    length = (
+def _get_original_length(rope: _RopeParameters, config: _Config) -> int:
+    return (
         config.original_max_position_embeddings
         or rope.original_max_position_embeddings
         or config.max_position_embeddings
     )
+
+
+def _create_rope_scaling(rope: _RopeParameters, config: _Config) -> RopeScaling | None:
+    kind, length = rope.kind, _get_original_length(rope, config)
+    if kind == "default":
+        return None
+    if kind == "longrope":
+        check_range("original_max_position_embeddings", length, 2, 1 << 24)
+        factor = config.max_position_embeddings / length if rope.factor is None else rope.factor
+        amplitude = math.sqrt(1 + math.log(max(1, factor), length))
+        return RopeScaling(
+            "linear", 1.0, attention_factor=amplitude if rope.attention_factor is None else rope.attention_factor
+        )
+    if rope.factor is None or rope.factor < 1:
+        raise InvalidInputError(f"rope_type={kind} needs a factor of at least 1; got factor={rope.factor}")
+    if kind == "linear":
+        return RopeScaling("linear", rope.factor)
     if kind == "llama3":
         return RopeScaling("llama3", rope.factor, length, rope.low_freq_factor, rope.high_freq_factor)
     return RopeScaling(

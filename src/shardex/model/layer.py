@@ -81,8 +81,9 @@ def _compute_context(
         return matrix.reshape(len(rows), architecture.kv_head_count, -1, architecture.head_size).transpose(1, 2, 0, 3)
 
     def rotate_heads(heads: Array) -> Array:
-        real, imaginary = heads[..., : cosines.shape[1]], heads[..., cosines.shape[1] :]
-        return np.concatenate([real * cosines - imaginary * sines, imaginary * cosines + real * sines], -1)
+        size = architecture.rotary_size
+        real, imaginary, rest = heads[..., : size // 2], heads[..., size // 2 : size], heads[..., size:]
+        return np.concatenate([real * cosines - imaginary * sines, imaginary * cosines + real * sines, rest], -1)
 
     window = architecture.get_window(weights.layer_index)
     rotations = get_rotation_table(architecture, rows.dtype, window).get_rotations(stop)

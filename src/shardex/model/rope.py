@@ -13,8 +13,9 @@ _MIN_TABLE_LENGTH = 256
 
 
 def compute_frequencies(architecture: Architecture) -> Array:
-    """Return the `head_size / 2` angular frequencies, in radians per position."""
-    frequencies: Array = architecture.rope_theta ** (-np.arange(0, architecture.head_size, 2) / architecture.head_size)
+    """Return the `rotary_size / 2` angular frequencies, in radians per position."""
+    size, divisors = architecture.rotary_size, np.array(architecture.rope_divisors or 1.0)
+    frequencies: Array = architecture.rope_theta ** (-np.arange(0, size, 2) / size) / divisors
     scaling = architecture.rope_scaling
     if scaling is None:
         return frequencies
@@ -37,11 +38,11 @@ def _compute_llama3_weights(frequencies: Array, scaling: RopeScaling) -> Array:
 def _compute_yarn_weights(architecture: Architecture, scaling: RopeScaling) -> Array:
     def find_index(turn_count: float) -> float:
         wavelength = scaling.original_context_length / (2 * math.pi * turn_count)
-        return architecture.head_size * math.log(wavelength) / (2 * math.log(architecture.rope_theta))
+        return architecture.rotary_size * math.log(wavelength) / (2 * math.log(architecture.rope_theta))
 
     low_index = max(math.floor(find_index(scaling.beta_fast)), 0)
-    high_index = min(math.ceil(find_index(scaling.beta_slow)), architecture.head_size - 1)
-    ramp = (np.arange(architecture.head_size // 2) - low_index) / (high_index - low_index or 0.001)
+    high_index = min(math.ceil(find_index(scaling.beta_slow)), architecture.rotary_size - 1)
+    ramp = (np.arange(architecture.rotary_size // 2) - low_index) / (high_index - low_index or 0.001)
     weights: Array = 1 - np.clip(ramp, 0, 1)
     return weights
 

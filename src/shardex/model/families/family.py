@@ -23,6 +23,7 @@ class Family(NamedTuple):
     has_window: Callable[[int, Mapping[str, Any]], bool] = lambda index, settings: False
     reads_layer_types: bool = False
     has_local_rope: bool = False  # Layers with a window have their own RoPE parameters.
+    supports_longrope: bool = False
     has_qkv_biases: bool = False
     has_head_norms: bool = False  # RMSNorm of each query and key head, before RoPE.
     has_output_norms: bool = False  # RMSNorm of the output of attention and of the MLP, before the residual sum.

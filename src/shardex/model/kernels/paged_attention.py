@@ -31,16 +31,19 @@ def append_position(batch: Batch, operation: Operation, heads: int, kv_head: int
     """Rotate the queries and the key of `kv_head` in the row at `heads`, and store its key and value in `page`."""
     size, group_size = batch.head_size, batch.head_count // batch.kv_head_count
     key, value = heads + batch.key_offset + 4 * kv_head * size, heads + batch.value_offset + 4 * kv_head * size
-    rotation = (batch.local_rotations if operation.has_local_rope else batch.rotations) + 4 * position * size
+    rotary_size = batch.rotary_size
+    rotation = (batch.local_rotations if operation.has_local_rope else batch.rotations) + 4 * position * rotary_size
     for index in range(group_size + 1):
         head = key if index == group_size else heads + 4 * (kv_head * group_size + index) * size
         scale = broadcast_float(1.0 if index == group_size else 1 / np.sqrt(size))
-        for channel in range(0, size >> 1, 16):
-            low, high = 4 * channel, 4 * channel + 2 * size
+        for channel in range(0, rotary_size >> 1, 16):
+            low, high = 4 * channel, 4 * channel + 2 * rotary_size
             cosine, sine = load_vector(rotation + low) * scale, load_vector(rotation + high) * scale
             real, imaginary = load_vector(head + low), load_vector(head + high)
-            store_lanes(head + low, real * cosine - imaginary * sine, (size >> 1) - channel)
-            store_lanes(head + high, imaginary * cosine + real * sine, (size >> 1) - channel)
+            store_lanes(head + low, real * cosine - imaginary * sine, (rotary_size >> 1) - channel)
+            store_lanes(head + high, imaginary * cosine + real * sine, (rotary_size >> 1) - channel)
+        for channel in range(rotary_size, size, 16):
+            store_lanes(head + 4 * channel, load_vector(head + 4 * channel) * scale, size - channel)
     slot, (key_offset, value_offset) = position % PAGE_LENGTH, _locate_head(batch, operation, kv_head)
     for channel in range(size):
         simd.store_float(page + key_offset + 4 * (channel * PAGE_LENGTH + slot), simd.load_float(key + 4 * channel))

@@ -61,12 +61,13 @@ class Batch(NamedTuple):
     row_count: int
     output_row_count: int
     segment_count: int
-    rotations: int  # The address of `head_size / 2` cosines and as many sines per position.
+    rotations: int  # The address of `rotary_size / 2` cosines and as many sines per position.
     local_rotations: int
     head_count: int
     kv_head_count: int
     head_size: int
     value_size: int  # `head_size`, padded to whole panels.
+    rotary_size: int
     key_offset: int  # In bytes, in a row of queries, keys and values.
     value_offset: int
     qkv_stride: int
