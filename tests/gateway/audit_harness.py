@@ -64,6 +64,7 @@ class Gateway:
         )
         node.data_directory = None  # No edge is large enough for a file.
         node.config = SimpleNamespace(get_usable_memory_bytes=lambda: 0, charge_screens=False)
+        self.endpoint, self.reports = node.endpoint, []
         self.directory = Directory(node.endpoint, self.registry, trust, 0)
         self.members = [self.directory.get_member(member_id) for member_id in MEMBER_IDS]
         for state, member in zip(self.members, harness.members, strict=True):
@@ -80,8 +81,13 @@ class Gateway:
         self.auditor.drop_checks()
 
     def connect_gateway(self, other):
-        send = functools.partial(other.auditor._sharing._handle_report, SimpleNamespace(peer_id=self.writer.writer_id))
-        self.auditor._sharing._gateways = SimpleNamespace(connections={"other": SimpleNamespace(send=send)})
+        handlers = {call.args[0]: call.args[1] for call in other.endpoint.on_message.call_args_list}
+
+        def send(message):
+            self.reports.append(message)
+            handlers[type(message)](SimpleNamespace(peer_id=self.writer.writer_id), message)
+
+        self.auditor._gateways.connections["other"] = SimpleNamespace(send=send)
 
     def kill(self):
         self.task.cancel()

@@ -8,7 +8,7 @@ STAKE_WINDOW_S = 60.0
 
 
 class StakeWindow:
-    """One member's recent credit at one gateway: its stake while the ledger's standing is out of date."""
+    """One member's recent credit, as one gateway knows it: its stake while its standing is out of date."""
 
     __slots__ = ("_credit", "_expires_at_s")
 

@@ -22,6 +22,7 @@ from shardex.gateway.auditing.evidence import RouteEvidence
 from shardex.gateway.auditing.judges import Judges
 from shardex.gateway.auditing.overdue_checks import OVERDUE_CHECK_AGE_S, REPORT_INTERVAL_S, OverdueCheckSharing
 from shardex.gateway.auditing.releases import Releases
+from shardex.gateway.auditing.stakes import Stakes
 from shardex.gateway.committed import CommittedAttempt, Model
 from shardex.gateway.routing.directory import Directory, MemberState
 from shardex.gateway.running.pricing import compute_screen_credit
@@ -30,6 +31,8 @@ from shardex.ledger.records import Disposition, JobRecord, Outcome
 from shardex.node.runtime import Node
 from shardex.tasks import run_periodically, run_together, start_task
 from shardex.transport.messages import NodeAddress
+from shardex.transport.pool import ConnectionPool
+from shardex.trust.identity import Role
 
 MIN_EVIDENCE_BUDGET_BYTES = 48 << 20
 EVIDENCE_SHARE_OF_MEMORY = 1 / 16  # Encoding and encrypting a call to a replica make further copies.
@@ -66,7 +69,9 @@ class Auditor:
         self._writer = writer
         self._gateway_count = 1
         self.charges_screens = node.config.charge_screens
-        self._sharing = OverdueCheckSharing(node.endpoint, directory)
+        self._gateways = ConnectionPool(node.endpoint, Role.GATEWAY)
+        self._sharing = OverdueCheckSharing(node.endpoint, self._gateways, directory)
+        self._stakes = Stakes(node.endpoint, self._gateways, directory, writer)
         self._epochs = Epochs(node.registry, directory, node.node_id)
         self.judges = Judges(node.endpoint, node.registry, node.trust)
         self.replica_prober = self.judges.prober
@@ -86,6 +91,7 @@ class Auditor:
             self.replica_prober.run(),
             run_periodically(self._epochs.update, UPDATE_INTERVAL_S),
             run_periodically(self._share_overdue_checks, REPORT_INTERVAL_S),
+            run_periodically(self._stakes.send_report, REPORT_INTERVAL_S),
             run_periodically(self._releases.send_due, UPDATE_INTERVAL_S),
             run_periodically(self._releases.send_expiry_when_due, UPDATE_INTERVAL_S),
         )
@@ -102,12 +108,12 @@ class Auditor:
     def close(self) -> None:
         self.drop_checks()
         self.judges.close()
-        self._sharing.close()
+        self._gateways.close()
 
     def set_other_gateways(self, addresses: Sequence[NodeAddress]) -> None:
         """`addresses` are those of this cell, with which each member's window is shared."""
         self._gateway_count = len(addresses) + 1
-        self._sharing.set_gateways(addresses)
+        self._gateways.set_addresses(addresses)
 
     def count_unresolved_checks(self) -> int:
         return sum(not check.driver.is_resolved for check in self._checks.values())
@@ -126,9 +132,8 @@ class Auditor:
         self._attempts[ticket_id] = _OpenAttempt(members, epoch)
         now_s = get_monotonic_s()
         for member in members:
-            standing = self._writer.get_standing(member.member_id)
-            stake_credit = max(standing.stake_credit, member.stake.get_credit(now_s))
-            member.lag.update_limits(self._gateway_count, stake_credit, standing.passed_check_count)
+            passed_check_count = self._writer.get_standing(member.member_id).passed_check_count
+            member.lag.update_limits(self._gateway_count, self._stakes.get_credit(member, now_s), passed_check_count)
         return ticket_id
 
     def draw_jobs(self, attempt: CommittedAttempt, is_running: bool, is_forced: bool = False) -> list[Disposition]:
@@ -140,10 +145,9 @@ class Auditor:
         draw_id = ticket.ticket_id + b"running" if is_running else ticket.ticket_id
         dispositions = []
         for index, member in enumerate(state.members):
-            stake_credit = max(self._writer.get_standing(member.member_id).stake_credit, member.stake.get_credit(now_s))
             draw = compute_draw(state.epoch.seed, draw_id, index, member.member_id)
             rates = state.epoch.get_rates(ticket.manifest_id, index)
-            min_rate = compute_probation_rate(state.computed_credit, stake_credit, rates)
+            min_rate = compute_probation_rate(state.computed_credit, self._stakes.get_credit(member, now_s), rates)
             disposition = Disposition.ESCALATION if is_forced else select_check(draw, rates, min_rate)
             if disposition.opens_check and not is_running:
                 state.check_ids[index] = (ticket.ticket_id, index, member.member_id)
@@ -170,7 +174,7 @@ class Auditor:
         """Check the drawn ones of the attempt's durable `jobs`, then release its edges."""
         state, now_s = self._attempts.pop(attempt.ticket.ticket_id), get_monotonic_s()
         for member, job in zip(state.members, jobs, strict=True):
-            member.stake.add_job(job.credit, now_s)
+            self._stakes.add_job(member, job.credit, now_s)
             if job.is_running:  # The final draw has no record.
                 member.lag.resolve_check(get_job_check_id(job))
         receipts = [job.signed_receipt.receipt for job in jobs]

@@ -1,6 +1,5 @@
 """Makes a slow check limit its member's window at every gateway of the cell, not only at the one that owns it."""
 
-from collections.abc import Iterable
 from typing import NamedTuple
 
 from shardex.clock import get_monotonic_s
@@ -8,7 +7,7 @@ from shardex.gateway.routing.directory import Directory
 from shardex.ledger.batch import CheckId
 from shardex.transport.connection import Connection
 from shardex.transport.endpoint import Endpoint
-from shardex.transport.messages import Message, NodeAddress
+from shardex.transport.messages import Message
 from shardex.transport.pool import ConnectionPool
 from shardex.trust.identity import Role
 
@@ -30,18 +29,12 @@ class _Report(NamedTuple):
 
 
 class OverdueCheckSharing:
-    def __init__(self, endpoint: Endpoint, directory: Directory) -> None:
+    def __init__(self, endpoint: Endpoint, gateways: ConnectionPool, directory: Directory) -> None:
         self._directory = directory
-        self._gateways = ConnectionPool(endpoint, Role.GATEWAY)
+        self._gateways = gateways
         self._reports: dict[str, _Report] = {}  # By gateway ID; none is empty.
         self._has_overdue_checks = False
         endpoint.on_message(OverdueChecks, self._handle_report, Role.GATEWAY)
-
-    def set_gateways(self, addresses: Iterable[NodeAddress]) -> None:
-        self._gateways.set_addresses(addresses)
-
-    def close(self) -> None:
-        self._gateways.close()
 
     def send_report(self, check_ids: list[CheckId]) -> None:
         """`check_ids` are this gateway's overdue checks, oldest first."""
