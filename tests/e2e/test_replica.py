@@ -90,6 +90,16 @@ async def test_audit_verify_refuses_evidence_that_would_frame_a_member(harness, 
     assert "not for the file's" in verify_evidence(harness.create_evidence(harness.wrong_output, manifest_id="0" * 64))
 
 
+async def test_unsigned_mismatch_is_reported_and_convicts_nobody(harness):
+    wrong = harness.create_evidence(harness.wrong_output)
+    unsigned = replace(wrong, signed_receipt=replace(wrong.signed_receipt, signature=b""))
+    (verdict,) = await harness.call_replica(JudgeJobs([unsigned]))
+    assert verdict.is_mismatch
+    assert not await harness.is_convicted()
+    await harness.call_replica(JudgeJobs([wrong]))
+    assert await harness.is_convicted()
+
+
 async def test_witness_receipt_convicts_only_if_a_gateway_signed_it(harness):
     for witness in (Identity.generate(), harness.directories[Role.REPLICA].load_or_create_identity()):
         with pytest.raises(UnauthorizedError, match="not an enrolled gateway"):

@@ -22,7 +22,7 @@ from shardex.gateway.committed import CommittedAttempt
 from shardex.gateway.request import GenerationRequest
 from shardex.gateway.routing.directory import Directory
 from shardex.gateway.running.billing import Billing
-from shardex.ledger.receipt import compute_digest
+from shardex.ledger.receipt import compute_digest, verify_receipt
 from shardex.ledger.records import Disposition
 from shardex.model.job import Sampling
 from shardex.registry.registry import Registry
@@ -206,9 +206,11 @@ class Harness:
         receipt = evidence.signed_receipt.receipt
         assert (evidence.input[0], evidence.output[0]) == (receipt.block_index, receipt.block_index + 1)
         verdict = await self._judge_span(None, [receipt], evidence.input, evidence.output)
-        self.reused_prefix_count += has_reused_prefix
-        self.judged_jobs.append((receipt.member_id, receipt.token_count))
-        if verdict.is_mismatch:
+        if not evidence.signed_receipt.signature:
+            self.reused_prefix_count += has_reused_prefix
+            self.judged_jobs.append((receipt.member_id, receipt.token_count))
+        elif verdict.is_mismatch:
+            verify_receipt(evidence.signed_receipt)
             await self.registry.convict(receipt.member_id, "wrong", b"")
         return verdict
 

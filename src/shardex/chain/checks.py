@@ -74,7 +74,7 @@ class EndTransfer(Message):
 
 
 class JudgeJobs(Request[list[Verdict]]):
-    """Gateway to replica: one verdict per item. The member of a mismatch is convicted durably before the reply."""
+    """Gateway to replica: one verdict per item. A signed mismatch convicts its member durably before the reply."""
 
     evidence: list[Evidence]
     has_reused_prefix: bool = False  # The replica then keeps the KV caches, for the checks of later turns.

@@ -36,9 +36,9 @@ class Judge:
         self._conviction_lock = asyncio.Lock()  # Concurrent convictions of one member would each store evidence.
 
     async def answer_jobs(self, connection: Connection, request: JudgeJobs) -> list[Verdict]:
-        """Convict the member of each mismatch before returning, or nobody if a mismatch is not authentic.
+        """Convict the member of each signed mismatch before returning, or nobody if one of them is not authentic.
 
-        The gateway has verified the signatures, and a pass proves nothing to others, so only a mismatch's is verified.
+        A pass proves nothing to others, so it needs no signature.
         """
         if len(request.evidence) > MAX_EVIDENCE_COUNT:
             raise TooLargeError(f"evidence count={len(request.evidence)} exceeds {MAX_EVIDENCE_COUNT}")
@@ -48,7 +48,11 @@ class Judge:
         claims = [await self._create_claim(evidence, request.has_reused_prefix) for evidence in request.evidence]
         verdicts = await self._queue.judge_claims(claims)
         self.position_count += sum(each.signed_receipt.receipt.token_count for each in request.evidence)
-        mismatch_indices = [index for index, verdict in enumerate(verdicts) if verdict.is_mismatch]
+        mismatch_indices = [
+            index
+            for index, verdict in enumerate(verdicts)
+            if verdict.is_mismatch and request.evidence[index].signed_receipt.signature
+        ]
         for index in mismatch_indices:
             verify_receipt(request.evidence[index].signed_receipt)
         for index in mismatch_indices:

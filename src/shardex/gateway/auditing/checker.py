@@ -17,7 +17,7 @@ from shardex.gateway.committed import Model
 from shardex.gateway.edges import Edge
 from shardex.gateway.routing.directory import Directory
 from shardex.ledger.batch import get_check_id
-from shardex.ledger.receipt import Receipt
+from shardex.ledger.receipt import Receipt, SignedReceipt
 from shardex.ledger.records import TREASURY_ACCOUNT_ID, Disposition, JobRecord, Outcome, RequestRecord, Resolution
 from shardex.model.admissibility import is_admissible
 from shardex.transport.file_buffer import cast_to_field
@@ -25,6 +25,8 @@ from shardex.trust.identity import Identity
 
 logger = logging.getLogger(__name__)
 
+# An unsigned job saves a call to its member, but is sent to a replica again after a mismatch.
+_MAX_UNSIGNED_SIZE_BYTES = 2 << 20
 _CONFIRMED_BY_SCREEN = Verdict(is_mismatch=False, has_unverified_token=False, score=0.0, reason="")
 
 
@@ -50,7 +52,9 @@ class Checker:
             verdict = await self._judges.judge_span(model, receipts, input_edge[:], output_edge[:])
             self._writer.count_checks(escalation_count=len(block_indices))
             return verdict
-        signed = await request_signature(route.members[index], route.receipts[index], self._identity)
+        signed = SignedReceipt(route.receipts[index], b"")
+        if len(input_edge) + len(output_edge) > _MAX_UNSIGNED_SIZE_BYTES:
+            signed = await request_signature(route.members[index], route.receipts[index], self._identity)
         if disposition == Disposition.SCREEN and is_admissible(model.manifest.content, index, input_edge[:]):
             evidence = Evidence(signed, input_edge[:], output_edge[:])
             route_ids = {member.member_id for member in route.members.values()}
@@ -100,6 +104,8 @@ class Checker:
         self, model: Model, evidence: Evidence, is_random: bool, has_reused_prefix: bool = False
     ) -> Verdict:
         verdict = await self._judges.judge_job(model, evidence, has_reused_prefix)
+        if verdict.is_mismatch and not evidence.signed_receipt.signature:
+            verdict = await self._judge_signed_job(model, evidence, has_reused_prefix)
         self._writer.count_checks(replica_check_count=int(is_random), escalation_count=int(not is_random))
         member_id = evidence.signed_receipt.receipt.member_id
         if verdict.is_mismatch:
@@ -108,3 +114,14 @@ class Checker:
             # Drift of this size makes screens disagree and the judge slow. Causing it must cost work, not credit.
             self._directory.get_member(member_id).back_off()
         return verdict
+
+    async def _judge_signed_job(self, model: Model, evidence: Evidence, has_reused_prefix: bool) -> Verdict:
+        """Repeat a mismatch with the signature that a conviction needs. Its member gets no job meanwhile."""
+        receipt = evidence.signed_receipt.receipt
+        member, pause_id = self._directory.get_member(receipt.member_id), object()
+        member.lag.block_until_resolved(pause_id)
+        try:
+            signed = Evidence(await request_signature(member, receipt, self._identity), evidence.input, evidence.output)
+            return await self._judges.judge_job(model, signed, has_reused_prefix)
+        finally:
+            member.lag.resolve_check(pause_id)
