@@ -9,13 +9,15 @@ from shardex.accounting.adoption import ADOPTION_TIMEOUT_S
 from shardex.audit.draw import AuditEpoch, compute_draw
 from shardex.audit.lag import MIN_WINDOW_JOB_COUNT
 from shardex.audit.policy import OUTER_EDGE_TIMEOUT_S
-from shardex.audit.probation import compute_probation_rate
+from shardex.audit.probation import STAKE_WINDOW_S, compute_probation_rate
 from shardex.audit.rates import derive_rates
+from shardex.clock import get_monotonic_s
 from shardex.errors import NotFoundError
 from shardex.gateway.auditing import auditor, checker
 from shardex.gateway.auditing.overdue_checks import REPORT_LIFETIME_S
 from shardex.gateway.auditing.releases import EXPIRY_INTERVAL_S, EXPIRY_MARGIN_S, MAX_RELEASE_DELAY_S
 from shardex.ledger.records import Disposition
+from shardex.ledger.views import Standing
 from shardex.registry.suspensions import lift_suspension
 from tests.gateway.audit_harness import simulate
 from tests.support import wait_until
@@ -298,3 +300,28 @@ async def test_screen_fee_covers_the_expected_pay_for_probation_and_for_cached_p
             assert (await request.commit_record(995, "", is_running=True, is_delivered=is_delivered)).fee == 0
             record = await request.commit_record(1000, "", is_delivered=is_delivered)
         assert 0 <= record.fee - max(0, draw_rate - rates.replica_rate) * screen_credit < 1
+
+
+@simulate
+async def test_gateways_share_a_stake_only_until_the_ledger_shows_it(harness, gateway):
+    other = await harness.start_gateway("other")
+    gateway.connect_gateway(other)
+    with mock.patch.object(other.writer, "get_standing", return_value=Standing()):
+        credit = (await (await gateway.open_request()).commit_record(10, [])).jobs[0].credit
+        await asyncio.sleep(1)
+        assert other.auditor._stakes.get_credit(other.members[0], get_monotonic_s()) == credit > 0
+    await asyncio.sleep(2 * STAKE_WINDOW_S)
+    gateway.reports.clear()
+    await (await gateway.open_request()).commit_record(5, [])
+    await asyncio.sleep(1)
+    assert gateway.reports == []
+
+
+@simulate
+async def test_member_gets_no_job_between_its_mismatch_and_its_conviction(harness, gateway):
+    harness.members[1].is_wrong, harness.verdict_delay_s = True, 1.0
+    await gateway.run_request(["b"])
+    await asyncio.sleep(1.5)
+    assert (gateway.list_paused_ids(), await harness.list_ids("convictions")) == (["b"], [])
+    await asyncio.sleep(1)
+    assert await harness.list_ids("convictions") == ["b"]

@@ -38,7 +38,7 @@ class BlockPool:
         self._node = node
         self._max_size_bytes = max_size_bytes
         self._entries: dict[BlockKey, _Entry] = {}
-        self._working_bytes = 0
+        self._used_bytes = 0  # By the entries and their holders.
         self._large_holder_count = 0
         self._was_released = asyncio.Event()
         self._waiting_lock = asyncio.Lock()  # It is fair, so small blocks do not starve a large one.
@@ -52,8 +52,11 @@ class BlockPool:
     ) -> AsyncIterator[Block]:
         """Wait for memory, and provide the block even if it is not in this replica's share. Holders share it."""
         self._node.trust.require(manifest)
-        key, block_entry = (manifest.manifest_id, block_index), manifest.content.blocks[block_index]
-        size_bytes = compute_loaded_size_bytes(manifest.content.architecture, block_entry)
+        key, content = (manifest.manifest_id, block_index), manifest.content
+        entry = self._entries.get(key)
+        size_bytes = (
+            entry.size_bytes if entry else compute_loaded_size_bytes(content.architecture, content.blocks[block_index])
+        )
         entry = _Entry(manifest, size_bytes)
         is_large = size_bytes + working_bytes > _MAX_BACKFILL_SHARE * self._max_size_bytes
         # While a large holder delays the waiters anyway, a small one that fits may pass them.
@@ -62,9 +65,9 @@ class BlockPool:
                 while not self._free_memory(key, entry, working_bytes):
                     self._was_released.clear()
                     await self._was_released.wait()
+        self._used_bytes += working_bytes + (0 if key in self._entries else size_bytes)
         entry = self._entries.setdefault(key, entry)
         entry.holder_count += 1
-        self._working_bytes += working_bytes
         self._large_holder_count += is_large
         self._report_free_bytes()
         try:
@@ -75,35 +78,37 @@ class BlockPool:
             yield entry.block
         finally:
             entry.holder_count -= 1
-            self._working_bytes -= working_bytes
+            self._used_bytes -= working_bytes
             self._large_holder_count -= is_large
             entry.used_at_s = get_monotonic_s()
             if entry.block is None and not entry.holder_count:
-                del self._entries[key]
+                self._drop_entry(key)
             self._was_released.set()
 
     async def drop_unused_blocks(self) -> None:
         for key, entry in list(self._entries.items()):
             is_expired = get_monotonic_s() - entry.used_at_s > IDLE_TIMEOUT_S
             if not entry.holder_count and (is_expired or self._node.trust.is_revoked(entry.manifest)):
-                del self._entries[key]
+                self._drop_entry(key)
         self._report_free_bytes()
 
+    def _drop_entry(self, key: BlockKey) -> None:
+        self._used_bytes -= self._entries.pop(key).size_bytes
+
     def _report_free_bytes(self) -> None:
-        used_bytes = self._working_bytes + sum(entry.size_bytes for entry in self._entries.values())
-        self._on_free_bytes(self._max_size_bytes - used_bytes)
+        self._on_free_bytes(self._max_size_bytes - self._used_bytes)
 
     def _free_memory(self, key: BlockKey, new_entry: _Entry, working_bytes: int) -> bool:
         """Return whether another holder of `key` may start. If so, drop as many idle blocks as it needs."""
-        entries = {key: new_entry} | self._entries
-        used_bytes = self._working_bytes + working_bytes + sum(entry.size_bytes for entry in entries.values())
-        if (excess_bytes := used_bytes - self._max_size_bytes) <= 0:
+        entries = self._entries
+        max_used_bytes = self._max_size_bytes - working_bytes - (0 if key in entries else new_entry.size_bytes)
+        if (excess_bytes := self._used_bytes - max_used_bytes) <= 0:
             return True
         idle_keys = [other for other, entry in entries.items() if other != key and not entry.holder_count]
         idle_bytes = sum(entries[other].size_bytes for other in idle_keys)
         if idle_bytes < excess_bytes and any(entry.holder_count for entry in entries.values()):
             return False
         for idle_key in sorted(idle_keys, key=lambda other: entries[other].used_at_s):
-            if excess_bytes > 0:
-                excess_bytes -= self._entries.pop(idle_key).size_bytes
+            if self._used_bytes > max_used_bytes:
+                self._drop_entry(idle_key)
         return True

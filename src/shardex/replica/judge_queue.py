@@ -2,6 +2,7 @@
 
 import asyncio
 import collections
+import contextlib
 import itertools
 from collections.abc import Callable, Coroutine, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -69,6 +70,7 @@ class _ModelQueue:
         self.is_large = is_large = (
             max(block.file.size_bytes for block in manifest.content.blocks) >= LARGE_BLOCK_SIZE_BYTES
         )
+        self.layout = ChainLayout(manifest.content)
         self.max_batch_size_bytes = LARGE_BLOCK_MAX_BATCH_SIZE_BYTES if is_large else MAX_BATCH_SIZE_BYTES
         self.claims: dict[int, collections.deque[Claim]] = {}  # By block index, in round-robin order.
         self.batch_slots = asyncio.Semaphore(LARGE_BLOCK_CONCURRENT_BATCH_COUNT if is_large else thread_count)
@@ -159,10 +161,9 @@ class JudgeQueue:
         future.add_done_callback(lambda _: queue.queued_at_s.pop(claim.key, None))
         return future
 
-    def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
+    def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
         self._tasks.add(task := start_task(coroutine))
         task.add_done_callback(self._tasks.discard)
-        return task
 
     async def _drain_queue(self, queue: _ModelQueue) -> None:
         await asyncio.sleep(compute_batch_delay_s(get_monotonic_s() - queue.emptied_at_s))
@@ -171,24 +172,27 @@ class JudgeQueue:
             await self._core_slots.acquire()
             block_index = next(iter(queue.claims))
             claims = queue.claims.pop(block_index)
-            task = self._start_task(self._run_batch(_take_batch(claims, queue.max_batch_size_bytes), queue.is_large))
-            task.add_done_callback(lambda _: queue.batch_slots.release())
-            self._start_task(self._release_core_slot(task))
+            self._start_task(self._run_in_slots(queue, _take_batch(claims, queue.max_batch_size_bytes)))
             if claims:
                 queue.claims[block_index] = claims
         queue.emptied_at_s = get_monotonic_s()
 
-    async def _release_core_slot(self, task: asyncio.Task[None]) -> None:
-        await asyncio.wait([task], timeout=TIME_SLICE_S)
-        self._core_slots.release()
+    async def _run_in_slots(self, queue: _ModelQueue, batch: list[Claim]) -> None:
+        with contextlib.ExitStack() as core_slot:
+            core_slot.callback(self._core_slots.release)
+            timer = asyncio.get_running_loop().call_later(TIME_SLICE_S, core_slot.close)
+            try:
+                await self._run_batch(queue, batch)
+            finally:
+                timer.cancel()
+                queue.batch_slots.release()
 
-    async def _run_batch(self, batch: list[Claim], is_large: bool) -> None:
+    async def _run_batch(self, queue: _ModelQueue, batch: list[Claim]) -> None:
         """A conviction on a large block takes minutes, so each of its verdicts is delivered before the next job."""
-        manifest, block_index = batch[0].manifest, batch[0].block_index
-        runs = itertools.groupby(batch, lambda claim: claim.key if is_large else claim.compute_results)
+        manifest, block_index, layout = batch[0].manifest, batch[0].block_index, queue.layout
+        runs = itertools.groupby(batch, lambda claim: claim.key if queue.is_large else claim.compute_results)
         groups = collections.deque(list(claims) for _, claims in runs)
         try:
-            layout = ChainLayout(manifest.content)
             position_count = max(_count_rows(layout, group)[0] for group in groups)
             working_bytes = estimate_working_memory_bytes(manifest.content, block_index, position_count)
             async with self._hold_block(manifest, block_index, working_bytes) as block:
