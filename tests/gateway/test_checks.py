@@ -244,7 +244,7 @@ async def test_job_that_continues_after_the_adoption_of_its_prefix_is_checked_wh
     harness.members[1].is_wrong, harness.verdict_delay_s = True, 3
     await request.commit_record(30, "b")
     gateway.kill()
-    await asyncio.sleep(ADOPTION_DELAY_S + 4)
+    await asyncio.sleep(ADOPTION_DELAY_S + 2 * harness.verdict_delay_s + 1)  # Unsigned, then signed.
     assert (harness.judged_jobs[1:], await harness.list_ids("convictions")) == ([("b", 30)], ["b"])
 
 
