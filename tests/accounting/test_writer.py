@@ -284,6 +284,29 @@ async def test_commits_across_a_fence_are_recorded_exactly_once(cooperative):
 
 
 @simulate
+async def test_record_that_a_fence_left_unfunded_can_be_withdrawn(cooperative):
+    gateway, _ = await start_gateways(cooperative, 2, credit=10)
+    writer = gateway.writer
+    reservation = await writer.reserve("requester", 10)
+    gateway.store.is_partitioned = True
+    await asyncio.sleep(ADOPTION_TIMEOUT_S + 2)
+    gateway.store.is_partitioned = False
+    await asyncio.sleep(5)
+    assert gateway.fenced_count == 1
+    for is_reserved in (False, True):
+        record = RequestRecord(writer.create_request_id(), "requester", time.time(), [create_job("member")])
+        commit = asyncio.create_task(writer.commit(record, reservation))
+        await asyncio.sleep(0)
+        if is_reserved:
+            writer._fund_requests()
+            await writer._unfunded_queue[0].funding_task
+        writer.withdraw_requests([record.request_id], UnavailableError("withdrawn"))
+        with pytest.raises(UnavailableError, match="withdrawn"):
+            await commit
+    await gateway.commit_request([create_job("member", 10)])  # No credit was spent, or stays reserved.
+
+
+@simulate
 async def test_continuations_pay_the_difference_and_update_the_open_check(cooperative):
     gateway, adopter = await start_gateways(cooperative, 2, credit=100)
     jobs = [replace(job, is_running=True) for job in create_chain_jobs({"first": 10, "second": 10})]

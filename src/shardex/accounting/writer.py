@@ -214,6 +214,11 @@ class LedgerWriter:
                 queued.complete_commit(error)
             else:
                 self._queue.append(queued)
+        for queued in [each for each in self._unfunded_queue if each.record.request_id in request_ids]:
+            self._unfunded_queue.remove(queued)
+            if (task := queued.funding_task) and task.done() and (reservation := task.result()):
+                self._allowances.release(reservation)
+            queued.complete_commit(error)
 
     def defer_screen(self, record: RequestRecord) -> None:
         """Count a screen that opens no check, and write its record with the next batch. Nobody waits for it."""
