@@ -42,6 +42,12 @@ Against that co-op, with a template that has tools: LangChain (`invoke`, `stream
 LiteLLM, `llm` and guidellm 0.8.1 worked. lm-evaluation-harness scored 0.68 both there and on transformers, on 50 generated
 multiple-choice questions; its 200 log-likelihoods differed by at most 0.0025.
 
+At `2f58e7e` the clients ran again, against SmolLM2-1.7B in Q8, with the function-calling prompt of its model card added to its template.
+The OpenAI SDK 3.80, LangChain, LiteLLM and `llm` all got calls with the default `tool_choice`, also two in one stream. One of these calls had
+wrong arguments, which only `required` prevents. On SmolLM2-135M, lm-evaluation-harness 0.4.13 scored 0.62 on 100 generated questions with
+batches of 1 and 64, as on transformers; 400 log-likelihoods differed by at most 0.0019. guidellm's sweep had no error, except 429 at 512
+concurrent requests on 4 shared cores.
+
 ## What went wrong
 
 `omit_defaults` was expected to drop the new trailing fields of `Sampling`. It does not for an `array_like` struct, which
