@@ -114,14 +114,14 @@ def commit_twice():
 
 
 def alter_streamed_tokens():
-    from shardex.gateway.engine import Engine
+    from shardex.gateway.api.sink import ChoiceSink
 
-    generate = Engine.generate
+    add_token = ChoiceSink.add_token
 
-    async def generate_altered(engine, request, on_token, *args, **kwargs):
-        return await generate(engine, request, lambda token_id: on_token(token_id ^ (token_id % 16 == 0)))
+    def add_altered_token(sink, token_id):
+        return add_token(sink, token_id ^ (token_id % 16 == 0))
 
-    mock.patch.object(Engine, "generate", generate_altered).start()
+    mock.patch.object(ChoiceSink, "add_token", add_altered_token).start()
 
 
 DEFECTS_BY_ROLE = {
