@@ -34,8 +34,9 @@ def compute_edges(blocks):
     return edges
 
 
-@pytest.fixture
-async def chain(tmp_path):
+@pytest.fixture(params=[1 << 20, 3 * 128], ids=["one tile", "tiles of 3 rows"])
+async def chain(tmp_path, monkeypatch, request):
+    monkeypatch.setattr("shardex.model.row_tiles.MAX_TILE_VALUE_COUNT", request.param)
     write_standin(tmp_path, "tiny", 0)
     manifest = pack_model(tmp_path, "model", Identity.generate()).manifest
     content = manifest.content

@@ -11,17 +11,17 @@ import pytest
 
 from shardex.audit.evidence import Evidence, verify_digests
 from shardex.audit.verdict import Verdict
-from shardex.chain.checks import FetchEdge, JudgeJobs
+from shardex.chain.checks import FetchEdge, JudgeJobs, ReplayBlock, RunScreen
 from shardex.chain.spool import Spool
-from shardex.errors import RevokedError, UnauthorizedError
+from shardex.errors import ProtocolError, RevokedError, UnauthorizedError
 from shardex.gateway.auditing.evidence import RouteEvidence
 from shardex.gateway.auditing.judges import Judges
 from shardex.ledger.receipt import Receipt, compute_digest, sign_receipt
 from shardex.member.behavior import Behavior
 from shardex.member.evidence import EvidenceServer
-from shardex.model.job import Sampling
+from shardex.model.job import JobInput, Sampling
 from shardex.transport.endpoint import Endpoint
-from shardex.transport.file_buffer import cast_to_field
+from shardex.transport.file_buffer import FileBuffer, cast_to_field
 from shardex.transport.messages import NodeAddress
 from shardex.trust.identity import Identity, Role
 from tests.virtual_time import run_in_virtual_time
@@ -152,3 +152,16 @@ async def test_large_edge_reaches_a_replica_without_being_loaded(connect_gateway
         tracemalloc.stop()
     await call
     verify_digests(judge_jobs.call_args.args[1].evidence[0])
+
+
+@pytest.mark.parametrize("size_bytes", [0, 100, 60_000, 3_000_001])
+async def test_large_replay_goes_to_disk_and_other_response_types_are_checked(connect_gateway, tmp_path, size_bytes):
+    replica, connection = await connect_gateway(Role.REPLICA)
+    output = random.Random(0).randbytes(size_bytes)
+    for request_type in (ReplayBlock, RunScreen):
+        replica.on_request(request_type, mock.AsyncMock(return_value=output), Role.GATEWAY)
+    job = JobInput(cast_to_field(FileBuffer(tmp_path)), 1, Sampling())
+    response = await connection.call(ReplayBlock("", 0, job, None), TIMEOUT_S)
+    assert (response[:], isinstance(response, FileBuffer)) == (output, size_bytes > 100)
+    with pytest.raises(ProtocolError):
+        await connection.call(RunScreen(b"", "", 0, job), TIMEOUT_S)

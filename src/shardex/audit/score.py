@@ -1,12 +1,15 @@
 """The distance between two outputs of a job. docs/tolerance.md explains the metric."""
 
+from collections.abc import Iterator
+
 import numpy as np
 
 from shardex.manifest.schema import Manifest
 from shardex.model.admissibility import is_job_admissible
-from shardex.model.arrays import FLOAT32_ROUNDOFF, Array, run_unchecked
+from shardex.model.arrays import FLOAT32_ROUNDOFF, VALUE_DTYPE, Array, run_unchecked
 from shardex.model.job import JobInput
 from shardex.model.job_layout import BlockLayout
+from shardex.model.row_tiles import iterate_tiles
 from shardex.model.wire import compute_rounding_bounds
 
 # Rounding the residual stream costs this share of its magnitude, however small the block's update is.
@@ -77,22 +80,33 @@ def do_outputs_agree(manifest: Manifest, block_index: int, job: JobInput, output
     This needs no weights. False convicts nobody: it sends both outputs to the judge.
     """
     layout = BlockLayout(manifest, block_index)
-    _, output = layout.split_edge(job, output, layout.count_positions(job.payload))
+    offset = layout.get_output_offset(job, output, layout.count_positions(job.payload))
     if not (
         is_job_admissible(manifest, block_index, job)
-        and layout.has_output_size(job, output)
         and layout.has_output_size(job, screen_output)
+        and len(output) - offset == len(screen_output)
     ):
         return False
-    if layout.is_last and not np.array_equal(
-        layout.view_output_tokens(output), layout.view_output_tokens(screen_output)
-    ):
-        return False
-    reference = layout.read_output_states(screen_output)
-    if layout.is_first:
-        inputs = np.zeros_like(reference)
-    else:
-        inputs = layout.read_input(job.payload)[layout.get_first_output_position(job) :]
-    claimed = layout.read_output_states(output)
     floor, rounded_count = manifest.contract.tolerance_floor, 2 * layout.is_output_rounded
-    return run_unchecked(are_scores_within, claimed, reference, inputs, floor, rounded_count)
+    for inputs, tiles in iterate_job_tiles(layout, layout.count_output_rows(job), job.payload, output, screen_output):
+        tokens, screen_tokens = map(layout.view_output_tokens, tiles)
+        claimed, reference = map(layout.read_output_states, tiles)
+        if not (
+            np.array_equal(tokens, screen_tokens)
+            and run_unchecked(are_scores_within, claimed, reference, inputs, floor, rounded_count)
+        ):
+            return False
+    return True
+
+
+def iterate_job_tiles(
+    layout: BlockLayout, row_count: int, payload: bytes, *outputs: bytes
+) -> Iterator[tuple[Array, list[bytes]]]:
+    """For each tile of a job's last `row_count` rows, yield its input states and its part of each of `outputs`."""
+    input_tiles = iterate_tiles(payload, layout.input_row_size_bytes, row_count, layout.hidden_size)
+    output_tiles = [
+        iterate_tiles(each, layout.output_row_size_bytes, row_count, layout.hidden_size) for each in outputs
+    ]
+    for input_tile, *tiles in zip(input_tiles, *output_tiles, strict=True):
+        shape = layout.count_positions(input_tile), layout.hidden_size
+        yield np.zeros(shape, VALUE_DTYPE) if layout.is_first else layout.read_input(input_tile), tiles

@@ -1,4 +1,7 @@
-"""Checks across several blocks, whose inner edges the replicas recompute. They never convict."""
+"""Checks across several blocks, whose inner edges the replicas recompute. They never convict.
+
+An edge may be a FileBuffer, so it is only sliced.
+"""
 
 import asyncio
 import math
@@ -10,13 +13,14 @@ from msgspec.structs import replace
 from shardex.audit.evidence import has_forged_prefix
 from shardex.audit.judge import MAX_TOLERANCE, TOLERANCE_FACTOR, create_verdict, find_outliers
 from shardex.audit.routing import RoutingClaim, read_routing_claim
-from shardex.audit.score import compute_token_scores
+from shardex.audit.score import compute_token_scores, iterate_job_tiles
 from shardex.audit.verdict import Verdict
 from shardex.manifest.schema import Manifest
 from shardex.model.admissibility import is_refused_by_every_member
 from shardex.model.arrays import Array
 from shardex.model.job import JobInput
 from shardex.model.job_layout import BlockLayout
+from shardex.model.row_tiles import iterate_tiles
 
 SPAN_FLOOR_FACTOR = 10  # Later blocks amplify the rounding of earlier ones.
 SPAN_NOISY_RUN_COUNT = 8  # Fewer than for a conviction, because a suspension is reversible.
@@ -46,29 +50,35 @@ async def judge_span_states(
         return Verdict(True, False, math.inf, "the input does not start with the failed job's committed input")
     layout = BlockLayout(manifest, block_indices[-1])
     position_count = BlockLayout(manifest, block_indices.start).count_positions(job.payload)
-    prefix, output = layout.split_edge(job, output, position_count)
+    output_size_bytes = len(output) - layout.get_output_offset(job, output, position_count)
     routing, first_position = None, layout.get_first_output_position(job)
-    size_bytes = (position_count - first_position) * layout.output_row_size_bytes  # Inherited rows are not judged.
-    if layout.routing_size_bytes and len(output) == size_bytes:
-        routing = read_routing_claim(layout, job, prefix, output)
+    row_count = position_count - first_position  # Inherited rows are not judged.
+    size_bytes = row_count * layout.output_row_size_bytes
+    if layout.routing_size_bytes and output_size_bytes == size_bytes:
+        routing = read_routing_claim(layout, job, *layout.split_edge(job, output, position_count))
     job = replace(job, prefix_commitment=b"")  # The later blocks need every position.
     last_job, replayed = await replay_span(replay, block_indices, job, None, routing)
     if not last_job.payload or not layout.has_output_size(last_job, replayed):
         is_mismatch = is_refused_by_every_member(manifest, block_indices.start, job.payload)
         return Verdict(is_mismatch, True, 0.0, "an input in the span is inadmissible")
-    if len(output) != size_bytes:
-        return Verdict(True, False, math.inf, f"the output has {len(output)} bytes; expected {size_bytes}")
-    reference = layout.read_output_states(replayed[-size_bytes:])
-    if not np.isfinite(reference).all():
+    if output_size_bytes != size_bytes:
+        return Verdict(True, False, math.inf, f"the output has {output_size_bytes} bytes; expected {size_bytes}")
+    tiles = iterate_tiles(replayed, layout.output_row_size_bytes, row_count, layout.hidden_size)
+    if not await asyncio.to_thread(all, (np.isfinite(layout.read_output_states(tile)).all() for tile in tiles)):
         return Verdict(False, True, math.inf, "the span's weights overflow float32 on this input")
-    inputs = np.zeros_like(reference) if layout.is_first else layout.read_input(last_job.payload)[first_position:]
 
     async def compute_scores(content: bytes, rounded_count: int = 0) -> Array:
         if not content:  # Noise made an inner edge inadmissible.
-            return np.full(len(reference), np.inf)
-        return await asyncio.to_thread(
-            compute_token_scores, layout.read_output_states(content[-size_bytes:]), reference, inputs, rounded_count
+            return np.full(row_count, np.inf)
+        tile_scores = (
+            compute_token_scores(
+                layout.read_output_states(claimed), layout.read_output_states(reference), inputs, rounded_count
+            )
+            for inputs, (claimed, reference) in iterate_job_tiles(
+                layout, row_count, last_job.payload, content, replayed
+            )
         )
+        return await asyncio.to_thread(lambda: np.concatenate(list(tile_scores)))
 
     floor = min(SPAN_FLOOR_FACTOR * manifest.contract.tolerance_floor, MAX_TOLERANCE)
     scores = await compute_scores(output, rounded_count=2 * layout.is_output_rounded)

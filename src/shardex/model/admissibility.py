@@ -7,6 +7,7 @@ import numpy as np
 from shardex.manifest.schema import Manifest
 from shardex.model.arrays import run_unchecked
 from shardex.model.job import JobInput, get_edge_dtype, get_input_row_size_bytes
+from shardex.model.row_tiles import compute_tile_row_count, iterate_tiles
 from shardex.model.sampling import is_valid_sampling
 from shardex.model.wire import decode_states
 
@@ -20,6 +21,10 @@ def is_admissible(manifest: Manifest, block_index: int, payload: bytes, range_fa
     row_count, remainder = divmod(len(payload), row_size_bytes)
     if remainder or not 0 < row_count <= architecture.context_length:
         return False
+    if row_count > compute_tile_row_count(architecture.hidden_size):
+        tiles = iterate_tiles(payload, row_size_bytes, row_count, architecture.hidden_size)
+        return all(is_admissible(manifest, block_index, tile, range_factor) for tile in tiles)
+    payload = payload[:]  # Loads a FileBuffer.
     if block_index == 0:
         return bool(max(memoryview(payload).cast("I")) < architecture.vocabulary_size)
     rows = decode_states(payload, row_size_bytes, architecture.hidden_size, get_edge_dtype(manifest, block_index))

@@ -43,17 +43,19 @@ class BlockLayout:
         return job.prompt_token_count - 1 if self.is_last or job.prefix_commitment else 0
 
     def split_edge(self, job: JobInput, edge: bytes, position_count: int) -> tuple[bytes, bytes]:
-        """Return an output edge's trace or inherited rows, and the rows that `job` itself computed.
+        """Return an output edge's trace or inherited rows, and the rows that `job` itself computed."""
+        offset = self.get_output_offset(job, edge, position_count)
+        return edge[:offset], edge[offset:]
 
-        The output of a screen or a probe has no trace.
-        """
+    def get_output_offset(self, job: JobInput, edge: bytes, position_count: int) -> int:
+        """Return the offset at which `split_edge` splits. The output of a screen or a probe has no trace."""
         first_position = self.get_first_output_position(job)
         offset = first_position * self.output_row_size_bytes
         if self.is_last:
             offset = get_trace_size_bytes(self._manifest, job.prompt_token_count)
             if len(edge) != offset + (position_count - first_position) * self.output_row_size_bytes:
                 offset = 0
-        return edge[:offset], edge[offset:]
+        return min(offset, len(edge))
 
     def count_output_rows(self, job: JobInput) -> int:
         return max(self.count_positions(job.payload) - self.get_first_output_position(job), 0)

@@ -2,7 +2,7 @@
 
 import asyncio
 import dataclasses
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, cast
 
 import msgspec
 from msgspec import Raw
@@ -10,7 +10,7 @@ from msgspec import Raw
 from shardex.errors import OverloadedError, ProtocolError, ShardexError, UnavailableError
 from shardex.tasks import start_task, wait_for_event
 from shardex.transport.dispatcher import Dispatcher
-from shardex.transport.file_buffer import SplicingEncoder
+from shardex.transport.file_buffer import FileBuffer, SplicingEncoder
 from shardex.transport.flow_control import ProgressClock
 from shardex.transport.messages import (
     Call,
@@ -35,6 +35,7 @@ MAX_CONCURRENT_CALL_COUNT = 1024
 RESPONSE_BUDGET_BYTES = 32 << 20
 _IDLE_ADMISSION_INTERVAL_S = 0.5
 _encoder = msgspec.msgpack.Encoder()
+_EMPTY_BYTES = _encoder.encode(b"")  # Decoded in place of a FileBuffer, to check the type of the response.
 
 
 @dataclasses.dataclass(slots=True)
@@ -42,6 +43,7 @@ class _OutgoingCall:
     reply: asyncio.Future[Reply | Failure | None]
     max_response_size_bytes: int
     timer: asyncio.TimerHandle
+    response_buffer: FileBuffer | None = None
     reassembly: Reassembly | None = None
 
 
@@ -59,12 +61,15 @@ class Caller:
         if connection.is_closed:
             raise connection.create_closed_error()
         self._last_call_id = call_id = self._last_call_id + 1
-        transfer = self._send_call(call_id, request, max_response_size_bytes)
+        encoder = SplicingEncoder()
+        transfer = self._send_call(Call(call_id, encoder.encode_request(request), max_response_size_bytes), encoder)
         if transfer or max_response_size_bytes or connection.peer_role in SERVICE_ROLES:
             timer = self._loop.call_later(timeout_s, self._expire_call, call_id, self._progress.elapsed_s)
         else:  # An untrusted peer cannot prolong a small call with a large, slow reply.
             timer = self._loop.call_later(timeout_s, self.complete_call, call_id, None)
         self._calls[call_id] = call = _OutgoingCall(self._loop.create_future(), max_response_size_bytes, timer)
+        if encoder.buffers:
+            call.response_buffer = FileBuffer(encoder.buffers[0].directory)
         reply = None
         try:
             reply = await call.reply
@@ -82,11 +87,12 @@ class Caller:
                 raise connection.create_closed_error()
             peer = f"{connection.peer_role} {connection.peer_id[:12]}"
             raise UnavailableError(f"{name} to {peer} exceeded timeout_s={timeout_s:g}")
+        buffer = call.reassembly.buffer if call.reassembly and not reply.body else None
         try:
-            response: ResponseT = get_response_decoder(type(request)).decode(reply.body)
+            response: ResponseT = get_response_decoder(type(request)).decode(_EMPTY_BYTES if buffer else reply.body)
         except (msgspec.DecodeError, RecursionError, UnicodeDecodeError) as error:
             raise ProtocolError(f"malformed response to {name}: {error}") from None
-        return response
+        return cast(ResponseT, buffer) if buffer else response
 
     def complete_call(self, call_id: int, reply: Reply | Failure | None) -> bool:
         """Return whether the call was waiting for its reply."""
@@ -102,7 +108,7 @@ class Caller:
         call = self._calls.get(call_id)
         if call is None or call.reply.done():
             return False
-        call.reassembly = call.reassembly or Reassembly(chunk)
+        call.reassembly = call.reassembly or Reassembly(chunk, call.response_buffer)
         limit_bytes = self._connection.max_message_size_bytes + call.max_response_size_bytes
         if chunk.total_size_bytes > limit_bytes:
             error = UnavailableError(f"response size_bytes={chunk.total_size_bytes} exceeds {limit_bytes}")
@@ -116,9 +122,7 @@ class Caller:
         for call_id in self._calls:
             self.complete_call(call_id, None)
 
-    def _send_call(self, call_id: int, request: object, max_response_size_bytes: int) -> Transfer | None:
-        encoder = SplicingEncoder()
-        call = Call(call_id, encoder.encode_request(request), max_response_size_bytes)
+    def _send_call(self, call: Call, encoder: SplicingEncoder) -> Transfer | None:
         if len(call.body) <= MAX_SMALL_SIZE_BYTES and not encoder.buffers:
             self._connection.send(call)
             return None

@@ -116,6 +116,7 @@ class Connection(TlsStream):
 
         A large request or response is BULK, and a small one CONTROL. `timeout_s` excludes the time in which bulk
         transfers progress, except in a small call to an untrusted peer without `max_response_size_bytes`.
+        If `request` contains a FileBuffer, a large response of type bytes is one too.
         """
         return await self._caller.call(request, timeout_s, max_response_size_bytes)
 

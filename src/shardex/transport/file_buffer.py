@@ -20,8 +20,8 @@ _PLACEHOLDER = secrets.token_bytes(32)  # It is never sent, so no peer can put i
 class FileBuffer:
     """Bytes in an unlinked file in `directory`, except for a tail in memory. If the disk fails, the tail grows."""
 
-    def __init__(self, directory: Path) -> None:
-        self._directory = directory
+    def __init__(self, directory: Path | None) -> None:
+        self.directory = directory
         self._file: io.FileIO | None = None
         self._file_size_bytes = 0
         self._tail = bytearray()
@@ -37,7 +37,7 @@ class FileBuffer:
         tail = self._tail[max(0, start - file_size_bytes) : max(0, stop - file_size_bytes)]
         return head + tail if tail else head
 
-    def append_bytes(self, content: bytes) -> None:
+    def append_bytes(self, content: bytes | memoryview) -> None:
         self._tail += content
         if len(self._tail) > MAX_TAIL_SIZE_BYTES:
             with contextlib.suppress(OSError):
@@ -49,7 +49,7 @@ class FileBuffer:
 
     def _write_tail(self) -> None:
         if self._file is None:
-            self._file = tempfile.TemporaryFile(buffering=0, dir=self._directory)  # noqa: SIM115
+            self._file = tempfile.TemporaryFile(buffering=0, dir=self.directory)  # noqa: SIM115
             weakref.finalize(self, self._file.close)
         size_bytes = os.pwrite(self._file.fileno(), self._tail, self._file_size_bytes)
         self._file_size_bytes += size_bytes

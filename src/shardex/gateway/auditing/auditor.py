@@ -73,7 +73,7 @@ class Auditor:
         self._sharing = OverdueCheckSharing(node.endpoint, self._gateways, directory)
         self._stakes = Stakes(node.endpoint, self._gateways, directory, writer)
         self._epochs = Epochs(node.registry, directory, node.node_id)
-        self.judges = Judges(node.endpoint, node.registry, node.trust)
+        self.judges = Judges(node.endpoint, node.registry, node.trust, node.data_directory)
         self.replica_prober = self.judges.prober
         self._checker = Checker(directory, self._epochs, self.judges, writer, node.identity)
         budget_bytes = int(EVIDENCE_SHARE_OF_MEMORY * node.config.get_usable_memory_bytes())

@@ -46,22 +46,21 @@ class Checker:
     ) -> Verdict:
         """`edges` has the outer edges of `block_indices`. Raise RevokedError if a revocation prevents a verdict."""
         model, index = route.model, block_indices.start
-        input_edge, output_edge = edges[index], edges[block_indices.stop]
+        input_edge, output_edge = cast_to_field(edges[index]), cast_to_field(edges[block_indices.stop])
         if len(block_indices) > 1:
             receipts = [route.receipts[block_index] for block_index in block_indices]
-            verdict = await self._judges.judge_span(model, receipts, input_edge[:], output_edge[:])
+            verdict = await self._judges.judge_span(model, receipts, input_edge, output_edge)
             self._writer.count_checks(escalation_count=len(block_indices))
             return verdict
         signed = SignedReceipt(route.receipts[index], b"")
         if len(input_edge) + len(output_edge) > _MAX_UNSIGNED_SIZE_BYTES:
             signed = await request_signature(route.members[index], route.receipts[index], self._identity)
-        if disposition == Disposition.SCREEN and is_admissible(model.manifest.content, index, input_edge[:]):
-            evidence = Evidence(signed, input_edge[:], output_edge[:])
+        evidence = Evidence(signed, input_edge, output_edge)
+        if disposition == Disposition.SCREEN and is_admissible(model.manifest.content, index, input_edge):
             route_ids = {member.member_id for member in route.members.values()}
             screen = await run_screen(self._directory, self._epochs, model, evidence, route_ids)
             if screen and await self._is_confirmed(model, evidence, screen):
                 return _CONFIRMED_BY_SCREEN
-        evidence = Evidence(signed, cast_to_field(input_edge), cast_to_field(output_edge))
         return await self._judge_job(model, evidence, disposition == Disposition.REPLICA, route.has_reused_prefix)
 
     def record_outcome(self, receipt: Receipt, outcome: Outcome, has_remainder: bool = False) -> None:

@@ -7,6 +7,7 @@ import functools
 import itertools
 import logging
 from collections.abc import Callable, Sequence
+from pathlib import Path
 from typing import TypeVar
 
 import numpy as np
@@ -26,6 +27,7 @@ from shardex.chain.checks import (
     SelectTokens,
 )
 from shardex.chain.layout import MIN_MULTIPLICATIONS_PER_S
+from shardex.chain.spool import PART_SIZE_BYTES
 from shardex.clock import get_monotonic_s
 from shardex.errors import (
     InvalidInputError,
@@ -46,6 +48,7 @@ from shardex.registry.registry import Registry
 from shardex.registry.replicas import list_holders
 from shardex.transport.connection import Connection
 from shardex.transport.endpoint import Endpoint
+from shardex.transport.file_buffer import FileBuffer, cast_to_field
 from shardex.transport.messages import Request
 from shardex.transport.pool import ConnectionPool
 from shardex.trust.identity import Role
@@ -72,7 +75,10 @@ _SELECTION_CALL_TIMEOUT_S = 10.0
 
 
 class Judges:
-    def __init__(self, endpoint: Endpoint, registry: Registry, trust: TrustState) -> None:
+    def __init__(
+        self, endpoint: Endpoint, registry: Registry, trust: TrustState, temporary_directory: Path | None = None
+    ) -> None:
+        self._temporary_directory = temporary_directory
         self._registry = registry
         self._trust = trust
         self._pool = ConnectionPool(endpoint, Role.REPLICA)
@@ -132,7 +138,7 @@ class Judges:
         payload = np.array(input_ids, TOKEN_DTYPE).tobytes()
         job, block_indices = JobInput(payload, prompt_token_count, sampling), range(model.layout.block_count)
         _, output = await replay_span(functools.partial(self._replay_block, model), block_indices, job)
-        if not output:
+        if not (output := output[:]):
             raise InvalidInputError(f"the prompt is outside the numeric contract of {model.manifest.content.name}")
         layout = BlockLayout(model.manifest.content, block_indices[-1])
         return layout.read_output_states(output), layout.view_output_tokens(output)[:, 0].tolist()
@@ -157,8 +163,13 @@ class Judges:
     async def _replay_block(
         self, model: Model, block_index: int, job: JobInput, noisy_run_index: int | None, routing: RoutingClaim | None
     ) -> bytes:
-        request = ReplayBlock(model.manifest.manifest_id, block_index, job, noisy_run_index, routing)
         token_count = len(job.payload) // model.layout.row_sizes_bytes[block_index]
+        size_bytes = model.layout.get_edge_size_bytes(block_index + 1, token_count, job.prompt_token_count)
+        if size_bytes > PART_SIZE_BYTES and isinstance(job.payload, bytes):  # The output then goes to disk too.
+            buffer = FileBuffer(self._temporary_directory)
+            buffer.append_bytes(job.payload)
+            job = replace(job, payload=cast_to_field(buffer))
+        request = ReplayBlock(model.manifest.manifest_id, block_index, job, noisy_run_index, routing)
         return await self._call_holders(model, block_index, token_count, request, len(job.payload))
 
     async def _call_holders(

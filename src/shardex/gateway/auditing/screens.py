@@ -12,8 +12,9 @@ from shardex.chain.layout import MIN_MULTIPLICATIONS_PER_S
 from shardex.errors import ProtocolError, ShardexError
 from shardex.gateway.auditing.epochs import Epochs
 from shardex.gateway.committed import Model
+from shardex.gateway.edges import compute_edge_digest
 from shardex.gateway.routing.directory import Directory, MemberState
-from shardex.ledger.receipt import Receipt, SignedReceipt, compute_digest, verify_receipt
+from shardex.ledger.receipt import Receipt, SignedReceipt, verify_receipt
 from shardex.model.job_layout import BlockLayout
 from shardex.transport.connection import MIN_BYTES_PER_S
 
@@ -66,7 +67,7 @@ async def _call_screener(screener: MemberState, model: Model, request: RunScreen
     if len(result.output) != size_bytes:
         raise ProtocolError(f"the screen has {len(result.output)} bytes; expected {size_bytes}")
     screen_receipt = request.create_receipt(
-        screener.member_id, layout, compute_digest(request.job.payload), result.output
+        screener.member_id, layout, await compute_edge_digest(request.job.payload, b""), result.output
     )
     signed = SignedReceipt(screen_receipt, result.signature)
     verify_receipt(signed)
