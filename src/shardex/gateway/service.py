@@ -7,6 +7,7 @@ from shardex.accounting.service import create_reader
 from shardex.errors import RevokedError
 from shardex.gateway.api.server import run_api
 from shardex.gateway.engine import Engine
+from shardex.node.memory import collect_garbage_periodically
 from shardex.node.runtime import Node
 from shardex.tasks import retry_until_available, run_together, start_task
 from shardex.trust.revocation import Revocation, RevocationKind
@@ -27,7 +28,12 @@ async def run_gateway(node: Node) -> None:
     try:
         await _wait_for_members(node, engine)
         reader = create_reader(node.store, node.registry, node.endpoint)
-        await run_together(run_api(node, engine, reader), _wait_for_task(running), _fail_when_revoked(node))
+        await run_together(
+            run_api(node, engine, reader),
+            _wait_for_task(running),
+            _fail_when_revoked(node),
+            collect_garbage_periodically(),
+        )
     finally:
         # Closing the API has aborted the requests, so only their records are left.
         with contextlib.suppress(TimeoutError):

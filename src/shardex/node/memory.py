@@ -1,10 +1,12 @@
-"""Controls when free heap pages return to the operating system."""
+"""Controls when garbage and free heap pages return to the operating system."""
 
 import asyncio
 import ctypes
+import gc
 from typing import NoReturn
 
 TRIM_INTERVAL_S = 30.0
+COLLECTION_INTERVAL_S = 60.0
 _MMAP_THRESHOLD_BYTES = 8 << 20
 _M_ARENA_MAX = -8  # From glibc's malloc.h.
 _MAX_ARENA_COUNT = 1
@@ -35,3 +37,10 @@ async def trim_heap_periodically() -> NoReturn:
         await asyncio.sleep(TRIM_INTERVAL_S)
         if malloc_trim:
             malloc_trim(ctypes.c_size_t(0))
+
+
+async def collect_garbage_periodically() -> NoReturn:
+    """The collector's threshold counts objects, not bytes. A gateway's lets thousands of closed connections stay."""
+    while True:
+        await asyncio.sleep(COLLECTION_INTERVAL_S)
+        gc.collect()
