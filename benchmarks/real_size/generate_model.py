@@ -16,13 +16,15 @@ HEAD_SIZE = 128
 def list_file_shapes(config: dict) -> list[dict[str, tuple[int, ...]]]:
     """Return the tensors of each file: one per layer, one for the embedding, and one for the output head."""
     hidden_size, mlp_size = config["hidden_size"], config["intermediate_size"]
+    query_size = config["num_attention_heads"] * HEAD_SIZE
     key_shape, table_shape = (
         (config["num_key_value_heads"] * HEAD_SIZE, hidden_size),
         (config["vocab_size"], hidden_size),
     )
     layer_shapes = {
         **dict.fromkeys(("input_layernorm", "post_attention_layernorm"), (hidden_size,)),
-        **dict.fromkeys(("self_attn.q_proj", "self_attn.o_proj"), (hidden_size, hidden_size)),
+        "self_attn.q_proj": (query_size, hidden_size),
+        "self_attn.o_proj": (hidden_size, query_size),
         **dict.fromkeys(("self_attn.k_proj", "self_attn.v_proj"), key_shape),
         **dict.fromkeys(("mlp.gate_proj", "mlp.up_proj"), (mlp_size, hidden_size)),
         "mlp.down_proj": (hidden_size, mlp_size),
