@@ -12,8 +12,9 @@ import pytest
 
 from shardex.accounting.operations import grant_credit
 from shardex.cluster.api_client import ApiClient, ApiError
-from shardex.model.job import Sampling
-from shardex.model.reference import ReferenceModel
+from shardex.model.block import Block
+from shardex.model.job import JobInput, Sampling
+from shardex.model.reference import ReferenceModel, encode_tokens, open_model
 from shardex.registry.access import add_api_key
 from shardex.testing.behaviors import BUILT_IN_BEHAVIORS
 from shardex.testing.behaviors.outputs import ALTERED_TOKENS_FILE_NAME
@@ -144,13 +145,20 @@ async def test_deviation_convicts_nobody_and_misprices_nothing(start_cluster, na
 async def test_full_verification_undoes_the_choice_of_a_near_tie(start_cluster, name):
     settings = {"drafting": "off"}  # An altered token could otherwise follow a rejected draft.
     cluster = await start_cluster(member_count=8, behaviors=((4, f"{name}=1"),), node_settings=settings)
-    reference = ReferenceModel(Path(cluster.description.models[0].directory))
+    directory = Path(cluster.description.models[0].directory)
+    reference, (manifest, tensors) = ReferenceModel(directory), open_model(directory, 4, "int16")
+    blocks = [Block(manifest, index, tensors) for index in range(4)]
     body = {"model": "standin-0", "max_tokens": 100, "temperature": 0, "ignore_eos": True, "return_token_ids": True}
     paths = [Path(node.data_dir, ALTERED_TOKENS_FILE_NAME) for node in cluster.list_nodes(Role.MEMBER)]
     async with ApiClient(cluster.description.api_urls, cluster.description.api_key) as client:
         for token_id in range(400):
             response = await client.post_json("/v1/completions", body | {"prompt": [token_id], "verification": "full"})
-            assert reference.check_tokens([token_id], response["choices"][0]["token_ids"], Sampling(), 1e-5)
+            output_ids = response["choices"][0]["token_ids"]
+            edge = encode_tokens([token_id, *output_ids[:-1]])
+            for block in blocks:
+                (edge,) = block.replay([JobInput(edge, 1, Sampling())])
+            assert output_ids == blocks[-1].layout.view_output_tokens(edge)[:, 0].tolist()
+            assert reference.check_tokens([token_id], output_ids, Sampling())  # It does not round inner edges.
             if any(path.exists() for path in paths):
                 return
     pytest.fail("the cheater altered no token")
