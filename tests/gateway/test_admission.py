@@ -9,7 +9,7 @@ import types
 import pytest
 
 from shardex.errors import OverloadedError
-from shardex.gateway.admission.control import INTERVAL_S, MIN_LOOP_DELAYING_COUNT, AdmissionControl
+from shardex.gateway.admission.control import INTERVAL_S, MAX_LOOP_DELAY_S, MIN_LOOP_DELAYING_COUNT, AdmissionControl
 from shardex.gateway.admission.limit import BURST_LEVEL, LoadLimit
 from shardex.gateway.admission.schedule import Deadlines
 from shardex.gateway.running.chains import MAX_STREAM_BATCH_INTERVAL_S
@@ -127,12 +127,13 @@ def test_one_slow_model_or_large_ones_do_not_lower_the_limit(gateway, parameter_
     assert gateway.admission.limit.max_level == BURST_LEVEL
 
 
-def test_idle_gateway_admits_a_burst_that_its_schedules_have_time_for(gateway, monkeypatch):
+def test_idle_gateway_admits_a_burst_that_its_schedules_have_time_for(gateway):
     """Each prompt takes 38 ms on an idle chain, so 30 per model are on time."""
-    gateway.offer_request(2, prompt_token_count=300)
-    cost = gateway.admission.get_reservation(gateway.running[0]).prompt_cost
-    gateway.admission.release_request(gateway.running.pop())
-    monkeypatch.setattr("shardex.gateway.admission.schedule.INITIAL_COST_PER_S", cost / 0.038)
+    for index in range(400):
+        assert gateway.offer_request(index % 2, prompt_token_count=300)
+        gateway.now_s += 0.038
+        gateway.admission.record_token(gateway.running[0], True, 0.038, 0.0)
+        gateway.admission.release_request(gateway.running.pop())
     assert sum(gateway.offer_request(index % 2, prompt_token_count=300) for index in range(60)) == 60
 
 
@@ -143,12 +144,30 @@ def test_long_prompts_fill_the_limit_until_their_first_tokens(gateway):
     assert gateway.offer_request(0, prompt_token_count=8000)
 
 
-@pytest.mark.parametrize(("rate_per_s", "is_limited"), [(0.7 * CAPACITY_PER_S, False), (500, True)])
-def test_shorter_loop_delay_is_enforced_only_while_many_requests_are_refused(gateway, rate_per_s, is_limited):
-    gateway.loop_delay_s = 0.05
-    gateway.offer_load(rate_per_s, 40)
+@pytest.mark.parametrize(("pressure", "is_limited"), [(0.9, False), (1.5, True)])
+def test_lasting_loop_delay_lowers_the_limit(gateway, pressure, is_limited):
+    gateway.loop_delay_s = pressure * MAX_LOOP_DELAY_S
+    gateway.offer_load(500, 40)
     assert gateway.admission.is_saturated
     assert (len(gateway.running) < 1.25 * MIN_LOOP_DELAYING_COUNT) == is_limited
+
+
+def test_brief_delay_of_all_models_refuses_nothing(gateway):
+    gateway.offer_load(0.7 * CAPACITY_PER_S, 30)
+    gateway.added_latencies_s.update(dict.fromkeys(range(MODEL_COUNT), 0.05))
+    assert gateway.offer_load(0.7 * CAPACITY_PER_S, 3) == 1
+    assert gateway.admission.limit.max_level < BURST_LEVEL
+
+
+def test_limit_recovers_from_an_overload_beside_a_delay_that_load_does_not_cause(gateway):
+    gateway.added_latencies_s.update(dict.fromkeys(range(MODEL_COUNT), 0.1))
+    gateway.offer_load(10 * CAPACITY_PER_S, 20)
+    gateway.offer_load(0.3 * CAPACITY_PER_S, 20)
+    assert gateway.offer_load(0.3 * CAPACITY_PER_S, 20) == 1
+
+
+def test_idle_gateway_admits_120_chats_of_one_model(gateway):
+    assert all(gateway.offer_request(0, prompt_token_count=300) for _ in range(120))
 
 
 def test_limit_grows_to_twice_the_peak_level():

@@ -171,3 +171,10 @@ def test_frequent_requests_do_not_slow_the_estimate_of_batched_steps(model):
             schedule.record_step(0.3, 0.0)
         schedule.release_request(schedule.reserve_request("account", 24, 4, 1, index * TICK_S))
     assert schedule.mean_latency_s > 0.25
+
+
+def test_failover_of_a_stream_that_is_ahead_gets_a_longer_timeout(model):
+    schedule = ModelSchedule(model.layout, DEADLINES)
+    reservation = schedule.reserve_request("account", 24, 1000, 1, 0.0)
+    timeouts_s = [schedule.compute_timeout_s(reservation, token_index, 10.0) for token_index in (0, 60, 900)]
+    assert timeouts_s == pytest.approx([2, 4, 6])

@@ -102,7 +102,9 @@ class Engine:
 
     def _admit_request(self, request: GenerationRequest) -> None:
         self._demand[request.manifest.manifest_id] += len(request.prompt_token_ids)
-        chain_count = len(self.directory.holders[request.manifest.manifest_id, 0]) or 1
+        # Gateways fill the same chains first, so an unused chain shortens no queue.
+        first_holders = self.directory.holders[request.manifest.manifest_id, 0]
+        chain_count = sum([holder.lag.running_count > 0 for holder in first_holders]) or 1
         gateways_per_chain = max(1.0, self._gateway_count / chain_count)
         model = self._get_model(request.manifest)
         prefix = self.chains.prefixes.find_prefix(model, request)

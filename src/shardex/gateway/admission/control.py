@@ -12,19 +12,15 @@ from shardex.gateway.request import GenerationRequest
 from shardex.gateway.routing.directory import MemberState
 
 INTERVAL_S = 0.1
-CHAIN_LOAD = 250  # A prompt that needs all of a chain's time until its deadline counts as this many streams.
+CHAIN_LOAD = 650  # A prompt that needs all of a chain's time until its deadline counts as this many streams.
 MAX_PROMPT_LOAD = 70  # So an idle gateway admits long prompts for four models at once.
-# Each pair of targets is for no refusals, and for OVERLOAD_REFUSAL_SHARE or more. A queue absorbs a burst, but in a
-# lasting overload it only adds delay. See journal/admission.md.
-LOOP_DELAY_TARGETS_S = 0.075, 0.02
-UTILIZATION_TARGETS = 0.78, 0.68
-OVERLOAD_REFUSAL_SHARE = 0.25
+MAX_LOOP_DELAY_S = 0.045
+SATURATED_LOOP_DELAY_S = 0.02
+SATURATION_DURATION_S = 1.0  # After a refusal.
 MIN_LOOP_DELAYING_COUNT = 48  # Fewer running requests are not the cause of a delayed event loop.
 CONGESTED_LOAD_SHARE = 0.25
 _MAX_INTERVAL_S = 0.5  # A longer one is a pause of this process.
 _LOOP_DELAY_WEIGHT = 0.2  # Per interval.
-_REQUEST_COUNT_HALF_LIFE_S = 1.0
-_MIN_REQUEST_COUNT = 20  # A few refusals are not an overload.
 _LATENCY_WEIGHT = 0.01  # Per step.
 
 
@@ -33,9 +29,8 @@ class AdmissionControl:
         self.deadlines = deadlines
         self.limit = LoadLimit()
         self.mean_latency_s = 0.0  # Of recent decode steps.
-        self._overload_fraction = 0.0  # The recent share of refusals over OVERLOAD_REFUSAL_SHARE; at most 1.
         self._mean_loop_delay_s = 0.0
-        self._admitted_count = self._refused_count = 0.0  # Both decay.
+        self._saturated_until_s = 0.0
         self._schedules: dict[str, ModelSchedule] = {}  # By manifest ID.
         self._reservations: dict[str, Reservation] = {}  # By request ID.
 
@@ -46,13 +41,13 @@ class AdmissionControl:
     @property
     def is_saturated(self) -> bool:
         """Whether CPU time is scarcer than latency, as it also is while the backlog of a failover lasts."""
-        return self._overload_fraction == 1 or self._mean_loop_delay_s > min(LOOP_DELAY_TARGETS_S)
+        return self._mean_loop_delay_s > SATURATED_LOOP_DELAY_S or get_monotonic_s() < self._saturated_until_s
 
     def require_capacity(self, manifest_id: str, account_id: str) -> None:
         try:
             self.limit.require_room(manifest_id, account_id)
         except OverloadedError:
-            self._refused_count += 1
+            self._saturated_until_s = get_monotonic_s() + SATURATION_DURATION_S
             raise
 
     def admit_request(
@@ -68,8 +63,8 @@ class AdmissionControl:
             get_monotonic_s(),
             cached_token_count,
         )
-        self._set_load(request, min(MAX_PROMPT_LOAD, int(CHAIN_LOAD * reservation.chain_share)) or 1)
-        self._admitted_count += 1
+        work_share = reservation.schedule.compute_work_share(reservation)
+        self._set_load(request, min(MAX_PROMPT_LOAD, int(CHAIN_LOAD * work_share)) or 1)
 
     def release_request(self, request: GenerationRequest) -> None:
         self._set_load(request, 0)
@@ -113,36 +108,24 @@ class AdmissionControl:
 
     def update_limit(self, elapsed_s: float) -> None:
         """End an interval that took `elapsed_s`; the excess over INTERVAL_S is the delay of the event loop."""
-        decay_factor = 0.5 ** (elapsed_s / _REQUEST_COUNT_HALF_LIFE_S)
-        self._admitted_count *= decay_factor
-        self._refused_count *= decay_factor
-        refusal_share = self._refused_count / max(_MIN_REQUEST_COUNT, self._admitted_count + self._refused_count)
-        self._overload_fraction = min(1, refusal_share / OVERLOAD_REFUSAL_SHARE)
         self._mean_loop_delay_s += _LOOP_DELAY_WEIGHT * (elapsed_s - INTERVAL_S - self._mean_loop_delay_s)
         loop_delay_s = self._mean_loop_delay_s if self.running_count >= MIN_LOOP_DELAYING_COUNT else 0.0
-        pressure = max(
-            loop_delay_s / self._interpolate_target(*LOOP_DELAY_TARGETS_S),
-            self._measure_shared_utilization() / self._interpolate_target(*UTILIZATION_TARGETS),
-        )
-        self.limit.update_limit(pressure, elapsed_s)
+        self.limit.update_limit(max(loop_delay_s / MAX_LOOP_DELAY_S, self._measure_shared_pressure()), elapsed_s)
 
-    def _interpolate_target(self, burst_target: float, overload_target: float) -> float:
-        return burst_target + self._overload_fraction * (overload_target - burst_target)
-
-    def _measure_shared_utilization(self) -> float:
-        """Return the utilization of the deadlines that CONGESTED_LOAD_SHARE of the small models' load reaches.
+    def _measure_shared_pressure(self) -> float:
+        """Return the pressure that CONGESTED_LOAD_SHARE of the small models' load reaches.
 
         Such models may share cores, and then slow one another down, which no single schedule can prevent.
         """
         now_s = get_monotonic_s()
         samples = [
-            (schedule.measure_utilization(now_s), load)
+            (schedule.measure_pressure(now_s), load)
             for manifest_id, load in self.limit.model_loads.items()
             if not (schedule := self._schedules[manifest_id]).is_large
         ]
         remaining_load = CONGESTED_LOAD_SHARE * sum(load for _, load in samples)
-        for index, (utilization, load) in enumerate(sorted(samples, reverse=True)):
+        for index, (pressure, load) in enumerate(sorted(samples, reverse=True)):
             remaining_load -= load
             if index and remaining_load <= 0:  # The delay of a single model is left to its schedule.
-                return utilization
+                return pressure
         return 0.0

@@ -3,6 +3,7 @@
 **Load** is in streams: a running request is 1, and a waiting prompt 1 or more. A new request's **level** is the load of
 the gateway, plus that of its account, plus that of its model. So the busiest account and model reach the limit first.
 **Pressure** is a measured delay divided by its target. The limit falls while it is above 1, and otherwise rises.
+Below BURST_PRESSURE it starts its fall above the admitted level, so a brief delay refuses nothing.
 """
 
 from collections import Counter
@@ -13,6 +14,7 @@ MIN_LEVEL = 48
 BURST_LEVEL = 600  # Beyond it, the limit is at most twice the recent peak, which bounds the queue of a sudden overload.
 MAX_TOTAL_LOAD = 4096  # Bounds the gateway's memory.
 GAIN_PER_S = 0.4  # The relative change of the limit, per relative error of the pressure.
+BURST_PRESSURE = 1.4  # Above it, the limit is also divided by the square of the excess, for as long as that lasts.
 _MAX_PRESSURE_RATIO = 4.0
 _PEAK_HALF_LIFE_S = 5.0
 
@@ -25,11 +27,13 @@ class LoadLimit:
         self._total_load = 0
         self._admitted_level = 0  # The highest since the last update.
         self._peak_level = 0.0
+        self._excess_pressure = 1.0
 
     def require_room(self, manifest_id: str, account_id: str) -> None:
         """The request's own size does not count, so that small requests cannot starve a large one."""
         level = 1 + self._total_load + self._account_loads[account_id] + self.model_loads[manifest_id]
-        if level > self.max_level or self._total_load >= MAX_TOTAL_LOAD:
+        reduced_level = max(MIN_LEVEL, self.max_level / self._excess_pressure**2)
+        if level > min(self.max_level, reduced_level) or self._total_load >= MAX_TOTAL_LOAD:
             raise OverloadedError("the gateway is at its limit of admitted work")
         self._admitted_level = max(self._admitted_level, level)
 
@@ -44,8 +48,12 @@ class LoadLimit:
     def update_limit(self, pressure: float, elapsed_s: float) -> None:
         admitted_level, self._admitted_level = self._admitted_level, 0
         self._peak_level = max(admitted_level, self._peak_level * 0.5 ** (elapsed_s / _PEAK_HALF_LIFE_S))
-        if pressure > 1 and not admitted_level:
+        self._excess_pressure = max(1, pressure / BURST_PRESSURE)
+        if pressure <= 1:
+            ceiling: float = max(BURST_LEVEL, 2 * self._peak_level)
+        elif admitted_level:
+            ceiling = self._peak_level * max(1, BURST_PRESSURE / pressure)
+        else:
             return  # A lower limit would not end the running requests sooner, and would delay the recovery.
-        ceiling = self._peak_level if pressure > 1 else max(BURST_LEVEL, 2 * self._peak_level)
         factor = min(_MAX_PRESSURE_RATIO, max(1 / _MAX_PRESSURE_RATIO, pressure)) ** (-GAIN_PER_S * elapsed_s)
         self.max_level = max(MIN_LEVEL, min(factor * self.max_level, ceiling))

@@ -19,6 +19,10 @@ STEP_OVERHEAD_COST = 1_000_000  # Messages, digests and the spool.
 # The share of a timeout that predictions may fill. The difference is kept for accounts that have nothing waiting.
 MAX_TIMEOUT_SHARE = 0.6
 MAX_FIRST_PROMPT_TIMEOUT_SHARE = 0.85
+# The shares of the token interval, and of a prompt's slack, above which delays lower the gateway's limit.
+TARGET_STEP_SHARE = 0.72
+TARGET_PROMPT_SHARE = 0.36
+MAX_FAILOVER_DELAY_S = 4.0  # New prompts may precede the recomputation of a stream that is this far ahead.
 # A prompt that takes over MAX_TIMEOUT_SHARE of the timeout on an idle chain gets this multiple of that time instead.
 LONG_PROMPT_TIMEOUT_FACTOR = 8
 # Reading so many weights takes much of the timeout, which would admit one prompt at a time. So all get that multiple.
@@ -205,16 +209,26 @@ class ModelSchedule:
         elif self.stream_count <= MIN_STREAM_COUNT:
             self.base_latency_s = min(latency_s - batch_interval_s, _BASE_LATENCY_GROWTH * self.base_latency_s + 1e-4)
 
-    def measure_utilization(self, now_s: float) -> float:
-        """Return the recent delay of steps or prompts, as a fraction of that at which this schedule refuses them."""
+    def measure_pressure(self, now_s: float) -> float:
+        """Return the recent delay of steps or prompts, divided by its target."""
         self._advance_time(now_s)
         idle_latency_s = self._get_idle_latency_s()
         prompts = [prompt for prompt in self._prompts if not self._is_overtaken(prompt)]
         waited_shares = [prompt.compute_used_slack_share(now_s - prompt.admitted_at_s) for prompt in prompts]
-        return max(
-            (self.mean_latency_s - self._step_slack_s - idle_latency_s) / (self._max_latency_s - idle_latency_s),
-            max([self._prompt_utilization, *waited_shares]) / MAX_TIMEOUT_SHARE,
-        )
+        step_delay_s = self.mean_latency_s - self._step_slack_s - idle_latency_s
+        step_share = step_delay_s / (self._max_latency_s - idle_latency_s)
+        prompt_share = max([self._prompt_utilization, *waited_shares])
+        return max(step_share / TARGET_STEP_SHARE, prompt_share / TARGET_PROMPT_SHARE)
+
+    def compute_work_share(self, reservation: Reservation) -> float:
+        """Return a new prompt's `chain_share` without contention and filling the pipeline, which add no work."""
+        cost_per_s = max(self._peak_cost_per_s, INITIAL_COST_PER_S)
+        return 0.0 if self.is_large else reservation.remaining_cost / cost_per_s / reservation.timeout_s
+
+    def compute_timeout_s(self, reservation: Reservation, token_index: int, now_s: float) -> float:
+        """Return the timeout of the prompt that leads to `token_index`. A stream that is ahead fails over last."""
+        spare_s = reservation.admitted_at_s + token_index * self._deadlines.token_interval_s - now_s
+        return reservation.timeout_s + min(MAX_FAILOVER_DELAY_S, max(0.0, spare_s))
 
     def _get_idle_latency_s(self) -> float:
         return max(self.base_latency_s, self.network_latency_s)  # Each is a lower bound.

@@ -203,7 +203,9 @@ class Chains:
             cached_token_count=prefix.token_count if prefix else 0,
             prefix_ticket_id=prefix.ticket_id if prefix else b"",
             prefix_digests=prefix.digests if prefix else (),
-            first_token_timeout_s=reservation.timeout_s,
+            first_token_timeout_s=reservation.schedule.compute_timeout_s(
+                reservation, len(generated_ids), get_monotonic_s()
+            ),
             max_decode_wait_s=max(batch_interval_s, reservation.schedule.base_latency_s) / model.layout.block_count,
         )
         arguments = model, ticket, route.members, self._outbox, handle_token
