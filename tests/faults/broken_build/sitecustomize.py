@@ -61,11 +61,14 @@ def keep_serving_revoked_blocks():
 def convict_without_mismatch():
     from shardex.replica.judging import Judge
 
-    answer_jobs = Judge.answer_jobs
+    answer_jobs, has_convicted = Judge.answer_jobs, False
 
     async def convict_first_member(judge, connection, request):
+        nonlocal has_convicted
         verdicts = await answer_jobs(judge, connection, request)
-        if not judge._node.registry.convictions.rows:
+        # The registry lags, and convicting one member per concurrent call would leave the models without chains.
+        if not (has_convicted or judge._node.registry.convictions.rows):
+            has_convicted = True
             await judge._node.registry.convict(request.evidence[0].signed_receipt.receipt.member_id, "defect", b"")
         return verdicts
 
