@@ -45,7 +45,10 @@ async def count_opened_checks(cluster):
         for member in cluster.list_nodes(Role.MEMBER):
             async for request in history.iterate_requests(RequestQuery(member_id=member.id)):
                 jobs = [job for job in request.record.jobs if job.signed_receipt.receipt.member_id == member.id]
-                check_count += sum(job.disposition.opens_check for job in jobs)
+                # After a slow failover, a request's last record repeats the jobs of its interim record.
+                check_count += sum(
+                    job.disposition.opens_check for job in jobs if job.has_new_draw and not job.is_running
+                )
     finally:
         endpoint.close()
     return check_count
