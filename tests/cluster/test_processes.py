@@ -13,11 +13,19 @@ from shardex.errors import InvalidInputError, UnavailableError
 def test_allocated_port_is_unavailable_to_other_launchers_but_not_to_its_node(monkeypatch):
     allocator = PortAllocator()
     port = allocator.allocate_port()
-    monkeypatch.setattr(processes.random.SystemRandom, "sample", lambda *_: [port])
+    monkeypatch.setattr(processes.random.SystemRandom, "choices", lambda *_, k: [port])
     with pytest.raises(UnavailableError):
         PortAllocator().allocate_port()
     with socket.create_server((LOOPBACK_HOST, port)) as server:
         assert server.getsockname()[1] == port
+
+
+@pytest.mark.parametrize(("ephemeral_range", "stop_port"), [("10500\t32767\n", 10500), ("1024\t65535\n", 32000)])
+def test_ephemeral_ports_are_avoided_if_possible(monkeypatch, tmp_path, ephemeral_range, stop_port):
+    (tmp_path / "range").write_text(ephemeral_range)
+    monkeypatch.setattr(processes, "_EPHEMERAL_RANGE_PATH", tmp_path / "range")
+    allocator = PortAllocator()
+    assert all(10000 <= allocator.allocate_port() < stop_port for _ in range(10))
 
 
 def test_previous_port_is_kept_unless_another_program_listens_on_it():

@@ -2,8 +2,6 @@
 
 import asyncio
 import contextlib
-import random
-import socket
 import subprocess
 from pathlib import Path
 
@@ -11,6 +9,7 @@ import psutil
 import pytest
 from aetcd import rpc
 
+from shardex.cluster.processes import PortAllocator
 from shardex.errors import NotFoundError, UnavailableError
 from shardex.store.connect import open_store
 from shardex.store.etcd import open_channel
@@ -23,13 +22,8 @@ START_TIMEOUT_S = 90
 
 
 def find_free_ports(count):
-    """Return ports below the ephemeral range, which no outgoing connection can take during a restart."""
-    ports = set()
-    while len(ports) < count:
-        with socket.socket() as probe, contextlib.suppress(OSError):
-            probe.bind(("127.0.0.1", random.SystemRandom().randrange(10_000, 20_000)))
-            ports.add(probe.getsockname()[1])
-    return list(ports)
+    allocator = PortAllocator()
+    return [allocator.allocate_port() for _ in range(count)]
 
 
 def require_etcd():
@@ -44,7 +38,8 @@ class EtcdCluster:
     def __init__(self, directory: Path, arguments=()):
         self.arguments = arguments
         require_etcd()
-        ports = find_free_ports(9)
+        self._allocator = PortAllocator()  # It keeps other tests off the ports of a stopped node.
+        ports = [self._allocator.allocate_port() for _ in range(9)]
         self.directory = directory
         self.addresses = [StoreNodeAddress("127.0.0.1", *ports[offset : offset + 3]) for offset in (0, 3, 6)]
         self.cluster = create_store_cluster(directory / "config", self.addresses)

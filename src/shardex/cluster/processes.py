@@ -12,7 +12,7 @@ import socket
 import subprocess
 import sys
 import weakref
-from collections.abc import AsyncIterator, Iterable
+from collections.abc import AsyncIterator, Iterable, Sequence
 from pathlib import Path
 from subprocess import DEVNULL, PIPE
 from typing import IO, cast
@@ -36,10 +36,19 @@ _NODE_COMMAND = (sys.executable, "-m", "shardex.cli.node_main")
 _POLL_INTERVAL_S = 0.05
 _REAP_INTERVAL_S = 0.25
 _LOG_TAIL_LENGTH = 2000
-# Below the ephemeral range, so that no outgoing connection takes a port while its node is down.
 _PORT_RANGE = range(10000, 32000)
+_EPHEMERAL_RANGE_PATH = Path("/proc/sys/net/ipv4/ip_local_port_range")
 # Each group stops after those that depend on it.
 _STOP_ORDER = ((Role.GATEWAY,), (Role.MEMBER, Role.REPLICA, Role.COORDINATOR), (Role.STORE,))
+
+
+def _list_candidate_ports() -> Sequence[int]:
+    """Avoid ephemeral ports if possible: an outgoing connection may take one while its node is down."""
+    try:
+        first_port, last_port = map(int, _EPHEMERAL_RANGE_PATH.read_text().split())
+    except OSError:
+        return _PORT_RANGE
+    return [port for port in _PORT_RANGE if not first_port <= port <= last_port] or _PORT_RANGE
 
 
 class PortAllocator:
@@ -49,13 +58,14 @@ class PortAllocator:
     """
 
     def __init__(self) -> None:
+        self._candidate_ports = _list_candidate_ports()
         self._allocated_ports: set[int] = set()
         self._reservations = contextlib.ExitStack()
         weakref.finalize(self, self._reservations.close)
 
     def allocate_port(self, preferred_port: int = 0, count: int = 1) -> int:
         """Return the first of `count` consecutive free loopback ports: `preferred_port` if possible."""
-        for first_port in filter(None, (preferred_port, *random.SystemRandom().sample(_PORT_RANGE, 100))):
+        for first_port in filter(None, (preferred_port, *random.SystemRandom().choices(self._candidate_ports, k=100))):
             ports = range(first_port, first_port + count)
             if self._allocated_ports.isdisjoint(ports) and self._reserve_ports(ports, first_port == preferred_port):
                 self._allocated_ports.update(ports)
