@@ -50,7 +50,9 @@ class SelectedToken(Struct, frozen=True, array_like=True):
 
 def select_token(logits: Array, selection: Selection) -> SelectedToken:
     """`logits` may be non-finite, because a member supplies the state."""
-    logits = np.nan_to_num(logits.astype(np.float64), posinf=_MAX_LOGIT, neginf=-_MAX_LOGIT)
+    logits = logits.astype(np.float64)
+    if not np.isfinite(logits).all():
+        logits = np.nan_to_num(logits, posinf=_MAX_LOGIT, neginf=-_MAX_LOGIT)
     token_id = selection.token_id
     if token_id is None:
         token_id = sample_token(_adjust_logits(logits.copy(), selection), selection.sampling, selection.position)
@@ -65,11 +67,13 @@ def select_token(logits: Array, selection: Selection) -> SelectedToken:
 
 def _adjust_logits(logits: Array, selection: Selection) -> Array:
     adjustments = selection.adjustments
-    logits[list(adjustments.biases)] += list(adjustments.biases.values())
-    if adjustments.has_penalties:
+    if adjustments.biases:
+        logits[list(adjustments.biases)] += list(adjustments.biases.values())
+    if adjustments.repetition_penalty != 1:
         seen_ids = np.frombuffer(selection.prompt_ids + selection.output_ids, TOKEN_DTYPE)
         values, penalty = logits[seen_ids], adjustments.repetition_penalty
         logits[seen_ids] = np.where(values > 0, values / penalty, values * penalty)
+    if adjustments.frequency_penalty or adjustments.presence_penalty:
         output_ids, counts = np.unique(np.frombuffer(selection.output_ids, TOKEN_DTYPE), return_counts=True)
         logits[output_ids] -= adjustments.frequency_penalty * counts + adjustments.presence_penalty
     if selection.mask:

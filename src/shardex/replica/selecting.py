@@ -7,6 +7,7 @@ from typing import NamedTuple
 import numpy as np
 
 from shardex.chain.checks import SelectTokens
+from shardex.chain.layout import ROWS_PER_MEMORY_READ
 from shardex.errors import InvalidInputError
 from shardex.manifest.schema import VerifiedManifest
 from shardex.model.arrays import VALUE_DTYPE
@@ -14,11 +15,12 @@ from shardex.model.head import MAX_BATCH_ROW_COUNT, Head
 from shardex.model.job import VALUE_SIZE_BYTES
 from shardex.model.selection import SelectedToken, select_token
 from shardex.node.runtime import Node
-from shardex.replica.judge_queue import HoldBlock
+from shardex.replica.judge_queue import MAX_INLINE_MULTIPLICATION_COUNT, HoldBlock
 from shardex.tasks import start_task
 from shardex.transport.connection import Connection
 
 _LOGIT_COPY_COUNT = 3
+_MULTIPLICATIONS_PER_LOGIT = 512  # Adjusting and sampling one logit takes about as long.
 
 
 class _Call(NamedTuple):
@@ -58,7 +60,7 @@ class TokenSelectionService:
             requests = [call.request for call in calls]
             try:
                 async with self._hold_block(manifest, len(content.blocks) - 1, working_bytes) as block:
-                    results = await asyncio.to_thread(_select_tokens, block.get_head(), requests)
+                    results = await _compute_selections(block.get_head(), requests)
             except Exception as error:  # The callers receive it.
                 for call in calls:
                     if not call.result.done():
@@ -69,6 +71,15 @@ class TokenSelectionService:
                 if not call.result.done():
                     call.result.set_result(tokens)
         del self._queues[manifest.manifest_id]
+
+
+async def _compute_selections(head: Head, requests: list[SelectTokens]) -> list[list[SelectedToken]]:
+    """A small head runs on the event loop, because a thread would wait for the GIL after each NumPy call."""
+    row_count = max(ROWS_PER_MEMORY_READ, sum(len(request.selections) for request in requests))
+    row_cost = head.matrix.output_size * (head.matrix.input_size + _MULTIPLICATIONS_PER_LOGIT)
+    if row_count * row_cost <= MAX_INLINE_MULTIPLICATION_COUNT:
+        return _select_tokens(head, requests)
+    return await asyncio.to_thread(_select_tokens, head, requests)
 
 
 @np.errstate(all="ignore")
