@@ -19,6 +19,7 @@ from shardex.errors import ShardexError
 from shardex.testing.load_processes import list_node_processes
 
 SAMPLE_INTERVAL_S = 2.0
+MAX_MEMORY_SAMPLING_CPU_SHARE = 0.2  # Reading the PSS of 750 members takes 2 CPU seconds.
 QUERY_TIMEOUT_S = 5.0
 MIN_SUSTAINED_DURATION_S = 600.0
 MIN_SUSTAINED_ON_TIME_SHARE = 0.99
@@ -29,7 +30,7 @@ MAX_SUSTAINED_MEMORY_GROWTH = 0.05
 class Sample(NamedTuple):
     taken_at_s: float  # Unix time.
     oldest_check_s: float | None  # None if the query failed.
-    memory_mib: dict[str, list[float]]  # The PSS of each running node, by role.
+    memory_mib: dict[str, list[float]]  # The PSS of each running node, by role; empty if it was not due.
 
 
 class MemoryReport(Struct):
@@ -48,11 +49,15 @@ def collect_samples(description: ClusterDescription) -> Iterator[list[Sample]]:
 
     async def sample_until_stopped() -> None:
         async with ApiClient(description.api_urls, description.api_key) as client:
-            is_stopped = False
+            is_stopped, memory_due_at_s = False, 0.0
             while not is_stopped:
                 is_stopped = await asyncio.to_thread(stopped.wait, SAMPLE_INTERVAL_S)
                 oldest_check_s = await _fetch_oldest_check_s(client)
-                samples.append(Sample(time.time(), oldest_check_s, _measure_memory_mib(description.nodes)))
+                now_s, cpu_time_s, memory_mib = time.time(), time.thread_time(), {}
+                if is_stopped or now_s >= memory_due_at_s:
+                    memory_mib = _measure_memory_mib(description.nodes)
+                    memory_due_at_s = now_s + (time.thread_time() - cpu_time_s) / MAX_MEMORY_SAMPLING_CPU_SHARE
+                samples.append(Sample(now_s, oldest_check_s, memory_mib))
 
     with ThreadPoolExecutor(1) as executor:
         future = executor.submit(asyncio.run, sample_until_stopped())
