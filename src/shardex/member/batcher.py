@@ -33,6 +33,8 @@ MIN_EFFICIENT_TOKEN_COUNT = 64
 MIN_SLICE_TOKEN_COUNT = 4  # Beside streams, as is the next.
 MIN_PREFILL_DURATION_S = 0.001
 MAX_TOKEN_GAP_FACTOR = 1.5  # Of a stream's time per token without prompts.
+# Streams with fewer tokens and the short prompts beside them are one burst, whose first tokens are due together.
+MAX_BURST_TOKEN_COUNT = 8
 # A smaller block's pass costs little more than a hop, so dividing its batches would only add passes.
 MIN_PIPELINED_PARAMETER_COUNT = 1_000_000
 MAX_SMALL_DECODE_COST = 120_000_000  # Unless long contexts make it take several milliseconds.
@@ -218,9 +220,17 @@ class Batcher:
         steps = [job.create_block_step(job.cache) for job in jobs if job.cache is not None]
         return _Pass(jobs, steps, len(jobs) * step_cost + ROWS_PER_MEMORY_READ * layout.parameter_counts[block_index])
 
+    def _has_priority_streams(self) -> bool:
+        """Return whether prompts must yield to streams, as they do except within one burst on an unpaced chain."""
+        return bool(self._streams) and (
+            self._interval_s > 0
+            or any(job.computed_count - job.ticket.prompt_token_count >= MAX_BURST_TOKEN_COUNT for job in self._streams)
+            or any(job.ticket.prompt_token_count > MIN_EFFICIENT_TOKEN_COUNT for job in self._prompts)
+        )
+
     def _compute_slack_s(self) -> float:
         """Return the time until the next expected decode step has to start, or -inf if none is expected."""
-        if self._interval_s:
+        if self._interval_s or not self._has_priority_streams():
             return -math.inf
         offset_s, min_slack_s = self._max_token_gap_s - get_monotonic_s(), _TIMER_RESOLUTION_S - self._get_grace_s()
         slacks_s = [started_at_s + offset_s for started_at_s in self._streams.values()]
@@ -238,7 +248,7 @@ class Batcher:
 
     def _compute_prefill_budget(self) -> float:
         duration_s = MAX_PREFILL_DURATION_S
-        if self._streams:
+        if self._has_priority_streams():
             wait_s = max(self._compute_slack_s(), min([job.ticket.max_decode_wait_s for job in self._streams]))
             duration_s = max(MIN_PREFILL_DURATION_S, self._decode_duration_s, min(duration_s, wait_s))
         return duration_s * self._cost_per_s
@@ -263,7 +273,7 @@ class Batcher:
             if total_cost + cost > budget:
                 if jobs or not is_first_prefill:
                     break
-                min_token_count = MIN_SLICE_TOKEN_COUNT if self._streams else MIN_EFFICIENT_TOKEN_COUNT
+                min_token_count = MIN_SLICE_TOKEN_COUNT if self._has_priority_streams() else MIN_EFFICIENT_TOKEN_COUNT
                 token_count = min(token_count, max(min_token_count, int(token_count * budget / cost)))
                 cost = layout.compute_step_cost(block_index, step.position + start, token_count)
             assert job.cache is not None
