@@ -132,7 +132,9 @@ class Executor:
             operations.append(
                 Operation(program.ENCODE, 0, self._inputs, hidden_size, output_stride=stride, is_output_only=True)
             )
-        self._program = Program(operations, size_bytes, architecture.rms_norm_epsilon, thread_count, input_offset)
+        self._program = Program(
+            operations, self._layers, size_bytes, architecture.rms_norm_epsilon, thread_count, input_offset
+        )
 
     def run_pass(self, states: bytes, segments: Sequence[Segment], input_digests: Array | None = None) -> memoryview:
         """Extend the caches by `states`. A mixture of experts needs the routing digests of the input rows.

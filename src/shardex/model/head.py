@@ -57,7 +57,7 @@ class Head:
             ),
         ]
         size_bytes = self._result_offset + _RESULT_FORMAT.size * MAX_BATCH_ROW_COUNT
-        self._program = Program(operations, size_bytes, self._epsilon, thread_count)
+        self._program = Program(operations, self.matrix, size_bytes, self._epsilon, thread_count)
 
     def iterate_logits(self, states: Array) -> Iterator[Array]:
         """Yield the float32 logits of each row of `states`."""

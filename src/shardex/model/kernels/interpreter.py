@@ -1,10 +1,15 @@
 """The compiled entry point, which runs a table of operations. Importing this module loads or compiles it.
 
 Each operation is divided into tasks, numbered through the whole pass. A thread claims the next task, and waits only
-for the tasks that it depends on. So a thread that gets no core delays nothing unless it holds a task.
+for the tasks that it depends on.
+
+A thread **offers** the task that it has claimed: its slot holds the task's number plus 1. Only the thread that resets
+the slot to 0 writes the task's result, and a product is computed in scratch memory before that. So waiting threads
+take over the task of one that has lost its core. That one may still read weights and inputs after the pass has ended.
 """
 
 from collections.abc import Callable
+from typing import NamedTuple
 
 import numba
 
@@ -12,26 +17,24 @@ from shardex.model.kernels import edges, experts, program, simd
 from shardex.model.kernels.compilation import SOURCE_DIGEST, compile_entry_point
 from shardex.model.kernels.paged_attention import append_position, attend_tile
 from shardex.model.kernels.program import BATCH_LENGTH, OPERATION_LENGTH, PAGE_LENGTH, TILE_ROW_COUNT, Batch, Operation
-from shardex.model.kernels.rows import activate_row, finish_product, multiply_panels, normalize_row
+from shardex.model.kernels.rows import activate_row, copy_rows, finish_product, multiply_panels, normalize_row
 from shardex.model.kernels.simd import load_integer, register_kernel
 
 _TASKS_PER_THREAD = 4
 _MIN_TASK_SIZE = 2 << 20  # In multiplications.
 _SPIN_COUNT = 20_000
+_TAKEOVER_YIELD_COUNT = 200
 _YIELD_COUNT = 2000
 _SLEEP_DURATION_US = 50
 _load_batch, _load_operation = map(simd.define_tuple_load, (BATCH_LENGTH, OPERATION_LENGTH))
 
 
 @register_kernel
-def _wait_for_tasks(counter: int, task_count: int) -> None:
-    attempt_count = 0
-    while simd.load_atomic(counter) < task_count:
-        attempt_count += 1
-        if attempt_count > _SPIN_COUNT + _YIELD_COUNT:
-            simd.sleep_microseconds(_SLEEP_DURATION_US)
-        elif attempt_count > _SPIN_COUNT:
-            simd.yield_core()
+def _pause_thread(attempt_count: int) -> None:
+    if attempt_count > _SPIN_COUNT + _YIELD_COUNT:
+        simd.sleep_microseconds(_SLEEP_DURATION_US)
+    elif attempt_count > _SPIN_COUNT:
+        simd.yield_core()
 
 
 @register_kernel
@@ -133,46 +136,136 @@ def _run_row(operation: Operation, workspace: int, row: int, epsilon: float) -> 
         edges.select_greedy_token(operation, workspace, row)
 
 
+@register_kernel
+def _run_items(
+    batch: Batch,
+    operation: Operation,
+    segments: int,
+    row_count: int,
+    start: int,
+    stop: int,
+    scratch: int,
+    epsilon: float,
+) -> None:
+    """Run a task of any operation but a plain product."""
+    if operation.kind == program.MULTIPLY:
+        experts.multiply_groups(batch, operation, start, stop, scratch)
+    elif operation.kind == program.SELECT_OUTPUTS:
+        _select_outputs(batch, operation, segments)
+    elif program.ROUTE <= operation.kind <= program.COMBINE:
+        experts.run_routing_operation(batch, operation, row_count, start, stop)
+    elif program.APPEND <= operation.kind <= program.ATTEND:
+        for item in range(start, stop):
+            _run_head(batch, operation, segments, item, scratch)
+    else:
+        for row in range(start, stop):
+            _run_row(operation, batch.workspace, row, epsilon)
+
+
+@register_kernel
+def _run_product(
+    batch: Batch, operation: Operation, row_count: int, start: int, stop: int, scratch: int, slot: int, task: int
+) -> bool:
+    """Return whether this thread has completed the task."""
+    workspace, row_size_bytes = batch.workspace, 256 * (stop - start)
+    is_private = batch.thread_count > 1 and row_count * row_size_bytes <= program.MAX_PRIVATE_PRODUCT_SIZE_BYTES
+    target, stride, private_rows = operation.target, operation.output_stride, scratch + program.SCORES_OFFSET
+    if is_private:
+        target, stride = private_rows - workspace - 256 * start, row_size_bytes
+    elif not simd.compare_exchange(slot, task + 1, 0):
+        return False
+    product = Operation(*(operation[:2] + (target,) + operation[3:5] + (stride,) + operation[6:]))  # noqa: RUF005
+    multiply_panels(product, workspace, row_count, start, stop, scratch, slot if is_private else 0, task)
+    if is_private:
+        if not simd.compare_exchange(slot, task + 1, 0):
+            return False
+        copy_rows(private_rows, workspace + operation.target + 256 * start, row_count, stride, operation.output_stride)
+    if operation.factors or operation.biases or operation.residual >= 0:
+        finish_product(operation, workspace, row_count, start, stop)
+    return True
+
+
+class _Cursor(NamedTuple):
+    """An operation and its tasks. Past the last operation, `task_count` is 0 and all tasks are dependencies."""
+
+    operation_index: int
+    first_task: int
+    task_count: int
+    dependency_count: int
+    item_count: int
+    row_count: int
+
+
+@register_kernel
+def _locate_task(batch: Batch, operations: int, operation_count: int, cursor: _Cursor, task: int) -> _Cursor:
+    """Advance `cursor` to the operation of `task`."""
+    index, first_task, task_count, dependency_count, item_count, row_count = cursor
+    while task >= first_task + task_count:
+        index, first_task = index + 1, first_task + task_count
+        if index == operation_count:
+            return _Cursor(index, first_task, 0, first_task, 0, 0)
+        operation = Operation(*_load_operation(operations + 8 * OPERATION_LENGTH * index))
+        row_count = batch.output_row_count if operation.is_output_only else batch.row_count
+        item_count = _count_items(batch, operation, row_count)
+        task_count = min(item_count, _count_tasks(batch, operation, row_count))
+        if not operation.is_independent:
+            dependency_count = first_task
+    return _Cursor(index, first_task, task_count, dependency_count, item_count, row_count)
+
+
+@register_kernel
+def _get_slot(finished: int, thread_index: int) -> int:
+    return finished + 8 * program.SLOT_LENGTH * (thread_index + 1)
+
+
+@register_kernel
+def _wait_for_task(
+    batch: Batch, operations: int, operation_count: int, finished: int, slot: int, task: int, cursor: _Cursor
+) -> tuple[int, int, _Cursor]:
+    """Return the last three arguments once `task` can start, or those of an offered task that has long delayed it."""
+    attempt_count = 0
+    while simd.load_atomic(finished) < cursor.dependency_count:
+        attempt_count += 1
+        for index in range(batch.thread_count if attempt_count > _SPIN_COUNT + _TAKEOVER_YIELD_COUNT else 0):
+            other_task = simd.load_atomic(_get_slot(finished, index)) - 1
+            if 0 <= other_task < cursor.dependency_count:
+                other = _locate_task(batch, operations, operation_count, _Cursor(-1, 0, 0, 0, 0, 0), other_task)
+                if simd.load_atomic(finished) >= other.dependency_count:
+                    return _get_slot(finished, index), other_task, other
+        _pause_thread(attempt_count)
+    return slot, task, cursor
+
+
 def _compile_entry_points(source_digest: int) -> tuple[Callable[..., int], Callable[..., int]]:
-    def run_tasks(operations: int, operation_count: int, header: int, epsilon: float, thread_index: int) -> int:
+    def run_tasks(
+        operations: int, operation_count: int, header: int, epsilon: float, thread_index: int, scratch: int
+    ) -> int:
         batch = Batch(*_load_batch(header))
-        claimed, finished = header, header + 8 * batch.finished_index
-        segments, workspace = header + 8 * BATCH_LENGTH, batch.workspace
-        scratch = batch.scratch + thread_index * (program.SCORES_OFFSET + TILE_ROW_COUNT * batch.score_stride)
-        task, first_task, dependency_count = simd.increment_atomic(claimed), 0, 0
-        for index in range(operation_count):
+        claimed, finished, segments = header, header + 8 * batch.finished_index, header + 8 * BATCH_LENGTH
+        own_slot = slot = _get_slot(finished, thread_index)
+        own_task, own_cursor = 0, _Cursor(-1, 0, 0, 0, 0, 0)
+        while True:
+            if slot == own_slot:
+                own_task = simd.increment_atomic(claimed)
+                simd.store_atomic(own_slot, own_task + 1)
+                own_cursor = _locate_task(batch, operations, operation_count, own_cursor, own_task)
+                if thread_index and not own_cursor.task_count:
+                    return source_digest
+            slot, task, cursor = _wait_for_task(
+                batch, operations, operation_count, finished, own_slot, own_task, own_cursor
+            )
+            index, first_task, task_count, _, item_count, row_count = cursor
+            if not task_count:
+                return source_digest
             operation = Operation(*_load_operation(operations + 8 * OPERATION_LENGTH * index))
-            row_count = batch.output_row_count if operation.is_output_only else batch.row_count
-            item_count = _count_items(batch, operation, row_count)
-            task_count = min(item_count, _count_tasks(batch, operation, row_count))
-            if not operation.is_independent:
-                dependency_count = first_task
-            while task < first_task + task_count:
-                _wait_for_tasks(finished, dependency_count)
-                start = item_count * (task - first_task) // task_count
-                stop = item_count * (task - first_task + 1) // task_count
-                if operation.kind == program.MULTIPLY and operation.slots_per_row:
-                    experts.multiply_groups(batch, operation, start, stop, scratch)
-                elif operation.kind == program.MULTIPLY:
-                    multiply_panels(operation, workspace, row_count, start, stop, scratch)
-                    if operation.factors or operation.biases or operation.residual >= 0:
-                        finish_product(operation, workspace, row_count, start, stop)
-                elif operation.kind == program.SELECT_OUTPUTS:
-                    _select_outputs(batch, operation, segments)
-                elif program.ROUTE <= operation.kind <= program.COMBINE:
-                    experts.run_routing_operation(batch, operation, row_count, start, stop)
-                elif program.APPEND <= operation.kind <= program.ATTEND:
-                    for item in range(start, stop):
-                        _run_head(batch, operation, segments, item, scratch)
-                else:
-                    for row in range(start, stop):
-                        _run_row(operation, workspace, row, epsilon)
+            start = item_count * (task - first_task) // task_count
+            stop = item_count * (task - first_task + 1) // task_count
+            if operation.kind == program.MULTIPLY and not operation.slots_per_row:
+                if _run_product(batch, operation, row_count, start, stop, scratch, slot, task):
+                    simd.increment_atomic(finished)
+            elif simd.compare_exchange(slot, task + 1, 0):
+                _run_items(batch, operation, segments, row_count, start, stop, scratch, epsilon)
                 simd.increment_atomic(finished)
-                task = simd.increment_atomic(claimed)
-            first_task += task_count
-        if thread_index == 0:
-            _wait_for_tasks(finished, first_task)
-        return source_digest
 
     def check_rows(payload: bytes, stride: int, size: int, is_int16: bool, min_rms: float, max_rms: float) -> int:
         """Return a positive number if the whole rows of `payload` are in range, and otherwise 0."""
@@ -181,7 +274,7 @@ def _compile_entry_points(source_digest: int) -> tuple[Callable[..., int], Calla
 
     int64, float64, buffer = numba.int64, numba.float64, numba.typeof(b"")
     return (
-        compile_entry_point(run_tasks, (int64, int64, int64, float64, int64), is_gil_released=True),
+        compile_entry_point(run_tasks, (int64, int64, int64, float64, int64, int64), is_gil_released=True),
         compile_entry_point(check_rows, (buffer, int64, int64, numba.boolean, float64, float64), is_gil_released=False),
     )
 

@@ -1,5 +1,6 @@
 """Runs a table of operations on the calling thread's workspace, with helper threads if the pass is large."""
 
+import contextlib
 import functools
 import os
 import queue
@@ -18,15 +19,15 @@ from shardex.model.kernels.thread_limit import ThreadLimit
 
 # Waking a thread costs as much as this many multiplications.
 _MIN_THREAD_MULTIPLICATION_COUNT = 8 << 20
-_MIN_THREAD_CHANNEL_COUNT = 128  # Of the narrowest product. With fewer, most threads would find no task.
-_PADDING = (0,) * 16  # Keeps the polled counter on cache lines of its own.
+_MIN_THREAD_CHANNEL_COUNT = 96  # Of the narrowest product. With fewer, most threads would find no task.
+_SLOT = bytes(8 * program.SLOT_LENGTH)
 _NO_ATTENTION = (0,) * (program.BATCH_LENGTH - program.Batch._fields.index("rotations"))
 
 
 class Kernels(NamedTuple):
     """The entry points of `interpreter.py`."""
 
-    run_tasks: Callable[[int, int, int, float, int], int]
+    run_tasks: Callable[[int, int, int, float, int, int], int]
     check_rows: Callable[[bytes, int, int, bool, float, float], int]
 
 
@@ -45,7 +46,8 @@ def _start_helpers(thread_count: int) -> "queue.SimpleQueue[Callable[[], None]]"
 
     def run_calls() -> None:
         while True:
-            calls.get()()
+            with contextlib.suppress(OSError, MemoryError):  # Without scratch memory, it leaves the pass to others.
+                calls.get()()
 
     for _ in range(thread_count - 1):
         threading.Thread(target=run_calls, name="kernel", daemon=True).start()
@@ -78,11 +80,15 @@ def release_workspace() -> None:
 
 
 class Program:
-    """Operations on the first `buffer_size_bytes` of a workspace, with the input at `input_offset`."""
+    """Operations on the first `buffer_size_bytes` of a workspace, with the input at `input_offset`.
+
+    `weights` owns the matrices of the operations, which a helper thread may read after its pass; see `interpreter.py`.
+    """
 
     def __init__(
         self,
         operations: Sequence[Operation],
+        weights: object,
         buffer_size_bytes: int,
         epsilon: float,
         thread_count: int,
@@ -90,6 +96,7 @@ class Program:
     ) -> None:
         self._run_tasks = load_kernels().run_tasks
         self._operations = np.array(operations, np.int64)
+        self._weights = weights
         self._table = self._operations.ctypes.data, len(operations)
         self._input_offset = input_offset
         self._scratch_offset = buffer_size_bytes + -buffer_size_bytes % 64
@@ -117,33 +124,42 @@ class Program:
             thread_count = min(thread_count, multiplication_count // _MIN_THREAD_MULTIPLICATION_COUNT or 1)
         # Whole pages of scores, two vectors of zeros, and the reciprocal of their sum.
         score_stride = 4 * (max_key_count + -max_key_count % program.PAGE_LENGTH) + 192
-        scratch_size_bytes = thread_count * (program.SCORES_OFFSET + program.TILE_ROW_COUNT * score_stride)
+        private_size_bytes = program.MAX_PRIVATE_PRODUCT_SIZE_BYTES if thread_count > 1 else 0
+        scratch_size_bytes = program.SCORES_OFFSET + max(program.TILE_ROW_COUNT * score_stride, private_size_bytes)
         memory, address = _workspace.reserve_memory(self._scratch_offset + scratch_size_bytes)
         memory[self._input_offset : self._input_offset + len(rows)] = rows
         scratch, segment_count = address + self._scratch_offset, len(segment_fields) // program.SEGMENT_LENGTH
-        fields = [0, 0, thread_count, address, scratch, score_stride, row_count, output_row_count, segment_count]
+        fields = [0, 0, thread_count, address, score_stride, row_count, output_row_count, segment_count]
         fields += attention_fields
         fields += segment_fields
+        fields[1] = len(fields) + program.SLOT_LENGTH
+        header = array("q", fields)
+        header.frombytes(_SLOT * (2 + thread_count))
         if thread_count == 1:
-            fields[1] = len(fields)
-            self._run_thread(array("q", [*fields, 0]), 0)
+            self._run_thread(header, 0, scratch)
         else:
-            thread_count = min(thread_count, self._thread_limit.thread_count)
-            fields[1:3] = len(fields) + len(_PADDING), thread_count
-            self._run_threads(array("q", [*fields, *_PADDING, *_PADDING]), thread_count)
+            header[2] = thread_count = min(thread_count, self._thread_limit.thread_count)
+            self._run_threads(header, thread_count, memory, scratch, scratch_size_bytes)
         return memory
 
-    def _run_thread(self, header: "array[int]", thread_index: int) -> None:
-        self._run_tasks(*self._table, header.buffer_info()[0], self._epsilon, thread_index)
+    def _run_thread(self, header: "array[int]", thread_index: int, scratch: int) -> None:
+        self._run_tasks(*self._table, header.buffer_info()[0], self._epsilon, thread_index, scratch)
 
-    def _run_threads(self, header: "array[int]", thread_count: int) -> None:
+    def _run_helper(
+        self, header: "array[int]", thread_index: int, scratch_size_bytes: int, _memory: memoryview
+    ) -> None:
+        """This call may outlive its pass, so it keeps that pass's `_memory` mapped and has its own scratch memory."""
+        self._run_thread(header, thread_index, _workspace.reserve_memory(scratch_size_bytes)[1])
+
+    def _run_threads(
+        self, header: "array[int]", thread_count: int, memory: memoryview, scratch: int, scratch_size_bytes: int
+    ) -> None:
         started_at_s, cpu_started_at_s = time.perf_counter(), time.process_time()
         calls = _start_helpers(self._core_count)
         try:
             for index in range(1, thread_count):
-                # One that starts late finds no task, and reads only the header and the operations.
-                calls.put(functools.partial(self._run_thread, header, index))
+                calls.put(functools.partial(self._run_helper, header, index, scratch_size_bytes, memory))
         finally:
-            self._run_thread(header, 0)  # No task may outlive this call, even after an interrupt.
+            self._run_thread(header, 0, scratch)  # No result may be written after this call, even after an interrupt.
         duration_s, cpu_time_s = time.perf_counter() - started_at_s, time.process_time() - cpu_started_at_s
         self._thread_limit.record_pass(thread_count, duration_s, cpu_time_s, started_at_s + duration_s)

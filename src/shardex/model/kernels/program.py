@@ -9,6 +9,8 @@ MEMORY_BOUND_ROW_COUNT = 8  # Fewer rows take as long, since reading the weights
 MAX_CHUNK_DEPTH = 256  # Channels per partial sum, which also bounds the accumulation error.
 # A thread's scratch memory starts with one widened chunk, or one tile of attention output. Its scores follow.
 SCORES_OFFSET = 4 * PANEL_WIDTH * MAX_CHUNK_DEPTH
+MAX_PRIVATE_PRODUCT_SIZE_BYTES = 1 << 20  # With several threads, a task's product is first written over the scores.
+SLOT_LENGTH = 16  # Keeps the count of finished tasks, and each thread's slot after it, on cache lines of their own.
 
 # Panel formats. NARROW_FLOAT32 has 32 columns, for the values of a small head.
 FLOAT32, FLOAT16, BFLOAT16, NARROW_FLOAT32, Q8, Q4 = range(6)
@@ -56,7 +58,6 @@ class Batch(NamedTuple):
     finished_index: int  # Of the header's count of finished tasks, which waiting threads poll.
     thread_count: int
     workspace: int
-    scratch: int
     score_stride: int
     row_count: int
     output_row_count: int

@@ -66,9 +66,19 @@ def activate_row(operation: Operation, workspace: int, row: int) -> None:
 
 @register_kernel
 def multiply_panels(
-    operation: Operation, workspace: int, row_count: int, start_panel: int, stop_panel: int, scratch: int
+    operation: Operation,
+    workspace: int,
+    row_count: int,
+    start_panel: int,
+    stop_panel: int,
+    scratch: int,
+    slot: int = 0,
+    task: int = 0,
 ) -> None:
-    """Write the product with panels `start_panel` to `stop_panel`. `scratch` holds one widened chunk."""
+    """Write the product with panels `start_panel` to `stop_panel`. `scratch` holds one widened chunk.
+
+    If the address `slot` is not 0, return early once it no longer offers `task`; see `interpreter.py`.
+    """
     format_id, input_size, output_stride = operation.format_id, operation.input_size, operation.output_stride
     channel_size_bytes = CHANNEL_SIZES_BYTES[format_id]
     tile_count = -(-row_count // TILE_ROW_COUNT)
@@ -79,6 +89,8 @@ def multiply_panels(
         block_stop = min(block_start + block_depth, input_size)
         for panel in range(start_panel, stop_panel):
             for start in range(block_start, block_stop, _CHUNK_DEPTH):
+                if slot and simd.load_atomic(slot) != task + 1:
+                    return
                 depth = min(_CHUNK_DEPTH, block_stop - start)
                 chunk = operation.weights + (panel * input_size + start) * channel_size_bytes
                 if row_count <= _MAX_SINGLE_SWEEP_ROW_COUNT:
@@ -99,6 +111,15 @@ def multiply_panels(
                     multiply_tile(FLOAT32 if should_widen else format_id, tile_row_count, *arguments)
                     row += tile_row_count
                     prefetch += stride * depth
+
+
+@register_kernel
+def copy_rows(source: int, target: int, row_count: int, row_size_bytes: int, target_stride: int) -> None:
+    for row in range(row_count):
+        for offset in range(0, row_size_bytes, 64):
+            simd.store_vector(
+                target + row * target_stride + offset, load_vector(source + row * row_size_bytes + offset)
+            )
 
 
 @register_kernel

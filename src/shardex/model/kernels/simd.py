@@ -146,6 +146,16 @@ def emit_atomic_load(builder: ir.IRBuilder, address: ir.Value) -> ir.Value:
     return builder.load_atomic(builder.inttoptr(address, I64.as_pointer()), "acquire", 8)
 
 
+def emit_atomic_store(builder: ir.IRBuilder, address: ir.Value, value: ir.Value) -> None:
+    builder.store_atomic(value, builder.inttoptr(address, I64.as_pointer()), "release", 8)
+
+
+def emit_compare_exchange(builder: ir.IRBuilder, address: ir.Value, expected: ir.Value, value: ir.Value) -> ir.Value:
+    """Store `value` if `address` holds `expected`, and return whether it did."""
+    result = builder.cmpxchg(builder.inttoptr(address, I64.as_pointer()), expected, value, "acq_rel", "acquire")
+    return builder.extract_value(result, 1)
+
+
 def define_intrinsic(signature: Any, emit: Callable[..., Any]) -> Any:
     """Return a Numba intrinsic whose code is `emit(builder, *arguments)`."""
 
@@ -218,6 +228,8 @@ sleep_microseconds = define_intrinsic(
 )
 increment_atomic = define_intrinsic(int64(int64), emit_atomic_increment)
 load_atomic = define_intrinsic(int64(int64), emit_atomic_load)
+store_atomic = define_intrinsic(void(int64, int64), emit_atomic_store)
+compare_exchange = define_intrinsic(types.boolean(int64, int64, int64), emit_compare_exchange)
 overload_operator(operator.add, ir.IRBuilder.fadd)
 overload_operator(operator.sub, ir.IRBuilder.fsub)
 overload_operator(operator.mul, ir.IRBuilder.fmul)
