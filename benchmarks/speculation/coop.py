@@ -4,6 +4,7 @@ import argparse
 import asyncio
 import contextlib
 import itertools
+import statistics
 import tempfile
 import time
 from pathlib import Path
@@ -85,6 +86,9 @@ async def measure_modes(arguments: argparse.Namespace, cluster: LocalCluster, li
         links.set_conditions()
         for mode in arguments.modes:
             workload.print_rates(f"drafting={mode}", results[mode], f"differing answers: {differing_counts[mode]}")
+        for mode in [mode for mode in results if mode != "off" and "off" in results]:
+            gains = [each.rate / plain.rate for each, plain in zip(results[mode], results["off"], strict=True)]
+            print(f"drafting={mode}: gain median {statistics.median(gains):.2f}, minimum {min(gains):.2f}")
         print("audits:", await clients["off"].get_json("/v1/audits"))
         print("members:", *[member["state"] for member in (await clients["off"].get_json("/v1/members"))["data"]])
 
@@ -93,6 +97,7 @@ async def measure_coop(arguments: argparse.Namespace, links: Links) -> None:
     settings = {"listen_host": "0.0.0.0", "advertised_host": REMOTE_HOST, "max_cores": arguments.core_count}
     settings |= {"first_token_deadline_s": 600, "token_interval_s": 5}  # Admits the batch of plain answers.
     settings |= {"min_prefix_multiplication_count": 1 << 60}  # A mode must not reuse another's prefix.
+    settings |= {"lockstep_batches": False}  # As on separate machines.
     with tempfile.TemporaryDirectory() as directory:
         options = LocalClusterOptions(
             Path(directory),

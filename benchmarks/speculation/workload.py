@@ -29,6 +29,10 @@ class Result(NamedTuple):
     token_count: int  # After the first token, as is the duration.
     duration_s: float
 
+    @property
+    def rate(self) -> float:
+        return self.token_count / self.duration_s
+
 
 def create_parser(description: str | None) -> argparse.ArgumentParser:
     parser = argparse.ArgumentParser(description=description)
@@ -74,6 +78,6 @@ def pin_process(pid: int, cores: list[int]) -> None:
 
 
 def print_rates(name: str, results: list[Result], suffix: str = "") -> None:
-    rates = [result.token_count / result.duration_s for result in results]
+    rates = [result.rate for result in results]
     cells = [f"{case.kind}@{case.temperature:g}={count / duration_s:.1f}" for case, count, duration_s in results]
     print(f"{name}: median {statistics.median(rates):.2f} tokens/s;", *cells, suffix, flush=True)
