@@ -10,7 +10,7 @@ import pytest
 
 from shardex.chain.layout import ROWS_PER_MEMORY_READ
 from shardex.chain.messages import Step
-from shardex.member.batcher import INITIAL_COST_PER_S, MAX_INLINE_COST, Batcher
+from shardex.member.batcher import INITIAL_COST_PER_S, MAX_BURST_TOKEN_COUNT, MAX_INLINE_COST, Batcher
 from shardex.member.job import LoadedBlock, PendingStep
 from shardex.model.block import BlockStep
 from tests.virtual_time import run_in_virtual_time
@@ -34,6 +34,7 @@ class FakeJob:
         self.pending_steps = collections.deque()
         self.received_count = self.computed_count = 0
         self.output = b""
+        self.is_restoring = False
         self.is_idle = asyncio.Event()
 
     def create_block_step(self, cache):
@@ -152,6 +153,19 @@ async def test_long_prompt_at_most_doubles_the_time_of_a_decode_step():
         durations_s.append(await measure_step_s())
         member.passes.clear()
     assert len(durations_s) > 20 and max(durations_s) <= 2.01 * idle_s
+
+
+@pytest.mark.parametrize("token_count", [MAX_BURST_TOKEN_COUNT - 1, MAX_BURST_TOKEN_COUNT])
+@run_in_virtual_time
+async def test_short_prompt_is_sliced_only_beside_a_stream_of_an_earlier_burst(token_count):
+    member = FakeMember(LARGE_PARAMETER_COUNT)
+    await wait_for_jobs([stream := member.start_job(b"p")])
+    for _ in range(token_count):
+        member.send_step(stream)
+        await wait_for_jobs([stream])
+    member.passes.clear()
+    await wait_for_jobs([member.start_job(bytes(60))])
+    assert (len(member.passes) > 1) == (token_count == MAX_BURST_TOKEN_COUNT)
 
 
 @run_in_virtual_time

@@ -1,4 +1,4 @@
-"""The first member of a chain that shares its cores merges the streams into one batch."""
+"""The first member of a chain that shares its cores merges the streams into one or two batches."""
 
 import asyncio
 
@@ -7,11 +7,17 @@ import pytest
 from shardex.chain.layout import ROWS_PER_MEMORY_READ
 from shardex.member.batcher import INITIAL_COST_PER_S
 from shardex.member.lockstep import LockstepBatcher
+from shardex.model.kernels.thread_limit import ThreadLimit
 from tests.member.test_batcher import BLOCK_COUNT, FakeMember, wait_for_jobs
 from tests.virtual_time import run_in_virtual_time
 
 PARAMETER_COUNT = 10_000_000
 PASS_DURATION_S = ROWS_PER_MEMORY_READ * PARAMETER_COUNT / INITIAL_COST_PER_S
+
+
+@pytest.fixture(autouse=True)
+def restore_core_share(monkeypatch):
+    monkeypatch.setattr(ThreadLimit, "core_share", 1.0)
 
 
 async def run_round(member, jobs):
@@ -27,15 +33,25 @@ async def run_round(member, jobs):
 async def start_streams(stream_count):
     member = FakeMember(PARAMETER_COUNT, 0, LockstepBatcher)
     await wait_for_jobs(jobs := [member.start_job(b"p") for _ in range(stream_count)])
-    assert await run_round(member, jobs[-1:]) == [1]
-    assert await run_round(member, jobs) == [stream_count]
     return member, jobs
 
 
+@pytest.mark.parametrize("expected_sizes", [[10], [9, 9]])
 @run_in_virtual_time
-async def test_staggered_streams_stay_in_one_batch():
-    member, jobs = await start_streams(10)
-    assert await run_round(member, jobs[::-1]) == [10]
+async def test_staggered_streams_fill_batches_that_divide_the_cores(expected_sizes):
+    member, jobs = await start_streams(sum(expected_sizes))
+    assert await run_round(member, jobs[::-1]) == expected_sizes
+    assert ThreadLimit.core_share == 1 / len(expected_sizes)
+
+
+@run_in_virtual_time
+async def test_short_prompts_join_a_batch_whole_and_in_limited_number():
+    member, (stream,) = await start_streams(1)
+    member.passes.clear()
+    jobs = [member.start_job(bytes(30)) for _ in range(3)]
+    member.send_step(stream)
+    await wait_for_jobs(jobs)
+    assert [[len(step.payload) for step in steps] for steps in member.passes] == [[30, 30, 1], [30]]
 
 
 @run_in_virtual_time

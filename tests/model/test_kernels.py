@@ -3,6 +3,7 @@
 import os
 import subprocess
 import sys
+import threading
 
 import numpy as np
 import pytest
@@ -13,7 +14,7 @@ from shardex.manifest.schema import Architecture, BlockEntry, FileEntry, Manifes
 from shardex.model.arrays import BFLOAT16_DTYPE, REFERENCE_DTYPE
 from shardex.model.block import Block, BlockStep
 from shardex.model.job import JobInput, Sampling
-from shardex.model.kernels import launch
+from shardex.model.kernels import launch, program
 from shardex.model.layout import OUTPUT_HEAD_NAME, get_tensor_shapes
 from shardex.model.quantization import Q4_DTYPE, Q8_DTYPE, quantize_values, widen_values
 from shardex.model.reference import encode_tokens
@@ -42,12 +43,17 @@ def create_model(generator, head_size=32, dtype=np.float32):
     return manifest, tensors
 
 
-@pytest.mark.parametrize("dtype", [np.float32, np.float16, BFLOAT16_DTYPE, Q8_DTYPE, Q4_DTYPE])
-@pytest.mark.parametrize(("head_size", "thread_count"), [(2, 1), (32, 3), (42, 1), (64, 2), (100, 8), (128, 1)])
-def test_kernels_equal_the_reference(monkeypatch, dtype, head_size, thread_count):
+@pytest.fixture
+def use_all_threads(monkeypatch):
     monkeypatch.setattr(launch, "_MIN_THREAD_MULTIPLICATION_COUNT", 1)
     monkeypatch.setattr(launch, "_MIN_THREAD_CHANNEL_COUNT", 1)
     monkeypatch.setattr(launch.ThreadLimit, "record_pass", lambda *_: None)
+
+
+@pytest.mark.usefixtures("use_all_threads")
+@pytest.mark.parametrize("dtype", [np.float32, np.float16, BFLOAT16_DTYPE, Q8_DTYPE, Q4_DTYPE])
+@pytest.mark.parametrize(("head_size", "thread_count"), [(2, 1), (32, 3), (42, 1), (64, 2), (100, 8), (128, 1)])
+def test_kernels_equal_the_reference(dtype, head_size, thread_count):
     generator = np.random.default_rng(head_size)
     manifest, tensors = create_model(generator, head_size, dtype)
     lengths = [(1, 1), (3, 3), (1, 5), (7, 70), (259, 261), (9, 4)]
@@ -62,6 +68,26 @@ def test_kernels_equal_the_reference(monkeypatch, dtype, head_size, thread_count
         np.testing.assert_allclose(batched, expected, atol=3e-5)
         np.testing.assert_allclose(block.compute_states([job])[0], expected, atol=3e-5)
         np.testing.assert_allclose(block.compute_states([job], REFERENCE_DTYPE)[0], expected, atol=1e-12)
+
+
+@pytest.mark.usefixtures("use_all_threads")
+def test_tasks_of_threads_that_never_resume_are_taken_over(monkeypatch):
+    manifest, tensors = create_model(np.random.default_rng(0))
+    block, jobs = Block(manifest, 0, tensors, thread_count=8), [JobInput(encode_tokens([1, 2]), 2, Sampling())]
+    expected, outputs = block.replay(jobs), []
+
+    def run_without_helpers(self, header, thread_count, _memory, scratch, _scratch_size_bytes):
+        """Helper `index` has claimed and offered task `index - 1`: norms, products and a token's selection."""
+        header[0] = thread_count - 1
+        for index in range(1, thread_count):
+            header[header[1] + program.SLOT_LENGTH * (index + 1)] = index
+        self._run_thread(header, 0, scratch)
+
+    monkeypatch.setattr(launch.Program, "_run_threads", run_without_helpers)
+    thread = threading.Thread(target=lambda: outputs.extend(block.replay(jobs)), daemon=True)
+    thread.start()
+    thread.join(timeout=60)
+    assert outputs == expected
 
 
 @pytest.mark.parametrize("dtype", [BFLOAT16_DTYPE, Q4_DTYPE])

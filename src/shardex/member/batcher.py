@@ -63,8 +63,6 @@ class _Pass:
 
 
 class Batcher:
-    min_pipelined_job_count = MIN_PIPELINED_JOB_COUNT
-
     def __init__(
         self,
         handle_outputs: Callable[[list[Job], list[bytes]], None],
@@ -213,12 +211,15 @@ class Batcher:
             pass_count = math.ceil(len(jobs) * max(step_cost / MAX_SMALL_DECODE_COST, 1 / MAX_PASS_TOKEN_COUNT))
             del jobs[math.ceil(len(jobs) / pass_count) :]
         else:
-            del jobs[max(self.min_pipelined_job_count, math.ceil(len(self._streams) / layout.block_count)) :]
+            del jobs[self._compute_max_job_count(layout.block_count) :]
         for job in jobs:
             del waiting_jobs[job]
             self._streams[job] = self._started_at_s
         steps = [job.create_block_step(job.cache) for job in jobs if job.cache is not None]
         return _Pass(jobs, steps, len(jobs) * step_cost + ROWS_PER_MEMORY_READ * layout.parameter_counts[block_index])
+
+    def _compute_max_job_count(self, block_count: int) -> int:
+        return max(MIN_PIPELINED_JOB_COUNT, math.ceil(len(self._streams) / block_count))
 
     def _has_priority_streams(self) -> bool:
         """Return whether prompts must yield to streams, as they do except within one burst on an unpaced chain."""

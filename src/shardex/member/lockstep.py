@@ -1,33 +1,37 @@
-"""Keeps a chain's streams in one batch, for members that share their cores and their memory bus.
+"""Keeps a chain's streams in one or two batches, for members that share their cores and their memory bus.
 
-Such members gain nothing from running batches at the same time, and each further batch reads all weights again.
+Each further batch reads all weights again, and its threads compete with the others'.
 See journal/shared-machine-batches.md.
 """
 
 import asyncio
+import math
 from collections.abc import Callable
 from typing import Any
 
+from shardex.chain.layout import ROWS_PER_MEMORY_READ
 from shardex.clock import get_monotonic_s
 from shardex.member.batcher import MIN_EFFICIENT_TOKEN_COUNT, Batcher, _Pass
 from shardex.member.job import Job
+from shardex.model.kernels.thread_limit import ThreadLimit
 
-_TIMEOUT_FACTOR = 2  # Of the time that the last batch is expected to take through the chain.
+_TIMEOUT_FACTOR = 2  # Of the time that a batch is expected to take through the chain.
+# From here on, two batches have half of the cores each, so that one is computed while the other is between members.
+_MIN_DIVIDED_STREAM_COUNT = 2 * ROWS_PER_MEMORY_READ
 
 
 class LockstepBatcher(Batcher):
-    """The first member holds decode steps until each stream of its previous batch has returned, ended or timed out.
+    """The first member holds steps until they fill a batch, or every other stream has ended or timed out.
 
-    Short prompts join that batch, up to MIN_EFFICIENT_TOKEN_COUNT tokens of them at a time.
+    Short prompts join those batches, up to MIN_EFFICIENT_TOKEN_COUNT tokens of them at a time.
     """
-
-    min_pipelined_job_count = 32  # A larger batch is bound by arithmetic.
 
     def __init__(self, *callbacks: Callable[..., Any]) -> None:
         super().__init__(*callbacks)
         self._held_jobs: dict[Job, None] = {}  # An ordered set.
-        self._awaited_jobs: set[Job] = set()
+        self._deadlines_s: dict[Job, float] = {}  # Of the released streams that are expected to return.
         self._release_timer: asyncio.TimerHandle | None = None
+        self._is_release_due = False
 
     def add_job(self, job: Job) -> None:
         is_new = job not in self._streams and job not in self._prompts and not job.is_restoring
@@ -44,40 +48,54 @@ class LockstepBatcher(Batcher):
         self._held_jobs.pop(job, None)
         self._stop_awaiting_job(job)
 
+    def _count_batches(self) -> int:
+        return 2 if len(self._streams) >= _MIN_DIVIDED_STREAM_COUNT else 1
+
+    def _compute_max_job_count(self, block_count: int) -> int:
+        return math.ceil(len(self._streams) / self._count_batches())
+
     def _take_decode_pass(self) -> _Pass | None:
+        ThreadLimit.core_share = 1 / self._count_batches()
         if next_pass := super()._take_decode_pass():
             _, block_index, _, layout = next_pass.jobs[0].loaded
             next_pass.cost += sum(map(_count_prompt_tokens, next_pass.jobs)) * layout.parameter_counts[block_index]
         return next_pass
 
     def _complete_pass(self, current_pass: _Pass, outputs: list[bytes] | None, duration_s: float) -> None:
-        if not self._awaited_jobs.isdisjoint(current_pass.jobs):
-            self._cancel_timer()
-            timeout_s = _TIMEOUT_FACTOR * current_pass.jobs[0].loaded.layout.block_count * duration_s
-            self._release_timer = self._loop.call_later(timeout_s, self._release_jobs)
+        timeout_s = _TIMEOUT_FACTOR * current_pass.jobs[0].loaded.layout.block_count * duration_s
+        self._deadlines_s |= dict.fromkeys(self._deadlines_s.keys() & current_pass.jobs, self._loop.time() + timeout_s)
         super()._complete_pass(current_pass, outputs, duration_s)
+        self._schedule_release()
 
     def _stop_awaiting_job(self, job: Job) -> None:
-        self._awaited_jobs.discard(job)
-        if not self._awaited_jobs:
-            self._release_jobs()
+        self._deadlines_s.pop(job, None)
+        self._schedule_release()
 
-    def _cancel_timer(self) -> None:
+    def _schedule_release(self) -> None:
+        """Decide after the other steps that arrive in this event loop iteration."""
+        if self._held_jobs and not self._is_release_due:
+            self._is_release_due = True
+            self._loop.call_soon(self._release_batch, self._loop.time())
+
+    def _release_batch(self, now_s: float) -> None:
+        self._is_release_due = False
         if self._release_timer:
             self._release_timer.cancel()
-
-    def _release_jobs(self) -> None:
-        self._cancel_timer()
-        self._awaited_jobs.clear()
+        self._deadlines_s = {job: deadline_s for job, deadline_s in self._deadlines_s.items() if deadline_s > now_s}
+        if self._decoding_jobs:
+            return  # The end of their pass calls this again.
+        if len(self._held_jobs) < (len(self._held_jobs) + len(self._deadlines_s)) // self._count_batches():
+            if (deadline_s := min(self._deadlines_s.values())) < math.inf:
+                self._release_timer = self._loop.call_at(deadline_s, self._release_batch, deadline_s)
+            return
         total_token_count = 0
         for job in list(self._held_jobs):
             total_token_count += (token_count := _count_prompt_tokens(job))
-            if token_count and total_token_count > MIN_EFFICIENT_TOKEN_COUNT:
-                continue
-            del self._held_jobs[job]
-            if job.pending_steps:  # The end of a pass also schedules the steps that arrived during it.
-                self._awaited_jobs.add(job)
-                super().add_job(job)
+            if not token_count or total_token_count <= MIN_EFFICIENT_TOKEN_COUNT:
+                del self._held_jobs[job]
+                if job.pending_steps:  # The end of a pass also schedules the steps that arrived during it.
+                    self._deadlines_s[job] = math.inf
+                    super().add_job(job)
 
 
 def _count_prompt_tokens(job: Job) -> int:

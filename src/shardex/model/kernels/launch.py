@@ -122,6 +122,7 @@ class Program:
         if thread_count > 1:
             multiplication_count = self._weight_count * max(row_count, program.MEMORY_BOUND_ROW_COUNT)
             thread_count = min(thread_count, multiplication_count // _MIN_THREAD_MULTIPLICATION_COUNT or 1)
+            thread_count = min(thread_count, int(ThreadLimit.core_share * self._core_count) or 1)
         # Whole pages of scores, two vectors of zeros, and the reciprocal of their sum.
         score_stride = 4 * (max_key_count + -max_key_count % program.PAGE_LENGTH) + 192
         private_size_bytes = program.MAX_PRIVATE_PRODUCT_SIZE_BYTES if thread_count > 1 else 0

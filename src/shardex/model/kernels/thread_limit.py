@@ -13,6 +13,8 @@ _MAX_BACKOFF_S = 3.0
 class ThreadLimit:
     """`thread_count` is in [1, `max_thread_count`]. Concurrent updates may be lost, which only delays adaptation."""
 
+    core_share = 1.0  # Of the process's cores that one pass may use; see `member/lockstep.py`.
+
     def __init__(self, max_thread_count: int) -> None:
         self.thread_count = self._max_thread_count = max_thread_count
         self._duration_s = self._thread_time_s = self._cpu_time_s = 0.0
