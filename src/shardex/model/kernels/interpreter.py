@@ -56,6 +56,20 @@ def _select_outputs(batch: Batch, operation: Operation, segments: int) -> None:
 
 
 @register_kernel
+def _append_heads(batch: Batch, operation: Operation, segments: int, start: int, stop: int) -> None:
+    """Run the (segment, KV head) pairs numbered `start` to `stop`. In this order, threads fault in different pages."""
+    rows = batch.workspace + operation.source
+    for index in range(batch.segment_count):
+        page_table, position, row_count, _ = _read_segment(segments, index)
+        first_item = index * batch.kv_head_count
+        for kv_head in range(max(start - first_item, 0), min(stop - first_item, batch.kv_head_count)):
+            for row in range(row_count):
+                page = load_integer(page_table + 8 * ((position + row) // PAGE_LENGTH))
+                append_position(batch, operation, rows + row * batch.qkv_stride, kv_head, position + row, page)
+        rows += row_count * batch.qkv_stride
+
+
+@register_kernel
 def _count_head_parts(batch: Batch) -> int:
     """Return the number of items among which the tiles of one KV head are dealt, so that every thread has work."""
     task_count = _TASKS_PER_THREAD * batch.thread_count if batch.thread_count > 1 else 1
@@ -64,7 +78,7 @@ def _count_head_parts(batch: Batch) -> int:
 
 @register_kernel
 def _run_head(batch: Batch, operation: Operation, segments: int, item: int, scratch: int) -> None:
-    """Run APPEND for one part of a KV head's segments, or ATTEND for one part of its tiles."""
+    """Run ATTEND for one part of a KV head's tiles."""
     size, group_size, part_count = batch.head_size, batch.head_count // batch.kv_head_count, _count_head_parts(batch)
     kv_head, tile_index = item // part_count, item % part_count
     rows, context = batch.workspace + operation.source, batch.workspace + operation.target
@@ -75,11 +89,7 @@ def _run_head(batch: Batch, operation: Operation, segments: int, item: int, scra
         page_table, position, row_count, output_count = _read_segment(segments, index)
         first_row = row_count - output_count if operation.is_output_only else 0
         step = int(row_count - first_row > 1)
-        if operation.kind == program.APPEND:
-            for row in range(0 if (item + index) % part_count else row_count):
-                page = load_integer(page_table + 8 * ((position + row) // PAGE_LENGTH))
-                append_position(batch, operation, rows + row * batch.qkv_stride, kv_head, position + row, page)
-        elif step or kv_head % merged_count == 0:
+        if step or kv_head % merged_count == 0:
             kv_head_count = 1 if step else min(merged_count, batch.kv_head_count - kv_head)
             for head in range(kv_head * group_size, stop_head, 1 if step else TILE_ROW_COUNT):
                 for row in range(first_row, row_count, TILE_ROW_COUNT):
@@ -104,7 +114,9 @@ def _count_items(batch: Batch, operation: Operation, row_count: int) -> int:
         return max_group_count * -(-operation.output_size // program.PANEL_WIDTH)
     if operation.kind == program.ROUTE:
         return 1
-    if program.APPEND <= operation.kind <= program.ATTEND:
+    if operation.kind == program.APPEND:
+        return batch.segment_count * batch.kv_head_count
+    if operation.kind == program.ATTEND:
         return batch.kv_head_count * _count_head_parts(batch)
     if operation.kind == program.SELECT_OUTPUTS:
         return int(batch.output_row_count < batch.row_count)
@@ -154,7 +166,9 @@ def _run_items(
         _select_outputs(batch, operation, segments)
     elif program.ROUTE <= operation.kind <= program.COMBINE:
         experts.run_routing_operation(batch, operation, row_count, start, stop)
-    elif program.APPEND <= operation.kind <= program.ATTEND:
+    elif operation.kind == program.APPEND:
+        _append_heads(batch, operation, segments, start, stop)
+    elif operation.kind == program.ATTEND:
         for item in range(start, stop):
             _run_head(batch, operation, segments, item, scratch)
     else:
