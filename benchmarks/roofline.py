@@ -1,6 +1,6 @@
 """The machine's limits for the kernels: memory read bandwidth, and float32 multiply-adds from registers.
 
-    python -m benchmarks.roofline --thread-counts 1 8
+python -m benchmarks.roofline --thread-counts 1 8
 """
 
 import argparse

@@ -34,8 +34,10 @@ def list_systems(arguments: argparse.Namespace) -> dict[str, Callable[[], dict[s
     systems = {}
     for count in arguments.thread_counts:
         systems[f"shardex, {count} threads"] = functools.partial(run_coop, max_cores=count)
-        if arguments.lockstep:
-            systems[f"lockstep, {count} threads"] = functools.partial(run_coop, max_cores=count, lockstep_batches=True)
+        if arguments.pipelined:
+            systems[f"pipelined, {count} threads"] = functools.partial(
+                run_coop, max_cores=count, lockstep_batches=False
+            )
     for count in arguments.llama_cpp_thread_counts or arguments.thread_counts:
         if arguments.llama_cpp_prefix:
             gguf_path = arguments.converted_directory / f"{arguments.quantize or 'bf16'}.gguf"
@@ -56,7 +58,7 @@ def main() -> None:
     parser.add_argument("--member-count", type=int, required=True, help="the model's block count")
     parser.add_argument("--thread-counts", type=int, nargs="+", default=[1], help="per member and per RPC server")
     parser.add_argument("--quantize", choices=("q8", "q4"), help="without it, MODEL_DIRECTORY must be in bfloat16")
-    parser.add_argument("--lockstep", action="store_true", help="also measure the co-op with lockstep_batches")
+    parser.add_argument("--pipelined", action="store_true", help="also measure the co-op without lockstep_batches")
     parser.add_argument("--llama-cpp-thread-counts", type=int, nargs="+", help="default: --thread-counts")
     parser.add_argument("--round-count", type=int, default=3)
     parser.add_argument("--llama-cpp-prefix", type=Path)

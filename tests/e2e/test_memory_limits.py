@@ -54,4 +54,8 @@ def test_local_nodes_divide_the_machine(monkeypatch):
     monkeypatch.setattr("shardex.cluster.limits.measure_core_count", lambda: 8)
     assert compute_service_limits(Role.REPLICA, 2) == {"max_memory_bytes": 2 << 30, "max_cores": 4}
     assert compute_service_limits(Role.GATEWAY, 16) == {"max_memory_bytes": 128 << 20, "max_cores": 1}
-    assert compute_member_limits(16, []) == {"max_job_memory_bytes": 512 << 20, "max_cores": 2}
+    assert compute_member_limits(16, []) == {
+        "max_job_memory_bytes": 512 << 20,
+        "max_cores": 2,
+        "lockstep_batches": False,
+    }

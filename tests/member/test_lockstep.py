@@ -3,8 +3,11 @@
 import asyncio
 
 import pytest
+from msgspec import UNSET
 
 from shardex.chain.layout import ROWS_PER_MEMORY_READ
+from shardex.cluster.limits import compute_member_limits
+from shardex.manifest.schema import Architecture, BlockEntry, FileEntry, Manifest, NumericContract, Shard
 from shardex.member.batcher import INITIAL_COST_PER_S
 from shardex.member.lockstep import LockstepBatcher
 from shardex.model.kernels.thread_limit import ThreadLimit
@@ -73,3 +76,21 @@ async def test_ended_streams_are_neither_awaited_nor_computed():
     await wait_for_jobs([job])
     assert len(member.passes[-1]) == 1
     assert job.finished_at_s - started_at_s == pytest.approx(PASS_DURATION_S, rel=0.1)
+
+
+@pytest.mark.parametrize(
+    ("core_count", "max_cores", "block_size_bytes", "quantization", "expected"),
+    [
+        (6, None, 64 << 20, UNSET, True),
+        (6, 1, 64 << 20, UNSET, False),
+        (32, None, 64 << 20, UNSET, False),
+        (6, None, 8 << 20, UNSET, False),
+        (6, None, 64 << 20, "q4", False),
+    ],
+)
+def test_local_default(monkeypatch, core_count, max_cores, block_size_bytes, quantization, expected):
+    monkeypatch.setattr("shardex.cluster.limits.measure_core_count", lambda: core_count)
+    blocks = tuple(BlockEntry(index, index + 1, FileEntry("", (Shard("", block_size_bytes),))) for index in range(4))
+    architecture = Architecture(576, 1536, 4, 9, 3, 64, 1024, 512, 1e-5, 1e4)
+    manifest = Manifest(1, "model", "", architecture, NumericContract(quantization=quantization), blocks, (), (), 1)
+    assert compute_member_limits(4, [manifest], max_cores)["lockstep_batches"] is expected

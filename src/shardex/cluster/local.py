@@ -181,7 +181,7 @@ class LocalCluster:
     def _get_member_settings(self) -> dict[str, Any]:
         manifests = [manifest.content for manifest in self.registry.list_current_manifests()]
         return {
-            **compute_member_limits(self._count_members(), manifests),
+            **compute_member_limits(self._count_members(), manifests, self.options.node_settings.get("max_cores")),
             **self.options.node_settings,
             "coordinators": self.operator.config.coordinators,
             "drift": self.options.drift,

@@ -18,6 +18,7 @@ from shardex.model.kernels.thread_limit import ThreadLimit
 _TIMEOUT_FACTOR = 2  # Of the time that a batch is expected to take through the chain.
 # From here on, two batches have half of the cores each, so that one is computed while the other is between members.
 _MIN_DIVIDED_STREAM_COUNT = 2 * ROWS_PER_MEMORY_READ
+_MAX_DIVIDED_PARAMETER_COUNT = 100_000_000  # Reading a larger block twice takes longer than a hop.
 
 
 class LockstepBatcher(Batcher):
@@ -49,7 +50,10 @@ class LockstepBatcher(Batcher):
         self._stop_awaiting_job(job)
 
     def _count_batches(self) -> int:
-        return 2 if len(self._streams) >= _MIN_DIVIDED_STREAM_COUNT else 1
+        if len(self._streams) < _MIN_DIVIDED_STREAM_COUNT:
+            return 1
+        layout = next(iter(self._streams)).loaded.layout
+        return 2 if max(layout.parameter_counts) <= _MAX_DIVIDED_PARAMETER_COUNT else 1
 
     def _compute_max_job_count(self, block_count: int) -> int:
         return math.ceil(len(self._streams) / self._count_batches())

@@ -56,8 +56,8 @@ class NodeConfig(Struct, frozen=True, kw_only=True, omit_defaults=True):
     max_spool_bytes: PositiveInt = 8 << 30  # Evidence on disk, at members and gateways.
     max_cores: Annotated[int, Meta(ge=1, le=1024)] | None = None  # By default, all of the machine or cgroup.
     member_niceness: Annotated[int, Meta(ge=0, le=19)] = 10  # Other programs get 90% of a contended core.
-    # Runs all streams of a chain as one batch, which is about 1.5 times faster for 16-bit weights if its members share
-    # their cores. It is slower for Q4, and leaves separate machines idle. See journal/shared-machine-batches.md.
+    # Runs a chain's streams as one or two batches: up to twice as fast for 16-bit weights if its members share their
+    # cores, and `up` then sets it. It leaves separate machines idle. See journal/shared-machine-batches.md.
     lockstep_batches: bool = False
     max_disk_bytes: PositiveInt | None = None
     max_upload_bytes_per_s: PositiveInt | None = None

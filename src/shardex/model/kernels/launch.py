@@ -79,6 +79,11 @@ def release_workspace() -> None:
     _workspace.memory = memoryview(b"")
 
 
+def count_useful_threads(channel_count: int) -> int:
+    """Return the most threads for a pass whose narrowest product has `channel_count` inputs."""
+    return channel_count // _MIN_THREAD_CHANNEL_COUNT or 1
+
+
 class Program:
     """Operations on the first `buffer_size_bytes` of a workspace, with the input at `input_offset`.
 
@@ -106,7 +111,7 @@ class Program:
         self._core_count = thread_count
         self._thread_limit = _get_thread_limit(thread_count)
         min_input_size = min(item.input_size for item in products)
-        self._max_thread_count = min(thread_count, min_input_size // _MIN_THREAD_CHANNEL_COUNT or 1)
+        self._max_thread_count = min(thread_count, count_useful_threads(min_input_size))
 
     def run_pass(
         self,
