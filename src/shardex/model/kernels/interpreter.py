@@ -135,6 +135,15 @@ def _count_tasks(batch: Batch, operation: Operation, row_count: int) -> int:
 
 
 @register_kernel
+def _find_first_item(item_count: int, task_count: int, task_index: int, is_decreasing: bool) -> int:
+    """If `is_decreasing`, the tasks shrink to one item, so that all threads finish at nearly the same time."""
+    if not is_decreasing:
+        return item_count * task_index // task_count
+    remaining_count = task_count - task_index
+    return item_count - remaining_count - (item_count - task_count) * remaining_count**2 // task_count**2
+
+
+@register_kernel
 def _run_row(operation: Operation, workspace: int, row: int, epsilon: float) -> None:
     if operation.kind == program.NORMALIZE:
         normalize_row(operation, workspace, row, epsilon)
@@ -272,9 +281,10 @@ def _compile_entry_points(source_digest: int) -> tuple[Callable[..., int], Calla
             if not task_count:
                 return source_digest
             operation = Operation(*_load_operation(operations + 8 * OPERATION_LENGTH * index))
-            start = item_count * (task - first_task) // task_count
-            stop = item_count * (task - first_task + 1) // task_count
-            if operation.kind == program.MULTIPLY and not operation.slots_per_row:
+            is_plain_product = operation.kind == program.MULTIPLY and not operation.slots_per_row
+            start = _find_first_item(item_count, task_count, task - first_task, is_plain_product)
+            stop = _find_first_item(item_count, task_count, task - first_task + 1, is_plain_product)
+            if is_plain_product:
                 if _run_product(batch, operation, row_count, start, stop, scratch, slot, task):
                     simd.increment_atomic(finished)
             elif simd.compare_exchange(slot, task + 1, 0):
