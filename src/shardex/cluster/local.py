@@ -7,6 +7,7 @@ from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 from pathlib import Path
 from typing import Any, NoReturn
 
+from msgspec import convert
 from msgspec.structs import replace
 
 from shardex.accounting.operations import grant_credit
@@ -180,8 +181,9 @@ class LocalCluster:
 
     def _get_member_settings(self) -> dict[str, Any]:
         manifests = [manifest.content for manifest in self.registry.list_current_manifests()]
+        max_cores = convert(self.options.node_settings.get("max_cores"), int | None, strict=False)
         return {
-            **compute_member_limits(self._count_members(), manifests, self.options.node_settings.get("max_cores")),
+            **compute_member_limits(self._count_members(), manifests, max_cores),
             **self.options.node_settings,
             "coordinators": self.operator.config.coordinators,
             "drift": self.options.drift,
