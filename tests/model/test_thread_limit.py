@@ -16,7 +16,7 @@ def simulate_passes(limit, clock, free_core_count, pass_count):
 def test_thread_count_falls_on_shared_cores_and_recovers():
     limit, clock = ThreadLimit(16), itertools.count(1, 0.01)
     assert set(simulate_passes(limit, clock, 16, 100)) == {16}
-    assert sum(simulate_passes(limit, clock, 1, 1000)) < 1250
+    assert sum(simulate_passes(limit, clock, 1, 1000)[10:]) < 1165
     assert set(simulate_passes(limit, clock, 0.1, 100)[20:]) == {1}
     assert set(simulate_passes(limit, clock, 16, 300)[200:]) == {16}
 
@@ -26,3 +26,10 @@ def test_thread_count_recovers_quickly_from_brief_contention():
     for _ in range(2):
         assert simulate_passes(limit, clock, 1, 20)[-1] <= 2
         assert set(simulate_passes(limit, clock, 8, 3000)[30:]) == {8}
+
+
+def test_one_slow_pass_does_not_reduce_the_thread_count():
+    limit = ThreadLimit(8)
+    for ended_at_s, expected_count in ((1.0, 8), (1.3, 1)):
+        limit.record_pass(8, 0.3, 0.3, ended_at_s)
+        assert limit.thread_count == expected_count

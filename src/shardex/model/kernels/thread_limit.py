@@ -1,6 +1,6 @@
 """Adapts the number of threads per pass to the cores that the process really gets.
 
-A preempted thread that holds a task delays all others, so on shared cores fewer threads are faster.
+Threads that wait for a preempted one spin, and repeat its task. So on shared cores fewer threads are faster.
 """
 
 _WINDOW_S = 0.05
@@ -29,7 +29,8 @@ class ThreadLimit:
         if (window_s := self._duration_s) < _WINDOW_S:
             return
         if self._cpu_time_s < _MIN_UTILIZATION * self._thread_time_s:
-            self.thread_count = max(min(round(self._cpu_time_s / window_s), self.thread_count), 1)
+            if self._contended_since_s:  # A first window may be one pass that waited for page faults.
+                self.thread_count = max(min(round(self._cpu_time_s / window_s), self.thread_count), 1)
             since_s = self._contended_since_s = self._contended_since_s or ended_at_s
             self._increase_at_s = ended_at_s + min(_BACKOFF_SHARE * (ended_at_s - since_s), _MAX_BACKOFF_S)
         elif self.thread_count == self._max_thread_count:
