@@ -100,7 +100,11 @@ async def wait_for_jobs(jobs):
 
 @pytest.mark.parametrize(
     ("parameter_count", "job_count", "expected_sizes"),
-    [(SMALL_PARAMETER_COUNT, 36, [36]), (LARGE_PARAMETER_COUNT, 36, [6] * 6), (LARGE_PARAMETER_COUNT, 10, [4, 4, 2])],
+    [
+        (SMALL_PARAMETER_COUNT, 36, [36]),
+        (LARGE_PARAMETER_COUNT, 36, [6] * 6),
+        (LARGE_PARAMETER_COUNT, 10, [3, 3, 3, 1]),
+    ],
 )
 @run_in_virtual_time
 async def test_decode_batch_of_a_large_block_is_its_share_of_the_streams(parameter_count, job_count, expected_sizes):

@@ -38,7 +38,7 @@ MAX_BURST_TOKEN_COUNT = 8
 # A smaller block's pass costs little more than a hop, so dividing its batches would only add passes.
 MIN_PIPELINED_PARAMETER_COUNT = 1_000_000
 MAX_SMALL_DECODE_COST = 120_000_000  # Unless long contexts make it take several milliseconds.
-MIN_PIPELINED_JOB_COUNT = 4
+MIN_PIPELINED_JOB_COUNT = 3  # Fewer rows take as long even in Q4.
 MIN_PIPELINED_PREFILL_TOKEN_COUNT = 128
 MAX_SKIPPED_INTERVAL_S = 0.1  # Two such intervals still meet the default deadline of a token.
 _SPEED_WEIGHT = 0.25
