@@ -28,8 +28,9 @@ def test_thread_count_recovers_quickly_from_brief_contention():
         assert set(simulate_passes(limit, clock, 8, 3000)[30:]) == {8}
 
 
-def test_one_slow_pass_does_not_reduce_the_thread_count():
+def test_reduction_needs_two_slow_passes_and_expires_while_idle():
     limit = ThreadLimit(8)
     for ended_at_s, expected_count in ((1.0, 8), (1.3, 1)):
         limit.record_pass(8, 0.3, 0.3, ended_at_s)
         assert limit.thread_count == expected_count
+    assert [limit.get_thread_count(now_s) for now_s in (1.5, 1.7)] == [1, 8]

@@ -144,7 +144,7 @@ class Program:
         if thread_count == 1:
             self._run_thread(header, 0, scratch)
         else:
-            header[2] = thread_count = min(thread_count, self._thread_limit.thread_count)
+            header[2] = thread_count = min(thread_count, self._thread_limit.get_thread_count(time.perf_counter()))
             self._run_threads(header, thread_count, memory, scratch, scratch_size_bytes)
         return memory
 

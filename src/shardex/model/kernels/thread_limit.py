@@ -19,13 +19,20 @@ class ThreadLimit:
         self.thread_count = self._max_thread_count = max_thread_count
         self._duration_s = self._thread_time_s = self._cpu_time_s = 0.0
         self._contended_since_s: float | None = None
-        self._increase_at_s = 0.0
+        self._increase_at_s = self._expires_at_s = 0.0
+
+    def get_thread_count(self, now_s: float) -> int:
+        """A reduction expires once the process has been idle for as long as the contention had lasted."""
+        if now_s > self._expires_at_s:
+            self.thread_count = self._max_thread_count
+        return self.thread_count
 
     def record_pass(self, thread_count: int, duration_s: float, cpu_time_s: float, ended_at_s: float) -> None:
         """`cpu_time_s` is what all `thread_count` threads used in `duration_s`."""
         self._duration_s += duration_s
         self._thread_time_s += thread_count * duration_s
         self._cpu_time_s += cpu_time_s
+        self._expires_at_s = 2 * ended_at_s - (self._contended_since_s or ended_at_s)
         if (window_s := self._duration_s) < _WINDOW_S:
             return
         if self._cpu_time_s < _MIN_UTILIZATION * self._thread_time_s:
