@@ -23,6 +23,7 @@ async def cluster(tmp_path):
     with EtcdCluster(tmp_path) as cluster:
         await cluster.wait_until_serving()
         yield cluster
+    print(*map(cluster.read_log, range(3)), sep="\n")  # pytest shows it if the test has failed.
     shutil.rmtree(tmp_path)  # etcd preallocates 128 MB per node.
 
 
