@@ -18,6 +18,7 @@ from benchmarks.real_size.generate_model import HEAD_SIZE, list_file_shapes, wri
 from benchmarks.real_size.time_streams import read_metrics
 from shardex.cluster.local import start_local_cluster
 from shardex.cluster.options import LocalClusterOptions
+from shardex.gateway.request import MAX_FULLY_VERIFIED_TOKEN_COUNT
 
 CONFIG = {
     "model_type": "llama",
@@ -47,7 +48,7 @@ class Case(NamedTuple):
 CASES = {
     "prompt": Case(),
     "outputs": Case(16, 24, 1500),
-    "verified": Case(verification="full"),
+    "verified": Case(prompt_token_count=MAX_FULLY_VERIFIED_TOKEN_COUNT - 4, verification="full"),
     "span": Case(behaviors=((4, "forge-evidence=0"),)),  # No inner edge is available.
 }
 
