@@ -1,6 +1,6 @@
 import pytest
 
-from shardex.ledger.accounts import SETTLEMENT_AGE_S, SETTLEMENT_JOB_COUNT, Funding
+from shardex.ledger.accounts import SETTLEMENT_AGE_S, SETTLEMENT_JOB_COUNT, Funding, Member
 from shardex.ledger.batch import Batch, ClosedCheck
 from shardex.ledger.conservation import check_conservation
 from shardex.ledger.records import TREASURY_ACCOUNT_ID, Disposition, Outcome, RequestRecord
@@ -148,3 +148,11 @@ def test_conservation_check_detects_corruption(corrupt_ledger, expected_text):
     ledger.add_jobs(1)
     corrupt_ledger(ledger)
     assert any(expected_text in violation for violation in ledger.list_violations())
+
+
+@pytest.mark.parametrize("member_count", [20, 200, 500])
+def test_pending_credit_of_a_medium_co_op_needs_few_settlement_batches(ledger, member_count):
+    ledger.state.members.update((str(index), Member()) for index in range(member_count))
+    ledger.add_jobs(SETTLEMENT_JOB_COUNT + 250)
+    assert ledger.settle_member() > 0
+    assert member_count * len(ledger.member.settlement_batches) <= 5000

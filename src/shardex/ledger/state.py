@@ -10,9 +10,10 @@ from shardex.ledger.payers import Payments
 from shardex.ledger.records import TREASURY_ACCOUNT_ID, Outcome, RequestRecord
 
 # A job settles up to two settlement batches late. They grow with the member count, which bounds the checkpoint's size.
+# etcd keeps its last 5,000 writes in memory, among them hundreds of checkpoints; see journal/memory.md.
 MIN_SETTLEMENT_BATCH_JOB_COUNT = 10
 MAX_SETTLEMENT_BATCH_JOB_COUNT = 250
-MEMBERS_PER_SETTLEMENT_BATCH_JOB = 24
+MEMBERS_PER_SETTLEMENT_BATCH_JOB = 2
 
 
 class LedgerState:
