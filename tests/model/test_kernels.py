@@ -4,6 +4,8 @@ import os
 import subprocess
 import sys
 import threading
+import weakref
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -88,6 +90,18 @@ def test_tasks_of_threads_that_never_resume_are_taken_over(monkeypatch):
     thread.start()
     thread.join(timeout=60)
     assert outputs == expected
+
+
+def test_helper_keeps_its_scratch_memory_when_its_thread_local_values_are_freed():
+    observations = []
+
+    def run_thread(*_):
+        pages = weakref.ref(launch._workspace.memory.obj)
+        launch.release_workspace()
+        observations.append(pages() is not None)
+
+    launch.Program._run_helper(SimpleNamespace(_run_thread=run_thread), None, 1, 4096, None)
+    assert observations == [True]
 
 
 @pytest.mark.parametrize("dtype", [BFLOAT16_DTYPE, Q4_DTYPE])

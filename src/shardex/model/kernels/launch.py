@@ -155,7 +155,9 @@ class Program:
         self, header: "array[int]", thread_index: int, scratch_size_bytes: int, _memory: memoryview
     ) -> None:
         """This call may outlive its pass, so it keeps that pass's `_memory` mapped and has its own scratch memory."""
-        self._run_thread(header, thread_index, _workspace.reserve_memory(scratch_size_bytes)[1])
+        # At exit, the interpreter frees a running daemon thread's thread-local values, but not its local variables.
+        _scratch_memory, scratch = _workspace.reserve_memory(scratch_size_bytes)
+        self._run_thread(header, thread_index, scratch)
 
     def _run_threads(
         self, header: "array[int]", thread_count: int, memory: memoryview, scratch: int, scratch_size_bytes: int
