@@ -116,5 +116,43 @@ gateway's hop, so it was not built again.
   against 675. A request's 54 prompt steps and 1,266 decode steps of 85 µs take at least 185 ms on an otherwise idle core, before
   audits, and before the cores compete for memory.
 
-Not tried: fewer gateways for `full`, where 12 of them divide a chain's batch into frames of about two tokens; one pass for a turn's
-decode steps and short prompts; shapes other than `full` and `short`.
+## A second profile, on Zen 5
+
+That 32-vCPU VM reads 336 GB/s, so bandwidth would allow 210 `full` requests/s. At `cf87353` and 70/s, with outputs capped at 250, a
+request had 62 turns, 109 wake-ups of members and 84 of gateways. Its kernels took 144 ms, the rest of the members 100, gateways
+52, and the store, coordinators and replicas 34. Python's work per step, which frames in columns would remove at best, was a fifth of
+the members' time. A tag takes 0.7 µs in a loop, and about 2.2 µs there.
+
+Three co-ops of 20 models, 260 members and 6 gateways ran at once, on one trace. CPU relative to the first, in three consecutive windows:
+
+| Variant | `full`: members | Gateways | `short`: members | Gateways | Why it was not kept |
+|---|---|---|---|---|---|
+| A garbage collection threshold of 50,000 in every role | 0, -1, +1% | 0, -5, -3% | -1, -4, -3% | +1, -3, 0% | Gateways were unchanged, so that is the noise. |
+| 256 jobs per holder instead of 128 | -5, -4, 0% | -7, -4, -7% | -1, 0, -6% | -3, +1, -5% | It leaves too little of the window of 400. |
+| A minimum send window of 1 MiB | -4, -4, 0% | -3, -9, +2% | -2, -1, -4% | -2, -1, +1% | It is 0.4 s of a home link. |
+| 3 gateways | +7, -1, +12% | -15, -22, -14% | -16, -10, -20% | -33, -33, -34% | It is the operator's choice; only 94% of `short` was on time. |
+
+The load generator's reading of PSS took a whole core at 750 members, and is now limited to a fifth.
+
+## Other shapes
+
+`python -m benchmarks.shapes -- --standin-count 4 --members 30`: 64 streams, one gateway, 8 cores, one run.
+
+| Shape | Requests/s | CPU ms: members | Gateway | Replicas |
+|---|---|---|---|---|
+| 1 + 1 | 1,173 | 1.3 | 0.8 | 0.2 |
+| 24 + 4 | 708 | 3.0 | 1.1 | 0.2 |
+| 4,000 + 15 | 16.4 | 398 | 20 | 19 |
+| 200 + 1,000 | 3.6 | 661 | 94 | 22 |
+| 1,155 + 211 | 13.7 | 240 | 25 | 6 |
+| The same with a temperature; `top_p`; `top_k` | 13.6; 14.1; 12.1 | 262; 244; 294 | 25; 23; 27 | 9; 8; 11 |
+| With stop strings; as chat text | 13.1; 14.6 | 257; 226 | 30; 26 | 8; 5 |
+| With a repetition penalty | 6.7 | 289 | 57 | 146 |
+| `small` models, whose KV cache is four times larger | 5.2 | 1,280 | 55 | 30 |
+
+The penalty was the worst gap. Replicas selected its tokens in threads, which waited for the GIL after each NumPy call.
+A small head now runs on the event loop, and unused adjustments are skipped. In three alternating runs, that took the rate from
+7.6, 7.2 and 6.9/s to 10.4, 10.8 and 11.9, and the replicas from 103, 132 and 128 ms to 31, 28 and 25. A real model's head still
+runs in a thread.
+
+Not tried: one pass for a turn's decode steps and short prompts.
