@@ -73,6 +73,17 @@ def test_batched_steps_equal_batched_replay(blocks, block_index):
         assert_outputs_close(block, output, replayed)
 
 
+@pytest.mark.parametrize("block_index", [0, 1])
+def test_cache_only_step_has_no_output_and_fills_the_same_cache(blocks, block_index):
+    block = blocks[block_index]
+    caches, payload = [block.create_cache(71) for _ in range(2)], create_payload(block, 70)
+    outputs = block.run_steps([BlockStep(caches[0], payload, is_cache_only=True), BlockStep(caches[1], payload)])
+    assert outputs[0] == b""
+    assert_outputs_close(block, outputs[1], *block.replay([JobInput(payload, 70, SAMPLING)]))
+    actual, expected = block.run_steps([BlockStep(cache, create_payload(block, 1, seed=1)) for cache in caches])
+    assert_outputs_close(block, actual, expected)
+
+
 def test_job_aborted_during_prefill_has_no_output_in_the_last_block(blocks):
     block = blocks[LAST]
     payload = create_payload(block, 5)

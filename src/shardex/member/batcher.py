@@ -281,8 +281,8 @@ class Batcher:
             block_step = job.create_block_step(job.cache)
             if token_count < step_token_count:
                 stop, row_size_bytes = start + token_count, layout.row_sizes_bytes[block_index]
-                payload = block_step.payload[start * row_size_bytes : stop * row_size_bytes]
-                block_step = BlockStep(job.cache, payload, block_step.sampling if stop == step_token_count else None)
+                block_step.payload = block_step.payload[start * row_size_bytes : stop * row_size_bytes]
+                block_step.sampling = block_step.sampling if stop == step_token_count else None
             jobs.append(job)
             steps.append(block_step)
             token_counts.append(token_count)

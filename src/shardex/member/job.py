@@ -118,7 +118,7 @@ class Job:
         """Describe the oldest pending step to the block."""
         step, token_count = self.pending_steps[0]
         is_sampled = step.position + token_count >= self.ticket.prompt_token_count
-        return BlockStep(cache, step.payload, self.ticket.sampling if is_sampled else None)
+        return BlockStep(cache, step.payload, self.ticket.sampling if is_sampled else None, 1, self.is_restoring)
 
     def complete_step(self, output: bytes, committed_input: bytes, committed_output: bytes) -> list[Step]:
         """Add the oldest pending step to the digests, and return the steps for the next edge."""

@@ -39,6 +39,7 @@ class BlockStep(Struct, gc=False):
     payload: bytes
     sampling: Sampling | None = None
     sampled_row_count: int = 1
+    is_cache_only: bool = False  # If set, the caller ignores the output, so most of the last layer may be skipped.
 
 
 class Block:
@@ -108,6 +109,8 @@ class Block:
             row_count = output_count = self._count_step_rows(step)
             if self._head:
                 output_count = 0 if step.sampling is None else step.sampled_row_count
+            elif step.is_cache_only and not self.layout.routing_size_bytes:  # The digests cover the last layer too.
+                output_count = 0
             if self._head and step.sampling is not None:
                 if not 0 < output_count <= row_count:
                     raise InvalidInputError(f"sampled_row_count={output_count} is not in [1, {row_count}]")
