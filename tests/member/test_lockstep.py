@@ -58,6 +58,16 @@ async def test_short_prompts_join_a_batch_whole_and_in_limited_number():
 
 
 @run_in_virtual_time
+async def test_no_step_is_held_beside_a_long_prompt():
+    member, (job, _) = await start_streams(2)
+    member.passes.clear()
+    member.start_job(bytes(1000))
+    member.send_step(job)
+    await wait_for_jobs([job])
+    assert [step.payload for step in member.passes[0]] == [b"t"]
+
+
+@run_in_virtual_time
 async def test_stalled_stream_delays_the_others_only_once():
     member, (job, _) = await start_streams(2)
     for expected_pass_count in (2 * BLOCK_COUNT + 1, 1):

@@ -24,7 +24,8 @@ _MAX_DIVIDED_PARAMETER_COUNT = 100_000_000  # Reading a larger block twice takes
 class LockstepBatcher(Batcher):
     """The first member holds steps until they fill a batch, or every other stream has ended or timed out.
 
-    Short prompts join those batches, up to MIN_EFFICIENT_TOKEN_COUNT tokens of them at a time.
+    Short prompts join those batches, up to MIN_EFFICIENT_TOKEN_COUNT tokens of them at a time. Beside a longer prompt
+    neither applies, because its slices are timed to each stream's own next step.
     """
 
     def __init__(self, *callbacks: Callable[..., Any]) -> None:
@@ -35,14 +36,14 @@ class LockstepBatcher(Batcher):
         self._is_release_due = False
 
     def add_job(self, job: Job) -> None:
-        is_new = job not in self._streams and job not in self._prompts and not job.is_restoring
-        if is_new and _count_prompt_tokens(job) <= MIN_EFFICIENT_TOKEN_COUNT:
+        can_join = job not in self._streams and not self._prompts and not job.is_restoring
+        if can_join and _count_prompt_tokens(job) <= MIN_EFFICIENT_TOKEN_COUNT:
             self._streams[job] = get_monotonic_s()
-        if job.loaded.block_index == 0 and job in self._streams:
+        if job.loaded.block_index == 0 and job in self._streams and not self._prompts:
             self._held_jobs[job] = None
-            self._stop_awaiting_job(job)
         else:
             super().add_job(job)
+        self._stop_awaiting_job(job)
 
     def remove_job(self, job: Job) -> None:
         super().remove_job(job)
