@@ -1,6 +1,7 @@
 """Under a burst of long prompts from several gateways, every check ends and every node stays within its limit."""
 
 import asyncio
+import itertools
 import re
 import subprocess
 import sys
@@ -33,17 +34,18 @@ async def test_peak_memory_of_each_node_is_within_its_limit(start_cluster, tmp_p
 
     async def send_requests(api_url, token_id):
         async with ApiClient([api_url], description.api_key) as client:
-            for index in range(2):
-                body = {"model": model, "prompt": [token_id + index] * 2000, "max_tokens": 2}
-                await client.post_json("/v1/completions", body)
 
             async def have_checks_ended():
                 return not (audits := await client.get_json("/v1/audits"))["oldest_unresolved_s"] and audits
 
-            return await wait_until(have_checks_ended)
+            for index in itertools.count():  # Draws are random, so the number of requests for 8 checks is too.
+                body = {"model": model, "prompt": [token_id + index] * 2000, "max_tokens": 2}
+                await client.post_json("/v1/completions", body)
+                audits = await wait_until(have_checks_ended) if index else None
+                if audits and audits["replica_check_count"] + audits["escalation_count"] >= 8:
+                    return
 
-    audits = await asyncio.gather(*map(send_requests, description.api_urls, (10, 20, 30)))
-    assert max(each["replica_check_count"] + each["escalation_count"] for each in audits) >= 8
+    await asyncio.gather(*map(send_requests, description.api_urls, (100, 200, 300)))
     peaks = {Path(node.data_dir).name: read_peak_memory_bytes(node.pid) for node in description.nodes}
     print({name: size_bytes >> 20 for name, size_bytes in peaks.items()})
     assert max(peaks.values()) <= LIMIT_BYTES, peaks
