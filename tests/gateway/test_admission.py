@@ -127,6 +127,19 @@ def test_one_slow_model_or_large_ones_do_not_lower_the_limit(gateway, parameter_
     assert gateway.admission.limit.max_level == BURST_LEVEL
 
 
+@pytest.mark.parametrize(
+    ("round_trip_s", "slow_share", "is_limited"), [(0.0, 0.4, True), (0.04, 0.4, False), (0.04, 0.9, True)]
+)
+def test_remote_chains_lower_the_limit_only_if_most_are_slow(gateway, round_trip_s, slow_share, is_limited):
+    admission = gateway.admission
+    assert all(map(gateway.offer_request, range(MODEL_COUNT)))
+    for index, request in enumerate(gateway.running):
+        admission.get_reservation(request).schedule.record_route([round_trip_s] * 4)
+        admission.record_token(request, True, 1.8 if index < slow_share * MODEL_COUNT else 0.2, 0.0)
+    admission.update_limit(INTERVAL_S)
+    assert (admission.limit.max_level < BURST_LEVEL) == is_limited
+
+
 def test_idle_gateway_admits_a_burst_that_its_schedules_have_time_for(gateway):
     """Each prompt takes 38 ms on an idle chain, so 30 per model are on time."""
     for index in range(400):

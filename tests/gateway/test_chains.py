@@ -1,11 +1,13 @@
 import asyncio
 import itertools
+import math
 from unittest import mock
 
 import pytest
 
 from shardex.errors import OverloadedError, UnavailableError
 from shardex.gateway.routing.directory import MemberState
+from shardex.gateway.routing.router import MAX_LINK_WAIT_S
 from shardex.gateway.running.chains import (
     MAX_BATCH_INTERVAL_S,
     MAX_OVERLOAD_BATCH_INTERVAL_S,
@@ -46,7 +48,7 @@ async def test_batch_interval_follows_the_active_models_and_the_output_length(
     model, tmp_path, monkeypatch, model_count, is_saturated, max_tokens, expected_interval_s
 ):
     monkeypatch.setattr("shardex.gateway.running.chains.Attempt", FakeAttempt)
-    route = mock.Mock(members=[MemberState("member")])
+    route = mock.Mock(members=[MemberState("member")], linked_by_s=0.0)
     chains = create_chains(tmp_path, mock.Mock(select_route=mock.Mock(return_value=route)), is_saturated)
     request = mock.Mock(prompt_token_ids=[1], max_tokens=max_tokens, max_position_count=max_tokens)
     for _ in range(model_count):
@@ -70,7 +72,7 @@ async def test_only_the_first_request_of_an_overload_waits_for_a_route(model, tm
 @run_in_virtual_time
 async def test_request_waits_for_a_late_member_but_not_for_a_disconnected_one(model, tmp_path, monkeypatch):
     monkeypatch.setattr("shardex.gateway.running.chains.Attempt", FakeAttempt)
-    results = [UnavailableError("unreachable")] * 50 + [mock.Mock(members=[MemberState("member")])]
+    results = [UnavailableError("unreachable")] * 50 + [mock.Mock(members=[MemberState("member")], linked_by_s=0.0)]
     router = mock.Mock(select_route=mock.Mock(side_effect=results))
     chains = create_chains(tmp_path, router)
     request = mock.Mock(prompt_token_ids=[1], max_tokens=1, max_position_count=1)
@@ -80,3 +82,20 @@ async def test_request_waits_for_a_late_member_but_not_for_a_disconnected_one(mo
     assert router.select_route.call_count == 1
     router.is_servable.return_value = True
     assert (await chains.start_attempt(model, request, [], (), 0, None)).ticket.member_ids == ["member"]
+
+
+@pytest.mark.parametrize(
+    ("max_tokens", "link_delay_s", "expected_wait_s"), [(4, 0.2, 0), (200, 0.2, 0.2), (200, math.inf, MAX_LINK_WAIT_S)]
+)
+@run_in_virtual_time
+async def test_only_a_long_stream_waits_for_links(
+    model, tmp_path, monkeypatch, max_tokens, link_delay_s, expected_wait_s
+):
+    monkeypatch.setattr("shardex.gateway.running.chains.Attempt", FakeAttempt)
+    loop = asyncio.get_running_loop()
+    started_at_s = loop.time()
+    route = mock.Mock(members=[MemberState("member")], linked_by_s=started_at_s + link_delay_s)
+    chains = create_chains(tmp_path, mock.Mock(select_route=mock.Mock(return_value=route)))
+    request = mock.Mock(prompt_token_ids=[1], max_tokens=max_tokens, max_position_count=max_tokens)
+    await chains.start_attempt(model, request, [], (), 0, None)
+    assert loop.time() - started_at_s == pytest.approx(expected_wait_s, abs=0.01)

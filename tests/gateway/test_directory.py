@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from shardex.chain.messages import MemberStatus
 from shardex.coordinator.members import _set_capacity
-from shardex.gateway.routing.directory import Directory
+from shardex.gateway.routing.directory import Directory, MemberState
 from shardex.registry.records import BlockId, Capacity, MemberRecord
 
 
@@ -43,3 +43,15 @@ def test_member_cannot_choose_its_ring_position_by_its_id():
 
     assert list_ring(member_ids) == list_ring(member_ids[::-1]) != member_ids
     assert sorted(list_ring(member_ids)) == member_ids
+
+
+def test_relayed_job_count_doubles_only_while_delays_recur(monkeypatch):
+    member, job_counts = MemberState("member"), []
+    for now_s in [*range(1000, 1008), 2000]:
+        monkeypatch.setattr("shardex.gateway.routing.directory.get_monotonic_s", lambda now_s=now_s: now_s)
+        for _ in range(20):  # One delay affects all of the member's streams.
+            member.relay_after_delay()
+        job_counts.append(member.relayed_job_count)
+        while member.relayed_job_count:
+            member.start_job()
+    assert job_counts == [1, 2, 4, 8, 16, 32, 64, 100, 1]

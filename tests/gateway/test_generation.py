@@ -11,6 +11,7 @@ from shardex.gateway.admission.schedule import Deadlines
 from shardex.gateway.request import GenerationRequest
 from shardex.gateway.routing.directory import MemberState
 from shardex.gateway.running.generation import Generation
+from shardex.gateway.running.recomputation_queue import MAX_RECOMPUTATION_COUNT, RecomputationQueue
 from shardex.model.job import Sampling
 from tests.virtual_time import run_in_virtual_time
 
@@ -83,3 +84,39 @@ async def test_running_stream_waits_for_a_full_replacement_and_precedes_new_requ
         chain.admission.admit_request(chain.request, model, 1)
     await chain.task
     chain.admission.admit_request(chain.request, model, 1)
+
+
+@run_in_virtual_time
+async def test_mass_failover_is_spread_over_the_time_that_streams_can_spare(model):
+    loop, admission = asyncio.get_running_loop(), AdmissionControl(Deadlines())
+    failed_at_s, waits_s = loop.time(), {}
+
+    async def start_attempt(_model, request, token_ids, _members, _failure_count, handle_token, *_):
+        attempt = mock.Mock(ended=loop.create_future(), committed_count=1, issued_at_s=loop.time())
+        attempt.members, attempt.ticket = [MemberState("member")], mock.Mock(batch_interval_s=0.12, is_retained=False)
+        if token_ids:
+            waits_s[request.request_id] = loop.time() - failed_at_s
+            loop.call_later(1, handle_token, attempt, 7)
+            loop.call_later(50, attempt.ended.set_result, None)
+        else:
+            for _ in range(request.max_tokens // 2):
+                handle_token(attempt, 7)
+            attempt.ended.set_result(UnavailableError("disconnected"))
+        return attempt
+
+    chains = mock.Mock(start_attempt=start_attempt, admission=admission, failover_count=0)
+    chains.recomputations = RecomputationQueue()
+    first_ids, generations = [str(index) for index in range(MAX_RECOMPUTATION_COUNT)], {}
+    for request_id in [*first_ids, "aborted", "ahead", "urgent"]:
+        request = GenerationRequest(
+            request_id, "", model.manifest, [1], 4 if request_id == "urgent" else 200, Sampling()
+        )
+        admission.admit_request(request, model, 1)
+        generations[request_id] = Generation(request, model, chains, mock.Mock(is_buffered=False, is_ready=None))
+    loop.call_later(0.5, generations["aborted"].abort, UnavailableError("aborted"))
+    billing = mock.Mock(commit_record=mock.AsyncMock())
+    await asyncio.gather(
+        *(each.run(billing, mock.AsyncMock()) for each in generations.values()), return_exceptions=True
+    )
+    assert waits_s == pytest.approx(dict.fromkeys(first_ids, 0) | {"ahead": 1, "urgent": 0.3}, abs=0.01)
+    assert chains.recomputations.count_free_slots() == MAX_RECOMPUTATION_COUNT

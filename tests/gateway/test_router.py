@@ -137,3 +137,28 @@ def test_paced_jobs_of_one_first_member_stay_together_when_a_later_holder_fails(
         for member in members:
             member.start_job()
     assert list(chains.values()) == [8, 8]
+
+
+@pytest.mark.parametrize(("token_count", "expected_counts"), [(24, [8]), (1000, [2, 2, 2, 2])])
+def test_backlog_of_long_prompts_spreads_over_holders_and_standbys(monkeypatch, token_count, expected_counts):
+    monkeypatch.setattr("time.time", lambda: 0.0)
+    router, directory = create_router(3)
+    directory.members["standby"] = standby = LinkingMember("standby", directory.members)
+    directory.loaders["model", 0].append(standby)
+    router.set_gateways(0, 16)
+    job_counts = collections.Counter()
+    for index in range(8):
+        members = select_route(router, turn_duration_s=PACED_TURN_DURATION_S).members
+        job_counts[members[0]] += 1
+        for member in members:
+            member.start_job()
+            member.waiting_prompts[index] = token_count
+    assert list(job_counts.values()) == expected_counts
+
+
+def test_link_that_does_not_open_is_awaited_once(monkeypatch):
+    monkeypatch.setattr(LinkingMember, "send", lambda *_: None)
+    monkeypatch.setattr("shardex.gateway.routing.router.get_monotonic_s", iter([100.0, 110.0, 200.0]).__next__)
+    router, directory = create_router(1)
+    directory.members["1-0"].round_trip_s = 0.02
+    assert [select_route(router).linked_by_s for _ in range(3)] == pytest.approx([100.2, 100.2, 200.2])

@@ -18,6 +18,7 @@ from shardex.gateway.running.billing import Billing
 from shardex.gateway.running.chains import Chains
 from shardex.gateway.running.generation import Generation
 from shardex.gateway.running.pricing import compute_max_credit
+from shardex.gateway.running.slow_members import SWEEP_INTERVAL_S, SlowMemberMonitor
 from shardex.gateway.running.watchdog import Watchdog
 from shardex.ledger.batch import OpenCheck
 from shardex.ledger.records import RequestRecord
@@ -56,11 +57,15 @@ class Engine:
         self._update_gateways()
 
     async def run(self) -> None:
+        slow_members = SlowMemberMonitor(
+            self._router, self.admission, self.chains.recomputations, self.chains.attempts.values()
+        )
         await run_together(
             self.writer.run(),
             self.admission.run(),
             self.auditor.run(),
             Watchdog(self.directory, self._router, self.admission, self.chains.attempts.values()).run(),
+            run_periodically(slow_members.inspect_streams, SWEEP_INTERVAL_S),
             run_periodically(self._fail_stalled_requests, LEDGER_TIMEOUT_S / 20),
             run_periodically(self._report_demand, DEMAND_REPORT_INTERVAL_S),
         )

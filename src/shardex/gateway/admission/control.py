@@ -19,6 +19,8 @@ SATURATED_LOOP_DELAY_S = 0.02
 SATURATION_DURATION_S = 1.0  # After a refusal.
 MIN_LOOP_DELAYING_COUNT = 48  # Fewer running requests are not the cause of a delayed event loop.
 CONGESTED_LOAD_SHARE = 0.25
+# One slow machine in 15 delays a third of all chains, and refusing requests for the others would not relieve it.
+REMOTE_CONGESTED_LOAD_SHARE = 0.75
 _MAX_INTERVAL_S = 0.5  # A longer one is a pause of this process.
 _LOOP_DELAY_WEIGHT = 0.2  # Per interval.
 _LATENCY_WEIGHT = 0.01  # Per step.
@@ -119,12 +121,15 @@ class AdmissionControl:
         """
         now_s = get_monotonic_s()
         samples = [
-            (schedule.measure_pressure(now_s), load)
+            (schedule.measure_pressure(now_s), load, schedule.is_remote)
             for manifest_id, load in self.limit.model_loads.items()
             if not (schedule := self._schedules[manifest_id]).is_large
         ]
-        remaining_load = CONGESTED_LOAD_SHARE * sum(load for _, load in samples)
-        for index, (pressure, load) in enumerate(sorted(samples, reverse=True)):
+        remaining_load = sum(
+            load * (REMOTE_CONGESTED_LOAD_SHARE if is_remote else CONGESTED_LOAD_SHARE)
+            for _, load, is_remote in samples
+        )
+        for index, (pressure, load, _) in enumerate(sorted(samples, reverse=True)):
             remaining_load -= load
             if index and remaining_load <= 0:  # The delay of a single model is left to its schedule.
                 return pressure

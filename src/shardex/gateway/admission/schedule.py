@@ -34,6 +34,7 @@ MIN_STREAM_COUNT = 4  # Slow members do not close a model.
 # So many prompts overlap by chance. Only further ones suggest that the chain's other gateways have a queue too.
 UNCORRELATED_PROMPT_COUNT = 2
 DELAY_HALF_LIFE_S = 0.5
+MIN_REMOTE_LATENCY_S = 0.002  # A chain with less network time probably runs on the machine of its gateway.
 _LATENCY_HALF_LIFE_S = 1.0  # The time left over from earlier tokens covers a shorter slowdown.
 _MIN_MEASURED_COST = 200_000_000  # The latency of a smaller prompt is mostly not computation.
 _MAX_NEGLIGIBLE_COST = 50_000_000  # Such a prompt takes about as long as a batch of decode steps.
@@ -109,6 +110,10 @@ class ModelSchedule:
         self._last_served_admission_s = 0.0  # When the newest prompt that has its first token was admitted.
         self._served_at_s = self._updated_at_s = 0.0
         self._suspension_count = 0
+
+    @property
+    def is_remote(self) -> bool:
+        return self.network_latency_s >= MIN_REMOTE_LATENCY_S
 
     @contextlib.contextmanager
     def suspend_admission(self) -> Iterator[None]:
@@ -227,8 +232,12 @@ class ModelSchedule:
 
     def compute_timeout_s(self, reservation: Reservation, token_index: int, now_s: float) -> float:
         """Return the timeout of the prompt that leads to `token_index`. A stream that is ahead fails over last."""
-        spare_s = reservation.admitted_at_s + token_index * self._deadlines.token_interval_s - now_s
-        return reservation.timeout_s + min(MAX_FAILOVER_DELAY_S, max(0.0, spare_s))
+        return reservation.timeout_s + min(MAX_FAILOVER_DELAY_S, self.compute_spare_s(reservation, token_index, now_s))
+
+    def compute_spare_s(self, reservation: Reservation, token_index: int, now_s: float) -> float:
+        """Return how long a stream may wait, and still have its whole timeout to compute `token_index` again."""
+        interval_s = self._deadlines.token_interval_s + self.network_latency_s
+        return max(0.0, reservation.admitted_at_s + token_index * interval_s - now_s)
 
     def _get_idle_latency_s(self) -> float:
         return max(self.base_latency_s, self.network_latency_s)  # Each is a lower bound.

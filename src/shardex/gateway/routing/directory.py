@@ -24,6 +24,7 @@ from shardex.trust.identity import Role
 from shardex.trust.state import TrustState
 
 RELAYED_JOB_COUNT = 100
+DELAY_MEMORY_S = 120.0
 MAX_BACKOFF_S = 64.0
 
 
@@ -51,7 +52,10 @@ class MemberState:
         self.is_unresponsive = False
         self.backoff_until_s = 0.0
         self.relayed_job_count = 0  # The number of coming jobs whose edges are relayed.
+        self.waiting_prompts: dict[bytes, int] = {}  # The token counts of attempts without a token, by ticket ID.
         self._backoff_s = 0.0
+        self._delay_job_count = 0
+        self._delayed_at_s = 0.0
 
     @property
     def is_witnessed(self) -> bool:
@@ -84,6 +88,14 @@ class MemberState:
     def relay_edges(self, job_count: int = RELAYED_JOB_COUNT) -> None:
         """Relay the member's edges for `job_count` jobs, so that the gateway sees who causes the next failure."""
         self.relayed_job_count = max(self.relayed_job_count, job_count)
+
+    def relay_after_delay(self) -> None:
+        """Relay one job, or twice as many as the last time if that was recent. Most delays do not recur."""
+        now_s = get_monotonic_s()
+        if not self.relayed_job_count:
+            previous_count = self._delay_job_count if now_s < self._delayed_at_s + DELAY_MEMORY_S else 0
+            self.relayed_job_count = self._delay_job_count = min(RELAYED_JOB_COUNT, 2 * previous_count or 1)
+        self._delayed_at_s = now_s
 
 
 def get_ring_position(member: MemberState) -> tuple[bool, int, str]:

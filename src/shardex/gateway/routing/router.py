@@ -26,18 +26,26 @@ PACED_TURN_DURATION_S = 300.0
 # A holder takes jobs until a decode step over all of them has this many multiplications, or this many rows.
 MAX_BATCH_MULTIPLICATION_COUNT = 48_000_000
 MAX_BATCH_JOB_COUNT = 128
+# A holder with this many of a gateway's prompts waiting is passed over, if that many tokens wait at all gateways.
+MAX_WAITING_PROMPT_COUNT = 2
+MIN_BACKLOG_TOKEN_COUNT = 16384
+MAX_LINK_WAIT_S = 0.4
+_LINK_ROUND_TRIP_COUNT = 10  # Opening a link takes five, and a first member's batch interval.
 _LINK_REQUEST_INTERVAL_S = 0.2
+_LINK_MEMORY_S = 60.0  # A link that does not open is awaited once in this time.
 
 
 class Route(NamedTuple):
     members: list[MemberState]
     relayed_edges: list[bool]
+    linked_by_s: float  # When the links that were requested for it should be open; 0 without any.
 
 
 class Router:
     def __init__(self, directory: Directory) -> None:
         self._directory = directory
         self._now_s = 0.0
+        self._linked_by_s: dict[tuple[MemberState, MemberState], float] = {}  # Of requested links, oldest first.
         self.set_gateways(0, 1)
 
     def set_gateways(self, gateway_index: int, gateway_count: int) -> None:
@@ -51,6 +59,10 @@ class Router:
     def has_alternative(self, key: BlockKey, route_members: Sequence[MemberState]) -> bool:
         loaders = self._directory.loaders[key]
         return any(self._is_available(member) and member not in route_members for member in loaders)
+
+    def has_preferred_member(self, key: BlockKey) -> bool:
+        self._now_s = get_monotonic_s()
+        return any(map(self._is_preferred, self._directory.loaders[key]))
 
     def select_route(
         self,
@@ -87,11 +99,11 @@ class Router:
                 # fraction of the rings, and a later member has room for a failed neighbour's jobs too.
                 ring_fraction = self._move_ring_fraction(ring_fraction, key, members[0])
                 job_limit *= 2
-        relayed_edges = self._select_relayed_edges(members, is_relayed)
+        relayed_edges, linked_by_s = self._select_relayed_edges(members, is_relayed)
         for index, member in enumerate(members if is_timed and has_decode_steps else ()):
             if member.step_times[manifest_id, index].needs_sample():
                 relayed_edges[index : index + 2] = True, True
-        return Route(members, relayed_edges)
+        return Route(members, relayed_edges, linked_by_s)
 
     def _compute_ring_fraction(self, manifest_id: str, batch_job_count: int, turn_duration_s: float | None) -> float:
         """Gateways agree on the fraction, unless one job from each would already exceed a batch."""
@@ -113,13 +125,27 @@ class Router:
         holders = self._directory.holders[key]
         start_index = int(ring_fraction * len(holders))
         full_holders = []
+        prompt_limit = MAX_WAITING_PROMPT_COUNT * (2 if earlier else 1)  # A later member would divide a batch.
+
+        def get_load(member: MemberState) -> tuple[int, int]:
+            return self._count_backlog_tokens(member, prompt_limit), member.lag.running_count
+
         for offset in range(len(holders)):
             member = holders[start_index + offset - len(holders)]
             if self._is_preferred(member) and member not in earlier:
-                if member.lag.running_count < job_limit:
+                if member.lag.running_count < job_limit and not self._count_backlog_tokens(member, prompt_limit):
                     return member
                 full_holders.append(member)
-        return min(full_holders or self._list_fallbacks(key, earlier), key=lambda member: member.lag.running_count)
+        if all(self._count_backlog_tokens(member, prompt_limit) for member in full_holders):
+            return min(self._list_fallbacks(key, earlier), key=get_load)
+        return min(full_holders, key=get_load)
+
+    def _count_backlog_tokens(self, member: MemberState, prompt_limit: int) -> int:
+        """Return the tokens of this gateway's prompts that wait for `member`, or 0 if they are few."""
+        if len(member.waiting_prompts) < prompt_limit:
+            return 0
+        token_count = sum(member.waiting_prompts.values())
+        return token_count if token_count * self._gateway_count >= MIN_BACKLOG_TOKEN_COUNT else 0
 
     def _draw_member(self, key: BlockKey, ring_fraction: float, earlier: list[MemberState]) -> MemberState:
         holders = self._directory.holders[key]
@@ -145,7 +171,9 @@ class Router:
     def _is_preferred(self, member: MemberState) -> bool:
         return self._now_s >= member.backoff_until_s and self._is_available(member)
 
-    def _select_relayed_edges(self, members: list[MemberState], is_relayed: bool) -> list[bool]:
+    def _select_relayed_edges(self, members: list[MemberState], is_relayed: bool) -> tuple[list[bool], float]:
+        """Request the missing links, and return `relayed_edges` and `linked_by_s` of a `Route`."""
+        linked_by_s = 0.0
         needs_relay = [is_relayed or member.relayed_job_count > 0 or member.is_witnessed for member in members]
         relayed_edges = [True] * (len(members) + 1)
         for index, (sender, receiver) in enumerate(itertools.pairwise(members), 1):
@@ -153,12 +181,19 @@ class Router:
                 if receiver.member_id in sender.linked_ids and sender.member_id in receiver.linked_ids:
                     relayed_edges[index] = False
                 else:
-                    self._request_link(sender, receiver)
-        return relayed_edges
+                    linked_by_s = max(linked_by_s, self._request_link(sender, receiver))
+        return relayed_edges, linked_by_s
 
-    def _request_link(self, sender: MemberState, receiver: MemberState) -> None:
+    def _request_link(self, sender: MemberState, receiver: MemberState) -> float:
+        """Return when the link should be open, or 0 if it is impossible."""
         dialler, listener = (sender, receiver) if receiver.address else (receiver, sender)
-        is_due = self._now_s >= dialler.link_requested_at_s + _LINK_REQUEST_INTERVAL_S
-        if is_due and listener.address and max(len(sender.linked_ids), len(receiver.linked_ids)) < MAX_LINK_COUNT:
+        if not listener.address or max(len(sender.linked_ids), len(receiver.linked_ids)) >= MAX_LINK_COUNT:
+            return 0.0
+        if self._now_s >= dialler.link_requested_at_s + _LINK_REQUEST_INTERVAL_S:
             dialler.link_requested_at_s = self._now_s
             dialler.send(OpenLink(listener.address))
+        times_s = self._linked_by_s
+        while times_s and times_s[oldest_link := next(iter(times_s))] < self._now_s - _LINK_MEMORY_S:
+            del times_s[oldest_link]
+        wait_s = min(MAX_LINK_WAIT_S, _LINK_ROUND_TRIP_COUNT * max(sender.round_trip_s, receiver.round_trip_s))
+        return times_s.setdefault((sender, receiver), self._now_s + wait_s)

@@ -128,6 +128,8 @@ class Attempt:
         )
         step_token_count = self.model.layout.prefill_step_token_count
         cached_payload = array.array("I", token_ids[: self.issued_count]).tobytes()
+        for member in members:
+            member.waiting_prompts[self.ticket.ticket_id] = len(token_ids) - self.issued_count
         self._hashers[0].update(cached_payload)
         self._copies.append_payload(0, cached_payload)
         for start in range(self.issued_count, len(token_ids), step_token_count):
@@ -156,6 +158,10 @@ class Attempt:
     def end(self, error: ShardexError | None) -> None:
         if not self.ended.done():
             self.ended.set_result(error)
+
+    def remove_waiting_prompt(self) -> None:
+        for member in self.members:
+            member.waiting_prompts.pop(self.ticket.ticket_id, None)
 
     def handle_step(self, member_id: str, edge_index: int, step: Step) -> bool:
         """Return whether the attempt was waiting for that member, as does `handle_failure`."""
@@ -190,11 +196,14 @@ class Attempt:
             self.fail_block(block_index, failure.reason)
         return True
 
-    def avoid_suspects(self, block_index: int) -> None:
+    def avoid_suspects(self, block_index: int, has_failed: bool = True) -> None:
         """Avoid the member at `block_index` or, if its input edge was direct, relay all that could be the cause."""
         first_index = max(index for index in self._hashers if index <= block_index)
         for member in self.members[first_index : block_index + 1]:
-            member.relay_edges()
+            if has_failed:
+                member.relay_edges()
+            else:
+                member.relay_after_delay()
         if first_index == block_index:
             self.members[block_index].back_off()
 
@@ -266,6 +275,7 @@ class Attempt:
         token_count = max(self.committed_count + 1, self.ticket.prompt_token_count)
         row = step.payload
         if not self.committed_count:
+            self.remove_waiting_prompt()
             row = row[get_trace_size_bytes(self.model.manifest.content, token_count) :]
         if step.position != token_count - 1 or len(row) != self.model.layout.row_sizes_bytes[-1]:
             raise ProtocolError(f"unexpected token with position={step.position} and {len(step.payload)} bytes")

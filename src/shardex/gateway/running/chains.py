@@ -18,9 +18,10 @@ from shardex.gateway.drafting.speculation import Speculation
 from shardex.gateway.request import GenerationRequest
 from shardex.gateway.routing.directory import Directory, MemberState
 from shardex.gateway.routing.prefix_sharing import Prefix, PrefixSharing
-from shardex.gateway.routing.route_queue import RouteQueue
-from shardex.gateway.routing.router import PACED_TURN_DURATION_S, TURN_DURATION_S, Route, Router
+from shardex.gateway.routing.route_queue import RETRY_INTERVAL_S, RouteQueue
+from shardex.gateway.routing.router import MAX_LINK_WAIT_S, PACED_TURN_DURATION_S, TURN_DURATION_S, Route, Router
 from shardex.gateway.running.attempt import Attempt
+from shardex.gateway.running.recomputation_queue import RecomputationQueue
 from shardex.gateway.running.resumption import Resumption
 from shardex.gateway.running.selecting_attempt import SelectingAttempt, SelectToken
 from shardex.gateway.running.speculative_attempt import SpeculativeAttempt
@@ -63,6 +64,7 @@ class Chains:
         self.speculation = Speculation(node)
         self.prefixes = PrefixSharing(node, directory)
         self.resumption = Resumption(node, router)
+        self.recomputations = RecomputationQueue()
         self._outbox = StepOutbox()
         # Only the process that relayed an edge reads its copy.
         shutil.rmtree(node.data_directory / "spool", ignore_errors=True)
@@ -94,7 +96,12 @@ class Chains:
         """
         manifest_id = model.manifest.manifest_id
         is_failover = bool(previous_members)
-        deadline_s = get_monotonic_s()
+        deadline_s = link_deadline_s = get_monotonic_s()
+        is_small = max(model.layout.parameter_counts) <= MAX_PACED_PARAMETER_COUNT
+        if is_small and request.max_tokens > MAX_SHORT_OUTPUT_TOKEN_COUNT:
+            link_deadline_s += MAX_LINK_WAIT_S  # A relayed edge would add a hop to every token.
+            if source is None and self._compute_pacing_share(model):
+                previous_members = ()  # They keep no cache, and would have to recompute all of their streams at once.
         if is_failover:
             deadline_s += FAILOVER_ROUTE_TIMEOUT_S
         elif deadline_s > self._route_timed_out_at_s.get(manifest_id, -math.inf) + ROUTE_TIMEOUT_MEMORY_S:
@@ -117,6 +124,8 @@ class Chains:
                     self._route_timed_out_at_s[manifest_id] = now_s
                     raise
                 return None
+            if get_monotonic_s() + RETRY_INTERVAL_S < min(link_deadline_s, route.linked_by_s):
+                return None
             if prefix and prefix.members != route.members:
                 prefix = None
             if not (source and self.resumption.can_resume(source, route.members)):
@@ -132,6 +141,7 @@ class Chains:
     def close_attempt(self, attempt: Attempt, request: GenerationRequest, generated_ids: list[int]) -> None:
         ticket = attempt.ticket
         if not attempt.committed_count:
+            attempt.remove_waiting_prompt()
             self.prefixes.forget_prefix(ticket.prefix_ticket_id)
         # A later turn would make a resumed job's member answer for the outputs that it inherited.
         elif ticket.is_retained and not ticket.is_resumed and attempt.ended.done() and attempt.ended.result() is None:

@@ -31,6 +31,8 @@ FULL_VERIFICATION_TIMEOUT_S = 120.0
 MIN_EARLY_RESERVATION_COST = 5e9
 RESERVATION_DELAY_S = 1.5
 FULL_MEMBER_RETRY_INTERVAL_S = 0.5  # It doubles with each failure, to a total of about a minute.
+RECOMPUTATION_WAIT_SHARE = 0.75  # Of the time by which a stream is ahead of its deadlines.
+MAX_RECOMPUTATION_WAIT_S = 30.0
 
 
 class Generation:
@@ -124,11 +126,30 @@ class Generation:
                 self._chains.failover_count += 1
                 if not policy.failure_count:
                     self._schedule_record(billing, FAILOVER_RECORD_DELAY_S)
-            await self._run_attempt(billing)
+            try:
+                await self._wait_for_recomputation()
+                if policy.state is RequestState.READY:
+                    await self._run_attempt(billing)
+            finally:
+                self._chains.recomputations.release_slot(self.request.request_id)
             if self._is_started and policy.state is RequestState.READY and isinstance(policy.error, OverloadedError):
                 await self._wait_for_capacity()
         if policy.error:
             raise policy.error
+
+    async def _wait_for_recomputation(self) -> None:
+        """Let a paced stream that must compute all of its positions again wait for others, as long as it is on time."""
+        if not (self.token_ids and self._attempt and self._attempt.ticket.batch_interval_s) or self._policy.source:
+            return
+        reservation = self._chains.admission.get_reservation(self.request)
+        spare_s = reservation.schedule.compute_spare_s(reservation, len(self.token_ids), get_monotonic_s())
+        timeout_s = min(MAX_RECOMPUTATION_WAIT_S, RECOMPUTATION_WAIT_SHARE * spare_s)
+        try:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(timeout_s) as self._wait_timeout:
+                    await self._chains.recomputations.acquire_slot(self.request.request_id)
+        finally:
+            self._wait_timeout = None
 
     async def _wait_for_capacity(self) -> None:
         """A started request can no longer be refused, so it waits for the jobs of a full replacement to end."""
@@ -188,6 +209,8 @@ class Generation:
         self._chains.trust.require(self.request.manifest)
         latency_s, interval_s = get_monotonic_s() - attempt.issued_at_s, attempt.ticket.batch_interval_s
         self._chains.admission.record_token(self.request, attempt.is_first_token, latency_s, interval_s)
+        if attempt.is_first_token:
+            self._chains.recomputations.release_slot(self.request.request_id)
         self._report_start()
         self.token_ids.append(token_id)
         if attempt.ticket.is_retained and not self.request.is_fully_verified:

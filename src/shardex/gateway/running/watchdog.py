@@ -130,6 +130,8 @@ class Watchdog:
         else:
             self._answered_at_s[member] = now_s = get_monotonic_s()
             self._record_round_trip(now_s - self._pinged_at_s[member])
+            if member.is_unresponsive:
+                member.back_off()  # An overloaded machine answers between its pauses.
             member.is_unresponsive = False
         finally:
             del self._pinged_at_s[member]
@@ -193,7 +195,7 @@ class Watchdog:
                 return
             progress.active_at_s = now_s
         if not was_diagnosed and (not is_prefill or issued_count <= step_token_count or progress.active_at_s != now_s):
-            attempt.avoid_suspects(block_index)
+            attempt.avoid_suspects(block_index, has_failed=False)
         progress.activity_count = reports[block_index].activity_count
 
 
