@@ -178,3 +178,20 @@ def test_failover_of_a_stream_that_is_ahead_gets_a_longer_timeout(model):
     reservation = schedule.reserve_request("account", 24, 1000, 1, 0.0)
     timeouts_s = [schedule.compute_timeout_s(reservation, token_index, 10.0) for token_index in (0, 60, 900)]
     assert timeouts_s == pytest.approx([2, 4, 6])
+
+
+@pytest.mark.parametrize(
+    ("healthy_chain_count", "prompt_token_count", "expected_count"), [(1, 500, 0), (4, 500, 3), (4, 3000, 0)]
+)
+def test_slow_route_refuses_no_cheap_prompt_while_other_chains_are_free(
+    model, healthy_chain_count, prompt_token_count, expected_count
+):
+    schedule = ModelSchedule(model.layout, DEADLINES)
+    for reservation in [schedule.reserve_request("account", 10, 100, 1, 0.0) for _ in range(4)]:
+        schedule.record_first_token(reservation, 3.0, 3.0)
+    for latency_s in 0.1, 1.0, 1.0:
+        schedule.record_step(latency_s, 0.0)
+    for _ in range(10):
+        with contextlib.suppress(OverloadedError):
+            schedule.reserve_request("account", prompt_token_count, 100, 16, 3.0, 0, healthy_chain_count)
+    assert schedule.stream_count == 4 + expected_count

@@ -45,7 +45,7 @@ async def run_stream(
     attempt = mock.Mock(model=model, ticket=ticket, members=members, committed_count=0, issued_at_s=loop.time())
     admission = AdmissionControl(Deadlines())
     admission.get_schedule(model).record_route([round_trip_s] * len(members))
-    router = types.SimpleNamespace(has_preferred_member=lambda _: has_alternative)
+    router = types.SimpleNamespace(count_preferred_members=lambda _: int(has_alternative))
     monitor = SlowMemberMonitor(router, admission, mock.Mock(count_free_slots=lambda: free_slot_count), [attempt])
     task = asyncio.create_task(run_periodically(monitor.inspect_streams, SWEEP_INTERVAL_S))
     members[1].progress = JobProgress(received_count=1000)

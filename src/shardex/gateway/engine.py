@@ -113,7 +113,13 @@ class Engine:
         gateways_per_chain = max(1.0, self._gateway_count / chain_count)
         model = self._get_model(request.manifest)
         prefix = self.chains.prefixes.find_prefix(model, request)
-        self.admission.admit_request(request, model, gateways_per_chain, prefix.token_count if prefix else 0)
+        healthy_chain_count = 1
+        if self.admission.get_schedule(model).is_remote and not prefix:
+            keys = [(request.manifest.manifest_id, index) for index in range(model.layout.block_count)]
+            healthy_chain_count = min(map(self._router.count_preferred_members, keys)) or 1
+        self.admission.admit_request(
+            request, model, gateways_per_chain, prefix.token_count if prefix else 0, healthy_chain_count
+        )
 
     async def _run_generation(
         self, generation: Generation, capacity: contextlib.AsyncExitStack

@@ -53,7 +53,12 @@ class AdmissionControl:
             raise
 
     def admit_request(
-        self, request: GenerationRequest, model: Model, gateways_per_chain: float, cached_token_count: int = 0
+        self,
+        request: GenerationRequest,
+        model: Model,
+        gateways_per_chain: float,
+        cached_token_count: int = 0,
+        healthy_chain_count: int = 1,
     ) -> None:
         """Reserve the request's compute time until `release_request`, or raise OverloadedError."""
         self.require_capacity(request.manifest.manifest_id, request.account_id)
@@ -64,6 +69,7 @@ class AdmissionControl:
             gateways_per_chain,
             get_monotonic_s(),
             cached_token_count,
+            healthy_chain_count,
         )
         work_share = reservation.schedule.compute_work_share(reservation)
         self._set_load(request, min(MAX_PROMPT_LOAD, int(CHAIN_LOAD * work_share)) or 1)

@@ -132,6 +132,7 @@ class ModelSchedule:
         gateways_per_chain: float,
         now_s: float,
         cached_token_count: int = 0,
+        healthy_chain_count: int = 1,
     ) -> Reservation:
         """Raise OverloadedError if the request, or one that is already admitted, would be late."""
         if self._suspension_count:
@@ -146,10 +147,16 @@ class ModelSchedule:
         cost = read_cost + layout.compute_step_cost(index, cached_token_count, token_count)
         last_step_cost = layout.compute_step_cost(index, prompt_token_count - step_token_count, step_token_count)
         prompt_cost = cost + (layout.block_count - 1) * (read_cost + last_step_cost)
+        # The measured delays may be those of one slow machine, which the router avoids while it has another chain.
+        is_cheap = (
+            prompt_cost * gateways_per_chain / INITIAL_COST_PER_S < MAX_TIMEOUT_SHARE * self._deadlines.first_token_s
+        )
+        spare_chain_count = healthy_chain_count - 1 if is_cheap else 0
         step_cost, step_slack_s = 0, STEP_SLACK_TIMEOUT_SHARE * self._deadlines.first_token_s / max_tokens
         if max_tokens > LONG_STREAM_TOKEN_COUNT:
             step_cost = STEP_OVERHEAD_COST + layout.compute_step_cost(index, prompt_token_count + max_tokens // 2, 1)
-            self._require_stream_capacity(step_cost, step_slack_s, gateways_per_chain)
+            if self.stream_count >= MIN_STREAM_COUNT * (1 + spare_chain_count):
+                self._require_stream_capacity(step_cost, step_slack_s, gateways_per_chain)
         timeout_s, idle_s = self._deadlines.first_token_s, prompt_cost / self._peak_cost_per_s
         if idle_s > self._max_short_share * timeout_s:
             timeout_s = LONG_PROMPT_TIMEOUT_FACTOR * idle_s
@@ -157,7 +164,7 @@ class ModelSchedule:
         reservation = Reservation(
             self, account_id, now_s, timeout_s, prompt_cost, cost, 0.0, step_cost, step_slack_s, chain_share
         )
-        self._require_prompt_capacity(reservation, gateways_per_chain, now_s)
+        self._require_prompt_capacity(reservation, gateways_per_chain, spare_chain_count, now_s)
         self._prompts[reservation] = None
         self.stream_count += step_cost > 0
         return reservation
@@ -273,8 +280,6 @@ class ModelSchedule:
         return sorted(self._prompts, key=lambda prompt: prompt.compute_rank_s(now_s))
 
     def _require_stream_capacity(self, step_cost: float, slack_s: float, gateways_per_chain: float) -> None:
-        if self.stream_count < MIN_STREAM_COUNT:
-            return
         added_cost = step_cost + self._unmeasured_step_cost + sum([prompt.step_cost for prompt in self._prompts])
         cost_per_s = max(self._peak_cost_per_s, INITIAL_COST_PER_S)  # Prompts' waits make their speed an underestimate.
         added_s = added_cost * gateways_per_chain * self._serial_block_count / cost_per_s
@@ -292,7 +297,9 @@ class ModelSchedule:
         ]
         return max(self._prompt_delay_s, sorted([0.0, 0.0, *overdue_s])[-2])  # A single prompt may await a failover.
 
-    def _require_prompt_capacity(self, reservation: Reservation, gateways_per_chain: float, now_s: float) -> None:
+    def _require_prompt_capacity(
+        self, reservation: Reservation, gateways_per_chain: float, spare_chain_count: int, now_s: float
+    ) -> None:
         is_long = reservation.timeout_s > self._deadlines.first_token_s
         is_first, earlier_count = True, 0
         for index, prompt in enumerate(self._prompts):
@@ -303,6 +310,8 @@ class ModelSchedule:
             is_first &= prompt.account_id != reservation.account_id
         if not self._prompts and self.stream_count < MIN_STREAM_COUNT and self._prompt_delay_s < DELAY_HALF_LIFE_S:
             return  # An idle chain is as fast as it gets, and the request measures it.
+        if len(self._prompts) < spare_chain_count:
+            return
         delay_s = self._compute_prompt_delay_s(now_s)
         latency_s = delay_s + (reservation.queued_cost + reservation.prompt_cost) / self.cost_per_s
         if latency_s > reservation.timeout_s * (MAX_FIRST_PROMPT_TIMEOUT_SHARE if is_first else MAX_TIMEOUT_SHARE):

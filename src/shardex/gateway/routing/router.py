@@ -60,9 +60,9 @@ class Router:
         loaders = self._directory.loaders[key]
         return any(self._is_available(member) and member not in route_members for member in loaders)
 
-    def has_preferred_member(self, key: BlockKey) -> bool:
+    def count_preferred_members(self, key: BlockKey) -> int:
         self._now_s = get_monotonic_s()
-        return any(map(self._is_preferred, self._directory.loaders[key]))
+        return sum(map(self._is_preferred, self._directory.loaders[key]))
 
     def select_route(
         self,

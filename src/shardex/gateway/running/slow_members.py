@@ -98,7 +98,7 @@ class SlowMemberMonitor:
     def _replace_slow_member(self, attempt: Attempt, now_s: float) -> bool:
         for block_index, member in enumerate(attempt.members):
             is_slow = now_s < member.backoff_until_s and self._delays_s[member] > MAX_DELAY_S
-            if is_slow and self._router.has_preferred_member((attempt.ticket.manifest_id, block_index)):
+            if is_slow and self._router.count_preferred_members((attempt.ticket.manifest_id, block_index)):
                 attempt.end(UnavailableError(f"member_id={member.member_id} is too slow for the token deadlines"))
                 return True
         return False
