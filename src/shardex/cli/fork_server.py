@@ -40,3 +40,4 @@ def fork_members() -> list[str] | None:
 
 if __name__ == "__main__" and (member_arguments := fork_members()):
     node_main.main(member_arguments)
+    os._exit(0)  # Finalizing the interpreter would copy its shared pages, in all members at once.
