@@ -155,3 +155,13 @@ def test_paced_stream_that_is_ahead_of_its_deadlines_outwaits_a_short_pause(mode
     routes = [[0.001] * (BLOCK_COUNT - 1) + [10.0]]
     (delay_s,) = measure_failover_delays(model, routes, committed_count=PROMPT_TOKEN_COUNT - 1)
     assert 1.5 <= delay_s < 2.6
+
+
+def test_older_paced_streams_fail_over_later(model, monkeypatch):
+    monkeypatch.setattr(WaitingAttempt.ticket, "batch_interval_s", 0.12)
+    delays_s = []
+    for token_count in (0, 50, 200):
+        monkeypatch.setattr(WaitingAttempt, "issued_count", PROMPT_TOKEN_COUNT + token_count + 1)
+        route = [0.001] * (BLOCK_COUNT - 1) + [100]
+        delays_s += measure_failover_delays(model, [route], committed_count=PROMPT_TOKEN_COUNT + token_count)
+    assert delays_s == pytest.approx([0.45, 1.25, 3.0], abs=0.1)

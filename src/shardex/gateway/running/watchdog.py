@@ -24,7 +24,7 @@ MIN_PING_TIMEOUT_S = 0.25
 DISCONNECT_AFTER_S = 30.0
 SLOW_STEP_S = 0.5  # New requests then avoid the member.
 MIN_STEP_TIMEOUT_S = 2.0  # The request then fails over.
-MAX_SLACK_S = 1.5
+MAX_SLACK_S = 3.0
 _PING_ALL_INTERVAL_S = 5.0
 _ROUND_TRIP_WEIGHT = 0.05
 _OUTAGE_ROUND_TRIP_S = 5.0  # Above any ping timeout. A later answer ends an outage, and does not measure latency.
@@ -90,6 +90,8 @@ class Watchdog:
                 attempt.end(UnavailableError(f"member_id={member.member_id} does not answer"))
                 return
             self._ping_member(member, now_s)
+        if can_wait and any(member.is_unresponsive for member in attempt.members):
+            return  # A diagnosis would relay the edges of its healthy neighbours.
         if waited_s > SLOW_STEP_S and attempt not in self._diagnosed_attempts:
             progress = self._progress.get(attempt)
             if progress is None or progress.issued_at_s != attempt.issued_at_s:
@@ -200,10 +202,13 @@ class Watchdog:
 
 
 def _compute_slack_s(attempt: Attempt) -> float:
-    """A paced stream is ahead of its deadlines, so it outwaits a short pause instead of computing its prompt again."""
+    """A paced stream is ahead of its deadlines, so it outwaits a short pause instead of computing its prompt again.
+
+    Older streams wait longer, so the prompts of a lost member's streams are not all computed at once.
+    """
     ticket = attempt.ticket
-    token_count = attempt.committed_count - ticket.prompt_token_count
-    return min(MAX_SLACK_S, token_count * ticket.batch_interval_s / 2)
+    age_s = (attempt.committed_count - ticket.prompt_token_count) * ticket.batch_interval_s
+    return min(MAX_SLACK_S, age_s / 2, SLOW_STEP_S + age_s / 8)
 
 
 def _find_lagging_block(attempt: Attempt, reports: list[JobProgress]) -> int:
