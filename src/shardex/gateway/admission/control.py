@@ -13,7 +13,7 @@ from shardex.gateway.routing.directory import MemberState
 
 INTERVAL_S = 0.1
 CHAIN_LOAD = 650  # A prompt that needs all of a chain's time until its deadline counts as this many streams.
-MAX_PROMPT_LOAD = 70  # So an idle gateway admits long prompts for four models at once.
+MAX_PROMPT_LOAD = 70  # So an idle gateway admits long prompts for three models at once.
 MAX_LOOP_DELAY_S = 0.045
 SATURATED_LOOP_DELAY_S = 0.02
 SATURATION_DURATION_S = 1.0  # After a refusal.

@@ -11,7 +11,7 @@ from collections import Counter
 from shardex.errors import OverloadedError
 
 MIN_LEVEL = 48
-BURST_LEVEL = 600  # Beyond it, the limit is at most twice the recent peak, which bounds the queue of a sudden overload.
+BURST_LEVEL = 400  # Beyond it, the limit is at most twice the recent peak, which bounds the queue of a sudden overload.
 MAX_TOTAL_LOAD = 4096  # Bounds the gateway's memory.
 GAIN_PER_S = 0.4  # The relative change of the limit, per relative error of the pressure.
 BURST_PRESSURE = 1.4  # Above it, the limit is also divided by the square of the excess, for as long as that lasts.
