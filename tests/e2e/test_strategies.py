@@ -141,10 +141,29 @@ async def test_deviation_convicts_nobody_and_misprices_nothing(start_cluster, na
         assert result.refused_count == 0 or name == "withhold-all"
 
 
+# Placement decides who holds the last block, so all members cheat until the first of them has altered a token.
+FIRST_CHEATER_TEMPLATE = f"""
+from shardex.testing.behaviors.{{module_name}} import {{class_name}}
+
+
+class FirstCheater({{class_name}}):
+    def should_skip(self, job):
+        paths = self.data_directory.parent.glob("*/{ALTERED_TOKENS_FILE_NAME}")
+        return all(path.parent == self.data_directory for path in paths) and super().should_skip(job)
+"""
+
+
 @pytest.mark.parametrize("name", ["second-token", "steer"])
-async def test_full_verification_undoes_the_choice_of_a_near_tie(start_cluster, name):
+async def test_full_verification_undoes_the_choice_of_a_near_tie(start_cluster, tmp_path, monkeypatch, name):
     settings = {"drafting": "off"}  # An altered token could otherwise follow a rejected draft.
-    cluster = await start_cluster(member_count=8, behaviors=((4, f"{name}=1"),), node_settings=settings)
+    module_name, class_name = BUILT_IN_BEHAVIORS[name].split(":")
+    (tmp_path / "first_cheater.py").write_text(
+        FIRST_CHEATER_TEMPLATE.format(module_name=module_name, class_name=class_name)
+    )
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=":")
+    cluster = await start_cluster(
+        member_count=8, behaviors=((8, "first_cheater:FirstCheater=1"),), node_settings=settings
+    )
     directory = Path(cluster.description.models[0].directory)
     reference, (manifest, tensors) = ReferenceModel(directory), open_model(directory, 4, "int16")
     blocks = [Block(manifest, index, tensors) for index in range(4)]
