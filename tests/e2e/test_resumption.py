@@ -1,6 +1,7 @@
 """After a failure only the replacement computes the earlier positions, and a leaving member hands over first."""
 
 import contextlib
+import operator
 import os
 import random
 import signal
@@ -16,17 +17,27 @@ BODY = {"model": "standin-0", "prompt": PROMPT, "ignore_eos": True, "return_toke
 BODY |= {"max_tokens": 1500, "temperature": 0.1}
 
 
+async def fetch_failover_counts(cluster):
+    return [await fetch_metric(cluster, name) for name in ("failovers_total", "resumptions_total")]
+
+
 async def stream_with_signals(cluster, client, signals):
-    """Return the tokens and the jobs. `signals` maps a token count to a block index and the signal for its member."""
+    """Return the stream's tokens, its jobs, and its numbers of failovers and of resumptions.
+
+    `signals` maps a token count to a block index and the signal for its member.
+    """
     # The stream reuses this request's prefix, and therefore has its route.
     jobs = (await client.post_json("/v1/completions", {**BODY, "max_tokens": 1}))["shardex"]["jobs"]
+    # On a busy machine, a new member's first job can delay a ping long enough for a failover.
+    initial_counts = await fetch_failover_counts(cluster)
     pids, token_ids = {node.id: node.pid for node in cluster.description.nodes}, []
     async for event in client.stream_events("/v1/completions", BODY):
         token_ids += [token_id for choice in event["choices"] for token_id in choice.get("token_ids") or []]
         for token_count in [count for count in signals if count <= len(token_ids)]:
             block_index, signal_number = signals.pop(token_count)
             os.kill(pids[jobs[block_index]["member_id"]], signal_number)
-    return token_ids, event["shardex"]["jobs"]
+    counts = map(operator.sub, await fetch_failover_counts(cluster), initial_counts)
+    return token_ids, event["shardex"]["jobs"], *counts
 
 
 @pytest.mark.parametrize(
@@ -39,8 +50,8 @@ async def stream_with_signals(cluster, client, signals):
 async def test_stream_resumes_with_the_same_tokens_and_price(start_cluster, drafting, signals):
     cluster = await start_cluster(member_count=8, drift=0.0, node_settings={**SETTINGS, "drafting": drafting})
     async with ApiClient(cluster.description.api_urls, cluster.description.admin_key) as client:
-        token_ids, jobs = await stream_with_signals(cluster, client, dict(signals))
-        assert await fetch_metric(cluster, "failovers_total") == await fetch_metric(cluster, "resumptions_total") >= 2
+        token_ids, jobs, failover_count, resumption_count = await stream_with_signals(cluster, client, dict(signals))
+        assert failover_count == resumption_count >= 2
         assert len(jobs) == 12
         expected = await client.post_json("/v1/completions", BODY)
         assert token_ids == expected["choices"][0]["token_ids"]
@@ -53,10 +64,12 @@ async def test_replacement_refuses_a_forged_input(start_cluster):
     behaviors = ((8, "shardex.testing.behaviors.prefixes:PrefixForger=1"),)
     cluster = await start_cluster(member_count=8, behaviors=behaviors, node_settings=SETTINGS)
     async with ApiClient(cluster.description.api_urls, cluster.description.admin_key) as client:
-        token_ids, _ = await stream_with_signals(cluster, client, {50: (1, signal.SIGKILL)})
+        token_ids, _, failover_count, resumption_count = await stream_with_signals(
+            cluster, client, {50: (1, signal.SIGKILL)}
+        )
         assert len(token_ids) == BODY["max_tokens"]
         # The last failover recomputed every block.
-        assert await fetch_metric(cluster, "failovers_total") > await fetch_metric(cluster, "resumptions_total") > 0
+        assert failover_count > resumption_count > 0
         await wait_until(lambda: are_checks_resolved(client))
         assert "convicted" not in (await list_states(client)).values()
 
