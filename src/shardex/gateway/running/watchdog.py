@@ -132,8 +132,6 @@ class Watchdog:
         else:
             self._answered_at_s[member] = now_s = get_monotonic_s()
             self._record_round_trip(now_s - self._pinged_at_s[member])
-            if member.is_unresponsive:
-                member.back_off()  # An overloaded machine answers between its pauses.
             member.is_unresponsive = False
         finally:
             del self._pinged_at_s[member]
