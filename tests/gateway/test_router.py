@@ -62,7 +62,8 @@ def test_every_member_gets_jobs_over_a_bounded_number_of_links(holder_count):
     assert sum(inner_edges) / len(inner_edges) < 0.1
 
 
-def test_busy_gateway_fills_one_chain_before_the_next(monkeypatch):
+@pytest.mark.parametrize(("prompt_token_count", "expected_counts"), [(24, [16, 14]), (900, [12, 12, 6])])
+def test_busy_gateway_fills_one_chain_before_the_next(monkeypatch, prompt_token_count, expected_counts):
     monkeypatch.setattr("time.time", lambda: 0.0)
     router, _ = create_router(3)
     router.set_gateways(0, 8)
@@ -72,7 +73,8 @@ def test_busy_gateway_fills_one_chain_before_the_next(monkeypatch):
         chains[tuple(members)] += 1
         for member in members:
             member.start_job()
-    assert list(chains.values()) == [16, 14]
+            member.context_token_count += prompt_token_count
+    assert list(chains.values()) == expected_counts
 
 
 def test_holders_take_equal_turns(monkeypatch):

@@ -44,6 +44,7 @@ class MemberState:
         self.ring_position = 0
         self.linked_ids: frozenset[str] = frozenset()
         self.link_requested_at_s = 0.0
+        self.context_token_count = 0  # In the prompts of this gateway's running jobs.
         self.lag = LagWindow()
         self.stake = StakeWindow()
         self.step_times = collections.defaultdict[BlockKey, StepTimes](StepTimes)

@@ -26,6 +26,7 @@ PACED_TURN_DURATION_S = 300.0
 # A holder takes jobs until a decode step over all of them has this many multiplications, or this many rows.
 MAX_BATCH_MULTIPLICATION_COUNT = 48_000_000
 MAX_BATCH_JOB_COUNT = 128
+MAX_BATCH_CONTEXT_TOKEN_COUNT = 80_000  # Or until it attends to this many prompt tokens; see journal/batching.md.
 # A holder with this many of a gateway's prompts waiting is passed over, if that many tokens wait at all gateways.
 MAX_WAITING_PROMPT_COUNT = 2
 MIN_BACKLOG_TOKEN_COUNT = 16384
@@ -81,6 +82,7 @@ class Router:
         self._now_s = get_monotonic_s()
         batch_job_count = min(MAX_BATCH_JOB_COUNT, MAX_BATCH_MULTIPLICATION_COUNT // max(layout.parameter_counts) or 1)
         job_limit = math.ceil(batch_job_count / self._gateway_count)
+        context_limit = MAX_BATCH_CONTEXT_TOKEN_COUNT // self._gateway_count
         if is_timed := max(layout.parameter_counts) >= MIN_TIMED_PARAMETER_COUNT:
             turn_duration_s = None
         ring_fraction = self._compute_ring_fraction(manifest_id, batch_job_count, turn_duration_s)
@@ -93,12 +95,12 @@ class Router:
             elif is_timed:
                 members.append(self._draw_member(key, ring_fraction, members))
             else:
-                members.append(self._select_member(key, ring_fraction, job_limit, members))
+                members.append(self._select_member(key, ring_fraction, job_limit, context_limit, members))
             if block_index == 0 and turn_duration_s == PACED_TURN_DURATION_S and members[0].chain_block == key:
                 # Batches form at the first member, and never merge once divided. So its jobs continue from its
                 # fraction of the rings, and a later member has room for a failed neighbour's jobs too.
                 ring_fraction = self._move_ring_fraction(ring_fraction, key, members[0])
-                job_limit *= 2
+                job_limit, context_limit = 2 * job_limit, 2 * context_limit
         relayed_edges, linked_by_s = self._select_relayed_edges(members, is_relayed)
         for index, member in enumerate(members if is_timed and has_decode_steps else ()):
             if member.step_times[manifest_id, index].needs_sample():
@@ -120,7 +122,7 @@ class Router:
         return (holders.index(holder) + ring_fraction * len(holders) % 1) / len(holders) % 1
 
     def _select_member(
-        self, key: BlockKey, ring_fraction: float, job_limit: int, earlier: list[MemberState]
+        self, key: BlockKey, ring_fraction: float, job_limit: int, context_limit: int, earlier: list[MemberState]
     ) -> MemberState:
         holders = self._directory.holders[key]
         start_index = int(ring_fraction * len(holders))
@@ -133,7 +135,8 @@ class Router:
         for offset in range(len(holders)):
             member = holders[start_index + offset - len(holders)]
             if self._is_preferred(member) and member not in earlier:
-                if member.lag.running_count < job_limit and not self._count_backlog_tokens(member, prompt_limit):
+                has_room = member.lag.running_count < job_limit and member.context_token_count < context_limit
+                if has_room and not self._count_backlog_tokens(member, prompt_limit):
                     return member
                 full_holders.append(member)
         if all(self._count_backlog_tokens(member, prompt_limit) for member in full_holders):

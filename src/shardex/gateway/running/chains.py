@@ -148,6 +148,8 @@ class Chains:
             token_ids = request.prompt_token_ids + generated_ids
             self.prefixes.announce_prefix(request, ticket, token_ids[: attempt.committed_count])
         del self.attempts[ticket.ticket_id]
+        for member in attempt.members:
+            member.context_token_count -= ticket.prompt_token_count
         self._attempt_counts[ticket.manifest_id] -= 1
         if not self._attempt_counts[ticket.manifest_id]:
             del self._attempt_counts[ticket.manifest_id]
@@ -183,9 +185,10 @@ class Chains:
         select_token: SelectToken | None,
     ) -> Attempt:
         ticket_id = self.auditor.open_attempt(route.members)
+        token_ids = request.prompt_token_ids + generated_ids
         for member in route.members:
             member.start_job()
-        token_ids = request.prompt_token_ids + generated_ids
+            member.context_token_count += len(token_ids)
         manifest_id = model.manifest.manifest_id
         self._attempt_counts[manifest_id] += 1
         member_job_count = max([member.lag.running_count for member in route.members])
