@@ -35,8 +35,12 @@ That benchmark has a scripted engine, so it omits the engine's new exit stack pe
 
 ## What remains
 
-A buffered answer follows its durable record. If the client leaves, or the store stalls for 20 s, while that record's transaction is
-in flight, it is charged. The ledger has no negative record, and a refund from the treasury could be farmed by timing disconnects.
+A buffered answer follows its durable record. If the client leaves while that record's transaction is in flight, it is charged.
+The ledger has no negative record, and a refund from the treasury could be farmed by timing disconnects.
+
+A store that stalls for 20 s is not the client's doing, so that 503 is refunded by an idempotent grant once the record is applied.
+Sending the answer instead would confirm a record that is not durable, and waiting would hang the request. The refund is lost if the
+gateway also stops during the stall, and its transaction is still applied.
 
 `cf87353` aborted requests a second before their connections closed. That hid one case of this fault. It stays, because it gives clients
 an error event.

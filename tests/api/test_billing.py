@@ -10,14 +10,16 @@ from unittest import mock
 
 import pytest
 
+from shardex.accounting import layout
 from shardex.chain.ticket import Ticket
 from shardex.cluster.api_client import ApiClient
 from shardex.errors import InvalidInputError, RevokedError, UnavailableError
 from shardex.gateway.api import server
 from shardex.gateway.api.batch import MAX_RUNNING_CHOICE_COUNT
 from shardex.gateway.committed import CommittedAttempt
-from shardex.gateway.engine import MAX_FULLY_VERIFIED_REQUEST_COUNT, Engine
+from shardex.gateway.engine import LEDGER_TIMEOUT_S, MAX_FULLY_VERIFIED_REQUEST_COUNT, Engine
 from shardex.ledger.records import Disposition
+from shardex.store.interface import Selector
 from tests.api.harness import API_KEYS, MEMBER_ID, MODEL_NAME, start_gateway
 from tests.support import wait_until
 
@@ -222,6 +224,37 @@ async def test_disconnect_while_the_record_is_queued_costs_nothing(exchange, fie
         await wait_until(lambda: not exchange.engine._waiters)
     assert (await exchange.wait_for_paid_count(), exchange.final_records[0].fee) == (0, 0)
     exchange.engine.auditor.start_checks.assert_called_once()
+
+
+@pytest.mark.parametrize("fields", [{}, {"stream": True, "verification": "full"}, {"stream": True}])
+async def test_record_that_is_applied_after_the_timeout_is_refunded_unless_output_was_sent(exchange, registry, fields):
+    engine, store, is_available = exchange.engine, registry.store, asyncio.Event()
+    transact, is_sent = store.transact, fields == {"stream": True}
+
+    async def transact_late(*arguments, **options):
+        await is_available.wait()
+        return await transact(*arguments, **options)
+
+    async def read_granted_credit():
+        key = layout.GRANTED_PREFIX + "alice"
+        return layout.decode_entry(await store.read(Selector(key)), key, int)
+
+    attempt = await exchange.send_request(max_tokens=5, **fields)
+    initial_credit = await read_granted_credit()
+    with contextlib.ExitStack() as patches:
+        async with engine.writer._append_lock:
+            attempt.emit_tokens(5)
+            await wait_until(lambda: exchange.pending_commit_count)
+            patches.enter_context(mock.patch.object(store, "transact", transact_late))
+        await wait_until(lambda: engine.writer._unfinished_commit)
+        with mock.patch.object(engine.writer, "get_failure_duration_s", return_value=LEDGER_TIMEOUT_S):
+            await engine._fail_stalled_requests()
+        assert (await exchange.read_response()).startswith(b"HTTP/1.0 200" if is_sent else b"HTTP/1.0 503")
+        is_available.set()
+        await wait_until(lambda: not engine.unrecorded_count)
+    (record,) = exchange.final_records
+    assert record.added_credit > 0
+    assert await read_granted_credit() - initial_credit == (0 if is_sent else record.added_credit)
 
 
 async def test_finished_choice_of_an_unsent_body_costs_nothing(exchange):

@@ -4,6 +4,7 @@ import asyncio
 import collections
 import contextlib
 
+from shardex.accounting.operations import grant_credit
 from shardex.accounting.writer import LedgerWriter
 from shardex.chain.layout import ChainLayout
 from shardex.errors import ShardexError, UnavailableError
@@ -24,7 +25,7 @@ from shardex.ledger.batch import OpenCheck
 from shardex.ledger.records import RequestRecord
 from shardex.manifest.schema import VerifiedManifest
 from shardex.node.runtime import Node
-from shardex.tasks import ConcurrencyLimiter, run_periodically, run_together, start_task
+from shardex.tasks import ConcurrencyLimiter, retry_until_available, run_periodically, run_together, start_task
 from shardex.trust.identity import Role
 
 DEMAND_REPORT_INTERVAL_S = 5.0
@@ -51,6 +52,7 @@ class Engine:
         self._waiters: dict[Generation, asyncio.Future[RequestRecord | ShardexError]] = {}
         self.unrecorded_count = 0  # Admitted requests whose last record is not durable yet.
         self._stop_error: UnavailableError | None = None
+        self._timed_out: set[Generation] = set()  # Their clients got 503 before their records' outcome was known.
         self._models: dict[str, Model] = {}
         self._demand: collections.Counter[str] = collections.Counter()  # Tokens since the last report.
         node.registry.services.add_listener(lambda *_: self._update_gateways())
@@ -131,13 +133,23 @@ class Engine:
                 request.account_id, compute_max_credit(request, self.auditor.charges_screens)
             )
             with contextlib.closing(Billing(request, reservation, self.writer, self.auditor)) as billing:
-                return await generation.run(billing, capacity.aclose)
+                record = await generation.run(billing, capacity.aclose)
+            if generation.is_buffered and generation in self._timed_out:
+                await self._refund_record(record)
+            return record
         except ShardexError as error:
             return error
         finally:
+            self._timed_out.discard(generation)
             self.unrecorded_count -= 1
             await capacity.aclose()
             self._demand[request.manifest.manifest_id] += len(generation.token_ids)
+
+    async def _refund_record(self, record: RequestRecord) -> None:
+        """Refund an unsent answer whose record was already in a transaction, and so could not be withdrawn."""
+        if credit := record.added_credit:
+            arguments = self._node.store, record.account_id, credit, f"refund:{record.request_id}"
+            await retry_until_available(lambda: grant_credit(*arguments))
 
     def abort_requests(self, error: UnavailableError) -> None:
         self._stop_error = error
@@ -153,6 +165,7 @@ class Engine:
             generation.abort(error)
             if not waiter.done():
                 waiter.set_result(error)
+                self._timed_out.add(generation)
 
     def _get_model(self, manifest: VerifiedManifest) -> Model:
         if manifest.manifest_id not in self._models:

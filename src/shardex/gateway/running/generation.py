@@ -42,6 +42,7 @@ class Generation:
         self._model = model
         self._chains = chains
         self._sink = sink
+        self.is_buffered = sink.is_buffered
         self._attempt: Attempt | None = None
         self._policy: RequestPolicy[Attempt] = RequestPolicy(sink.is_buffered, request.is_fully_verified)
         self._wait_timeout: asyncio.Timeout | None = None  # While it waits for the replicas, memory or the client.
