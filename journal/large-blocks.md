@@ -81,3 +81,5 @@ Every 20 s, the first got `20:8000:200` and `40:1155:400`, and the second `30:30
 
 With the defaults, time runs out before memory does, so the second phase was needed to reach the members' KV limit. Its four failures
 were "the member is full" as an error event in a stream that had already got status 200, instead of a 429. No process died.
+
+[task-takeover.md](task-takeover.md) continues with the Q4 targets.

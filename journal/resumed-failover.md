@@ -41,3 +41,12 @@ busier host, the others at c3775e1. Every answer was the same.
 | Leaves gracefully | 0.42 | 0.42 | 0.38 |
 
 The recomputation is pipelined, so resuming saves less time than work: three of four members do nothing.
+
+## The last layer's outputs
+
+Three later runs, with generated weights on a VM, exceeded the block's prefill by 1.2 to 1.7 s, against a target of 1. A trace showed the rebuild starting 20 ms
+after the last step. But it runs in slices of about 64 rows with a fetch for each step, and the benchmark's reference in passes of 256.
+
+The replacement inherits its outputs, so its last layer now computes only keys and values, unless the model has experts. In nine alternating pairs on three VMs at `b275a8b`,
+the median excess fell from 0.97 s (0.66 to 1.97) to 0.46 s (-1.45 to 1.38), and the median gap from 6.0 to 5.9 s. Two of the nine still exceeded 1 s;
+the reference itself varied from 4.5 to 6.8 s. Every answer was the same. A graceful leave took 0.27 and 0.34 s.

@@ -71,3 +71,19 @@ A round takes about 225 ms, and at 74% acceptance yields 3.8 tokens: 17 tokens/s
 One pair at `a8d9a46` with `--prompt-index 3`, and every process on the same 6 cores of a busy host: 3.6 tokens/s without drafts, and 9.3
 (6.2 to 31.1) with them, a gain of 2.6 against the 2.9 above. All eight answers equalled the plain ones. llama.cpp with 4 drafts gave 1.8,
 far below its earlier 4.9 for an unknown reason, so this pair says nothing about the ratio between the systems.
+
+## Both systems in turn, on those prompts
+
+The changes up to `d9b6ff2`, applied to `13935e2`. The five emulated 4-core machines shared 8 cores of a busy host, which limits our pipeline more than
+llama.cpp's servers, since those work in turn. Each run has its own four prompts, at temperatures 0 and 0.7. All 24 answers equalled the plain ones.
+
+| Tokens/s, by `--prompt-index` | 4 | 5 | 3 |
+|---|---|---|---|
+| No drafts | 5.26 | 4.09 | 3.98 |
+| Draft model | 13.22 | 14.34 | 12.28 |
+| Gain per request: median; minimum | 2.69; 1.90 | 3.59; 2.11 | 3.01; 2.32 |
+| llama.cpp: 0, 3 and 6 drafts | 3.60, 5.77, 5.76 | 3.55, 5.27, 4.57 | 3.61, 4.62, 4.06 |
+| 16 streams: no drafts, draft model, llama.cpp | 47.7, 46.9, 10.6 | 37.4, 43.0, 10.5 | 39.2, 44.9, 10.4 |
+| First token of 1,155, s: ours, llama.cpp | 7.1, 35.8 | 5.0, 36.1 | 5.6, 36.1 |
+
+The 16 streams mix calibration prompts with new ones, and llama.cpp ran them only without drafts.
