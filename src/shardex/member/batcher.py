@@ -35,7 +35,6 @@ MIN_PREFILL_DURATION_S = 0.001
 MAX_TOKEN_GAP_FACTOR = 1.5  # Of a stream's time per token without prompts.
 # Streams with fewer tokens and the short prompts beside them are one burst, whose first tokens are due together.
 MAX_BURST_TOKEN_COUNT = 8
-GRACE_GAP_COUNT = 2  # A token that is no longer expected waits for a slice at every further member.
 # A smaller block's pass costs little more than a hop, so dividing its batches would only add passes.
 MIN_PIPELINED_PARAMETER_COUNT = 1_000_000
 MAX_SMALL_DECODE_COST = 120_000_000  # Unless long contexts make it take several milliseconds.
@@ -240,7 +239,7 @@ class Batcher:
 
     def _get_grace_s(self) -> float:
         """Return for how long an overdue decode step is still expected."""
-        return min(GRACE_GAP_COUNT * self._max_token_gap_s, MAX_PREFILL_DURATION_S)
+        return min(self._max_token_gap_s, MAX_PREFILL_DURATION_S)
 
     def _compute_prefill_delay_s(self) -> float:
         """Return how long to wait for a decode step that one more slice would delay."""
