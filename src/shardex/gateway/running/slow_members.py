@@ -1,4 +1,4 @@
-"""Moves paced streams away from members that answer, but too slowly. See journal/scale-protocol-2.md.
+"""Moves paced streams away from members that answer, but too slowly. See journal/slow-machines.md.
 
 A small block's step takes less time than waiting for a busy core or link does. The gateway's own call waits likewise,
 and its response shows the member's queue. Neither passes through another member, so none can implicate a neighbour.

@@ -1,0 +1,31 @@
+# Why a co-op on separate machines missed deadlines while its cores idled
+
+[An eighth of the co-op](../docs/scale.md) had 94.7% on time at 80 `full` requests/s, with 37% of its cores busy.
+[End-to-end comparisons](scale-protocol-2.md) had found no cause, because the machines varied more than the variants.
+So a temporary patch made each gateway log every refusal's reason, and every attempt's route, relayed edges and step times.
+A least-squares fit of step time against the routes' machines then gave each machine's delay.
+
+## Causes
+
+The first trace was `full:150:120` at `6a94427`: 89.4% on time, with 73 of 160 cores busy.
+
+| Finding | Change |
+|---|---|
+| One VM lost 3.1 cores to other tenants. Its members added 32 ms to a step on average, and those of the other 14 at most 7 ms. Late streams rose from none to over 100 per 10 s. | `slow_members.py` probes the members of a slow route, avoids the outlier, and moves a stream only if it would be late. |
+| Every gateway then lowered its limit for all models: 1,123 of 1,376 refusals. One machine in 15 is on a third of all chains, and the limit fell once a quarter of the load was slow. | For remote chains, three quarters must be slow. |
+| An attempt that starts before its links open stays relayed, at 19 to 24 ms per edge and token. With 8 blocks, that is late. | A long stream waits up to 0.4 s for its links. |
+| A model that becomes the most popular sent all prompts to one chain, until that had 128 jobs. | A holder with two long prompts waiting is passed over, if need be for a standby. |
+| In later traces, losing a tenth of the members restarted 3,400 streams at once, on the same few members. That cost about 10 s of all requests. | Each gateway recomputes 4 streams at a time; the others wait while they are ahead. They are routed like new requests. A stream's lead now counts the network's time; without that it was nearly 0. |
+| With those changes, 165 of the 177 refusals in ten minutes came from one model's predicted delay. | A cheap prompt is admitted while the model has a healthy chain to spare. |
+
+Wrong guesses:
+
+- **The audit window.** No route of the first trace lacked a holder with room.
+- **`avoid_suspects`.** It ran 137 times, and only 3.4% of edges were relayed. But 74 of those calls named a member of a healthy VM,
+  so a slow step now relays one job instead of 100, and twice as many with each repetition. A failure still relays 100.
+- **Moving every stream at risk.** After the members' loss, my first version moved 1,650 more streams in 20 s, which prolonged the
+  overload. Moves now need a free recomputation slot.
+- **Timing only decode steps.** One VM passed steps on time, while prompts waited there for up to 20 s. The probe now asks for the queue.
+- **A backoff after any late ping** would also discard a conversation's cached prefix, so I removed it.
+
+Placement still ignores speed. A VM was slow for tens of seconds at a time, and not always the same one.
