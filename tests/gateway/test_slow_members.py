@@ -1,4 +1,5 @@
 import asyncio
+import itertools
 import types
 from unittest import mock
 
@@ -20,11 +21,11 @@ class DelayedMember(MemberState):
     def __init__(self, round_trip_s):
         super().__init__("member")
         self.round_trip_s, self.delay_s = round_trip_s, 0.0
-        self.progress = JobProgress()
+        self.reports = itertools.repeat(JobProgress())
 
     async def call(self, request, timeout_s):
         await asyncio.sleep(self.round_trip_s + self.delay_s)
-        return self.progress
+        return next(self.reports)
 
 
 async def run_stream(
@@ -33,6 +34,7 @@ async def run_stream(
     step_s,
     first_slow_index=0,
     prompt_delay_s=0,
+    burst_token_count=0,
     has_alternative=True,
     free_slot_count=1,
     round_trip_s=ROUND_TRIP_S,
@@ -48,7 +50,7 @@ async def run_stream(
     router = types.SimpleNamespace(count_preferred_members=lambda _: int(has_alternative))
     monitor = SlowMemberMonitor(router, admission, mock.Mock(count_free_slots=lambda: free_slot_count), [attempt])
     task = asyncio.create_task(run_periodically(monitor.inspect_streams, SWEEP_INTERVAL_S))
-    members[1].progress = JobProgress(received_count=1000)
+    members[1].reports = (JobProgress(count + 1000, count) for count in itertools.count(0, burst_token_count))
     await asyncio.sleep(prompt_delay_s)
     while attempt.committed_count < TOKEN_COUNT and not attempt.end.called:
         is_slow = attempt.committed_count >= first_slow_index
@@ -72,6 +74,14 @@ async def run_stream(
         pytest.param([0, 0, 0.1, 0], 0.5, {"has_alternative": False}, [2], [TOKEN_COUNT], id="only holder"),
         pytest.param([0, 0, 0.1, 0], 0.5, {"free_slot_count": 0}, [2], [TOKEN_COUNT], id="mass failover"),
         pytest.param([0] * 4, 0.2, {"prompt_delay_s": 1.5}, [1], [TOKEN_COUNT], id="queued prompt"),
+        pytest.param(
+            [0] * 4,
+            0.2,
+            {"prompt_delay_s": 1.5, "burst_token_count": 1000},
+            [],
+            [TOKEN_COUNT],
+            id="burst before each probe",
+        ),
         pytest.param([0] * 4, 0.2, {"prompt_delay_s": 0.3}, [], [TOKEN_COUNT], id="briefly queued prompt"),
         pytest.param([0, 0, 0, 0], 0.5, {}, [], [TOKEN_COUNT], id="delayed steps implicate no neighbour"),
         pytest.param([0.07, 0, 0, 0], 0.5, {}, [], [TOKEN_COUNT], id="first member waits for a batch"),

@@ -33,7 +33,6 @@ MIN_SLACK_S = 3.0  # A stream that is further ahead of its deadlines waits for t
 _MIN_WINDOW_S = 0.7  # Several steps, since each may wait for a batch.
 _MAX_PROBE_COUNT = 8  # Routes that are probed at once.
 _PROBE_TIMEOUT_S = 1.0
-_MAX_QUEUED_TOKEN_COUNT = 128
 _DELAY_WEIGHT = 0.25
 _MAX_SAMPLE_S = 0.12  # One sample cannot reach MAX_DELAY_S.
 
@@ -44,6 +43,7 @@ class _StreamTiming:
     committed_count: int = 0  # At the start of the current window, as is the next.
     issued_at_s: float = 0.0
     step_s: float = 0.0  # The mean of the previous window.
+    received_counts: dict[MemberState, int] = dataclasses.field(default_factory=dict)  # At the last probe.
 
 
 class SlowMemberMonitor:
@@ -104,10 +104,12 @@ class SlowMemberMonitor:
         return False
 
     async def _probe_route(self, route: tuple[MemberState, ...], attempt: Attempt) -> None:
-        delays_s = await asyncio.gather(*(_measure_delay_s(member, attempt) for member in route))
+        delays_s = await asyncio.gather(
+            *(_measure_delay_s(member, attempt, self._timings[attempt]) for member in route)
+        )
         self._probed_routes.remove(route)
         delays_s[0] -= attempt.ticket.batch_interval_s / 2  # It reads nothing while it waits for a batch.
-        median_s = statistics.median_low(delays_s[1:])
+        median_s = statistics.median_low(delays_s[1:] or delays_s)
         for member, delay_s in zip(route, delays_s, strict=True):
             sample_s = max(-_MAX_SAMPLE_S, min(_MAX_SAMPLE_S, delay_s - median_s))
             self._delays_s[member] += _DELAY_WEIGHT * (sample_s - self._delays_s[member])
@@ -123,12 +125,17 @@ def _is_about_to_be_late(attempt: Attempt, timing: _StreamTiming, max_step_s: fl
     return max(0.0, slack_s) < min(MIN_SLACK_S, expected_delay_s)
 
 
-async def _measure_delay_s(member: MemberState, attempt: Attempt) -> float:
-    """Return a call's duration beyond the network's round trip, or MAX_SINGLE_DELAY_S if the prompt queues there."""
+async def _measure_delay_s(member: MemberState, attempt: Attempt, timing: _StreamTiming) -> float:
+    """Return a call's duration beyond the network's round trip, or the timeout if the prompt queues at `member`.
+
+    Only positions that it had at the previous probe count, because its neighbour can send a burst before any one.
+    """
     started_at_s, is_prefill = get_monotonic_s(), not attempt.committed_count
     with contextlib.suppress(ShardexError, TimeoutError):
         call = member.call(QueryProgress(attempt.ticket.ticket_id), _PROBE_TIMEOUT_S)
         progress = await asyncio.wait_for(call, _PROBE_TIMEOUT_S)  # An upload extends a call's own timeout.
-        if is_prefill and progress.received_count - progress.computed_count > _MAX_QUEUED_TOKEN_COUNT:
-            return MAX_SINGLE_DELAY_S
-    return get_monotonic_s() - started_at_s - member.round_trip_s
+        expected_count = min(progress.received_count, timing.received_counts.get(member, 0))
+        timing.received_counts[member] = progress.received_count
+        if is_prefill and progress.computed_count < expected_count:
+            return _PROBE_TIMEOUT_S
+    return max(0.0, get_monotonic_s() - started_at_s - member.round_trip_s)  # A member can overstate `round_trip_s`.
