@@ -78,6 +78,12 @@ def test_only_a_queue_of_prompts_is_multiplied_by_the_gateway_count(model):
         schedule.reserve_request("account", 3000, 4, 24, 0.0)
 
 
+def test_one_long_prompt_after_short_ones_is_not_multiplied_by_the_gateway_count(model):
+    schedule = ModelSchedule(model.layout, DEADLINES)
+    *_, longest, last = [schedule.reserve_request("account", count, 4, 2, 0.0) for count in (1, 128, 8000, 4000)]
+    assert last.queued_cost == pytest.approx(longest.remaining_cost, rel=0.05)
+
+
 def test_network_time_does_not_lower_the_measured_speed(model):
     speeds = []
     for round_trip_s in (0.0, 0.04):

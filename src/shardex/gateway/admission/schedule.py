@@ -32,7 +32,7 @@ LONG_STREAM_TOKEN_COUNT = 8
 STEP_SLACK_TIMEOUT_SHARE = 0.5  # The share of the first token's timeout that a request's steps may use in addition.
 MIN_STREAM_COUNT = 4  # Slow members do not close a model.
 # So many prompts overlap by chance. Only further ones suggest that the chain's other gateways have a queue too.
-UNCORRELATED_PROMPT_COUNT = 2
+UNCORRELATED_PROMPT_COUNT = 2  # The costliest ones, because a rare long prompt is not at every gateway.
 DELAY_HALF_LIFE_S = 0.5
 MIN_REMOTE_LATENCY_S = 0.002  # A chain with less network time probably runs on the machine of its gateway.
 _LATENCY_HALF_LIFE_S = 1.0  # The time left over from earlier tokens covers a shorter slowdown.
@@ -302,7 +302,7 @@ class ModelSchedule:
     ) -> None:
         is_long = reservation.timeout_s > self._deadlines.first_token_s
         is_first, earlier_count = True, 0
-        for index, prompt in enumerate(self._prompts):
+        for index, prompt in enumerate(sorted(self._prompts, key=lambda prompt: -prompt.remaining_cost)):
             if is_long or prompt.compute_rank_s(now_s) <= reservation.timeout_s:
                 earlier_count += 1
                 gateway_count = gateways_per_chain if index >= UNCORRELATED_PROMPT_COUNT else 1
