@@ -93,3 +93,84 @@ refuses new requests for the affected blocks, and running streams continue.
 
 19/s is 80 to 95% of the peak, which moved with the host's load. Nearly all misses are refusals while the streams' prompts are computed again. The first three `short`
 phases also had the patch, which does not delay such short streams.
+
+# One target, with headroom
+
+Figures from here on are from separate 8-core VMs, each with the same quarter-size co-op. Their capacity for `full` was 11 to 23
+requests/s, and moved by a third within an hour. Except in the ten-minute overload table, a patched client stopped waiting 12 s after the
+schedule, counted an open stream by its deadlines so far, and checked no answers. A peak is the rate of the last two thirds of an overload.
+
+## Problem
+
+- **Were cores idle while requests were refused?** Little: 1 to 10% at 3 to 20 times the capacity, and 5 to 19% near it. So 33/s on 32
+  vCPUs was probably near that machine's capacity. Its 52 to 57/s had come from 25 s phases, which only fill it with streams.
+  `short` at 8,000/s left 18 to 22% idle, while the three gateways' event loops were delayed by refusals.
+- **Refusals tightened the target, which caused more refusals.** A paced step takes 0.12 s on idle cores, which is 0.6 of the interval.
+  The overload target was 0.68, so any further 16 ms, whatever its cause, lowered the limit to its floor.
+- **A step from idle to 10 times the capacity made about 90 requests late**, which is 1% of ten minutes.
+
+## Options
+
+| Design | Result | Kept |
+|---|---|---|
+| One target of 0.9 for steps, 0.5 for prompts, and 75 ms for the event loop | 1 to 2% idle, but 2 to 3% of `full`, 1 to 6% of `mixed` and 1 to 5% of `short` were late. Under overload, as few as 1% of the admitted prompts had 8,000 tokens, instead of 10%. | No |
+| Targets of 0.72, 0.36 and 45 ms. The limit starts its fall at up to 1.4 times the admitted level, and is divided at once by a higher pressure. | The tables below | Yes |
+| A stream that is ahead waits after a step over 0.15 s, so that prompts get the cores | The limit rose, and streams lost the slack that a failover needs: 210 of 1,420 late in a paused phase | No |
+| The same after 0.2 s (`experiments/chain/delayed_steps.patch`) | 6 to 29 misses per pause, against 0 to 15 without | No |
+| Prefill slices of half the length | 56, 68, 50 and 70 late in `mixed:150:90`, against 31, 65, 49 and 48 on the same VMs | No |
+| Only the chains in use divide the gateway count, because all gateways fill the same chain first. A prompt's load excludes filling the pipeline. | With the second row and niceness 10, alternating: 69 to 86 late in `full:200:20`, against 78 to 97 | Yes |
+| A burst level of 400 instead of 600 | 31 and 56 late in `mixed:150:30`, against 60 and 77. Only two pairs, with 1 to 4 cores stolen. An idle gateway now admits two 8,000-token prompts of one model and account, not three. | Yes |
+| Members of `shardex up` at niceness 10 | Refusal p99 in those `full:200:20` phases: 29 to 51 ms, against 294 to 839. Niceness 5 gave 53 to 160 ms in other phases. `short` served 626 and 893/s, against 621, 707 and 894. | Yes |
+
+I had expected waiting streams to work like earliest deadline first. They hid the overload from the limit instead.
+
+A prompt's load no longer grows with measured contention. So 120 chats of 300 tokens always have a level of 360, below the burst level.
+
+**With delay.** Each connection delayed its received bytes by 20 ms, in `full:8+30+10:70+50+70`. Steps took 0.20 s at a pressure of 0.55, and 0.26 s
+under overload. The limit rose again within 15 s of its end. I had guessed that distant members need a higher target, but 0.9 made
+10.5% of the overload's admitted requests late, against about 5%. **Both miss 1%**; the deadline allowed 0.14 s for the network, which is too little
+for chains of 7 and 8 blocks. One run each, and none with the old design.
+
+## Ten minutes at each rate
+
+`benchmarks/inference.py PHASE:600+600+600 --check-fraction 0.003 -- --standin-count 10 --members 188 --gateways 3 --store etcd --behavior 2:skip=0.05`,
+at `15b0d63` with the burst level of `ec63f41`. One new co-op and VM per row:
+
+| Phase | On time/s | On time, % of admitted | Refusal p99, ms | Idle, % | Stolen, % |
+|---|---|---|---|---|---|
+| `full:190+57+19` | 18.6, 17.3, 16.2 | 99.44, 99.86, 99.98 | 31, 25, 30 | 2, 4, 9 | 0, 0, 0 |
+| `full:19+57+190` | 18.5, **15.3, 13.2** | 99.99, 99.17, 99.99 | 20, 44, 33 | 13, 6, 6 | 1, 7, 4 |
+| `mixed:16+48+160` | 13.7, 13.7, 13.7 | 99.20, 99.18, 99.73 | 23, 21, 21 | 9, 2, 1 | 0, 0, 0 |
+| `mixed:160+48+16` | 11.6, 11.8, **9.5** | **98.94**, 99.52, 99.68 | 63, 30, 36 | 5, 4, 8 | 11, 2, 5 |
+
+No request failed, no check was older than 4.9 s, and no gateway exceeded 155 MiB. The second row served 21.6/s in its first 200 s at 57/s,
+and 12 to 14/s from the time that its host began to steal cores. The first row's 16.2/s is 87% of its peak: arrivals are bursty, so a load
+near the capacity is refused in some seconds and leaves cores idle in others. Half of the late `mixed` requests had long prompts.
+
+## A full member after status 200
+
+A member reserved a job's memory when the prompt reached it, which can be minutes after the status line. Now the status line waits for a token,
+or for every member's answer to `StartJob`. That call is made at once for a costly prompt, and otherwise after 1.5 s, so most requests never pay for it.
+A running stream whose replacement is full retries for a minute. `tests/e2e/test_full_members.py` gets status 200 without the call.
+The run on 4 GiB machines that showed the fault was not repeated.
+
+## Pauses
+
+A failover's prompt now has the timeout that its stream can spare, so new prompts precede it. A stream waits for a silent member for up to 3 s,
+by its age, so not all prompts are recomputed at once. Neither gain exceeds the noise: 6 of 10 pauses made no request late with a first version of that wait, and 3 of 8 without it.
+Three of the ten, with 1 to 2 cores stolen, kept only 89 to 92% of their 90 s on time.
+
+`short:0.8x:60:pause`, at 834/s, kept 99.96% on time once and 100% five times in one co-op, at `15bb676`.
+
+`full:55:150 full:0.8x:600:pause` at `ec63f41` **misses** 99% on all five VMs:
+
+| Offered/s | On time, % | Late | Refused | Of those, within 30 s of the pause |
+|---|---|---|---|---|
+| 12.0 | 98.85 | 0 | 83 | 59 |
+| 11.8 | 98.66 | 35 | 60 | 68 |
+| 10.8 | 97.89 | 9 | 128 | 82 |
+| 18.3 | 96.61 | 107 | 265 | 301 |
+| 16.9 | 95.49 | 3 | 454 | 5; nearly all others came in the last 120 s, once the host stole cores |
+
+At 80% of the peak, the cores are 70 to 85% busy. A `tiny` stream is not resumed, so each of 120 to 340 failovers computes its prompt again
+in every block. I estimate that at several seconds of the whole machine. Resuming such streams would leave about a sixth of that work, and was not tried.

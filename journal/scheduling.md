@@ -71,6 +71,26 @@ The simulation of `tests/member/test_batcher_chain.py`, with one prompt of 8,000
 
 So beside many streams, a long prompt is now slower.
 
+## Why the other account was refused
+
+The guess above was wrong. A run that logged each refusal, with random weights in SmolLM2's shapes on an 8-core VM, refused 1,296 of 1,545 attempts:
+
+| Refusals | Cause | Change |
+|---|---|---|
+| 97 | Time was reserved for late long prompts as soon as one short prompt waited. | That applies only once the short prompts would occupy every block. |
+| 740 | A refusal held every account to an equal number of requests, the refused one too. | The refused account is exempt. |
+| 459 | The only holder's audit window was full, presumably while a one-core replica checked 8,000 tokens. | None: the window bounds what a cheater gains. |
+
+A prompt's rank also stays above a quarter of its timeout, so a long one never blocks short ones near its deadline.
+
+With `--set drafting=off`, three runs at `ec63f41` refused 111 of 290, 10 of 197 and 85 of 275 attempts. Of those, 101, 0 and 77 were retries
+during under 2 s of a full window; earlier runs had up to 1,068. The others followed the refusal of the third long prompt, which held the first account to its share for 2.4 s.
+With two cores per replica, by a local patch to `fa9e7ec`, no window filled in five runs, and 1 to 6% of the attempts were refused.
+
+The p99 gap beside long prompts was 48 to 49 ms in those three runs, and 51 to 54 ms alone. Before `e0fa37b`, which runs a burst's short prompts whole, it was 43 to 64 ms
+against 27 to 30, or up to 2.2 times. So the ratio holds partly because the gap alone grew. Expecting an overdue token twice as long gave 45, 47 and 45 ms against
+49, 51 and 39 in alternation, and made the long prompts 9% slower, so it was reverted.
+
 ## Where the CPU goes
 
 Thread CPU clocks around each part of a member, in ms per `full` request, with float32 edges: 10 models, 188 members and 3
