@@ -140,3 +140,16 @@ Neither gain was visible on `medium`.
 - One signature over many receipts gains nothing here: a batch ends about two jobs, for different gateways.
 - Verifying takes 73 µs in libsodium, 92 in OpenSSL and 51 in ed25519-zebra. The last would save 0.2 ms, for a second
   implementation that accepts a different set of signatures.
+
+## A batch of long streams
+
+A holder took 128 jobs, whatever their length. With chat lengths, that is about 17 ms per member and pass, so a popular model's chain of
+8 blocks neared the token interval while a fifth of the cores were idle. It also filled the 256 MiB that a member of `up` has for jobs. A holder
+now also stops at 80,000 prompt tokens, which does not affect `short`.
+
+`full:46:600` on 750 members and 28 vCPUs, one run each. The second also had the routing changes of `d4b66aa`, so the gain is not isolated.
+
+| | `b5f76e7`, stopped after 5 minutes | `db56c38`, 10 minutes |
+|---|---|---|
+| Refusals | 269 | 93 |
+| Jobs that a full member refused | 159 | 0 |

@@ -40,7 +40,8 @@ The ledger has no negative record, and a refund from the treasury could be farme
 
 A store that stalls for 20 s is not the client's doing, so that 503 is refunded by an idempotent grant once the record is applied.
 Sending the answer instead would confirm a record that is not durable, and waiting would hang the request. The refund is lost if the
-gateway also stops during the stall, and its transaction is still applied.
+gateway also stops during the stall, and its transaction is still applied. The treasury bears its cost: the members keep their pay,
+and a conviction would refund that job again.
 
 `cf87353` aborted requests a second before their connections closed. That hid one case of this fault. It stays, because it gives clients
 an error event.
