@@ -28,3 +28,29 @@ and a fenced gateway releases nothing. Only jobs that may still wait for a prefi
 
 Fragmenting large messages, so that pings and steps pass them, would also avoid the failovers during an upload. It changes the wire
 format, which members of 0.1.0 could not read.
+
+## Edges on the gateway's disk
+
+A gateway peaked at 1,668 MiB on one prompt, and at 888 under overload ([large blocks](large-blocks.md)). A check held both edges, and
+encoding its call copied them twice. A stream kept its last edge in memory, at 32 KiB per token. A span decoded whole edges to float32.
+
+An edge above 2 MiB is now fetched and hashed in parts, into an unlinked file, and a stream's last edge goes there from 256 KiB (`69e1267`). The transport splices
+such a file into a call as it sends the chunks, so the wire format and the replicas are unchanged. Replayed edges return into files, and spans and
+screens are scored in tiles (`c58ddf5`). If the disk fails, the bytes stay in memory, so that no member appears to withhold them.
+
+`python -m benchmarks.gateway_memory`: hidden size 8,192, four members on 8 cores, three alternating runs.
+
+| Case | Peak MiB at `cf87353` | At `40c1c2f` | Seconds until checked, before | After |
+|---|---|---|---|---|
+| 8,000 + 4 tokens | 903, 903, 903 | 108, 107, 106 | 31, 33, 32 | 25, 21, 28 |
+| 16 requests of 24 + 1,500 | 1,125, 1,149, 1,160 | 113, 115, 114 | 59, 83, 104 | 68, 76, 93 |
+| 2,048 tokens, fully verified | 378, 344, 345 | 108, 108, 108 | 8, 11, 10 | 7, 8, 9 |
+| 8,000 tokens without inner edges | 740, 740, 740 | 109, 107, 107 | 138, 169, 149 | 109, 136, 119 |
+
+The two original set-ups were not repeated. The alternative, a replica that fetches from members, needs a relay for outbound-only ones anyway.
+
+Stand-ins rarely reach these paths, so 91 end-to-end tests ran once with parts of 1,088 bytes and tiles of 5 rows. One failed, and not by this change: its reference
+differs from any int16 chain on one prompt (`5278e2f`).
+
+Still whole in memory: a screener's output; the output edge of a span with experts, and the inherited input of a resumed one; the final states that a replica
+judges or scores; and relayed steps that their receiver has not read, up to 256 MiB per connection.

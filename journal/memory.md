@@ -119,3 +119,80 @@ The fourth run removes it, and so is an experiment, not a sustained rate. The ol
 
 The store still fails here. etcd 3.4 and 3.5 always keep 5,000 entries, and at this co-op's 13 entries/s those take 7 minutes to
 fill. More gateways should fill them sooner. These runs do not show whether 750 members level off.
+
+## A quarter of the co-op, for ten minutes
+
+`python benchmarks/inference.py PHASE --check-fraction 0.003 -- --standin-count 10 --members 188 --gateways 3 --store etcd --behavior 2:skip=0.05`
+on 8-core VMs, one run each unless more are listed. A temporary task in each node logged its page pool, prefixes, spool and heap. Figures are MiB
+for a whole role. The definition of *sustained* did not change.
+
+### The store
+
+At `cf87353`, `short:600:600` was sustained, and `full:8:600` failed only because the store grew by 7%.
+
+**The wrong guess was that etcd's 5,000 Raft entries were still filling.** They were full after 250 s, but over 25 minutes the three
+heaps kept growing: 233, 278, 313 and 336 around minutes 6, 11, 16 and 21. A heap profile showed that the entries themselves grew, and the WAL showed
+which: the checkpoint, written every second, went from 8 to 35 kB. It lists a member's pending credit in batches of 10 jobs, up to 2,000 jobs, so
+at this rate it would have grown for two hours. etcd holds the last 250 checkpoints, and Go's collector doubles that.
+
+A settlement batch now has one job per 2 members instead of per 24, still between 10 and 250 (`01e131e`). Credit therefore settles up to 188
+jobs late here, and up to 500 from 500 members on, as it already did at 6,000. Co-ops of up to 20 members are unchanged.
+
+| Store growth between the last two quarters | Before | After |
+|---|---|---|
+| `full:8:600`, one seed | 7%, 5.8% | 1.4% |
+| `full:8:600`, random seeds | | 4.0%, 3.6%, 3.8% |
+| `short:80:600` with 12 gateways, one seed | 4.6%; peak 499 | 4.2%; peak 400 |
+
+With three gateways, the heaps still gain about 1 MiB per node and minute at minute 10, and I made no longer run after the change. With 12, they stayed at 240 to 245 for 250 s, and then at 266 to 269. At that step the unreleased jobs rose by 12% too, so I attribute it to
+a popular model with more blocks. The store's memory follows the recent receipts per second, and a run can still exceed 5% by chance.
+
+| Tried | Result |
+|---|---|
+| `GOGC=30` | Peaks of 303 instead of 388 for `full`, and 1,228 instead of 1,826 for `short`. Growth was 2.7% at 8/s but 5.1% at 12/s. Store CPU ms per `short` request, alternately: 0.57, 0.63, 0.62 against 0.68, 0.55, 0.49; 7 to 13% more relative to the gateways'. Not adopted; an operator can set it. |
+| Evidence blobs in parts of 64 KiB instead of 1 MiB | A conviction steps the memory up. After a blob of 1.5 MB: +15 and +3, against +14 and +38. Not adopted, because 256 MiB would take 4,096 round trips. |
+
+### Members
+
+| Cause | Evidence | Change, and its own gain |
+|---|---|---|
+| Retained prefixes | Under `mixed:4+60:20+400` they held 4,217 after 5 minutes, and the members 14,905, still rising. An 8,000-token `tiny` prompt was just above the threshold of 10^10 multiplications. | The threshold is 2 x 10^10 (`e9d6481`): 148 tokens of a 135M model, and more than `tiny`'s context. Such `tiny` streams also lose resumed failover. With the next change, the members stayed at 8,300 to 8,700. |
+| Free KV pages inside huge pages | Under `full:8:600`, at minute 6, 1,820 were in use, 360 spare and 1,017 free but pinned by other pages. | A growing sequence moves its pages down (`180d489`). With the same seed: 1,795, 281 and 409; the members' peak fell from 8,206 to 6,936, and their CPU was 351 and 348 ms per request. |
+| Exit | Finalizing the interpreter copied the pages that forked members share: 4,458 rose to 12,006 as the co-op stopped. | They skip it (`4727474`). 24 members peak at 533 instead of 817. |
+
+What remains is 21 to 25 per idle member, of which about 13 are pages copied after the fork, and 1.3 to 1.5 times the live KV cache.
+Prefixes of larger models may still fill `max_job_memory_bytes`, which `shardex up` sets to at least 256 MiB per member.
+
+Live KV memory fluctuates. Its 50 s means ranged from 1,250 to 1,840 at a constant 8/s. One run with 12 gateways failed on it, at +9.6%, because
+its live KV cache quadrupled in the last quarter. I did not subtract it: that would also hide a growing backlog. Computed from 200 schedules, with
+0.12 s per token, a factor of 1.4 and no leak, the members exceed 5% in 10% of runs here, and in 0.5% and 3.5% of runs on 750 members at 30/s and 60/s.
+
+### Gateways
+
+The collector's threshold of 50,000 objects was never reached under a steady load, so no cycle was ever freed. Under `mixed`, some refused requests
+stayed with their prompts; `2f58e7e` removed that cycle as a side effect. Closed connections are cycles too, so a gateway now collects every minute
+(`fcc29c4`). That was not measured alone. [Large edges](large-evidence.md#edges-on-the-gateways-disk) have their own entry.
+
+### Spools
+
+Releases were timely. But a segment of 8 MiB stayed until the longest of its streams ended, and prompts are 85% of its bytes. A long job's
+prompt now has its own file, and shared segments have 1 MiB (`aa61ae6`). With one seed of `full:8:600`, the spools peaked at 1,712 instead of 3,663. Under
+overload they held 0.9 MiB per unreleased job instead of 1.9; a mean job's edges are 0.7. The run that held 12 GB on one machine was not repeated.
+
+Each quota of 8 GiB also ignored the disk's other users, so 50 members could fill it and then fail running jobs. A spool now refuses a job that would
+leave under 1 GiB free. That is tested with a simulated disk only. I did not try compaction, whose copies a power cut could lose, or punching holes, which cannot
+free a 272-byte row.
+
+### Result at `d1221b8`
+
+| Phase | On time/s | Members | Largest gateway | Sum of all roles' peaks | Largest growth |
+|---|---|---|---|---|---|
+| `full:8:600` | 8 (100%), sustained | 6,829 | 110 | 8,354 | Store 4.0% |
+| Again | 8 (100%), sustained | 7,162 | 108 | 8,649 | Store 3.6% |
+| Again | 8 (100%), **not sustained** | 7,180 | 107 | 8,690 | Members 9.9% |
+| `short:700:600` | 699 (99.9%), sustained | 4,671 | 99 | 7,656 | Members 1.5% |
+| `full:160:600` | 18 | 10,799 | 172 | 12,473 | Coordinators 0.6% |
+| `mixed:120:600` | 13 | 9,984 | 135 | 11,618 | Members 3.7% |
+
+After the third run the members fell to 20.6 each, below their initial size, so they had not leaked. Four times the sum for `full:160:600` is 48.7 GiB, or about 47 GiB with
+the store and the coordinators counted once. So these runs do not show that 750 members stay within 48 GiB at that overload.
