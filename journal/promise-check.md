@@ -200,3 +200,20 @@ seven checks passed with no flood. It now requires the ban.
 
 `shardex faults` also understated stalls: it measured only between two completions, so it missed one that began with the fault.
 `peak_history.py` ignored fees.
+
+## One long prompt counted once per gateway
+
+From 1132c8f, `interface` failed in 4 of 4 runs with `--seed 9100`, against 0 of 3 at cf87353: an idle co-op with two gateways refused a
+4,000-token prompt behind one of 8,191 tokens. I first suspected busy cores, but the predicted 1.4 s was the same on every machine.
+That commit divides the gateway count only by the chains in use, and every waiting prompt but the two oldest was assumed to wait at
+each gateway. The two exempt prompts are now the costliest (988c76b). The check is unchanged. The effect of this change under
+overload was not measured by itself.
+
+At 988c76b, all 377 checks passed with `--seed 9200`, as did `interface` with `--seed 9100`. These runs used 8-core machines
+without torch, so a NumPy model stood in for the oracle and logged its verdicts; transformers later agreed on all 20,189.
+`shardex faults` at chat lengths held with seeds 9101 and 9102 at ffd5f72, and 9201 at 988c76b.
+
+The new `slow-clients` scenario fails at cf87353, where the kernel buffers all 8,000 tokens of an unread stream.
+
+Found by reading, and not fixed: the refund of an unsent answer whose record a stalled store applies late is a grant. Its members
+keep their pay, and a later conviction of one refunds that job again.
