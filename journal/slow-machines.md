@@ -27,5 +27,40 @@ Wrong guesses:
   overload. Moves now need a free recomputation slot.
 - **Timing only decode steps.** One VM passed steps on time, while prompts waited there for up to 20 s. The probe now asks for the queue.
 - **A backoff after any late ping** would also discard a conversation's cached prefix, so I removed it.
+- **Trusting one report of a queue.** A neighbour could send a burst just before each probe, so positions count only if they
+  were there at the previous one. That came from rereading, as did the floor of 0 on a member's delay.
 
 Placement still ignores speed. A VM was slow for tens of seconds at a time, and not always the same one.
+
+## Runs
+
+All used the same 20 VMs, a new co-op and the logging patch. The short ones are `full:130:140 --seed 14`, in this order. From about
+40 s, 48 busy loops ran on one VM for 40 s; at about 105 s, a tenth of the members were killed. In the third, both came 17 s earlier.
+The client stopped 5 s after the schedule, and counted an open stream by its deadlines so far.
+
+| Code | On time | Refused | Late |
+|---|---|---|---|
+| `15b0d63`, before the changes | 75.2% | 2,990 | 1,526 |
+| Probes of slow steps, unlimited moves, links, prompt backlogs, fewer relayed jobs | 78.3% | 3,029 | 922 |
+| Also the recomputation queue, probes of prompts, and the limit's share | 96.0% | 355 | 374 |
+| `15b0d63` | 81.7% | 2,339 | 985 |
+| `c4c8b04`, also with spare chains in admission | 97.7% | 184 | 236 |
+
+That is two alternations, not three, and later rows include unrelated commits. No change was timed by itself.
+
+Ten minutes, with the four losses, and of 25 seeds the one whose longest stream ends first:
+
+| Code | Offered/s | On time | Refused | Late | Failed | Oldest check | Busy cores |
+|---|---|---|---|---|---|---|---|
+| `d4b66aa` before its rebase; stopped as above; no checkers | 110 | 99.17% | 177 | 76 | 293 | 8 s | 64 |
+| `4712555`, to the last stream's end | 120 | 99.03% | 162 | 230 | 303 | 5 s | 75 |
+
+## Left
+
+- **Links run out.** From 330 s of the last run, 34% of attempts had a relayed edge, as had 189 of its 205 streams that were late after
+  their first token. Two thirds of those attempts had a member with over 24 recent neighbours: passing over holders makes new pairs,
+  and an unused link stays open for 2 to 4 minutes. Closing the least recently used one should remove this. Most others had one of
+  16 killed members, whose edges are relayed for 600 s after a span check.
+- The lost gateway's streams take 0.42 of the 1%.
+- A new co-op's first 10 s still missed up to 14% of their requests. A slow gateway's clients are not moved to another.
+- A lasting overload of remote chains, and a surge, were not measured with these changes.
