@@ -32,6 +32,8 @@ async def start_cluster(tmp_path):
     async with contextlib.AsyncExitStack() as clusters:
 
         async def start(**options):
+            # At the default niceness, concurrent tests starve the members, which then fail over.
+            options["node_settings"] = {"member_niceness": 0, **options.get("node_settings", {})}
             options = LocalClusterOptions(**{"data_directory": tmp_path / "co-op", **options})
             return await clusters.enter_async_context(start_local_cluster(options))
 
