@@ -174,3 +174,17 @@ Three of the ten, with 1 to 2 cores stolen, kept only 89 to 92% of their 90 s on
 
 At 80% of the peak, the cores are 70 to 85% busy. A `tiny` stream is not resumed, so each of 120 to 340 failovers computes its prompt again
 in every block. I estimate that at several seconds of the whole machine. Resuming such streams would leave about a sixth of that work, and was not tried.
+
+## At full size
+
+The quarter-size co-ops did not predict `mixed`. On 750 members and 32 Zen 3 vCPUs at `6e41063`, 492, 1,250 and 1,666 requests were late at 30, 90 and
+300/s, and one timed out. The first token's p99 was 2.7, 3.7 and 4.1 s. Of 12 schedules, each run used the one whose last stream ends first.
+That commit precedes `ec63f41`, `d4b66aa` and `db56c38`. Which requests were late was not recorded; the guess is long prompts, which get eight times their
+idle time where it exceeds 60% of the deadline.
+
+One check reached 65 s, in the run with most convictions. On one Zen 5 core, convicting a last block after 8,000 tokens takes 55 s, and an inner block
+0.4 s. The last block's first output needs the whole prompt in each of 33 runs. The reference could skip the last layer's other rows, as the kernels do.
+
+`full:52+156+520:600+600+600` at `269842c`, on 28 Zen 5 vCPUs, also missed: 2,110 requests were late, mostly at three times the capacity, and the refusal p99
+was 244 ms. Its first token p99 was 1.1 s, so later tokens were the late ones. The quarter-size runs preceded `d4b66aa`, `db56c38` and `988c76b`; whether those or
+the size made the difference is unknown.

@@ -10,5 +10,5 @@ About one test failed per CI run. The tests that start co-ops therefore ran 16 t
 | Rotation | 1 of 8, then 0 of 8 | etcd could not bind its port, which was in the machine's ephemeral range from 16,384. | The launcher reads that range. |
 | Store rebuilt from one disk | 1 of 16 | Unknown. The guess that two simultaneous joins deadlock was not confirmed in 36 forced trials. | It reserves its ports, and prints the logs. |
 | Prefix reuse through two gateways | 1 of 16 | Unknown; a late turn found no prefix. It passed 32 repeats. | None. |
-| Resumption of a mixture of experts | 2 of 2 CI runs on 2 cores | Members at niceness 10 missed pings while other tests used the cores. Beside 12 busy loops, it failed 3 of 3 times, and 0 of 3 at niceness 0. | `start_cluster` keeps niceness 0, as before `28f7b07`. |
-| Peak memory | 1 run | It needed 8 checks from 6 requests, which was likely only while each gateway ran its own probation. | It sends requests until it has 8 checks. |
+| Resumption of a mixture of experts | 2 of 2 CI runs on 2 cores | Members at niceness 10 missed pings while other tests used the cores; the tokens were right, but the failovers too many. Beside 12 busy loops, it failed 3 of 3 times, and 0 of 3 at niceness 0. | `start_cluster` keeps niceness 0, as before `28f7b07`. |
+| Peak memory | 1 run | It needed 8 checks from 6 requests, which was likely only while each gateway ran its own probation. | It repeats its burst up to six times, which is slightly weaker. |

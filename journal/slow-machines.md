@@ -64,3 +64,8 @@ Ten minutes, with the four losses, and of 25 seeds the one whose longest stream 
 - The lost gateway's streams take 0.42 of the 1%.
 - A new co-op's first 10 s still missed up to 14% of their requests. A slow gateway's clients are not moved to another.
 - A lasting overload of remote chains, and a surge, were not measured with these changes.
+
+## Open review findings
+
+Both are from reading, and affect routing, not credit. A member that withholds a long prompt and then sends it at once can make a gateway avoid its
+successor for 30 s, if that backlog spans two probes. On a route of three members, one overstated round trip can lower the median delay to 0.

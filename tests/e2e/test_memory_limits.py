@@ -38,14 +38,17 @@ async def test_peak_memory_of_each_node_is_within_its_limit(start_cluster, tmp_p
             async def have_checks_ended():
                 return not (audits := await client.get_json("/v1/audits"))["oldest_unresolved_s"] and audits
 
-            for index in itertools.count():  # Draws are random, so the number of requests for 8 checks is too.
+            for index in range(2):
                 body = {"model": model, "prompt": [token_id + index] * 2000, "max_tokens": 2}
                 await client.post_json("/v1/completions", body)
-                audits = await wait_until(have_checks_ended) if index else None
-                if audits and audits["replica_check_count"] + audits["escalation_count"] >= 8:
-                    return
+            audits = await wait_until(have_checks_ended)
+            return audits["replica_check_count"] + audits["escalation_count"]
 
-    await asyncio.gather(*map(send_requests, description.api_urls, (100, 200, 300)))
+    for offset in range(0, 600, 100):  # Draws are random, so one burst may open fewer than 8 checks.
+        check_counts = await asyncio.gather(*map(send_requests, description.api_urls, itertools.count(offset + 10, 10)))
+        if max(check_counts) >= 8:
+            break
+    assert max(check_counts) >= 8
     peaks = {Path(node.data_dir).name: read_peak_memory_bytes(node.pid) for node in description.nodes}
     print({name: size_bytes >> 20 for name, size_bytes in peaks.items()})
     assert max(peaks.values()) <= LIMIT_BYTES, peaks
