@@ -27,9 +27,12 @@ from shardex.trust.revocation import Revocation, RevocationKind
 
 VALIDITY = datetime.timedelta(days=1000 * 365)
 OMITTED_NAMES = ("node.log", "options.json", "behavior.jsonl")  # Logs, and absolute paths.
-OPTIONS = LocalClusterOptions(
-    Path("co-op"), models=("model",), member_count=8, behaviors=((1, "misquote=0.2"), (1, "skip=0.5"))
-)
+OPTIONS = LocalClusterOptions(Path("co-op"), models=("model",), member_count=8, behaviors=((1, "skip=0.5"),))
+TRANSFER = {"to_account_id": "admin", "credit": 700, "transfer_id": "released-transfer"}
+
+
+def run_command(*arguments):
+    subprocess.run([sys.executable, "-m", "shardex", *arguments], check=True)
 
 
 async def send_request(client, request_ids):
@@ -45,9 +48,11 @@ async def wait_for_checks(admin):
 
 
 async def record_responses(cluster, user, admin):
-    """Produce a conviction, a supervision, a revocation, archived receipts and unsettled receipts."""
+    """Produce a transfer, a limited key, a conviction, a revocation, archived receipts and unsettled receipts."""
+    await user.post_json("/v1/transfers", TRANSFER)
+    await asyncio.to_thread(run_command, "api-key", "create", "admin", "--max-credit", "5000", "--cluster", "co-op")
     request_ids, states = [], set()
-    while len(request_ids) < 20 or not {"convicted", "supervised"} <= states:
+    while len(request_ids) < 20 or "convicted" not in states:
         await send_request(user, request_ids)
         states = {member["state"] for member in (await admin.get_json("/v1/members"))["data"]}
     await cluster.registry.revoke(Revocation(RevocationKind.SIGNER, "ab" * 32))
@@ -95,8 +100,7 @@ def create_fixture(archive_path):
         standin.write_standin(Path("model"), "tiny", 0)
         asyncio.run(run_cluster())
         extend_member_certificates()
-        backup_arguments = ["store", "backup", "store.backup", "--data-dir", "co-op/nodes/coordinator-0"]
-        subprocess.run([sys.executable, "-m", "shardex", *backup_arguments], check=True)
+        run_command("store", "backup", "store.backup", "--data-dir", "co-op/nodes/coordinator-0")
         with tarfile.open(archive_path, "w:xz") as archive:
             archive.add(".", filter=filter_entry)
 
