@@ -1,12 +1,15 @@
 import asyncio
 import contextlib
+import functools
+import itertools
 
 import pytest
 
 from shardex.accounting.operations import grant_credit
 from shardex.accounting.transfers import transfer_credit
-from shardex.errors import InsufficientCreditError, UnavailableError
+from shardex.errors import InsufficientCreditError, TooLargeError, UnavailableError
 from shardex.ledger.accounts import SETTLEMENT_AGE_S
+from shardex.ledger.encoding import encode_value
 from tests.accounting.simulation import run_simulation, simulate
 from tests.ledger.builders import create_job
 
@@ -76,3 +79,60 @@ def test_earned_credit_of_a_lost_key_moves_once_it_has_settled(tmp_path, monkeyp
             await gateway.commit_request([create_job("other")], "lost")
 
     run_simulation(run_test, tmp_path, monkeypatch, timeout_s=2 * SETTLEMENT_AGE_S)
+
+
+@simulate
+async def test_repeated_batch_of_transfers_moves_nothing(cooperative):
+    await grant_credit(cooperative.store, "requester", 1000)
+    for _ in range(2):
+        for index in range(300):
+            assert await transfer_credit(cooperative.store, "requester", "friend", 1, f"id-{index}") == 1
+        assert await cooperative.get_balance("friend") == 300
+
+
+@simulate
+async def test_transfer_of_all_that_moved_nothing_uses_its_id(cooperative):
+    assert await transfer_credit(cooperative.store, "requester", "friend", None, "id") == 0
+    await grant_credit(cooperative.store, "requester", 100)
+    assert await transfer_credit(cooperative.store, "requester", "friend", None, "id") == 0
+    assert await cooperative.get_balance() == 100
+
+
+@pytest.mark.parametrize("credit", [100, None])
+@pytest.mark.parametrize("read_count", [1, 2])
+def test_retry_that_overlaps_its_transfer_returns_the_first_result(tmp_path, monkeypatch, credit, read_count):
+    async def run_test(cooperative):
+        await grant_credit(cooperative.store, "requester", 100)
+        store, read_counter = cooperative.create_client(), itertools.count(1)
+        read = store.read
+
+        async def read_then_apply_original(*selectors):
+            snapshot = await read(*selectors)
+            if next(read_counter) == read_count:
+                assert await transfer_credit(cooperative.store, "requester", "friend", credit, "id") == 100
+            return snapshot
+
+        store.read = read_then_apply_original
+        assert await transfer_credit(store, "requester", "friend", credit, "id", min_interval_s=5) == 100
+        assert await cooperative.get_balance("friend") == 100
+
+    run_simulation(run_test, tmp_path, monkeypatch)
+
+
+@simulate
+async def test_id_in_a_list_of_format_version_2_stays_used(cooperative):
+    await grant_credit(cooperative.store, "requester", 100)
+    await cooperative.store.transact({}, {"ledger/transfers/requester": encode_value([["old", "friend", 7, 0.0]])})
+    await transfer_credit(cooperative.store, "requester", "friend", 1, "new")
+    assert await transfer_credit(cooperative.store, "requester", "friend", None, "old") == 7
+    assert await cooperative.get_balance() == 99
+
+
+@simulate
+async def test_account_past_its_limit_of_ids_can_repeat_them_and_transfer_without_one(cooperative):
+    await grant_credit(cooperative.store, "requester", 100)
+    transfer = functools.partial(transfer_credit, cooperative.store, "requester", "friend", 1, max_id_count=2)
+    assert [await transfer(each) for each in ("a", None, "b", "a", None)] == [1] * 5
+    with pytest.raises(TooLargeError, match="has used 2 transfer IDs"):
+        await transfer("c")
+    assert await cooperative.get_balance("friend") == 4

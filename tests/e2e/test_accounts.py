@@ -75,6 +75,22 @@ async def test_owner_and_admin_transfer_credit_by_short_id(shared_cluster, run_c
     run_command("check-ledger")
 
 
+async def test_repeated_transfer_and_grant_succeed_after_the_recipient_lost_its_key(shared_cluster, run_command):
+    api_key = run_command("api-key", "create", "frank").strip()
+    run_command("grant", "gina", 100, "--force")
+    commands = [
+        ("grant", "frank", 5, "--grant-id", "g"),
+        ("transfer", "frank", 7, "--from", "gina", "--transfer-id", "t"),
+    ]
+    for command in commands:
+        run_command(*command)
+    run_command("api-key", "delete", api_key)
+    assert "has no API key" in run_command("grant", "frank", 5, expected_status=1)
+    for command in commands:
+        run_command(*command)
+    assert json.loads(run_command("balance", "frank", "--json"))["balance"] == 12
+
+
 async def test_label_follows_an_invitation_to_its_conviction(shared_cluster, run_command, tmp_path):
     def list_invitations():
         return [row for row in json.loads(run_command("invitation", "list", "--json"))["data"] if row["label"]]

@@ -43,6 +43,11 @@ async def grant_credit(store: Store, account_id: str, credit: int, grant_id: str
     raise UnavailableError(f"account_id={account_id} had {MAX_GRANT_ATTEMPT_COUNT} conflicting updates")
 
 
+async def has_grant(store: Store, grant_id: str) -> bool:
+    validate_id("grant_id", grant_id)
+    return bool((await store.read(Selector(layout.GRANT_PREFIX + grant_id))).entries)
+
+
 def validate_id(name: str, value: str) -> None:
     if not _ID_PATTERN.fullmatch(value):
         raise InvalidInputError(f"{name}={value[:200]!r} does not match {_ID_PATTERN.pattern}")

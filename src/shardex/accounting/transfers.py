@@ -5,7 +5,6 @@ only operation that reduces deposits. It therefore rewrites every withdrawal par
 withdrawal that a gateway has planned against the earlier deposits.
 """
 
-import secrets
 import time
 
 from msgspec import Struct
@@ -17,9 +16,7 @@ from shardex.errors import InsufficientCreditError, InvalidInputError, Overloade
 from shardex.ledger.encoding import encode_value
 from shardex.ledger.records import TREASURY_ACCOUNT_ID
 from shardex.ledger.withdrawals import WITHDRAWAL_PARTITION_COUNT
-from shardex.store.interface import Selector, Store
-
-REMEMBERED_TRANSFER_COUNT = 256  # Per source. An older `transfer_id` is no longer recognised.
+from shardex.store.interface import Selector, Snapshot, Store
 
 
 class Transfer(Struct, frozen=True, array_like=True):
@@ -29,6 +26,11 @@ class Transfer(Struct, frozen=True, array_like=True):
     made_at_s: float
 
 
+class TransferUsage(Struct, frozen=True, array_like=True):
+    id_count: int = 0
+    made_at_s: float = 0.0  # Of the latest transfer.
+
+
 async def transfer_credit(
     store: Store,
     source_id: str,
@@ -36,48 +38,53 @@ async def transfer_credit(
     credit: int | None,
     transfer_id: str | None = None,
     min_interval_s: float = 0.0,
+    max_id_count: int | None = None,
 ) -> int:
     """Move `credit`, or all that no gateway holds if it is None. Return the credit moved.
 
     After an UnavailableError, repeat the call with the same `transfer_id`.
     """
-    transfer_id = transfer_id or secrets.token_hex(16)
-    for name, value in (("source_id", source_id), ("destination_id", destination_id), ("transfer_id", transfer_id)):
-        validate_id(name, value)
+    validate_id("source_id", source_id)
+    validate_id("destination_id", destination_id)
     if len({source_id, destination_id, TREASURY_ACCOUNT_ID}) < 3:
         raise InvalidInputError(f"a transfer needs two different accounts, neither of them {TREASURY_ACCOUNT_ID}")
     if credit is not None and credit <= 0:
         raise InvalidInputError(f"credit={credit} must be positive")
-    keys = history_key, source_key, destination_key = (
-        layout.TRANSFERS_PREFIX + source_id,
+    keys = usage_key, source_key, destination_key, *_ = (
+        layout.TRANSFER_USAGE_PREFIX + source_id,
         layout.GRANTED_PREFIX + source_id,
         layout.GRANTED_PREFIX + destination_id,
+        *_list_record_keys(source_id, transfer_id),
     )
     for _ in range(MAX_GRANT_ATTEMPT_COUNT):
+        # In this order, funds that a concurrent call with `transfer_id` has reduced imply that its record is found.
+        funds = (await read_funds(store, [source_id]))[source_id]
         snapshot = await store.read(*map(Selector, keys))
-        history = layout.decode_entry(snapshot, history_key, list[Transfer])
-        if previous := next((each for each in history if each.transfer_id == transfer_id), None):
+        if previous := _find_transfer(snapshot, source_id, transfer_id):
             if previous.destination_id != destination_id or credit not in (None, previous.credit):
                 raise InvalidInputError(f"transfer_id={transfer_id} was already used for {previous}")
             return previous.credit
-        if history and abs(time.time() - history[-1].made_at_s) < min_interval_s:
+        usage = layout.decode_entry(snapshot, usage_key, TransferUsage)
+        if abs(time.time() - usage.made_at_s) < min_interval_s:
             raise OverloadedError(f"account_id={source_id} may make one transfer in {min_interval_s:g} s")
-        funds = (await read_funds(store, [source_id]))[source_id]
+        if transfer_id and max_id_count is not None and usage.id_count >= max_id_count:
+            raise TooLargeError(
+                f"account_id={source_id} has used {usage.id_count} transfer IDs; omit transfer_id, or ask an admin"
+            )
         moved_credit = funds.partitions.free_credit if credit is None else credit
         if moved_credit > funds.partitions.free_credit:
             raise InsufficientCreditError(
                 f"account_id={source_id} can transfer {funds.partitions.free_credit}, not {credit}; "
                 "pending credit cannot move, and gateways hold some credit until 30 s after the account's last request"
             )
-        if not moved_credit:
+        if not moved_credit and not transfer_id:
             return 0
         received_credit = layout.decode_entry(snapshot, destination_key, int) + moved_credit
         if received_credit > MAX_GRANTED_CREDIT:
             raise TooLargeError(f"credit={moved_credit} takes account_id={destination_id} past {MAX_GRANTED_CREDIT}")
-        history.append(Transfer(transfer_id, destination_id, moved_credit, time.time()))
         withdrawn_credit = sum(funds.partitions.withdrawn_credits)
         values = {
-            history_key: history[-REMEMBERED_TRANSFER_COUNT:],
+            usage_key: TransferUsage(usage.id_count + bool(transfer_id), time.time()),
             source_key: layout.decode_entry(snapshot, source_key, int) - moved_credit,
             destination_key: received_credit,
             # Spread evenly, so that no partition exceeds its share of the reduced deposits.
@@ -86,7 +93,33 @@ async def transfer_credit(
                 for index, key in enumerate(funds.partition_revisions)
             },
         }
+        if transfer_id:
+            values[_get_record_key(source_id, transfer_id)] = Transfer(
+                transfer_id, destination_id, moved_credit, time.time()
+            )
         conditions = {key: layout.get_revision(snapshot, key) for key in keys} | funds.partition_revisions
         if await store.transact(conditions, {key: encode_value(value) for key, value in values.items()}):
             return moved_credit
     raise UnavailableError(f"account_id={source_id} had {MAX_GRANT_ATTEMPT_COUNT} conflicting updates")
+
+
+async def has_transfer(store: Store, source_id: str, transfer_id: str) -> bool:
+    snapshot = await store.read(*map(Selector, _list_record_keys(source_id, transfer_id)))
+    return _find_transfer(snapshot, source_id, transfer_id) is not None
+
+
+def _get_record_key(source_id: str, transfer_id: str) -> str:
+    validate_id("transfer_id", transfer_id)
+    return f"{layout.TRANSFER_PREFIX}{source_id}/{transfer_id}"
+
+
+def _list_record_keys(source_id: str, transfer_id: str | None) -> list[str]:
+    return [_get_record_key(source_id, transfer_id), layout.TRANSFERS_PREFIX + source_id] if transfer_id else []
+
+
+def _find_transfer(snapshot: Snapshot, source_id: str, transfer_id: str | None) -> Transfer | None:
+    transfers = [
+        *layout.decode_entries(snapshot, layout.TRANSFER_PREFIX, Transfer).values(),
+        *layout.decode_entry(snapshot, layout.TRANSFERS_PREFIX + source_id, list[Transfer]),
+    ]
+    return next((each for each in transfers if each.transfer_id == transfer_id), None)

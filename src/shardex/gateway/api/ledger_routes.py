@@ -6,9 +6,9 @@ from typing import Annotated, Any, Literal
 from aiohttp import web
 from msgspec import Meta, Struct
 
-from shardex.accounting.operations import grant_credit
+from shardex.accounting.operations import grant_credit, has_grant
 from shardex.accounting.reader import LedgerReader
-from shardex.accounting.transfers import transfer_credit
+from shardex.accounting.transfers import has_transfer, transfer_credit
 from shardex.audit.draw import AuditEpoch
 from shardex.errors import NotFoundError, ShardexError
 from shardex.gateway.api.access import read_body, require_admin
@@ -27,6 +27,7 @@ from shardex.trust.identity import Role, expand_id, resolve_id
 MAX_TAINTED_REQUEST_COUNT = 100_000
 MAX_EPOCH_COUNT = 256
 MIN_TRANSFER_INTERVAL_S = 5.0  # Each transfer can make a gateway repeat a ledger write.
+MAX_TRANSFER_ID_COUNT = 100_000  # Per account, since the store keeps every ID.
 
 _Id = Annotated[str, Meta(min_length=1, max_length=128)]
 
@@ -135,7 +136,8 @@ class LedgerRoutes:
     async def create_grant(self, request: web.Request, caller: ApiKeyRecord) -> web.Response:
         require_admin(caller)
         grant = parse_body(await read_body(request), _Grant)
-        account_id = await self._resolve_account(grant.account_id, grant.require_known_account)
+        is_repeat = grant.grant_id and await has_grant(self._registry.store, grant.grant_id)
+        account_id = await self._resolve_account(grant.account_id, grant.require_known_account and not is_repeat)
         await grant_credit(self._registry.store, account_id, grant.credit, grant.grant_id)
         return create_json_response(await self._reader.get_balance(account_id))
 
@@ -144,7 +146,8 @@ class LedgerRoutes:
         source_id = await self._resolve_account(transfer.from_account_id or caller.account_id)
         if source_id != caller.account_id or caller.owner_id or caller.expires_at_s is not None:
             require_admin(caller)  # Otherwise the holder of a limited key could move credit beyond its limits.
-        destination_id = await self._resolve_account(transfer.to_account_id, must_exist=True)
+        is_repeat = transfer.transfer_id and await has_transfer(self._registry.store, source_id, transfer.transfer_id)
+        destination_id = await self._resolve_account(transfer.to_account_id, must_exist=not is_repeat)
         credit = await transfer_credit(
             self._registry.store,
             source_id,
@@ -152,6 +155,7 @@ class LedgerRoutes:
             None if transfer.credit == "all" else transfer.credit,
             transfer.transfer_id,
             0 if caller.is_admin else MIN_TRANSFER_INTERVAL_S,
+            None if caller.is_admin else MAX_TRANSFER_ID_COUNT,
         )
         source = await self._reader.get_balance(source_id)
         return create_json_response({"credit": credit, "to_account_id": destination_id, "from_account": source})
