@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from shardex.accounting import layout
-from shardex.accounting.adoption import ADOPTION_TIMEOUT_S, FOREIGN_ADOPTION_TIMEOUT_S, MAX_ADOPTED_CHECK_COUNT
+from shardex.accounting.adoption import ADOPTION_TIMEOUT_S, FOREIGN_ADOPTION_TIMEOUT_S
 from shardex.accounting.appender import WRITE_FAILURE_TIMEOUT_S
 from shardex.accounting.operations import grant_credit
 from shardex.accounting.reader import MAX_WAITING_LOOKUP_COUNT
@@ -213,7 +213,7 @@ async def test_another_cell_adopts_a_backlog_larger_than_one_transaction(coopera
     (dead,) = await start_gateways(cooperative, 1)
     adopters = [await cooperative.start_gateway(f"adopter-{index}", cell=1) for index in range(2)]
     for _ in range(5):
-        await dead.commit_request([create_drawn_job() for _ in range(MAX_ADOPTED_CHECK_COUNT // 2 + 1)])
+        await dead.commit_request([create_drawn_job() for _ in range(2001)])
     dead.task.cancel()
     await asyncio.sleep(FOREIGN_ADOPTION_TIMEOUT_S - 1)
     assert not any(adopter.open_jobs for adopter in adopters)

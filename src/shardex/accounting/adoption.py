@@ -1,5 +1,6 @@
 """Detecting dead or paused writers, and taking over their open checks."""
 
+from collections.abc import Iterable
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -7,14 +8,15 @@ from msgspec.structs import replace
 from shardex.accounting import layout
 from shardex.accounting.appender import LogAppender, Update
 from shardex.accounting.log import decode_heads, replay_open_checks
-from shardex.ledger.batch import Batch, OpenCheck
-from shardex.store.interface import Snapshot, Store
+from shardex.ledger.batch import Batch, OpenCheck, get_job_check_id
+from shardex.ledger.encoding import encode_value
+from shardex.store.interface import MAX_TRANSACTION_SIZE_BYTES, Snapshot, Store
 
 HEARTBEAT_INTERVAL_S = 1.0
 ADOPTION_TIMEOUT_S = 4.0
 FOREIGN_ADOPTION_TIMEOUT_S = 10.0  # Another cell's gateway cannot reach the members, so it is the last resort.
 MAX_OBSERVATION_GAP_S = 2.5
-MAX_ADOPTED_CHECK_COUNT = 4000  # Per transaction, plus the rest of one batch.
+MAX_CHECKS_SIZE_BYTES = MAX_TRANSACTION_SIZE_BYTES // 4  # Of the checks that one batch adopts or carries.
 
 
 class Suspect(NamedTuple):
@@ -43,7 +45,7 @@ class FailureDetector:
         candidates = [
             Suspect(writer_id, head, layout.get_revision(snapshot, layout.HEAD_PREFIX + writer_id))
             for writer_id, head in decode_heads(snapshot).items()
-            if writer_id != self._writer_id and (head.is_active or head.oldest_check_opened_at_s is not None)
+            if writer_id != self._writer_id and head.has_duties
         ]
         keys = [(candidate.writer_id, candidate.head_revision) for candidate in candidates]
         self._changed_at_s = {key: self._changed_at_s.get(key, now_s) for key in keys}
@@ -59,18 +61,35 @@ class FailureDetector:
         return ADOPTION_TIMEOUT_S if head.is_active else 0.0
 
 
+def limit_checks(checks: Iterable[OpenCheck]) -> list[OpenCheck]:
+    """Return the leading checks that fit in one batch. Each holds its whole route, so their sizes vary."""
+    selected_checks, size_bytes = [], 0
+    for check in checks:
+        size_bytes += len(encode_value(check))
+        if size_bytes > MAX_CHECKS_SIZE_BYTES:
+            break
+        selected_checks.append(check)
+    return selected_checks
+
+
 async def adopt_writer(store: Store, appender: LogAppender, suspect: Suspect) -> list[OpenCheck]:
     """Fence `suspect`, return its allowances, and move its oldest open checks to `appender`'s log, atomically.
 
     Return the checks moved: none if the suspect wrote again or another writer adopted it first.
     """
     entries = list((await replay_open_checks(store, suspect.writer_id, suspect.head)).entries.values())
-    replay_sequence = suspect.head.sequence + 1
-    if len(entries) > MAX_ADOPTED_CHECK_COUNT:
-        replay_sequence = entries[MAX_ADOPTED_CHECK_COUNT - 1][0] + 1
-    checks = [check for sequence, check in entries if sequence < replay_sequence]
-    oldest_at_s = min((check.opened_at_s for _, check in entries[len(checks) :]), default=None)
-    head = replace(suspect.head, is_active=False, replay_sequence=replay_sequence, oldest_check_opened_at_s=oldest_at_s)
+    # A replay must not replace the adopter's final check of a job with the provisional one.
+    checks = limit_checks(appender.open_checks.select_latest(check) for _, check in entries)
+    head = replace(suspect.head, is_active=False)
+    if remaining_entries := entries[len(checks) :]:
+        sequence, first_check = remaining_entries[0]
+        oldest_at_s = min(check.opened_at_s for _, check in remaining_entries)
+        first_check_id = get_job_check_id(first_check.job)
+        head = replace(
+            head, replay_sequence=sequence, first_check_id=first_check_id, oldest_check_opened_at_s=oldest_at_s
+        )
+    else:
+        head = replace(head, replay_sequence=head.sequence + 1, first_check_id=None, oldest_check_opened_at_s=None)
     batch = Batch(closed_writer_id=suspect.writer_id, carried_checks=checks)
     updates = {layout.HEAD_PREFIX + suspect.writer_id: Update(suspect.head_revision, head)}
     return checks if await appender.append_batch(batch, updates) else []

@@ -105,6 +105,7 @@ class LogAppender:
             write_count=self.head.write_count + 1,
             sequence=sequence,
             replay_sequence=replay_sequence,
+            first_check_id=self.head.first_check_id if replay_sequence == self.head.replay_sequence else None,
             oldest_check_opened_at_s=oldest_check_opened_at_s,
             is_active=not is_last,
             written_at_s=time.time(),

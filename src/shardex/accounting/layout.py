@@ -1,5 +1,6 @@
 """The ledger's keys in the store, and the values that are not defined in `shardex.ledger`."""
 
+import math
 import zlib
 from typing import TypeVar
 
@@ -47,6 +48,16 @@ class Head(Struct, frozen=True, array_like=True):
     recalled_account_ids: tuple[str, ...] = ()  # This writer needs the other writers' allowances of these.
     written_at_s: float = 0.0  # Unix time, by the writer's clock.
     ended_incarnations: tuple[tuple[bytes, int], ...] = ()  # The ID and last sequence of the latest ones, oldest first.
+    first_check_id: CheckId | None = None  # The checks that precede it in batch `replay_sequence` were adopted.
+
+    @property
+    def has_duties(self) -> bool:
+        """Whether a writer must run this log, or adopt it."""
+        return self.is_active or self.oldest_check_opened_at_s is not None
+
+    def get_evidence_time_s(self) -> float:
+        """Return the Unix time before which no job ended that this log has drawn, or may still draw."""
+        return min(self.written_at_s, self.oldest_check_opened_at_s or math.inf)
 
     def list_incarnations(self) -> tuple[tuple[bytes, int], ...]:
         return (*self.ended_incarnations, (self.incarnation_id, self.sequence))

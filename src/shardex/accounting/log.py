@@ -99,9 +99,16 @@ async def _read_batches(store: Store, positions: Sequence[tuple[str, int]]) -> l
 
 
 async def replay_open_checks(store: Store, writer_id: str, head: layout.Head) -> OpenChecks:
+    """Return the open checks of a writer that has stopped. Its provisional checks are due from its last write."""
     checks = OpenChecks()
     async for stored in iterate_log(store, writer_id, head.replay_sequence - 1, head.sequence):
         checks.apply_batch(stored.decode_batch(), stored.sequence, stored.revision)
+        if stored.sequence == head.replay_sequence and head.first_check_id:
+            for check_id in list(checks.entries)[: list(checks.entries).index(head.first_check_id)]:
+                del checks.entries[check_id]
+    for _, check in checks.entries.values():
+        if check.job.is_running and check.job.disposition.opens_check:
+            check.opened_at_s = min(check.opened_at_s, head.get_evidence_time_s())
     return checks
 
 

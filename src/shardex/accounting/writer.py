@@ -17,6 +17,7 @@ from shardex.accounting.adoption import (
     FailureDetector,
     Suspect,
     adopt_writer,
+    limit_checks,
 )
 from shardex.accounting.allowances import Allowances, Reservation
 from shardex.accounting.appender import RETRY_DELAY_S, AppendFencedError, LogAppender, Update
@@ -31,6 +32,7 @@ from shardex.errors import (
     OverloadedError,
     TooLargeError,
     UnavailableError,
+    VerificationError,
 )
 from shardex.ledger.batch import Batch, CheckCounts, CheckId, OpenCheck, get_check_id
 from shardex.ledger.records import Outcome, RequestRecord, Resolution
@@ -150,10 +152,13 @@ class LedgerWriter:
         return self._standings.get_standing(member_id)
 
     async def read_oldest_check_time_s(self) -> float:
-        """Return the Unix time before which no check of the co-op was opened that still awaits its verdict."""
+        """Return the Unix time before which no check of the co-op was opened that still awaits its verdict.
+
+        A stalled writer counts from its last write, because its provisional checks and queued records are not due yet.
+        """
         now_s = time.time()
         heads = decode_heads(await self._store.read(HEADS_SELECTOR)).values()
-        return min([now_s, *(head.oldest_check_opened_at_s or now_s for head in heads)])
+        return min([now_s, *(head.get_evidence_time_s() for head in heads if head.has_duties)])
 
     def create_request_id(self) -> str:
         return create_request_id(self.writer_id, self._appender.head.sequence, time.time())
@@ -385,11 +390,11 @@ class LedgerWriter:
             self._marked_at_s = get_monotonic_s()
             self._carry_sequence, self._marked_sequence = self._marked_sequence, self._appender.head.sequence
         entries = itertools.islice(self._appender.open_checks.entries.items(), MAX_CARRIED_CHECK_COUNT)
-        return [
+        return limit_checks(
             check
             for check_id, (sequence, check) in entries
             if sequence <= self._carry_sequence and check_id not in self._resolutions
-        ]
+        )
 
     def _record_commit(self) -> None:
         self._committed_at_s, self._committed_at_unix_s = get_monotonic_s(), time.time()
@@ -408,7 +413,11 @@ class LedgerWriter:
     async def _adopt_suspects(self) -> None:
         suspects, self._suspects = self._suspects, []
         for suspect in suspects:
-            checks = await adopt_writer(self._store, self._appender, suspect)
+            try:
+                checks = await adopt_writer(self._store, self._appender, suspect)
+            except VerificationError as error:  # Otherwise one corrupt log would end every gateway in turn.
+                logger.error("cannot adopt writer_id=%s: %s", suspect.writer_id, error)
+                continue
             logger.info("adopted %d open checks of writer_id=%s", len(checks), suspect.writer_id)
             self._report_adopted(checks)
 

@@ -127,8 +127,12 @@ class OpenChecks:
             return sequence + 1, None
         return remaining[0][0], min(check.opened_at_s for _, check in remaining)
 
+    def select_latest(self, check: OpenCheck) -> OpenCheck:
+        """An adoption may bring the provisional check of a job whose final check is already here."""
+        _, previous = self.entries.get(get_job_check_id(check.job), (0, check))
+        return previous if previous.job_revision > check.job_revision else check
+
     def _append_check(self, check: OpenCheck, sequence: int) -> None:
-        check_id = get_job_check_id(check.job)
-        _, previous = self.entries.pop(check_id, (0, check))
-        # An adoption may bring the provisional check of a job whose final check is already here.
-        self.entries[check_id] = (sequence, previous if previous.job_revision > check.job_revision else check)
+        check, check_id = self.select_latest(check), get_job_check_id(check.job)
+        self.entries.pop(check_id, None)
+        self.entries[check_id] = (sequence, check)
