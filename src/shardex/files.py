@@ -31,6 +31,12 @@ def read_text_file(path: Path) -> str:
         raise InvalidInputError(f"{path} is not UTF-8 at byte offset {error.start}; save it as UTF-8") from None
 
 
+def read_file_version(path: Path | str) -> int:
+    """Return a number that changes when `path` is written or replaced. Bit rot does not change it."""
+    status = os.stat(path)
+    return hash((status.st_ino, status.st_size, status.st_mtime_ns))
+
+
 def sync_descriptor(descriptor: int) -> None:
     """Like `os.fsync`, but also on macOS, where that leaves the data in the drive's volatile cache."""
     os.fsync(descriptor)

@@ -197,6 +197,7 @@ class Cooperative:
         self.memory = MemoryStore()
         self.nodes = []
         self.hosts = {f"host-{index}": FaultyHost(directory / f"host-{index}") for index in range(4)}
+        self.addresses = {}  # By host ID. Without any, all hosts are on one machine.
         self.connect_operator()
 
     def connect_operator(self):
@@ -211,7 +212,7 @@ class Cooperative:
         return StoreClient(self.memory, self.generator)
 
     def create_archive_client(self):
-        return ArchiveClient(None, dict, self.hosts)
+        return ArchiveClient(None, lambda: self.addresses, self.hosts)
 
     async def start_gateway(self, gateway_id, cell=0):
         gateway = Gateway(self, gateway_id, cell)

@@ -11,6 +11,7 @@ from typing import TypeVar
 from shardex.accounting.archive_host import ArchiveHost, WriteSegment
 from shardex.clock import get_monotonic_s
 from shardex.errors import NotFoundError, UnavailableError
+from shardex.registry.machines import Machines, adds_machine, map_machines
 from shardex.transport.connection import Connection
 from shardex.transport.endpoint import Endpoint
 from shardex.transport.messages import NodeAddress, Request
@@ -45,6 +46,9 @@ class ArchiveClient:
 
     def list_host_ids(self) -> list[str]:
         return sorted({*self._local_hosts, *self._get_addresses()})
+
+    def get_machines(self) -> Machines:
+        return dict.fromkeys(self._local_hosts, "") | map_machines(self._get_addresses().values())
 
     def is_reachable(self, host_id: str) -> bool:
         """Return False if the last call to the host failed."""
@@ -91,24 +95,32 @@ class ArchiveClient:
             raise UnavailableError(f"no holder of an archive segment answered: {'; '.join(errors)}")
         raise SegmentLostError("every copy of an archive segment is lost")
 
-    async def write_copies(self, name: str, content: bytes, host_ids: Sequence[str], copy_count: int) -> list[str]:
-        """Write a segment to `copy_count` random hosts of `host_ids`, if possible, and return those that have it."""
-        candidate_ids = sorted(random.sample(host_ids, len(host_ids)), key=self.is_reachable)
-        holder_ids: list[str] = []
+    async def write_copies(
+        self, name: str, content: bytes, host_ids: Sequence[str], copy_count: int, source_ids: Sequence[str] = ()
+    ) -> list[str]:
+        """Write a segment to `copy_count` random hosts of `host_ids`, if possible, and return those that have it.
+
+        A machine is preferred if it has no copy yet, neither from this call nor on one of `source_ids`.
+        """
+        candidate_ids, machines = random.sample(host_ids, len(host_ids)), self.get_machines()
+        selected_ids: list[str] = []
+
+        def rank_host(host_id: str) -> tuple[bool, bool]:
+            return self.is_reachable(host_id), adds_machine(host_id, [*source_ids, *selected_ids], machines)
 
         async def write_copy() -> None:
             while candidate_ids:
-                host_id = candidate_ids.pop()
+                candidate_ids.remove(host_id := max(candidate_ids, key=rank_host))
+                selected_ids.append(host_id)
                 try:
                     await self.call_host(host_id, WriteSegment(name, content))
+                    return
                 except UnavailableError as error:
                     logger.warning("node_id=%s did not store segment=%s: %s", host_id, name, error)
-                else:
-                    holder_ids.append(host_id)
-                    return
+                    selected_ids.remove(host_id)
 
         await asyncio.gather(*(write_copy() for _ in range(copy_count)))
-        return holder_ids
+        return selected_ids
 
     async def _call_remote_host(self, host_id: str, request: Request[ResponseT], timeout_s: float) -> ResponseT:
         try:

@@ -17,6 +17,7 @@ from shardex.errors import UnavailableError
 from shardex.ledger.batch import StoredBatch
 from shardex.ledger.encoding import encode_value
 from shardex.ledger.segment import build_segment, merge_spans
+from shardex.registry.machines import MIN_MACHINE_COUNT, spans_machines
 from shardex.store.interface import Selector, Store
 
 # A segment is full at either limit.
@@ -98,14 +99,20 @@ class Archiver:
             await self._store.transact({}, {}, keys[start : start + MAX_DELETE_COUNT])
 
     async def _write_segment(self, batches: list[StoredBatch]) -> layout.Segment:
-        name, span, content = build_segment(batches)  # In a thread, it would only contend for the GIL.
         host_ids = self._archive.list_host_ids()
-        reachable_count = sum(map(self._archive.is_reachable, host_ids))
-        copy_count = min(max(reachable_count, MIN_COPY_COUNT), TARGET_COPY_COUNT)
+        reachable_ids = list(filter(self._archive.is_reachable, host_ids))
+        self._require_redundancy(reachable_ids)  # Otherwise each attempt would leave files that no catalog entry names.
+        name, span, content = build_segment(batches)  # In a thread, it would only contend for the GIL.
+        copy_count = min(len(reachable_ids), TARGET_COPY_COUNT)
         holder_ids = await self._archive.write_copies(name, content, host_ids, copy_count)
-        if len(holder_ids) < MIN_COPY_COUNT:
-            raise UnavailableError(f"receipts stay in the store: fewer than {MIN_COPY_COUNT} archive hosts accept them")
+        self._require_redundancy(holder_ids)
         return layout.Segment(name, span, tuple(holder_ids))
+
+    def _require_redundancy(self, host_ids: list[str]) -> None:
+        if len(host_ids) < MIN_COPY_COUNT:
+            raise UnavailableError(f"receipts stay in the store: fewer than {MIN_COPY_COUNT} archive hosts accept them")
+        if not spans_machines(host_ids, self._archive.get_machines()):
+            raise UnavailableError(f"receipts stay in the store: fewer than {MIN_MACHINE_COUNT} machines accept them")
 
     async def _commit_segment(self, segment: layout.Segment, batches: list[StoredBatch]) -> bool:
         """Return False if another archiver has archived any of `batches`. A conflict with a repair is retried."""

@@ -44,9 +44,11 @@ class SettlementMetrics(Struct, frozen=True):
     settlement_leader: bool = False
     unsettled_batches: int = 0
     unarchived_batches: int = 0
-    degraded_segments: int = 0
+    degraded_segments: int = 1  # One more than the latest scan found, unless `is_archive_scanned`.
     unreachable_segments: int = 0
     unrefunded_members: int = 0
+    lost_segments: int = 0
+    is_archive_scanned: bool = False
 
 
 class Settlement:
@@ -74,18 +76,21 @@ class Settlement:
             run_periodically(self._settler.compact_payer_index, COMPACTION_INTERVAL_S),
             run_periodically(self._seal_segments, ARCHIVE_INTERVAL_S),
             run_periodically(self._expire_segments, EXPIRY_INTERVAL_S),
-            run_periodically(self._probe_hosts, PROBE_INTERVAL_S),
-            run_periodically(self._repairer.repair_when_due, PROBE_INTERVAL_S),
+            run_periodically(self._repairer.probe_hosts, PROBE_INTERVAL_S),
+            run_periodically(self._repair_segments, PROBE_INTERVAL_S),
         )
 
     def get_metrics(self) -> SettlementMetrics:
+        scan, is_scanned = self._repairer.result, self._repairer.is_result_current
         return SettlementMetrics(
             self._settler.is_leader,
             self._settler.unsettled_batch_count,
             self._settler.unarchived_batch_count,
-            self._repairer.degraded_segment_count,
-            self._repairer.unreachable_segment_count,
+            scan.degraded_count + (not is_scanned),
+            scan.unreachable_count,
             self._settler.unrefunded_member_count,
+            scan.lost_count,
+            is_scanned,
         )
 
     async def _seal_segments(self) -> None:
@@ -98,11 +103,8 @@ class Settlement:
         if self._settler.is_leader:
             await self._archiver.expire_segments()
 
-    async def _probe_hosts(self) -> None:
-        if self._settler.is_leader:
-            await self._repairer.probe_hosts()
-        else:
-            self._repairer.reset_state()
+    async def _repair_segments(self) -> None:
+        await self._repairer.repair_when_due(self._settler.is_leader)
 
 
 def create_archive_client(
