@@ -3,20 +3,23 @@
 import asyncio
 import re
 import shutil
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
 from shardex.audit.verdict import Verdict
 from shardex.chain.checks import JudgeProbe, RunProbe
-from shardex.coordinator import leases
+from shardex.coordinator import leases, members
+from shardex.coordinator.placement import presence
 from shardex.coordinator.placement import service as placement
 from shardex.errors import RevokedError, UnauthorizedError
 from shardex.manifest.schema import BlockEntry, FileEntry, Shard
 from shardex.manifest.signing import sign_manifest
 from shardex.model.reference import open_model
 from shardex.model.standin import write_standin
-from shardex.node.messages import AssignmentChanged, PublishManifest, ReportMember, UnpublishModel
+from shardex.node.messages import AssignmentChanged, MemberFaults, PublishManifest, ReportMember, UnpublishModel
+from shardex.registry.coverage import Coverage
 from shardex.registry.records import BlockId, Capacity, MemberRecord, PublisherRecord, SuspensionRecord
 from shardex.trust.identity import Identity, Role
 from shardex.trust.revocation import Revocation, RevocationKind
@@ -115,7 +118,7 @@ async def test_deposed_placement_leader_cannot_write(plane, monkeypatch):
     first_node, second_node = await plane.start_node("a", Role.GATEWAY), await plane.start_node("b", Role.GATEWAY)
     await plane.stop_node("coordinator-0")
     first, second = (
-        placement.PlacementService(node, leases.LeaseService(node.endpoint, node.registry, node.identity))
+        placement.PlacementService(node, leases.LeaseService(node.endpoint, node.registry, node.identity), print)
         for node in (first_node, second_node)
     )
     members = first_node.registry.members
@@ -140,6 +143,50 @@ async def test_member_that_fits_no_block_is_told_the_size_needed(plane, create_m
         return notice.startswith("no block") and notice
 
     assert re.search(r"smallest needs --memory \d+MiB", await wait_until(get_notice, 20))
+
+
+async def test_reports_of_an_idle_member_estimate_block_costs_once_per_change(plane, create_manifest, monkeypatch):
+    monkeypatch.setattr(members, "estimate_block_costs", estimate := mock.Mock(wraps=members.estimate_block_costs))
+    await publish_manifest(plane, manifest := create_manifest(Identity.generate()))
+    await plane.start_node("gateway", Role.GATEWAY)
+    member = await plane.start_node("member")
+    member.endpoint.on_message(AssignmentChanged, lambda *_: None, Role.COORDINATOR)
+
+    async def has_notice(text):
+        return text in (await member.call_coordinator(ReportMember(Capacity(8, 1 << 30), []))).notice
+
+    await wait_until(lambda: has_notice("no block fits"), 20)
+    assert all([await has_notice("no block fits") for _ in range(20)])
+    assert estimate.call_count == 1
+    await plane.revoke(Revocation(RevocationKind.MANIFEST, manifest.manifest_id))
+    await wait_until(lambda: has_notice("no published model"), 20)
+
+
+async def test_member_is_offline_while_it_reports_a_fault(plane, monkeypatch):
+    monkeypatch.setattr(presence, "OFFLINE_AFTER_S", 0.5)
+    member, rows = await plane.start_node("member"), plane.coordinators[0].registry.members.rows
+    member.endpoint.on_message(AssignmentChanged, lambda *_: None, Role.COORDINATOR)
+
+    async def is_state_recorded(has_fault):
+        await member.call_coordinator(ReportMember(CAPACITY, [], MemberFaults(has_fault)))
+        return member.node_id in rows and rows[member.node_id].is_online != has_fault
+
+    await wait_until(lambda: is_state_recorded(True), 30)
+    await wait_until(lambda: is_state_recorded(False), 30)
+
+
+async def test_coverage_omits_suspended_members(plane, create_manifest):
+    manifest = create_manifest(Identity.generate())
+    block = BlockId(manifest.manifest_id, 0)
+    await plane.stop_node("coordinator-0")
+    async with plane.operator.open_registry() as registry:
+        coverage = Coverage(registry)
+        await registry.members.put("member", MemberRecord(CAPACITY, 0, block, admitted_blocks=(block,)))
+        for expected_count in (1, 0):
+            await registry.refresh()
+            coverage.refresh()
+            assert coverage.count_holders(manifest)[0] == expected_count
+            await registry.suspensions.put("member", SuspensionRecord(0, frozenset({"ticket/0"})))
 
 
 async def test_key_in_two_processes_warns_both_until_one_stops(plane):

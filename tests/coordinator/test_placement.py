@@ -9,9 +9,10 @@ from msgspec.structs import replace
 from shardex.coordinator.placement.holders import MAX_LOADING_SHARE
 from shardex.coordinator.placement.model import BlockCost
 from shardex.coordinator.placement.planner import PlacementInput, Planner
-from shardex.coordinator.placement.presence import LOST_AFTER_S, STALLED_AFTER_S
+from shardex.coordinator.placement.presence import LOST_AFTER_S, STALLED_AFTER_S, find_capable_members
 from shardex.coordinator.placement.screeners import LOADED_COUNT_PER_BLOCK
 from shardex.coordinator.placement.standbys import LOADED_COUNT_WITH_STANDBYS
+from shardex.node.messages import MemberFaults
 from shardex.registry.records import BlockId, Capacity, MemberRecord
 
 COST = BlockCost(memory_bytes=10, disk_bytes=10, work=1e6)
@@ -22,6 +23,7 @@ class Simulation:
         self.block_costs = {f"model-{index}": (COST,) * count for index, count in enumerate(block_counts)}
         self.records, self.demand = {}, {}
         self.absent_ids, self.convicted_ids, self.failing_ids = set(), set(), set()
+        self.suspended_ids = set()
         self.cells, self.uses_screens = list(range(cell_count)), uses_screens
         self.now_s = 0.0
         self.move_count = 0
@@ -51,6 +53,7 @@ class Simulation:
                 self.demand,
                 self.cells,
                 self.uses_screens,
+                self.suspended_ids,
             )
             for member_id, record in self.planner.plan_round(state, self.now_s).items():
                 previous = self.records[member_id]
@@ -62,7 +65,7 @@ class Simulation:
         return self
 
     def count_holders(self):
-        working_ids = self.records.keys() - self.absent_ids - self.failing_ids
+        working_ids = self.records.keys() - self.absent_ids - self.failing_ids - self.suspended_ids
         return collections.Counter(self.records[member_id].block for member_id in working_ids)
 
     def get_min_holder_count(self):
@@ -130,6 +133,24 @@ def test_lost_member_is_replaced_and_keeps_its_block():
     simulation.absent_ids = {lost_id}
     assert simulation.run_for(LOST_AFTER_S + 4).get_min_holder_count() == 2
     assert simulation.records[lost_id].block == BlockId("model-0", 3)
+
+
+def test_suspended_holders_are_replaced_and_keep_their_cell():
+    simulation = Simulation([4], 6).run_for(10)
+    simulation.suspended_ids = {each for index in (2, 3) for each in simulation.list_holders("model-0", index)}
+    assert simulation.run_for(20).get_min_holder_count() == 1
+    assert [simulation.records[each].cell for each in simulation.suspended_ids] == [0, 0]
+    simulation.cells = [1]
+    simulation.run_for(LOST_AFTER_S)
+    assert [simulation.records[each].cell for each in simulation.suspended_ids] == [1, 1]
+
+
+@pytest.mark.parametrize(("failure_count", "expected_ids"), [(1, "bcd"), (2, "cd"), (3, "abcd"), (4, "abcd")])
+def test_unreachable_gateway_counts_against_members_unless_most_cannot_reach_it(failure_count, expected_ids):
+    records = dict.fromkeys("abcde", MemberRecord(Capacity(1, 1), cell=0)) | {"f": MemberRecord(Capacity(1, 1), cell=1)}
+    faults = dict.fromkeys("abcd", MemberFaults()) | {"f": MemberFaults(is_local=True)}
+    faults |= dict.fromkeys("abcd"[:failure_count], MemberFaults(False, frozenset({"gateway"})))
+    assert find_capable_members(records, faults) == set(expected_ids)
 
 
 def test_block_without_an_online_holder_is_covered_before_the_grace_period_ends():

@@ -3,9 +3,11 @@ import asyncio
 import pytest
 
 from shardex.cluster.description import ClusterDescription, read_cluster_file, write_cluster_file
-from shardex.errors import ShardexError
-from shardex.node.messages import RenewCertificate
+from shardex.errors import ShardexError, UnauthorizedError, UnavailableError
+from shardex.node.messages import ListReplicas, RenewCertificate
+from shardex.transport.messages import MessageChunk, Priority
 from shardex.trust.identity import Role
+from shardex.trust.revocation import Revocation, RevocationKind
 from tests.support import run_shardex, wait_until
 
 
@@ -31,6 +33,36 @@ async def test_revoked_service_is_refused_by_every_node(plane, role):
         with pytest.raises(ShardexError, match="closed"):
             await (await service.endpoint.connect(address.host, address.port)).call(RenewCertificate(), 60)
     await member.call_coordinator(RenewCertificate())
+
+
+@pytest.mark.parametrize(
+    ("role", "kind", "expected_roles"),
+    [(Role.MEMBER, RevocationKind.MEMBER, {Role.GATEWAY}), (Role.PUBLISHER, RevocationKind.SIGNER, set())],
+)
+async def test_revoked_peer_reaches_only_the_nodes_that_need_it(plane, role, kind, expected_roles):
+    peer = await plane.start_node("peer", role)
+    nodes = {each: await plane.start_node(each, each) for each in (Role.MEMBER, Role.GATEWAY, Role.REPLICA)}
+
+    async def connect(node):
+        connection = await peer.endpoint.connect(node.address.host, node.address.port)
+        with pytest.raises(ShardexError):
+            await connection.call(ListReplicas(), 60)  # Only coordinators answer it.
+        return connection
+
+    earlier = {each: await connect(node) for each, node in nodes.items()}
+    await plane.revoke(revocation := Revocation(kind, peer.node_id))
+    await wait_until(
+        lambda: all(revocation in node.trust.revocations for node in (*nodes.values(), *plane.coordinators))
+    )
+    assert {each for each, node in nodes.items() if not (await connect(node)).is_closed} == expected_roles
+    assert {each for each, connection in earlier.items() if not connection.is_closed} == expected_roles
+    connection = await peer.endpoint.connect("127.0.0.1", plane.ports[0])
+    with pytest.raises(UnauthorizedError, match=r"is (convicted|revoked)"):
+        await connection.call(RenewCertificate(), 60)
+    for offset in range(0, 2 << 20, 1 << 14):
+        connection.send(MessageChunk(Priority.BULK, 0, 16 << 20, offset, bytes(1 << 14)))
+    with pytest.raises(UnavailableError, match="lost"):
+        await connection.call(RenewCertificate(), 60)
 
 
 async def test_coordinator_cannot_be_revoked(plane):

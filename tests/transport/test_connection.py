@@ -12,7 +12,7 @@ from shardex.errors import NotFoundError, ProtocolError, UnauthorizedError, Unav
 from shardex.transport.allowance import BURST_MESSAGE_COUNT
 from shardex.transport.connection import MAX_MESSAGE_SIZE_BYTES
 from shardex.transport.dispatcher import Dispatcher
-from shardex.transport.endpoint import MAX_CONNECTIONS_PER_MEMBER, Endpoint
+from shardex.transport.endpoint import MAX_CONNECTIONS_PER_MEMBER, MAX_CONNECTIONS_PER_PUBLISHER, Endpoint
 from shardex.transport.messages import (
     Acknowledgement,
     Checkpoint,
@@ -26,6 +26,7 @@ from shardex.transport.pool import ConnectionPool
 from shardex.transport.tls import create_context
 from shardex.trust.certificates import Authority
 from shardex.trust.identity import Role
+from tests.support import wait_until
 
 TIMEOUT_S = 60
 
@@ -210,6 +211,46 @@ async def test_connection_flood_from_one_member_is_refused(server, client):
         await (await client.connect("127.0.0.1", server.port)).call(Generate(0), TIMEOUT_S)
 
 
+async def test_connection_flood_from_one_publisher_is_refused(server, create_credentials):
+    credentials = create_credentials(Role.PUBLISHER)
+    for expected_error in [UnauthorizedError] * MAX_CONNECTIONS_PER_PUBLISHER + [UnavailableError]:
+        with pytest.raises(expected_error):
+            await (await Endpoint(credentials).connect("127.0.0.1", server.port)).call(Generate(0), TIMEOUT_S)
+
+
+async def send_incomplete_message(client, server):
+    connection = await client.connect("127.0.0.1", server.port)
+    connection.send(MessageChunk(Priority.BULK, 0, 1 << 20, 0, bytes(1 << 14)))
+    await connection.call(Generate(0), TIMEOUT_S)
+    return connection
+
+
+async def test_incomplete_messages_of_one_peer_share_a_limit(server, client, monkeypatch):
+    monkeypatch.setattr("shardex.transport.allowance.MAX_INCOMPLETE_BYTES", 2 << 14)
+    first, _ = [await send_incomplete_message(client, server) for _ in range(2)]
+    with pytest.raises(UnavailableError):
+        await send_incomplete_message(client, server)
+    first.close()
+    await wait_until(lambda: len(server.connections) == 1)
+    await send_incomplete_message(client, server)
+
+
+async def test_incomplete_message_times_out_and_a_complete_one_does_not(server, client, monkeypatch):
+    monkeypatch.setattr("shardex.transport.connection.CHUNK_TIMEOUT_S", 0.5)
+    complete = await client.connect("127.0.0.1", server.port)
+    complete.send(Note(bytes(300_000)))
+    await server.notes.get()
+    incomplete = await send_incomplete_message(client, server)
+    await asyncio.wait_for(incomplete.wait_closed(), 20)
+    assert await complete.call(Generate(1), TIMEOUT_S) == b"\0"
+
+
+@pytest.mark.parametrize("time_s", ["nan", "inf", "-inf"])
+def test_acknowledgement_with_a_non_finite_time_is_malformed(time_s):
+    with pytest.raises(ProtocolError):
+        Dispatcher().decode_frame(msgspec.msgpack.encode([Acknowledgement(1, float(time_s))]))
+
+
 async def test_message_flood_is_throttled_across_connections_and_loses_nothing(server, client, monkeypatch):
     monkeypatch.setattr("shardex.transport.allowance.MESSAGES_PER_S", 20_000)
     monkeypatch.setattr("shardex.transport.allowance.get_monotonic_s", lambda: 0.0)
@@ -224,9 +265,10 @@ async def test_message_flood_is_throttled_across_connections_and_loses_nothing(s
         connection.close()
 
 
-async def test_node_of_the_previous_protocol_is_told_to_upgrade(server, create_credentials):
+@pytest.mark.parametrize("protocol", ["shardex/1", "shardex/2"])
+async def test_node_of_the_previous_protocol_is_told_to_upgrade(server, create_credentials, protocol):
     context = create_context(create_credentials(Role.MEMBER), is_server=False)
-    context.set_alpn_protocols(["shardex/1"])
+    context.set_alpn_protocols([protocol])
     reader, writer = await asyncio.open_connection("127.0.0.1", server.port, ssl=context, server_hostname="")
     writer.write(encode_frame(msgspec.msgpack.encode([Note(b""), ["Call", 7, ["RenewLease", b""]]])))
     ((name, call_id, _, text),) = msgspec.msgpack.decode(

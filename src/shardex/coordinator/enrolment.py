@@ -13,6 +13,7 @@ from shardex.transport.connection import Connection
 from shardex.transport.endpoint import Endpoint
 from shardex.trust.certificates import Authority
 from shardex.trust.identity import ENROLLED_ROLES, Role, verify_signature
+from shardex.trust.revocation import Revocation, RevocationKind
 
 logger = logging.getLogger(__name__)
 
@@ -52,5 +53,7 @@ class EnrolmentService:
     def _issue_certificate(self, node_id: str, role: Role) -> IssuedCertificate:
         if node_id in self._registry.convictions.rows:
             raise UnauthorizedError(f"node_id={node_id} is convicted")
+        if role == Role.PUBLISHER and self._registry.has_revocation(Revocation(RevocationKind.SIGNER, node_id)):
+            raise UnauthorizedError(f"signer_id={node_id} is revoked")
         self.issued_count += 1
         return IssuedCertificate(*self._authority.issue_certificate(node_id, role), self._authority_pem)

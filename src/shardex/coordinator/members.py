@@ -11,9 +11,10 @@ from msgspec.structs import replace
 from shardex.clock import get_monotonic_s
 from shardex.coordinator.admission import AdmissionService
 from shardex.coordinator.member_rows import MemberRowWriter
-from shardex.coordinator.placement.model import estimate_block_costs
+from shardex.coordinator.placement.model import BlockCost, estimate_block_costs
+from shardex.coordinator.placement.presence import OFFLINE_AFTER_S
 from shardex.node.config import RUNTIME_MEMORY_BYTES
-from shardex.node.messages import Assignment, AssignmentChanged, ReportMember
+from shardex.node.messages import Assignment, AssignmentChanged, MemberFaults, ReportMember
 from shardex.registry.records import Capacity, MemberRecord, ServiceRecord
 from shardex.registry.registry import Registry
 from shardex.transport.connection import Connection
@@ -37,12 +38,21 @@ class MemberService:
         self._admission = admission
         self._writer = writer
         self._next_save_at_s: dict[str, float] = {}
+        self._faults: dict[str, tuple[MemberFaults, float]] = {}  # With the time of their report.
+        self._minimal_costs: list[BlockCost] | None = None  # None after the published models have changed.
         self._gateways_by_cell = self._group_gateways()
         endpoint.on_request(ReportMember, self._handle_report, Role.MEMBER)
         registry.members.add_listener(self._notify_member)
         registry.convictions.add_listener(self._notify_member)
         registry.suspensions.add_listener(self._notify_member)
         registry.services.add_listener(self._handle_service_change)
+        for table in (registry.models, registry.manifests, registry.revocations):
+            table.add_listener(self._discard_costs)
+
+    def get_faults(self, member_id: str) -> MemberFaults:
+        """A member repeats its faults, so an old report is from before it moved to another coordinator."""
+        faults, reported_at_s = self._faults.get(member_id, (MemberFaults(), 0.0))
+        return faults if get_monotonic_s() - reported_at_s < OFFLINE_AFTER_S else MemberFaults()
 
     def _record_report(self, connection: Connection) -> None:
         """A second connection may replace a dead one. If the older one reports again, two processes have the key."""
@@ -64,6 +74,7 @@ class MemberService:
         self._connections[member_id].remove(connection)
         if not self._connections[member_id]:
             del self._connections[member_id]
+            self._faults.pop(member_id, None)
         elif member_id in self._duplicated_ids:
             self._duplicated_ids.remove(member_id)
             self._notify_member(member_id)
@@ -95,6 +106,8 @@ class MemberService:
         self._record_report(connection)
         if conviction := self._registry.convictions.rows.get(member_id):
             return Assignment(notice=f"convicted: {conviction.reason}")
+        if member_id in self._connections:
+            self._faults[member_id] = report.faults, get_monotonic_s()
         record = members.rows.get(member_id)
         if record is None or record.capacity != report.capacity:
             self._save_capacity(member_id, report.capacity)  # The write then prompts another report.
@@ -121,12 +134,24 @@ class MemberService:
             self._next_save_at_s[member_id] = get_monotonic_s() + MIN_CAPACITY_CHANGE_INTERVAL_S
             self._writer.submit_update(member_id, "capacity", functools.partial(_set_capacity, capacity))
 
+    def _discard_costs(self, *_: object) -> None:
+        self._minimal_costs = None
+
+    def _get_minimal_costs(self) -> list[BlockCost]:
+        """Return the costs of the blocks that no other block undercuts in both memory and disk, least memory first."""
+        if self._minimal_costs is None:
+            manifests = self._registry.list_current_manifests()
+            self._minimal_costs = []
+            for cost in sorted(cost for manifest in manifests for cost in estimate_block_costs(manifest)):
+                if not self._minimal_costs or cost.disk_bytes < self._minimal_costs[-1].disk_bytes:
+                    self._minimal_costs.append(cost)
+        return self._minimal_costs
+
     def _explain_idleness(self, capacity: Capacity) -> str:
-        if not (manifests := self._registry.list_current_manifests()):
+        if not (costs := self._get_minimal_costs()):
             return "the co-op has no published model"
         if not self._registry.list_services(Role.GATEWAY):
             return "the co-op has no gateway"
-        costs = [cost for manifest in manifests for cost in estimate_block_costs(manifest)]
         if any(cost.memory_bytes <= capacity.memory_bytes and cost.disk_bytes <= capacity.disk_bytes for cost in costs):
             return "no block is assigned yet; if this lasts, the blocks that need members exceed --memory or --disk"
         memory_mib = math.ceil((min(costs).memory_bytes + RUNTIME_MEMORY_BYTES) / 2**20)

@@ -37,8 +37,8 @@ async def run_coordinator(node: Node) -> None:
     leases = LeaseService(endpoint, registry, authority.identity)
     writer = MemberRowWriter(registry.members)
     admission = AdmissionService(registry, writer, replicas)
-    MemberService(endpoint, registry, writer, admission)
-    placement = PlacementService(node, leases)
+    members = MemberService(endpoint, registry, writer, admission)
+    placement = PlacementService(node, leases, members.get_faults)
     serve_archive(endpoint, node.data_directory)
     settler = SettlerProcess(node.config, node.data_directory, node.node_id, node.metrics)
 

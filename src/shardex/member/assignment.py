@@ -9,7 +9,7 @@ from shardex.errors import ShardexError, UnavailableError
 from shardex.manifest.schema import VerifiedManifest
 from shardex.member.worker import Worker
 from shardex.node.loading import load_block
-from shardex.node.messages import Assignment, AssignmentChanged, ReportMember
+from shardex.node.messages import MAX_REPORTED_GATEWAY_COUNT, Assignment, AssignmentChanged, MemberFaults, ReportMember
 from shardex.node.runtime import Node
 from shardex.registry.records import BlockId, Capacity
 from shardex.swarm.progress import Progress
@@ -23,6 +23,7 @@ logger = logging.getLogger(__name__)
 # Changes are pushed; these polls cover a lost push or a coordinator that failed during admission.
 REPORT_INTERVAL_S = 30.0
 UNADMITTED_REPORT_INTERVAL_S = 5.0
+FAULT_POLL_INTERVAL_S = 1.0
 RETRY_DELAY_S = 1.0
 MAX_RETRY_DELAY_S = 60.0
 # The gateways of a member's former cell have this long to learn of the change, and to stop routing to it.
@@ -44,6 +45,7 @@ class AssignmentFollower:
         self._dialled_gateways: set[NodeAddress] = set()
         self._leave_task: asyncio.Task[None] | None = None
         self._must_report = asyncio.Event()
+        self._reported_faults = MemberFaults()
         node.endpoint.on_message(AssignmentChanged, lambda *_: self._must_report.set(), Role.COORDINATOR)
         node.endpoint.on_connect(self._handle_connect)
         node.trust.add_listener(self._remove_revoked_blocks)
@@ -57,6 +59,20 @@ class AssignmentFollower:
             for task in self._load_tasks.values():
                 task.cancel()
 
+    def list_unreachable_gateways(self) -> list[NodeAddress]:
+        return [address for address in self.assignment.gateways if not self._worker.has_session(address.node_id)]
+
+    async def poll_faults(self) -> None:
+        self._worker.update_spool_state()
+        if self._find_faults() != self._reported_faults:
+            self._must_report.set()
+
+    def _find_faults(self) -> MemberFaults:
+        block = self.assignment.block
+        is_unloaded = block in self.assignment.admitted_blocks and block not in self.loaded_blocks
+        gateways = self.list_unreachable_gateways()[:MAX_REPORTED_GATEWAY_COUNT]
+        return MemberFaults(is_unloaded or bool(self._worker.spool_fault), frozenset(each.node_id for each in gateways))
+
     def _handle_connect(self, connection: Connection) -> None:
         if connection.peer_role == Role.COORDINATOR:
             # Only the coordinator that received the last report pushes changes, and this may be it.
@@ -65,14 +81,16 @@ class AssignmentFollower:
 
     async def _send_report(self) -> float:
         """Return the delay until the next report."""
+        self._reported_faults = faults = self._find_faults()
+        report = ReportMember(self._capacity, list(self.loaded_blocks), faults)
         try:
-            assignment = await self._node.call_coordinator(ReportMember(self._capacity, list(self.loaded_blocks)))
+            assignment = await self._node.call_coordinator(report)
         except UnavailableError as error:
             logger.debug("report failed: %s", error)
             return RETRY_DELAY_S
         self._apply_assignment(assignment)
         is_admitted = assignment.block and self.loaded_blocks.issubset(assignment.admitted_blocks)
-        return REPORT_INTERVAL_S if is_admitted else UNADMITTED_REPORT_INTERVAL_S
+        return REPORT_INTERVAL_S if is_admitted and not faults else UNADMITTED_REPORT_INTERVAL_S
 
     def _apply_assignment(self, assignment: Assignment) -> None:
         previous, self.assignment = self.assignment, assignment

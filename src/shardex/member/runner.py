@@ -60,6 +60,7 @@ class JobRunner:
         self.jobs: dict[bytes, Job] = {}  # The running ones, by ticket ID.
         self.job_count = 0
         self.reserved_bytes = 0  # The memory of the running jobs at their last positions.
+        self.write_error = ""  # Of the latest write to the spool.
         self.prefixes = Prefixes(spool, behavior)
         self._node = node
         self._behavior = behavior
@@ -262,9 +263,12 @@ class JobRunner:
             self._spool.append_parts(parts)
         except UnavailableError as error:
             logger.error("%s", error)
+            self.write_error = str(error)
             for job, _ in results:
                 job.fail(FailureCause.BUSY, str(error))
             return
+        if parts:
+            self.write_error = ""
         self._outbox.begin_batch()  # The batcher flushes.
         for job, steps in results:
             is_prefill = job.computed_count <= job.ticket.prompt_token_count

@@ -28,6 +28,7 @@ logger = logging.getLogger(__name__)
 
 _CLEANUP_INTERVAL_S = 120.0
 _DRAIN_POLL_INTERVAL_S = 0.25
+_MIN_SPOOL_TOKEN_COUNT = 128  # A spool without room for one job of this length is full.
 
 
 class UnreleasedJobs(NamedTuple):
@@ -47,6 +48,7 @@ class Worker:
         self._blocks: dict[BlockKey, LoadedBlock] = {}
         self._sessions: dict[str, GatewaySession] = {}
         self._is_draining = False
+        self._is_spool_full = False
         self._gateways = ConnectionPool(node.endpoint, Role.GATEWAY, lambda gateway: gateway.send(RequestSession()))
         self._links = Links(node.endpoint, node.identity.node_id, self._handle_connection_change)
         self._spool = Spool(node.data_directory / "spool", node.config.max_spool_bytes)
@@ -61,6 +63,29 @@ class Worker:
     def job_count(self) -> int:
         """The number of jobs that this process has started."""
         return self._runner.job_count
+
+    @property
+    def spool_fault(self) -> str:
+        """Why the spool takes no job, or ""."""
+        if self._is_spool_full:
+            return f"{self._spool.directory} has no room for a job; free disk space, or raise max_spool_bytes"
+        return self._runner.write_error
+
+    def has_session(self, gateway_id: str) -> bool:
+        return gateway_id in self._sessions
+
+    def update_spool_state(self) -> None:
+        """Offer no block while the spool is full. The space of running jobs and prefixes is about to be free."""
+        sizes_bytes = [
+            sum(layout.get_edge_size_bytes(index + offset, _MIN_SPOOL_TOKEN_COUNT, 1) for offset in (0, 1))
+            for _, index, _, layout in self._blocks.values()
+        ]
+        is_idle = not self._runner.jobs and not self._runner.prefixes.size_bytes
+        is_full = is_idle and bool(sizes_bytes) and not self._spool.has_room(min(sizes_bytes))
+        if is_full != self._is_spool_full:
+            self._is_spool_full = is_full
+            logger.warning("%s", self.spool_fault if is_full else "the spool has room again")
+            self._send_status()
 
     def set_block(self, manifest: VerifiedManifest, block_index: int, block: Block) -> None:
         """Offer a loaded block. The registry decides whether gateways use it for chains or for screens."""
@@ -148,7 +173,7 @@ class Worker:
         self._runner.fail_broken_jobs()
 
     def _create_status(self) -> MemberStatus:
-        loaded_blocks = [] if self._is_draining else list(self._blocks)
+        loaded_blocks = [] if self._is_draining or self._is_spool_full else list(self._blocks)
         return MemberStatus(self._node.address, loaded_blocks, list(self._links.connections))
 
     def _send_status(self) -> None:

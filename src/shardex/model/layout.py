@@ -16,26 +16,53 @@ Shapes = dict[str, tuple[int, ...]]
 
 def get_tensor_shapes(architecture: Architecture, layers: range) -> Shapes:
     """Return the Hugging Face name and the shape of each tensor of the block that holds `layers`."""
-    embedding_shape = (architecture.vocabulary_size, architecture.hidden_size)
-    shapes: Shapes = {EMBEDDING_NAME: embedding_shape} if layers.start == 0 else {}
+    layer_shapes = _get_layer_shapes(architecture, list_mlp_names(architecture))
+    shapes = _get_input_shapes(architecture, layers)
     for layer_index in layers:
-        for name, shape in _get_layer_shapes(architecture).items():
+        for name, shape in layer_shapes.items():
             shapes[f"model.layers.{layer_index}.{name}"] = shape
-    if layers.stop == architecture.layer_count:
-        shapes["model.norm.weight"] = (architecture.hidden_size,)
-        shapes[EMBEDDING_NAME if architecture.has_tied_embeddings else OUTPUT_HEAD_NAME] = embedding_shape
-    return shapes
+    return shapes | _get_output_shapes(architecture, layers)
 
 
 def compute_loaded_size_bytes(architecture: Architecture, block: BlockEntry) -> int:
-    """Return the memory of a block's weights: its file, with each matrix padded to whole panels."""
-    shapes = get_tensor_shapes(architecture, range(block.start_layer, block.stop_layer)).values()
-    padding_count = sum(-shape[0] % PANEL_WIDTH * shape[1] for shape in shapes if len(shape) == 2)
+    """Return the memory of a block's weights: its file, with each matrix padded to whole panels.
+
+    A publisher chooses the numbers of layers and experts, so the time must not depend on them.
+    """
+    layers = range(block.start_layer, block.stop_layer)
+    outer_shapes = _get_input_shapes(architecture, layers) | _get_output_shapes(architecture, layers)
+    mlp_count = architecture.experts.count if architecture.experts else 1
+    mlp_padding_count = _count_padding(_get_mlp_shapes(architecture, _get_mlp_names(architecture, 0)))
+    layer_padding_count = _count_padding(_get_layer_shapes(architecture, [])) + mlp_count * mlp_padding_count
+    padding_count = _count_padding(outer_shapes) + len(layers) * layer_padding_count
     return block.file.size_bytes + VALUE_SIZE_BYTES * padding_count + (2 << 20)  # The last huge page.
 
 
-def _get_layer_shapes(architecture: Architecture) -> Shapes:
+def _count_padding(shapes: Shapes) -> int:
+    return sum(-shape[0] % PANEL_WIDTH * shape[1] for shape in shapes.values() if len(shape) == 2)
+
+
+def _get_input_shapes(architecture: Architecture, layers: range) -> Shapes:
+    return {EMBEDDING_NAME: (architecture.vocabulary_size, architecture.hidden_size)} if layers.start == 0 else {}
+
+
+def _get_output_shapes(architecture: Architecture, layers: range) -> Shapes:
+    if layers.stop != architecture.layer_count:
+        return {}
+    head_name = EMBEDDING_NAME if architecture.has_tied_embeddings else OUTPUT_HEAD_NAME
+    hidden_size = architecture.hidden_size
+    return {"model.norm.weight": (hidden_size,), head_name: (architecture.vocabulary_size, hidden_size)}
+
+
+def _get_mlp_shapes(architecture: Architecture, names: tuple[str, ...]) -> Shapes:
     hidden_size, intermediate_size = architecture.hidden_size, architecture.intermediate_size
+    *input_names, down_name = names
+    shapes: Shapes = dict.fromkeys(input_names, (2 * intermediate_size // len(input_names), hidden_size))
+    return shapes | {down_name: (hidden_size, intermediate_size)}
+
+
+def _get_layer_shapes(architecture: Architecture, mlp_names: list[tuple[str, ...]]) -> Shapes:
+    hidden_size = architecture.hidden_size
     query_size = architecture.head_count * architecture.head_size
     key_size = architecture.kv_head_count * architecture.head_size
     family = FAMILIES[architecture.family]
@@ -54,24 +81,25 @@ def _get_layer_shapes(architecture: Architecture) -> Shapes:
         shapes |= {f"{name}_feedforward_layernorm": (hidden_size,) for name in ("pre", "post")}
     if architecture.experts and family.expert_names:
         shapes[f"{family.expert_names.module}.gate"] = (architecture.experts.count, hidden_size)
-    for *input_names, down_name in list_mlp_names(architecture):
-        shapes |= dict.fromkeys(input_names, (2 * intermediate_size // len(input_names), hidden_size))
-        shapes[down_name] = (hidden_size, intermediate_size)
+    for names in mlp_names:
+        shapes |= _get_mlp_shapes(architecture, names)
     biases = {f"self_attn.{name}_proj.bias": (size,) for name, size in projection_sizes.items()}
     return {f"{name}.weight": shape for name, shape in shapes.items()} | (biases if family.has_qkv_biases else {})
 
 
 def list_mlp_names(architecture: Architecture) -> list[tuple[str, ...]]:
     """Return the gate, up and down matrix of a layer's MLP or of each expert. The first two may be fused."""
+    mlp_count = architecture.experts.count if architecture.experts else 1
+    return [_get_mlp_names(architecture, index) for index in range(mlp_count)]
+
+
+def _get_mlp_names(architecture: Architecture, expert_index: int) -> tuple[str, ...]:
     family = FAMILIES[architecture.family]
     if architecture.experts and (names := family.expert_names):
-        return [
-            tuple(f"{names.module}.experts.{index}.{name}" for name in (names.gate, names.up, names.down))
-            for index in range(architecture.experts.count)
-        ]
+        return tuple(f"{names.module}.experts.{expert_index}.{name}" for name in (names.gate, names.up, names.down))
     if family.has_fused_projections:
-        return [("mlp.gate_up_proj", "mlp.down_proj")]
-    return [("mlp.gate_proj", "mlp.up_proj", "mlp.down_proj")]
+        return ("mlp.gate_up_proj", "mlp.down_proj")
+    return ("mlp.gate_proj", "mlp.up_proj", "mlp.down_proj")
 
 
 def partition_layers(architecture: Architecture, block_count: int) -> list[range]:

@@ -12,6 +12,7 @@ from shardex.trust.identity import NodeId
 from shardex.trust.revocation import SignedRevocation
 
 MAX_BLOCKS_PER_MEMBER = 64
+MAX_REPORTED_GATEWAY_COUNT = 64
 MAX_RESTORED_REVOCATION_COUNT = 1000
 ENROLMENT_DOMAIN = b"shardex enrolment 1"
 
@@ -101,11 +102,22 @@ class Assignment(Struct, array_like=True, frozen=True):
     warning: str = ""  # For the volunteer.
 
 
+class MemberFaults(Struct, array_like=True, frozen=True):
+    """What keeps a member from running jobs of its block."""
+
+    is_local: bool = False  # The member's own: it has not loaded its admitted block, or its spool takes no job.
+    unreachable_gateway_ids: Annotated[frozenset[NodeId], Meta(max_length=MAX_REPORTED_GATEWAY_COUNT)] = frozenset()
+
+    def __bool__(self) -> bool:
+        return self.is_local or bool(self.unreachable_gateway_ids)
+
+
 class ReportMember(Request[Assignment]):
     """Member to coordinator. The coordinator probes each loaded block that is not yet admitted."""
 
     capacity: Capacity
     loaded_blocks: Annotated[list[BlockId], Meta(max_length=MAX_BLOCKS_PER_MEMBER)]
+    faults: MemberFaults = MemberFaults()
 
 
 class AssignmentChanged(Message):

@@ -24,10 +24,12 @@ from shardex.registry.records import ServiceRecord
 from shardex.swarm.limits import TransferLimits
 from shardex.swarm.service import Swarm
 from shardex.tasks import retry_until_available, run_periodically, run_together, start_task
+from shardex.transport.allowance import MAX_REVOKED_INCOMPLETE_BYTES
 from shardex.transport.connection import Connection
 from shardex.transport.endpoint import Credentials, Endpoint
 from shardex.transport.messages import NodeAddress, Request, ResponseT
 from shardex.trust.identity import ORIGIN_ROLES, SERVICE_ROLES, Identity, Role
+from shardex.trust.revocation import Revocation, RevocationKind
 from shardex.trust.state import TrustState
 
 if TYPE_CHECKING:
@@ -39,6 +41,11 @@ logger = logging.getLogger(__name__)
 CERTIFICATE_CHECK_INTERVAL_S = 3600.0
 ROTATION_RETRY_DELAY_S = 10.0
 RENEW_CERTIFICATE_BEFORE_S = 60 * 86400.0
+# By a peer's role: what revokes it, and who accepts it afterwards. Coordinators tell it why; gateways fetch its edges.
+_REVOKED_PEER_ACCESS = {
+    Role.MEMBER: (RevocationKind.MEMBER, (Role.COORDINATOR, Role.GATEWAY)),
+    Role.PUBLISHER: (RevocationKind.SIGNER, (Role.COORDINATOR,)),
+}
 
 
 class Node:
@@ -57,10 +64,10 @@ class Node:
         self.address: NodeAddress | None = None  # None if the node is outbound-only.
         self.endpoint = Endpoint(directory.load_credentials())
         self.trust = TrustState()
-        self.endpoint.on_connect(self._refuse_revoked_service)
+        self.endpoint.on_connect(self._restrict_revoked_peer)
         self._is_authority_rotated = asyncio.Event()
         self.endpoint.on_connect(self._detect_rotation)
-        self.trust.add_listener(self._disconnect_revoked_services)
+        self.trust.add_listener(self._restrict_revoked_peers)
         is_member = config.role == Role.MEMBER
         quota_bytes = config.measure_member_disk_bytes(directory.path) if is_member else config.max_disk_bytes
         self.cache = ShardCache(directory.path, quota_bytes)
@@ -106,9 +113,15 @@ class Node:
         for task in finished_tasks:
             task.result()
 
-    def _refuse_revoked_service(self, connection: Connection) -> None:
-        if self.trust.is_service_revoked(connection.peer_id):
-            raise UnauthorizedError(f"service peer_id={connection.peer_id} is revoked")
+    def _restrict_revoked_peer(self, connection: Connection) -> None:
+        peer_id, role = connection.peer_id, connection.peer_role
+        if self.trust.is_service_revoked(peer_id):
+            raise UnauthorizedError(f"service peer_id={peer_id} is revoked")
+        kind, accepting_roles = _REVOKED_PEER_ACCESS.get(role, (None, ()))
+        if kind and connection.allowance and Revocation(kind, peer_id) in self.trust.revocations:
+            connection.allowance.max_incomplete_bytes = MAX_REVOKED_INCOMPLETE_BYTES
+            if self.config.role not in accepting_roles:
+                raise UnauthorizedError(f"{role} peer_id={peer_id} is revoked")
 
     def _detect_rotation(self, connection: Connection) -> None:
         if connection.peer_role == Role.COORDINATOR and connection.has_successor_authority():
@@ -133,10 +146,12 @@ class Node:
             await asyncio.sleep(ROTATION_RETRY_DELAY_S * random.uniform(0.5, 1.0))
             self._is_authority_rotated.clear()
 
-    def _disconnect_revoked_services(self) -> None:
+    def _restrict_revoked_peers(self) -> None:
         for connection in list(self.endpoint.connections):
-            if self.trust.is_service_revoked(connection.peer_id):
-                connection.close("the service is revoked")
+            try:
+                self._restrict_revoked_peer(connection)
+            except UnauthorizedError as error:
+                connection.close(str(error))
 
     def _add_metrics(self) -> None:
         add = self.metrics.add

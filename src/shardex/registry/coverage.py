@@ -8,13 +8,13 @@ from shardex.registry.registry import Registry
 
 
 class Coverage:
-    """Counts the online, unconvicted members that are admitted to the block that they run in chains."""
+    """Counts the online members in good standing that are admitted to the block that they run in chains."""
 
     def __init__(self, registry: Registry) -> None:
         self._registry = registry
         self._cells_by_block: dict[BlockId, Counter[int]] = {}
         self._is_stale = True
-        for table in (registry.members, registry.convictions):
+        for table in (registry.members, registry.convictions, registry.suspensions):
             table.add_listener(self._mark_stale)
 
     def count_holders(self, manifest: VerifiedManifest) -> list[int]:
@@ -30,8 +30,9 @@ class Coverage:
             return
         self._is_stale = False
         self._cells_by_block = defaultdict(Counter)
+        excluded_ids = self._registry.convictions.rows.keys() | self._registry.suspensions.rows.keys()
         for member_id, member in self._registry.members.rows.items():
-            is_serving = member.is_online and member_id not in self._registry.convictions.rows
+            is_serving = member.is_online and member_id not in excluded_ids
             if is_serving and member.block and member.cell is not None and member.is_admitted:
                 self._cells_by_block[member.block][member.cell] += 1
 

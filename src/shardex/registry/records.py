@@ -29,7 +29,7 @@ class MemberRecord(Struct, frozen=True, gc=False):
     block: BlockId | None = None  # The block that the member runs in chains.
     screen_blocks: tuple[BlockId, ...] = ()  # Blocks that it loads as a screener or a standby.
     admitted_blocks: tuple[BlockId, ...] = ()  # Those of `assigned_blocks` whose probe it has passed.
-    is_online: bool = True  # Connected to a coordinator; lags by several seconds.
+    is_online: bool = True  # Connected to a coordinator, and able to run jobs; lags by several seconds.
     # Orders a block's holders, and so selects neighbours. The coordinator draws it, because a member chooses its ID.
     ring_position: int = 0
 

@@ -1,18 +1,22 @@
-"""The rate limit on what an untrusted peer sends unasked."""
+"""The limits on what an untrusted peer sends unasked."""
 
 from shardex.clock import get_monotonic_s
 
 MESSAGES_PER_S = 500
 BURST_MESSAGE_COUNT = 5000
 BYTES_PER_MESSAGE = 16384  # A larger message counts as several.
+MAX_INCOMPLETE_BYTES = 64 << 20  # One message of the largest size for each priority.
+MAX_REVOKED_INCOMPLETE_BYTES = 1 << 20  # Of a convicted member or a revoked publisher.
 
 
 class MessageAllowance:
-    """A token bucket, shared by the connections of one peer."""
+    """A token bucket and a memory budget, shared by the connections of one peer."""
 
-    __slots__ = ("_balance", "_refilled_at_s")
+    __slots__ = ("_balance", "_refilled_at_s", "incomplete_bytes", "max_incomplete_bytes")
 
     def __init__(self) -> None:
+        self.incomplete_bytes = 0  # Received, of messages whose last chunk has not arrived.
+        self.max_incomplete_bytes = MAX_INCOMPLETE_BYTES
         self._balance: float = BURST_MESSAGE_COUNT
         self._refilled_at_s = get_monotonic_s()
 

@@ -44,6 +44,7 @@ MAX_ANONYMOUS_MESSAGE_SIZE_BYTES = 64 << 10
 MAX_TRUSTED_MESSAGE_SIZE_BYTES = 4 << 30
 MAX_UNSENT_SIZE_BYTES = 256 << 20
 MIN_BYTES_PER_S = 1e6  # The slowest link for which deadlines allow.
+CHUNK_TIMEOUT_S = 60.0  # Between the chunks of an untrusted peer's message.
 _MIN_PAUSE_S = 0.02
 
 
@@ -62,6 +63,7 @@ class Connection(TlsStream):
         self._outbox: dict[Priority, list[Message]] = {}
         self._received = bytearray()
         self._reassemblies: dict[Priority, Reassembly] = {}
+        self._chunk_timers: dict[Priority, asyncio.TimerHandle] = {}
         self._bytes_since_checkpoint = 0
         # Since the last flush: checkpoints that this node has received, and that the peer has acknowledged.
         self._received_checkpoint_count = 0
@@ -237,15 +239,31 @@ class Connection(TlsStream):
         """Return whether the chunk's charge is deferred until its message is complete or aborted."""
         if chunk.total_size_bytes > self.max_message_size_bytes:
             raise TooLargeError(f"message size_bytes={chunk.total_size_bytes} exceeds {self.max_message_size_bytes}")
-        reassembly = self._reassemblies.pop(chunk.priority, None) or Reassembly(chunk)
+        reassembly = self._pop_reassembly(chunk.priority) or Reassembly(chunk)
         if not chunk.total_size_bytes:
             self._charge_allowance(len(reassembly.content))
             return False
         if reassembly.add_chunk(chunk):
             self._handle_messages(memoryview(reassembly.content), is_reassembled=True)
         else:
-            self._reassemblies[chunk.priority] = reassembly
+            self._keep_reassembly(chunk.priority, reassembly)
         return True
+
+    def _keep_reassembly(self, priority: Priority, reassembly: Reassembly) -> None:
+        self._reassemblies[priority] = reassembly
+        if allowance := self.allowance:
+            reason = f"a message was incomplete {CHUNK_TIMEOUT_S:g} s after its latest chunk"
+            self._chunk_timers[priority] = self._loop.call_later(CHUNK_TIMEOUT_S, self.close, reason)
+            allowance.incomplete_bytes += len(reassembly.content)
+            if allowance.incomplete_bytes > allowance.max_incomplete_bytes:
+                raise TooLargeError(f"the peer's incomplete messages exceed {allowance.max_incomplete_bytes} bytes")
+
+    def _pop_reassembly(self, priority: Priority) -> Reassembly | None:
+        reassembly = self._reassemblies.pop(priority, None)
+        if reassembly and self.allowance:
+            self._chunk_timers.pop(priority).cancel()
+            self.allowance.incomplete_bytes -= len(reassembly.content)
+        return reassembly
 
     def _advance_window(self) -> None:
         checkpoint_count, self._acknowledged_checkpoint_count = self._acknowledged_checkpoint_count, 0
@@ -281,7 +299,8 @@ class Connection(TlsStream):
         self._caller.fail_calls()
         self._responder.cancel_calls()
         self._sender.discard_transfers()
-        self._reassemblies.clear()
+        for priority in list(self._reassemblies):
+            self._pop_reassembly(priority)
         callbacks, self._close_callbacks = self._close_callbacks, []
         for callback in callbacks:
             self._loop.call_soon(callback, self)

@@ -17,6 +17,8 @@ __all__ = ["Credentials", "Endpoint"]
 
 CONNECT_TIMEOUT_S = 5.0
 MAX_CONNECTIONS_PER_MEMBER = 16
+MAX_CONNECTIONS_PER_PUBLISHER = 64  # Its concurrent commands share one identity.
+_MAX_CONNECTION_COUNTS = {Role.MEMBER: MAX_CONNECTIONS_PER_MEMBER, Role.PUBLISHER: MAX_CONNECTIONS_PER_PUBLISHER}
 
 
 class Endpoint(Dispatcher):
@@ -86,9 +88,9 @@ class Endpoint(Dispatcher):
             connection.allowance = self._allowances.setdefault(connection.peer_id, connection.allowance)
             if timer := self._expiry_timers.pop(connection.peer_id, None):
                 timer.cancel()
-        is_member = connection.peer_role == Role.MEMBER
-        if is_member and self._connection_counts[connection.peer_id] > MAX_CONNECTIONS_PER_MEMBER:
-            raise OverloadedError(f"member has more than {MAX_CONNECTIONS_PER_MEMBER} connections")
+        max_count = _MAX_CONNECTION_COUNTS.get(connection.peer_role)
+        if max_count and self._connection_counts[connection.peer_id] > max_count:
+            raise OverloadedError(f"{connection.peer_role} has more than {max_count} connections")
 
     def _remove_connection(self, connection: Connection) -> None:
         self.connections.discard(connection)

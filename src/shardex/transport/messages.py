@@ -59,7 +59,7 @@ class Checkpoint(Message):
 
 class Acknowledgement(Message):
     checkpoint_count: Annotated[int, Meta(ge=1)]  # Received since the previous acknowledgement.
-    time_s: float  # On the receiver's monotonic clock.
+    time_s: Annotated[float, Meta(ge=-1e12, le=1e12)]  # On the receiver's monotonic clock.
 
 
 class Call(Message):

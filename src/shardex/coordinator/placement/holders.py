@@ -45,7 +45,7 @@ def create_slots(models: list[ModelLoad], cells: list[int], members: list[Member
         if slot and member.can_hold(slot.cost):
             slot.holders.append(member)
         elif member.record.block:
-            member.set_blocks(None, None)
+            member.set_blocks(member.record.cell if member.record.cell in cells else None, None)
     return list(slots.values())
 
 

@@ -30,6 +30,7 @@ class PlacementInput(NamedTuple):
     demand: Mapping[str, float]  # Tokens per second, by manifest ID.
     cells: list[int]
     uses_screens: bool
+    suspended_ids: Container[str] = ()
 
 
 class Planner:
@@ -42,7 +43,8 @@ class Planner:
 
     def plan_round(self, state: PlacementInput, now_s: float) -> dict[str, MemberRecord]:
         """Return the rows that must change."""
-        self._presence.observe(state.records, state.present_ids, now_s)
+        present_ids = (member_id for member_id in state.present_ids if member_id not in state.suspended_ids)
+        self._presence.observe(state.records, present_ids, now_s)
         models = self._update_demand(state, now_s)
         members = [self._create_member(member_id, record, now_s) for member_id, record in state.records.items()]
         holders = [member for member in members if self._prepare_member(member, state, now_s)]
@@ -80,6 +82,8 @@ class Planner:
         is_convicted = member.member_id in state.convicted_ids
         if block and (is_convicted or block.manifest_id not in state.block_costs):
             member.set_blocks(member.record.cell, block := None)
+        if member.member_id in state.suspended_ids and state.cells and member.record.cell not in state.cells:
+            member.set_blocks(state.cells[0], block := None)  # It can supply its edges only through a gateway.
         if is_convicted or self._presence.is_lost(member.member_id, now_s):
             return False
         if block is None or member.record.is_admitted:

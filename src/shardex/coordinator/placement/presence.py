@@ -1,7 +1,9 @@
 """Which members count as holders. Absences shorter than a grace period change no assignment."""
 
+from collections import Counter
 from collections.abc import Iterable, Mapping
 
+from shardex.node.messages import MemberFaults
 from shardex.registry.records import BlockId, MemberRecord
 
 OFFLINE_AFTER_S = 12.0  # Longer than a member takes to fail over from a paused coordinator.
@@ -10,6 +12,26 @@ SETTLED_AFTER_S = 60.0
 # A member that is not admitted within this time plus its download time stops counting as a holder.
 STALLED_AFTER_S = 300.0
 MIN_DOWNLOAD_BYTES_PER_S = 1 << 20
+
+
+def find_capable_members(records: Mapping[str, MemberRecord], faults: Mapping[str, MemberFaults]) -> set[str]:
+    """Return the connected members, whose reports are in `faults`, that can run jobs. The others count as absent.
+
+    A gateway that most members of its cell cannot reach is itself at fault, and replacing them would not help.
+    """
+    cells = {member_id: records[member_id].cell for member_id in faults if member_id in records}
+    member_counts = Counter(cells.values())
+    failure_counts = Counter(
+        (cell, gateway_id) for each, cell in cells.items() for gateway_id in faults[each].unreachable_gateway_ids
+    )
+    return {
+        member_id
+        for member_id, cell in cells.items()
+        if not faults[member_id].is_local
+        and all(
+            2 * failure_counts[cell, each] > member_counts[cell] for each in faults[member_id].unreachable_gateway_ids
+        )
+    }
 
 
 class PresenceTracker:

@@ -6,6 +6,7 @@ import itertools
 import logging
 import random
 import time
+from collections.abc import Callable
 from typing import NoReturn
 
 from shardex.audit.rates import derive_rates
@@ -14,8 +15,10 @@ from shardex.coordinator.leases import LeaseService
 from shardex.coordinator.member_rows import commit_member_rows
 from shardex.coordinator.placement.model import BlockCost, estimate_block_costs
 from shardex.coordinator.placement.planner import PlacementInput, Planner
+from shardex.coordinator.placement.presence import find_capable_members
 from shardex.errors import UnavailableError
 from shardex.node.link import RENEWAL_INTERVAL_S
+from shardex.node.messages import MemberFaults
 from shardex.node.runtime import Node
 from shardex.registry.records import MemberRecord
 from shardex.store.table import Table, refresh_tables
@@ -39,18 +42,19 @@ MAX_CHANGE_COUNT_PER_ROUND = 2000
 _LEADER_KEY = "leader"
 
 
-class GetPresentMembers(Request[list[str]]):
+class GetPresentMembers(Request[dict[str, MemberFaults]]):
     """Coordinator to coordinator: the members that are connected and have recently requested a lease."""
 
 
 class PlacementService:
     """Every write is conditional on the revision of the leader's row, which fences a paused leader."""
 
-    def __init__(self, node: Node, leases: LeaseService) -> None:
+    def __init__(self, node: Node, leases: LeaseService, get_faults: Callable[[str], MemberFaults]) -> None:
         self.planner: Planner | None = None  # None unless this coordinator is the leader.
         self._node = node
         self._registry = node.registry
         self._leases = leases
+        self._get_faults = get_faults
         self._leader = Table(node.store, "placement", str)
         self._leader_revision = 0
         self._leader_changed_at_s = get_monotonic_s()
@@ -99,9 +103,10 @@ class PlacementService:
     async def _run_round(self, planner: Planner) -> float:
         """Return the time spent planning."""
         registry = self._registry
-        present_ids = await self._collect_present_members()
+        faults = await self._collect_present_members()
         await refresh_tables(registry.store, [*registry.mirrored_tables, registry.demand])
         started_at_s = get_monotonic_s()
+        present_ids = find_capable_members(registry.members.rows, faults)
         changes = planner.plan_round(self._create_input(present_ids), started_at_s)
         planning_s = get_monotonic_s() - started_at_s
         # A long commit would delay the heartbeat, so the remainder waits for later rounds.
@@ -127,6 +132,7 @@ class PlacementService:
             demand,
             registry.list_cells(),
             derive_rates(registry.get_settings().replica_budget).uses_screens,
+            registry.suspensions.rows,
         )
 
     async def _commit_changes(self, changes: dict[str, MemberRecord]) -> None:
@@ -134,16 +140,16 @@ class PlacementService:
         fence = {self._leader.get_store_key(_LEADER_KEY): self._leader_revision}
         await commit_member_rows(self._registry.members, changes, fence)
 
-    async def _collect_present_members(self) -> set[str]:
+    async def _collect_present_members(self) -> dict[str, MemberFaults]:
         connections = list(self._node.link.pool.connections.values())
         calls = (connection.call(GetPresentMembers(), PRESENCE_TIMEOUT_S) for connection in connections)
         results = await asyncio.gather(*calls, return_exceptions=True)
-        return {member_id for result in results if isinstance(result, list) for member_id in result}
+        return dict(item for result in results if isinstance(result, dict) for item in result.items())
 
-    async def _get_present_members(self, connection: Connection, request: GetPresentMembers) -> list[str]:
+    async def _get_present_members(self, connection: Connection, request: GetPresentMembers) -> dict[str, MemberFaults]:
         oldest_s = get_monotonic_s() - 1.5 * RENEWAL_INTERVAL_S
-        return [
-            peer.peer_id
+        return {
+            peer.peer_id: self._get_faults(peer.peer_id)
             for peer, requested_at_s in self._leases.requested_at_s.items()
             if requested_at_s >= oldest_s and peer.peer_role == Role.MEMBER
-        ]
+        }

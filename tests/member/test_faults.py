@@ -1,0 +1,81 @@
+"""What a member tells coordinators, gateways and its volunteer while it cannot run jobs."""
+
+import asyncio
+import shutil
+from unittest import mock
+
+import pytest
+
+from shardex.chain import spool
+from shardex.chain.messages import OpenSession
+from shardex.member.assignment import AssignmentFollower
+from shardex.member.behavior import Behavior
+from shardex.member.service import Member
+from shardex.member.status import describe_member
+from shardex.member.worker import Worker
+from shardex.model.reference import open_model
+from shardex.model.standin import write_standin
+from shardex.node.config import NodeConfig
+from shardex.node.messages import Assignment, MemberFaults
+from shardex.registry.records import BlockId
+from shardex.transport.messages import NodeAddress
+from shardex.trust.identity import Role
+
+BLOCK = BlockId("manifest", 1)
+GATEWAYS = (NodeAddress("first", "host", 1), NodeAddress("second", "host", 2))
+
+
+@pytest.fixture
+async def member(tmp_path):
+    node = mock.Mock(data_directory=tmp_path, config=NodeConfig(role=Role.MEMBER, coordinators=["host:1"]))
+    node.trust.is_convicted.return_value = False
+    worker = Worker(node, Behavior())
+    follower = AssignmentFollower(node, worker)
+    follower.assignment = Assignment(BLOCK, (), (BLOCK,), GATEWAYS)
+    follower.loaded_blocks.add(BLOCK)
+    write_standin(tmp_path / "model", "tiny", 0)
+    content, _ = open_model(tmp_path / "model", 4)
+    worker.set_block(mock.Mock(manifest_id=BLOCK.manifest_id, content=content), BLOCK.block_index, mock.Mock())
+    return Member(node, worker, follower, asyncio.Event())
+
+
+def open_session(member, gateway):
+    connection = mock.Mock(peer_id=gateway.node_id)
+    member.worker._open_session(connection, OpenSession(bytes(32)))
+    return connection
+
+
+async def get_reported_faults(member):
+    member.node.call_coordinator = mock.AsyncMock(return_value=member.follower.assignment)
+    member.follower._apply_assignment = mock.Mock()
+    await member.follower.poll_faults()
+    await member.follower._send_report()
+    return member.node.call_coordinator.call_args.args[0].faults
+
+
+async def test_full_disk_withdraws_the_block_until_there_is_room(member, monkeypatch):
+    gateway, _ = (open_session(member, each) for each in GATEWAYS)
+    for time_s, free_bytes in enumerate((1 << 20, 1 << 35)):
+        monkeypatch.setattr(shutil, "disk_usage", mock.Mock(return_value=(1 << 36, 0, free_bytes)))
+        monkeypatch.setattr(spool, "time", mock.Mock(monotonic=mock.Mock(return_value=100.0 * time_s)))
+        is_full = free_bytes == 1 << 20
+        assert await get_reported_faults(member) == MemberFaults(is_local=is_full)
+        assert gateway.send.call_args.args[0].loaded_blocks == ([] if is_full else [("manifest", 1)])
+        status = describe_member(member)
+        assert (status.state, "free disk space" in status.reason) == (("idle", True) if is_full else ("active", False))
+
+
+async def test_unreachable_gateways_are_reported_and_named(member):
+    assert await get_reported_faults(member) == MemberFaults(False, frozenset({"first", "second"}))
+    assert describe_member(member).list_lines()["State"].startswith("idle: cannot reach the gateway at host:1, host:2")
+    open_session(member, GATEWAYS[0])
+    assert await get_reported_faults(member) == MemberFaults(False, frozenset({"second"}))
+    assert (describe_member(member).state, "at host:2;" in describe_member(member).warning) == ("active", True)
+    open_session(member, GATEWAYS[1])
+    assert await get_reported_faults(member) == MemberFaults()
+    assert describe_member(member).list_lines() == {"State": "active"}
+
+
+async def test_admitted_block_that_is_not_loaded_is_a_fault(member):
+    member.follower.loaded_blocks.clear()
+    assert (await get_reported_faults(member)).is_local
