@@ -10,7 +10,7 @@ from unittest import mock
 
 import pytest
 
-from shardex.accounting import layout
+from shardex.accounting.service import create_reader
 from shardex.chain.ticket import Ticket
 from shardex.cluster.api_client import ApiClient
 from shardex.errors import InvalidInputError, RevokedError, UnavailableError
@@ -19,7 +19,6 @@ from shardex.gateway.api.batch import MAX_RUNNING_CHOICE_COUNT
 from shardex.gateway.committed import CommittedAttempt
 from shardex.gateway.engine import LEDGER_TIMEOUT_S, MAX_FULLY_VERIFIED_REQUEST_COUNT, Engine
 from shardex.ledger.records import Disposition
-from shardex.store.interface import Selector
 from tests.api.harness import API_KEYS, MEMBER_ID, MODEL_NAME, start_gateway
 from tests.support import wait_until
 
@@ -120,14 +119,15 @@ class Exchange:
         self.attempts.append(ManualAttempt(model, request, handle_token))
         return self.attempts[-1]
 
-    async def _commit_record(self, record, reservation):
+    async def _commit_record(self, record, *arguments):
         self.pending_commit_count += 1
         try:
-            await self._commit(record, reservation)
+            revision = await self._commit(record, *arguments)
         finally:
             self.pending_commit_count -= 1
         if not record.is_interim:
             self.final_records.append(record)
+        return revision
 
 
 @pytest.fixture
@@ -143,10 +143,10 @@ async def exchange(registry, packed_model, certificate_file, uses_tls):
     async with exchange.server_resources as resources:
         await resources.enter_async_context(start_gateway(registry, packed_model, exchange.create_engine, **settings))
         await exchange.engine.writer.start()
-        writing = asyncio.create_task(exchange.engine.writer.run())
+        exchange.writing = asyncio.create_task(exchange.engine.writer.run())
         yield exchange
         exchange.connection.close()
-    writing.cancel()
+    exchange.writing.cancel()
     await exchange.engine.writer.close()
 
 
@@ -226,35 +226,88 @@ async def test_disconnect_while_the_record_is_queued_costs_nothing(exchange, fie
     exchange.engine.auditor.start_checks.assert_called_once()
 
 
-@pytest.mark.parametrize("fields", [{}, {"stream": True, "verification": "full"}, {"stream": True}])
-async def test_record_that_is_applied_after_the_timeout_is_refunded_unless_output_was_sent(exchange, registry, fields):
-    engine, store, is_available = exchange.engine, registry.store, asyncio.Event()
-    transact, is_sent = store.transact, fields == {"stream": True}
+@contextlib.asynccontextmanager
+async def stall_commit(exchange, store, attempt):
+    """End `attempt` after 5 tokens, and delay the transaction that holds its record until exit."""
+    writer, transact, is_available = exchange.engine.writer, store.transact, asyncio.Event()
 
     async def transact_late(*arguments, **options):
         await is_available.wait()
         return await transact(*arguments, **options)
 
-    async def read_granted_credit():
-        key = layout.GRANTED_PREFIX + "alice"
-        return layout.decode_entry(await store.read(Selector(key)), key, int)
-
-    attempt = await exchange.send_request(max_tokens=5, **fields)
-    initial_credit = await read_granted_credit()
     with contextlib.ExitStack() as patches:
-        async with engine.writer._append_lock:
+        async with writer._append_lock:
             attempt.emit_tokens(5)
             await wait_until(lambda: exchange.pending_commit_count)
             patches.enter_context(mock.patch.object(store, "transact", transact_late))
-        await wait_until(lambda: engine.writer._unfinished_commit)
-        with mock.patch.object(engine.writer, "get_failure_duration_s", return_value=LEDGER_TIMEOUT_S):
-            await engine._fail_stalled_requests()
-        assert (await exchange.read_response()).startswith(b"HTTP/1.0 200" if is_sent else b"HTTP/1.0 503")
+        await wait_until(lambda: writer._unfinished_commit)
+        yield
         is_available.set()
+
+
+async def read_net_credits(exchange, registry):
+    """Return the requester's net spending and the member's credit, once every charge is confirmed or reversed."""
+    await wait_until(lambda: not (exchange.engine.unrecorded_count or exchange.engine.writer._has_unwritten_changes()))
+    reader = create_reader(registry.store, registry, endpoint=None)
+    balance = await reader.get_balance("alice")
+    return 10**9 - balance.balance, (await reader.get_balance(MEMBER_ID)).pending_credit
+
+
+@pytest.mark.parametrize("fault", ["timeout", "disconnect", "stop"])
+@pytest.mark.parametrize("fields", [{}, {"stream": True, "verification": "full"}, {"stream": True}])
+async def test_record_that_is_applied_late_is_reversed_unless_output_was_sent(exchange, registry, fields, fault):
+    engine, is_sent = exchange.engine, fields == {"stream": True}
+    async with stall_commit(exchange, registry.store, await exchange.send_request(max_tokens=5, **fields)):
+        if fault == "disconnect":
+            exchange.connection.close()
+            await wait_until(lambda: not engine._waiters)
+        else:
+            if fault == "stop":
+                engine.abort_requests(UnavailableError("stopping"))
+            with mock.patch.object(engine.writer, "get_failure_duration_s", return_value=LEDGER_TIMEOUT_S):
+                await (engine._fail_stalled_requests() if fault == "timeout" else asyncio.sleep(0))
+            response = await exchange.read_response()
+            assert b'"code":"unavailable"' in response
+            if fault == "timeout":  # A stop takes longer, so a stream's status line may precede its error.
+                assert response.startswith(b"HTTP/1.0 200" if is_sent else b"HTTP/1.0 503")
+    assert await read_net_credits(exchange, registry) == (5 * is_sent, 5 * is_sent)
+    assert [record.added_credit > 0 for record in exchange.final_records] == [True]
+    assert [job.credit for job in engine.auditor.start_checks.call_args.args[1]] == [5 * is_sent]
+
+
+async def test_disconnect_between_the_commits_of_two_choices_costs_nothing(exchange, registry):
+    commit, is_released = exchange._commit, asyncio.Event()
+
+    async def delay_second_commit(record, *arguments):
+        if not record.is_interim and exchange.pending_commit_count > 1:
+            await is_released.wait()
+        return await commit(record, *arguments)
+
+    exchange._commit = delay_second_commit
+    (await exchange.send_request(n=2, max_tokens=5)).emit_tokens(5)
+    (await exchange.wait_for_attempt(1)).emit_tokens(5)
+    await wait_until(lambda: exchange.final_records)
+    exchange.connection.close()
+    await wait_until(lambda: not exchange.engine._waiters)
+    is_released.set()
+    assert await read_net_credits(exchange, registry) == (0, 0)
+
+
+async def test_sent_answer_is_confirmed(exchange, registry):
+    (await exchange.send_request(max_tokens=5)).emit_tokens(5)
+    assert (await exchange.read_response()).startswith(b"HTTP/1.0 200")
+    assert await read_net_credits(exchange, registry) == (5, 5)
+    assert not exchange.engine.writer._provisional_requests
+
+
+async def test_edges_of_a_record_with_an_unknown_outcome_are_not_released(monkeypatch, exchange, registry):
+    monkeypatch.setattr("shardex.accounting.writer.FLUSH_TIMEOUT_S", 0.01)
+    engine = exchange.engine
+    async with stall_commit(exchange, registry.store, await exchange.send_request(max_tokens=5, stream=True)):
+        exchange.writing.cancel()
+        await engine.writer.close()
         await wait_until(lambda: not engine.unrecorded_count)
-    (record,) = exchange.final_records
-    assert record.added_credit > 0
-    assert await read_granted_credit() - initial_credit == (0 if is_sent else record.added_credit)
+    assert not (engine.auditor.discard_attempt.called or engine.auditor.start_checks.called)
 
 
 async def test_finished_choice_of_an_unsent_body_costs_nothing(exchange):

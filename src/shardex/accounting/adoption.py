@@ -80,7 +80,7 @@ async def adopt_writer(store: Store, appender: LogAppender, suspect: Suspect) ->
     entries = list((await replay_open_checks(store, suspect.writer_id, suspect.head)).entries.values())
     # A replay must not replace the adopter's final check of a job with the provisional one.
     checks = limit_checks(appender.open_checks.select_latest(check) for _, check in entries)
-    head = replace(suspect.head, is_active=False)
+    head = replace(suspect.head, is_active=False, fenced_revision=suspect.head.fenced_revision or suspect.head_revision)
     if remaining_entries := entries[len(checks) :]:
         sequence, first_check = remaining_entries[0]
         oldest_at_s = min(check.opened_at_s for _, check in remaining_entries)

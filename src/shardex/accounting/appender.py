@@ -30,6 +30,7 @@ class AppendFencedError(FencedError):
     """`is_applied` is None only if the gateway's log was claimed over MAX_ENDED_INCARNATION_COUNT times meanwhile."""
 
     is_applied: bool | None = None
+    revision: int = 0  # The ledger revision of the applied batch; 0 if another process has claimed the log since.
 
 
 class Update(NamedTuple):
@@ -61,6 +62,11 @@ class LogAppender:
         self._unfinished_append: _Append | None = None  # Remains set if its caller is cancelled.
         self._writer_id = writer_id
         self._head_key = layout.HEAD_PREFIX + writer_id
+
+    @property
+    def revision(self) -> int:
+        """The ledger revision of the latest append."""
+        return self._revision_offset + self.head_revision
 
     def require_writable(self) -> None:
         if self._write_error is not None:
@@ -110,7 +116,10 @@ class LogAppender:
             is_active=not is_last,
             written_at_s=time.time(),
             recalled_account_ids=self.recalled_account_ids,
+            fenced_revision=0,
         )
+        if any(request.is_reversal for request in batch.requests):
+            head = replace(head, last_reversal_sequence=sequence)
         conditions = {key: update.expected_revision for key, update in updates.items()}
         conditions[self._head_key] = self.head_revision
         puts = {key: encode_value(update.value) for key, update in updates.items()}
@@ -134,7 +143,7 @@ class LogAppender:
         if revision is None:
             return False
         self.head, self.head_revision = head, revision
-        self.open_checks.apply_batch(batch, head.sequence, self._revision_offset + revision)
+        self.open_checks.apply_batch(batch, head.sequence, self.revision)
         return True
 
     async def _transact_once(self, conditions: dict[str, int], puts: dict[str, bytes], head: layout.Head) -> int | None:
@@ -167,4 +176,6 @@ class LogAppender:
                 return entry.revision  # An attempt that timed out was applied.
             if (last_sequence := dict(stored_head.list_incarnations()).get(head.incarnation_id)) is not None:
                 error.is_applied = last_sequence == head.sequence
+            if stored_head.incarnation_id == head.incarnation_id and stored_head.fenced_revision:
+                error.revision = self._revision_offset + stored_head.fenced_revision
         raise error

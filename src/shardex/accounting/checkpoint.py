@@ -8,6 +8,7 @@ import msgspec
 from shardex.accounting import layout
 from shardex.ledger.accounts import Account, Member
 from shardex.ledger.encoding import encode_value
+from shardex.ledger.provisional import ProvisionalCharge
 from shardex.ledger.state import LedgerState
 from shardex.store.interface import Selector, Snapshot
 
@@ -15,6 +16,7 @@ CHECKPOINT_SELECTORS = (
     Selector(layout.SUMMARY_KEY),
     Selector(layout.ACCOUNTS_PREFIX, is_prefix=True),
     Selector(layout.MEMBERS_PREFIX, is_prefix=True),
+    Selector(layout.PROVISIONAL_PREFIX, is_prefix=True),
 )
 
 
@@ -26,6 +28,8 @@ def decode_state(snapshot: Snapshot) -> LedgerState:
         state.accounts.update(accounts)
     for members in layout.decode_entries(snapshot, layout.MEMBERS_PREFIX, dict[str, Member]).values():
         state.members.update(members)
+    charges = layout.decode_entries(snapshot, layout.PROVISIONAL_PREFIX, dict[str, ProvisionalCharge])
+    state.provisional_charges.update(charges)
     return state
 
 
@@ -44,6 +48,8 @@ def encode_state(state: LedgerState, settler_id: str, conviction_count: int) -> 
     for prefix, rows in ((layout.ACCOUNTS_PREFIX, state.accounts), (layout.MEMBERS_PREFIX, state.members)):
         for row_id, row in rows.items():
             partitions[layout.get_partition_key(prefix, row_id)][row_id] = row
+    for writer_id, charges in state.provisional_charges.items():
+        partitions[layout.PROVISIONAL_PREFIX + writer_id].update(charges)
     summary = layout.Summary(
         settler_id,
         state.revision,
@@ -51,5 +57,14 @@ def encode_state(state: LedgerState, settler_id: str, conviction_count: int) -> 
         state.check_counts,
         conviction_count,
         any(member.unrefunded_credit for member in state.members.values()),
+        any(charge.is_orphaned for charges in state.provisional_charges.values() for charge in charges.values()),
     )
     return {key: encode_value(value) for key, value in (*partitions.items(), (layout.SUMMARY_KEY, summary))}
+
+
+def encode_subsidized_ids(request_ids: Iterable[str]) -> dict[str, bytes]:
+    """Return the values that tell a lookup that the treasury paid for these requests."""
+    groups: dict[str, list[str]] = collections.defaultdict(list)
+    for request_id in request_ids:
+        groups[layout.get_subsidized_prefix(request_id)].append(request_id)
+    return {prefix + group[0]: encode_value(group) for prefix, group in groups.items()}

@@ -6,7 +6,14 @@ from collections.abc import AsyncIterator
 from shardex.accounting import layout
 from shardex.accounting.archive_client import ArchiveClient, SegmentLostError
 from shardex.accounting.archive_host import SearchSegment
-from shardex.accounting.log import HEADS_SELECTOR, get_last_sequences, iterate_log, iterate_logs, retry_on_truncation
+from shardex.accounting.log import (
+    HEADS_SELECTOR,
+    decode_heads,
+    get_last_sequences,
+    iterate_log,
+    iterate_logs,
+    retry_on_truncation,
+)
 from shardex.errors import NotFoundError, UnavailableError
 from shardex.ledger.request_id import ParsedRequestId, parse_request_id
 from shardex.ledger.segment import LoggedRequest, RequestQuery, select_requests
@@ -58,16 +65,22 @@ class History:
                 newest = await self._find_archived_request(state, query)
             except UnavailableError as error:
                 archive_error = error
-        if newest is not None and not newest.record.is_interim:
+        head = decode_heads(snapshot).get(writer_id, layout.Head(0))
+
+        def is_last_record(logged: LoggedRequest, sequence: int) -> bool:
+            """Return whether no batch after `sequence` can replace `logged`."""
+            may_be_reversed = logged.record.is_provisional and sequence < head.last_reversal_sequence
+            return not (logged.record.is_interim or may_be_reversed)
+
+        if newest is not None and is_last_record(newest, archived_sequence):
             return newest
-        last_sequence = get_last_sequences(snapshot).get(writer_id, 0)
         after_sequence = max(request_id.sequence, archived_sequence)
-        nearby_sequence = min(after_sequence + NEARBY_BATCH_COUNT, last_sequence)
-        for sequences in ((after_sequence, nearby_sequence), (after_sequence + NEARBY_BATCH_COUNT, last_sequence)):
+        nearby_sequence = min(after_sequence + NEARBY_BATCH_COUNT, head.sequence)
+        for sequences in ((after_sequence, nearby_sequence), (after_sequence + NEARBY_BATCH_COUNT, head.sequence)):
             async for stored in iterate_log(self._store, writer_id, *sequences):
-                for newest in select_requests(stored, query):
-                    if not newest.record.is_interim:
-                        return newest
+                newest = next(reversed(select_requests(stored, query)), newest)
+                if newest is not None and is_last_record(newest, stored.sequence):
+                    return newest
         if newest is None:
             raise archive_error or NotFoundError(f"request_id={request_id.text} is unknown, still running or expired")
         return newest

@@ -27,6 +27,8 @@ MIGRATED_KEY = "ledger/migrated"  # Present once the ledger has the current form
 SUMMARY_KEY = "ledger/summary"
 ACCOUNTS_PREFIX = "ledger/accounts/"  # + partition: Account by ID.
 MEMBERS_PREFIX = "ledger/members/"  # + partition: Member by ID.
+PROVISIONAL_PREFIX = "ledger/provisional/"  # + writer ID: ProvisionalCharge by request ID.
+SUBSIDIZED_PREFIX = "ledger/subsidized/"  # + a request ID: it, and similar IDs, whose charges the treasury took over.
 PAYMENTS_PREFIX = "ledger/payments/"  # + partition and checkpoint revision: Payments by member ID, until compacted.
 PAYERS_PREFIX = "ledger/payers/"  # + partition and member ID: PayerTotals.
 ARCHIVE_KEY = "ledger/archive"
@@ -49,6 +51,8 @@ class Head(Struct, frozen=True, array_like=True):
     written_at_s: float = 0.0  # Unix time, by the writer's clock.
     ended_incarnations: tuple[tuple[bytes, int], ...] = ()  # The ID and last sequence of the latest ones, oldest first.
     first_check_id: CheckId | None = None  # The checks that precede it in batch `replay_sequence` were adopted.
+    last_reversal_sequence: int = 0  # No later batch reverses a charge, so a lookup need not read those.
+    fenced_revision: int = 0  # Set by an adopter: the store revision of the writer's own last head.
 
     @property
     def has_duties(self) -> bool:
@@ -77,6 +81,7 @@ class Summary(Struct, array_like=True):
     check_counts: CheckCounts = field(default_factory=CheckCounts)
     conviction_count: int = 0  # The registry's convictions that are applied.
     has_unrefunded_credit: bool = False
+    has_orphaned_charges: bool = False
 
 
 class Segment(Struct, frozen=True, array_like=True):
@@ -123,6 +128,11 @@ def get_payers_prefix(partition: int) -> str:
 
 def get_withdrawals_prefix(account_id: str) -> str:
     return f"{WITHDRAWALS_PREFIX}{account_id}/"
+
+
+def get_subsidized_prefix(request_id: str) -> str:
+    """Return the prefix that the requests of one writer's 4,096 consecutive batches share."""
+    return SUBSIDIZED_PREFIX + request_id[:23]
 
 
 def get_unverifiable_key(check_id: CheckId) -> str:

@@ -108,7 +108,7 @@ async def migrate_ledger(store: Store, history: History) -> None:
         puts |= encode_state(state, "", 0) | encode_payments(state.payments, state.revision + 1)
     await _write_values(store, stored, puts, [key for key in old_keys if key.startswith(_OBSOLETE_PREFIX)])
     if old_keys:
-        logger.info("migrated the ledger to format version=2")
+        logger.info("migrated the ledger to format version=3")
 
 
 async def _write_values(store: Store, snapshot: Snapshot, puts: dict[str, bytes], deletes: list[str]) -> None:
@@ -128,7 +128,8 @@ def _convert_checkpoint(snapshot: Snapshot) -> tuple[LedgerState, dict[str, int]
     state.check_counts = CheckCounts(*summary.check_counts)
     for account_id, account in _decode_rows(snapshot, layout.ACCOUNTS_PREFIX, dict[str, _Account]).items():
         account.settled_credit -= account.deducted_credit
-        state.accounts[account_id] = Account(*(getattr(account, name) for name in Account.__struct_fields__))
+        names = set(Account.__struct_fields__) & set(_Account.__struct_fields__)
+        state.accounts[account_id] = Account(**{name: getattr(account, name) for name in names})
     names = set(Member.__struct_fields__) & set(_Member.__struct_fields__)
     for member_id, member in _decode_rows(snapshot, layout.MEMBERS_PREFIX, dict[str, _Member]).items():
         state.members[member_id] = Member(**{name: getattr(member, name) for name in names})

@@ -63,7 +63,12 @@ class LedgerReader:
         convicted_ids = member_ids & self._convictions.rows.keys()
         keys = {layout.get_partition_key(layout.MEMBERS_PREFIX, member_id) for member_id in member_ids}
         keys |= {layout.get_unverifiable_key(get_job_check_id(job)) for job in record.jobs if job.disposition}
-        snapshot = await self._store.read(*map(Selector, keys))
+        subsidized_prefix = layout.get_subsidized_prefix(record.request_id)
+        snapshot = await self._store.read(*map(Selector, keys), Selector(subsidized_prefix, is_prefix=True))
+        subsidized_groups = layout.decode_entries(snapshot, subsidized_prefix, list[str]).values()
+        is_subsidized = any(record.request_id in group for group in subsidized_groups)
+        is_reversed = record.is_reversal and not is_subsidized  # A reversal after the subsidy has no effect.
+        revision = (record.is_reversal and record.prior_revision) or logged.revision
         members = decode_members(snapshot, member_ids)
         convicted_ids |= {member_id for member_id in member_ids if members[member_id].voided_revision is not None}
 
@@ -72,15 +77,16 @@ class LedgerReader:
             is_refunded = layout.get_unverifiable_key(get_job_check_id(job)) in snapshot.entries
             if not job.disposition.is_paid or is_refunded:
                 state = views.JobState.UNVERIFIABLE
-            elif logged.revision <= members[receipt.member_id].settled_revision:
+            elif revision <= members[receipt.member_id].settled_revision:
                 state = views.JobState.SETTLED
             else:
                 state = views.JobState.VOIDED if receipt.member_id in convicted_ids else views.JobState.PENDING
-            return views.JobView(receipt.member_id, receipt.block_index, job.credit, state)
+            return views.JobView(receipt.member_id, receipt.block_index, 0 if is_reversed else job.credit, state)
 
         jobs = [create_job_view(job) for job in record.jobs]
         is_tainted = record.is_tainted or bool(convicted_ids or member_ids & self._suspensions.rows.keys())
-        return views.RequestView(record.request_id, record.account_id, jobs, is_tainted, record.fee)
+        fee = 0 if is_subsidized else record.fee
+        return views.RequestView(record.request_id, record.account_id, jobs, is_tainted, fee, is_subsidized)
 
     async def list_tainted_requests(self, member_id: str, limit: int = 1000) -> list[views.TaintedRequest]:
         """Return the latest retained requests of a convicted or suspended member, newest first; otherwise none."""

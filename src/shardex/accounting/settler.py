@@ -6,8 +6,8 @@ import logging
 from typing import Any
 
 from shardex.accounting import layout
-from shardex.accounting.checkpoint import CHECKPOINT_SELECTORS, decode_state, encode_state
-from shardex.accounting.log import HEADS_SELECTOR, get_agreed_time_s, get_last_sequences, iterate_logs
+from shardex.accounting.checkpoint import CHECKPOINT_SELECTORS, decode_state, encode_state, encode_subsidized_ids
+from shardex.accounting.log import HEADS_SELECTOR, decode_heads, get_agreed_time_s, get_last_sequences, iterate_logs
 from shardex.accounting.payer_index import PayerIndex, encode_payments
 from shardex.clock import get_monotonic_s
 from shardex.errors import TooLargeError, UnavailableError
@@ -101,9 +101,14 @@ class Settler:
         state.convict_members(self._convictions.rows)
         for member_id, refunds in self._refunds.items():
             state.refund_voided_credit(member_id, refunds)
-        state.settle_members(get_agreed_time_s(snapshot), self._suspended_member_ids)
+        # A timeout needs every batch, since a later one may hold the report or record that it waits for.
+        now_s, has_backlog = get_agreed_time_s(snapshot), size_bytes >= max_size_bytes
+        applied_until_s = 0.0 if has_backlog else now_s
+        transaction.puts.update(encode_subsidized_ids(state.subsidize_orphaned_charges(applied_until_s)))
+        check_times_s = [head.get_evidence_time_s() for head in decode_heads(snapshot).values() if head.has_duties]
+        state.settle_members(now_s, self._suspended_member_ids, min([applied_until_s, *check_times_s]))
         await self._write_checkpoint(state, transaction)
-        return size_bytes >= max_size_bytes
+        return has_backlog
 
     async def compact_payer_index(self) -> None:
         if self.is_leader:
@@ -140,6 +145,7 @@ class Settler:
             get_last_sequences(snapshot) != summary.sequences
             or len(self._convictions.rows) != summary.conviction_count
             or summary.has_unrefunded_credit
+            or (summary.has_orphaned_charges and get_agreed_time_s(snapshot) > 0)
             or (self.is_leader and bool(self._suspended_member_ids - self._suspensions.rows.keys()))
             or now_s >= self._summary_changed_at_s + IDLE_CHECKPOINT_INTERVAL_S
         )
@@ -163,7 +169,7 @@ class Settler:
     async def _write_checkpoint(self, state: LedgerState, transaction: Transaction) -> None:
         values = encode_state(state, self._settler_id, len(self._convictions.rows))
         transaction.conditions[layout.SUMMARY_KEY] = self._summary_revision
-        transaction.puts = {key: value for key, value in values.items() if value != self._stored_values.get(key)}
+        transaction.puts |= {key: value for key, value in values.items() if value != self._stored_values.get(key)}
         transaction.puts[layout.SUMMARY_KEY] = values[layout.SUMMARY_KEY]
         pause_s = min(sum(map(len, transaction.puts.values())) / CHECKPOINT_BYTES_PER_S, MAX_PAUSE_S)
         # A payment implies a new batch, so no earlier checkpoint has used this revision in a key.

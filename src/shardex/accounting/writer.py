@@ -41,7 +41,7 @@ from shardex.ledger.views import Standing
 from shardex.store.interface import Store
 from shardex.tasks import retry_until_available, run_periodically, run_together, wait_for_event
 
-__all__ = ["LedgerWriter", "Reservation"]
+__all__ = ["CommitUnknownError", "LedgerWriter", "Reservation"]
 
 logger = logging.getLogger(__name__)
 
@@ -59,10 +59,16 @@ MAX_QUEUED_REQUEST_COUNT = 20_000
 MAX_FUNDING_TASK_COUNT = 2000
 
 
+class CommitUnknownError(UnavailableError):
+    """The record was sent to the store, which may have applied it, or may apply it later."""
+
+
 @dataclass(slots=True)
 class _QueuedRequest:
     record: RequestRecord
-    future: asyncio.Future[None] | None
+    future: asyncio.Future[int] | None
+    is_sent: asyncio.Future[bool] | None = None  # Of a provisional record.
+    revision: int = 0  # Once it is durable.
     funding_task: asyncio.Task[Reservation | None] | None = None  # Reserves the record's cost again after a fence.
 
     def complete_commit(self, error: Exception | None = None) -> None:
@@ -71,7 +77,7 @@ class _QueuedRequest:
         if self.future is None or self.future.done():
             return
         if error is None:
-            self.future.set_result(None)
+            self.future.set_result(self.revision)
         else:
             self.future.set_exception(error)
 
@@ -106,6 +112,7 @@ class LedgerWriter:
         self._unfinished_commit: tuple[Batch, dict[str, Update]] | None = None  # Its requests lead `_queue`.
         self._standings = Standings(store)
         self._deferred_records: list[RequestRecord] = []
+        self._provisional_requests: dict[str, _QueuedRequest] = {}  # By ID. Durable, and not confirmed or reversed.
         self._resolutions: dict[CheckId, Resolution] = {}
         self._retained_ids: set[CheckId] = set()  # Checks whose remainder stays open after their resolution.
         self._check_counts = CheckCounts()
@@ -145,7 +152,7 @@ class LedgerWriter:
         self._allowances.fail_waiters(closed_error)
         self._fail_unsent_requests(closed_error)
         for queued in self._queue:
-            queued.complete_commit(UnavailableError(f"{closed_error}, and the store did not confirm its last batch"))
+            queued.complete_commit(CommitUnknownError(f"{closed_error}, and the store did not confirm its last batch"))
 
     def get_standing(self, member_id: str) -> Standing:
         """Return the member's standing in the whole co-op, a few seconds old."""
@@ -183,14 +190,18 @@ class LedgerWriter:
         if self._queue and not self._allowances.reservations:
             self._wakeup.set()
 
-    async def commit(self, record: RequestRecord, reservation: Reservation | None) -> None:
-        """Charge for `record`, and return once it is durable. Cancelling the call does not withdraw the record.
+    async def commit(
+        self, record: RequestRecord, reservation: Reservation | None, is_sent: asyncio.Future[bool] | None = None
+    ) -> int:
+        """Charge for `record`, and return its ledger revision once it is durable. Cancelling does not withdraw it.
 
         An interim record leaves the rest of `reservation` open. The record is written exactly once, also if this
-        writer is fenced. An error means that it is never written, unless `close` timed out during its transaction.
+        writer is fenced. An error other than CommitUnknownError means that it is never written.
+        With `is_sent`, the charge is provisional, and that result confirms or reverses it.
         """
         self._require_open()
         self._validate_record(record)
+        record.is_provisional = is_sent is not None
         is_funded = reservation is None or reservation in self._allowances.reservations
         if reservation is not None and record.is_interim:
             self._allowances.reduce_reservation(reservation, record.added_credit)
@@ -198,14 +209,14 @@ class LedgerWriter:
             self._allowances.release(reservation)
         if not self._queue or not self._allowances.reservations:
             self._wakeup.set()
-        future = asyncio.get_running_loop().create_future()
+        future: asyncio.Future[int] = asyncio.get_running_loop().create_future()
         # The records of one request must stay in order.
         if is_funded and all(each.record.request_id != record.request_id for each in self._unfunded_queue):
             self._allowances.charge_request(record)
-            self._queue.append(_QueuedRequest(record, future))
+            self._queue.append(_QueuedRequest(record, future, is_sent))
         else:
-            self._unfunded_queue.append(_QueuedRequest(record, future))
-        await future
+            self._unfunded_queue.append(_QueuedRequest(record, future, is_sent))
+        return await future
 
     def get_failure_duration_s(self) -> float:
         return self._appender.get_failure_duration_s()
@@ -214,12 +225,12 @@ class LedgerWriter:
         """Fail the commits of these requests with `error`, except those whose batch may already be in the store."""
         sent_count = len(self._unfinished_commit[0].requests) if self._unfinished_commit else 0
         for queued in reversed([self._queue.pop() for _ in range(len(self._queue) - sent_count)]):
-            if queued.record.request_id in request_ids:
+            if queued.future and queued.record.request_id in request_ids:
                 self._allowances.refund_request(queued.record)
                 queued.complete_commit(error)
             else:
                 self._queue.append(queued)
-        for queued in [each for each in self._unfunded_queue if each.record.request_id in request_ids]:
+        for queued in [each for each in self._unfunded_queue if each.future and each.record.request_id in request_ids]:
             self._unfunded_queue.remove(queued)
             if (task := queued.funding_task) and task.done() and (reservation := task.result()):
                 self._allowances.release(reservation)
@@ -265,7 +276,8 @@ class LedgerWriter:
             return math.inf
         if self._suspects or (is_awaited and not self._allowances.reservations):
             return 0.0
-        if is_awaited or self._unfunded_queue or len(self._resolutions) >= MAX_RESOLUTION_COUNT:
+        has_open_records = self._unfunded_queue or self._provisional_requests
+        if is_awaited or has_open_records or len(self._resolutions) >= MAX_RESOLUTION_COUNT:
             interval_s = GROUP_COMMIT_INTERVAL_S
         elif self._resolutions or self._allowances.has_changes or self._check_counts != CheckCounts():
             interval_s = BACKGROUND_COMMIT_INTERVAL_S
@@ -289,7 +301,7 @@ class LedgerWriter:
                     await self.start()
 
     async def _close_log(self) -> None:
-        while self._queue or self._unfunded_queue or self._deferred_records or not self._is_fenced:
+        while self._has_unwritten_records() or not self._is_fenced:
             try:
                 if self._is_fenced:
                     await self.start()
@@ -305,8 +317,16 @@ class LedgerWriter:
             else:
                 return
 
+    def _has_unwritten_records(self) -> bool:
+        return bool(self._queue or self._unfunded_queue or self._deferred_records or self._list_delivery_results())
+
+    def _list_delivery_results(self) -> list[tuple[str, bool]]:
+        """Return the request ID and the result of `is_sent` of each provisional charge that has one."""
+        futures = ((request_id, queued.is_sent) for request_id, queued in self._provisional_requests.items())
+        return [(request_id, future.result()) for request_id, future in futures if future and future.done()]
+
     def _has_unwritten_changes(self) -> bool:
-        has_records = self._queue or self._unfunded_queue or self._deferred_records or self._unfinished_commit
+        has_records = self._has_unwritten_records() or self._unfinished_commit
         return bool(has_records or self._resolutions) or self._check_counts != CheckCounts()
 
     async def _commit_batch(self) -> None:
@@ -324,8 +344,17 @@ class LedgerWriter:
             # A remainder that ended during the commit needs the resolution once more.
             if check_id in self._retained_ids or check_id not in self._appender.open_checks.entries:
                 del self._resolutions[check_id]
+        self._complete_requests(batch, self._appender.revision)
+
+    def _complete_requests(self, batch: Batch, revision: int) -> None:
+        for request_id in batch.sent_request_ids:
+            del self._provisional_requests[request_id]
         for _ in batch.requests:
-            self._queue.popleft().complete_commit()
+            queued = self._queue.popleft()
+            queued.revision = revision
+            if queued.is_sent:
+                self._provisional_requests[queued.record.request_id] = queued
+            queued.complete_commit()
 
     async def _prepare_commit(self) -> tuple[Batch, dict[str, Update]]:
         self._fund_requests()
@@ -366,6 +395,12 @@ class LedgerWriter:
     def _build_batch(self) -> Batch:
         batch = Batch(check_counts=self._check_counts)
         self._check_counts = CheckCounts()
+        for request_id, is_sent in self._list_delivery_results():
+            if is_sent:
+                batch.sent_request_ids.append(request_id)
+            else:
+                unsent = self._provisional_requests.pop(request_id)
+                self._deferred_records.append(unsent.record.create_reversal(unsent.revision))
         self._queue.extend(_QueuedRequest(record, None) for record in self._deferred_records)
         self._deferred_records.clear()
         job_count = 0
@@ -439,9 +474,11 @@ class LedgerWriter:
             batch = self._unfinished_commit[0]
             if error.is_applied is False:
                 self._check_counts.add_counts(batch.check_counts)
+            elif error.is_applied:
+                self._complete_requests(batch, error.revision)
             else:
                 for _ in batch.requests:
-                    self._queue.popleft().complete_commit(None if error.is_applied else error)
+                    self._queue.popleft().complete_commit(CommitUnknownError(str(error)))
         self._unfinished_commit, self._is_fenced = None, True
         self._unfunded_queue.extendleft(reversed(self._queue))
         self._queue.clear()

@@ -4,7 +4,6 @@ import asyncio
 import collections
 import contextlib
 
-from shardex.accounting.operations import grant_credit
 from shardex.accounting.writer import LedgerWriter
 from shardex.chain.layout import ChainLayout
 from shardex.errors import ShardexError, UnavailableError
@@ -25,11 +24,12 @@ from shardex.ledger.batch import OpenCheck
 from shardex.ledger.records import RequestRecord
 from shardex.manifest.schema import VerifiedManifest
 from shardex.node.runtime import Node
-from shardex.tasks import ConcurrencyLimiter, retry_until_available, run_periodically, run_together, start_task
+from shardex.tasks import ConcurrencyLimiter, run_periodically, run_together, start_task
 from shardex.trust.identity import Role
 
 DEMAND_REPORT_INTERVAL_S = 5.0
 LEDGER_TIMEOUT_S = 20.0  # As long as a trust lease, so no outage that the co-op survives fails a request.
+ABORT_RECORD_TIMEOUT_S = 0.5  # A stopping gateway closes its connections 1 s after it aborts their requests.
 MAX_FULLY_VERIFIED_REQUEST_COUNT = 32  # Per gateway.
 MAX_SELECTING_REQUEST_COUNT = 256  # Per gateway. Their tokens may each need a replica.
 _CANCELLATION_MESSAGE = "the client disconnected, or the gateway is stopping"
@@ -52,7 +52,6 @@ class Engine:
         self._waiters: dict[Generation, asyncio.Future[RequestRecord | ShardexError]] = {}
         self.unrecorded_count = 0  # Admitted requests whose last record is not durable yet.
         self._stop_error: UnavailableError | None = None
-        self._timed_out: set[Generation] = set()  # Their clients got 503 before their records' outcome was known.
         self._models: dict[str, Model] = {}
         self._demand: collections.Counter[str] = collections.Counter()  # Tokens since the last report.
         node.registry.services.add_listener(lambda *_: self._update_gateways())
@@ -133,39 +132,32 @@ class Engine:
                 request.account_id, compute_max_credit(request, self.auditor.charges_screens)
             )
             with contextlib.closing(Billing(request, reservation, self.writer, self.auditor)) as billing:
-                record = await generation.run(billing, capacity.aclose)
-            if generation.is_buffered and generation in self._timed_out:
-                await self._refund_record(record)
-            return record
+                return await generation.run(billing, capacity.aclose)
         except ShardexError as error:
             return error
         finally:
-            self._timed_out.discard(generation)
             self.unrecorded_count -= 1
             await capacity.aclose()
             self._demand[request.manifest.manifest_id] += len(generation.token_ids)
-
-    async def _refund_record(self, record: RequestRecord) -> None:
-        """Refund an unsent answer whose record was already in a transaction, and so could not be withdrawn."""
-        if credit := record.added_credit:
-            arguments = self._node.store, record.account_id, credit, f"refund:{record.request_id}"
-            await retry_until_available(lambda: grant_credit(*arguments))
 
     def abort_requests(self, error: UnavailableError) -> None:
         self._stop_error = error
         for generation in self._waiters:
             generation.abort(error)
+        asyncio.get_running_loop().call_later(ABORT_RECORD_TIMEOUT_S, self._fail_requests, error)
 
     async def _fail_stalled_requests(self) -> None:
         """Answer 503 instead of waiting for a full or absent store. Tokens that were sent are paid when it recovers."""
         if self.writer.get_failure_duration_s() < LEDGER_TIMEOUT_S:
             return
-        error = UnavailableError(f"the store has accepted no ledger write for {LEDGER_TIMEOUT_S:g} s")
+        self._fail_requests(UnavailableError(f"the store has accepted no ledger write for {LEDGER_TIMEOUT_S:g} s"))
+
+    def _fail_requests(self, error: UnavailableError) -> None:
+        """Answer every request with `error`, without waiting for its record."""
         for generation, waiter in self._waiters.items():
             generation.abort(error)
             if not waiter.done():
                 waiter.set_result(error)
-                self._timed_out.add(generation)
 
     def _get_model(self, manifest: VerifiedManifest) -> Model:
         if manifest.manifest_id not in self._models:

@@ -1,6 +1,7 @@
 """The state of one account and of one member. Credit fields are cumulative unless stated otherwise."""
 
 import bisect
+import math
 from collections.abc import Iterable
 from operator import attrgetter
 
@@ -9,6 +10,8 @@ from msgspec import Struct
 SETTLEMENT_JOB_COUNT = 2000
 SETTLEMENT_AGE_S = 24 * 3600
 SETTLEMENT_BATCH_DURATION_S = 3600
+# An interim record without a successor after this time is the last one of its request, whose gateway has crashed.
+INTERIM_RECORD_TIMEOUT_S = 600
 
 
 class Funding(Struct, gc=False):
@@ -53,6 +56,7 @@ class SettlementBatch(Struct, array_like=True, gc=False):
     job_count: int = 0
     credit: int = 0
     open_check_count: int = 0
+    interim_job_count: int = 0  # Jobs of running requests. Their next record moves their credit to a later batch.
 
 
 class Member(Struct, array_like=True):
@@ -87,9 +91,18 @@ class Member(Struct, array_like=True):
             bisect.bisect_left(self.settlement_batches, revision, key=attrgetter("last_revision"))
         ]
 
-    def settle_batches(self, now_s: float) -> int:
-        """Remove the batches that can settle, and return their credit."""
+    def can_change_credit(self, revision: int) -> bool:
+        """Return whether the credit of the jobs of `revision` is pending, and neither settled nor voided."""
+        return self.voided_revision is None and revision > self.settled_revision
+
+    def settle_batches(self, now_s: float, checked_until_s: float, held_revision: float = math.inf) -> int:
+        """Remove the batches that can settle, and return their credit. None from `held_revision` onward can."""
         mature_count = self._count_mature_batches(now_s)
+        for index, batch in enumerate(self.settlement_batches[:mature_count]):
+            is_running = batch.interim_job_count and checked_until_s < batch.last_ended_at_s + INTERIM_RECORD_TIMEOUT_S
+            if is_running or batch.last_revision >= held_revision:
+                mature_count = index
+                break
         if not mature_count:
             return 0
         mature = self.settlement_batches[:mature_count]

@@ -56,6 +56,7 @@ class Batch(Struct, array_like=True):
     closed_checks: list[ClosedCheck] = []
     check_counts: CheckCounts = field(default_factory=CheckCounts)
     carried_checks: list[OpenCheck] = []  # Open checks from an earlier batch, of this or an adopted writer.
+    sent_request_ids: list[str] = []  # Their provisional charges are final.
 
 
 class StoredBatch(NamedTuple):

@@ -9,8 +9,10 @@ from shardex.errors import UnavailableError, VerificationError
 
 ValueT = TypeVar("ValueT")
 
-FORMAT_VERSION = b"\x02"
-PREVIOUS_FORMAT_VERSION = b"\x01"
+FORMAT_VERSION = b"\x03"
+PREVIOUS_FORMAT_VERSION = b"\x01"  # The version that needs a migration.
+# Version 3 only adds keys, and trailing fields with defaults, so version 2 is read in place.
+_READABLE_VERSIONS = (FORMAT_VERSION, b"\x02")
 _encoder = msgspec.msgpack.Encoder()
 
 
@@ -19,14 +21,14 @@ def encode_value(value: object) -> bytes:
 
 
 def set_current_version(encoded: bytes) -> bytes:
-    """Make a value of the previous version decodable. The caller must decode it with that version's type."""
+    """Make a value of version 1 decodable. The caller must decode it with that version's type."""
     return FORMAT_VERSION + encoded[1:] if encoded.startswith(PREVIOUS_FORMAT_VERSION) else encoded
 
 
 def decode_value(encoded: bytes, value_type: type[ValueT]) -> ValueT:
     if encoded[:1] == PREVIOUS_FORMAT_VERSION:
         raise UnavailableError("the ledger has format version=1 until a coordinator migrates it")
-    if encoded[:1] != FORMAT_VERSION:
+    if encoded[:1] not in _READABLE_VERSIONS:
         raise VerificationError(
             f"ledger value has format version=0x{encoded[:1].hex()}; expected 0x{FORMAT_VERSION.hex()}"
         )

@@ -46,6 +46,7 @@ class JobRecord(Struct, array_like=True, gc=False):
     # The draw of a running job is provisional: only an adopter acts on it, and the job's next record replaces it.
     is_running: bool = False
     was_running: bool = False  # In its previous record.
+    prior_subsidy: int = 0  # The part of `prior_credit` that the treasury paid.
 
     @property
     def has_new_draw(self) -> bool:
@@ -71,6 +72,9 @@ class RequestRecord(Struct, array_like=True):
     subsidized_job_count: int = 0
     is_interim: bool = False  # The request still runs, and a later record replaces this one.
     cached_token_count: int = 0  # Prompt positions that were reused from an earlier request.
+    prior_revision: int = 0  # The ledger revision of the request's previous record; 0 if it has none, or is unknown.
+    is_provisional: bool = False  # The output is not sent yet. A later batch confirms or reverses the charge.
+    is_reversal: bool = False  # The output of the previous, provisional record was not sent.
 
     @property
     def added_credit(self) -> int:
@@ -79,6 +83,13 @@ class RequestRecord(Struct, array_like=True):
 
     def get_payer_id(self, job_index: int) -> str:
         return self.account_id if job_index < len(self.jobs) - self.subsidized_job_count else TREASURY_ACCOUNT_ID
+
+    def create_reversal(self, revision: int) -> "RequestRecord":
+        """Return the record that reverses this provisional one, which has `revision`."""
+        jobs = [JobRecord(job.signed_receipt, job.credit, job.disposition, job.credit) for job in self.jobs]
+        return RequestRecord(
+            self.request_id, self.account_id, self.ended_at_s, jobs, prior_revision=revision, is_reversal=True
+        )
 
 
 class Resolution(Struct, frozen=True, array_like=True, gc=False):

@@ -2,12 +2,13 @@
 
 import collections
 import math
-from collections.abc import Container, Iterable, Mapping
+from collections.abc import Container, Iterable, Iterator, Mapping
 
-from shardex.ledger.accounts import Account, Member
+from shardex.ledger.accounts import Account, Member, SettlementBatch
 from shardex.ledger.batch import Batch, CheckCounts, ClosedCheck
 from shardex.ledger.payers import Payments
-from shardex.ledger.records import TREASURY_ACCOUNT_ID, Outcome, RequestRecord
+from shardex.ledger.provisional import ORPHAN_TIMEOUT_S, ProvisionalCharge, create_provisional_charge
+from shardex.ledger.records import TREASURY_ACCOUNT_ID, JobRecord, Outcome, RequestRecord
 
 # A job settles up to two settlement batches late. They grow with the member count, which bounds the checkpoint's size.
 # etcd keeps its last 5,000 writes in memory, among them hundreds of checkpoints; see journal/memory.md.
@@ -27,6 +28,8 @@ class LedgerState:
         self.members: dict[str, Member] = collections.defaultdict(Member)
         self.payments: dict[str, Payments] = collections.defaultdict(list)  # By member ID, since the last checkpoint.
         self.payer_ids: list[str] = []
+        # By writer ID, then request ID.
+        self.provisional_charges: dict[str, dict[str, ProvisionalCharge]] = collections.defaultdict(dict)
         self._is_recording_payments = False
 
     def start_recording_payments(self) -> None:
@@ -42,12 +45,19 @@ class LedgerState:
         if batch.closed_writer_id is not None:
             for account in self.accounts.values():
                 account.returned_credit += account.allowances.pop(batch.closed_writer_id, 0)
+            for charge in self.provisional_charges[batch.closed_writer_id].values():
+                charge.is_orphaned = True
         for account_id, credit in batch.withdrawals.items():
             self.accounts[account_id].add_allowance(writer_id, credit)
         max_job_count = len(self.members) // MEMBERS_PER_SETTLEMENT_BATCH_JOB
         max_job_count = min(max(max_job_count, MIN_SETTLEMENT_BATCH_JOB_COUNT), MAX_SETTLEMENT_BATCH_JOB_COUNT)
         for request in batch.requests:
-            self._apply_request(request, writer_id, max_job_count)
+            if not request.is_reversal:
+                self._apply_request(request, writer_id, max_job_count)
+            elif reversed_charge := self.provisional_charges[writer_id].pop(request.request_id, None):
+                self._reverse_charge(reversed_charge)
+        for request_id in batch.sent_request_ids:
+            self.provisional_charges[writer_id].pop(request_id, None)
         for account_id, credit in batch.returns.items():
             self.accounts[account_id].add_allowance(writer_id, -credit)
             self.accounts[account_id].returned_credit += credit
@@ -75,11 +85,52 @@ class LedgerState:
             self.accounts[TREASURY_ACCOUNT_ID].refunded_credit += member.unrefunded_credit - sum(refunds.values())
             member.unrefunded_credit = 0
 
-    def settle_members(self, now_s: float, suspended_member_ids: Container[str] = ()) -> None:
-        """Settle the mature credit of every member that is not suspended."""
+    def settle_members(
+        self, now_s: float, suspended_member_ids: Container[str] = (), checked_until_s: float = math.inf
+    ) -> None:
+        """Settle the mature credit of every member that is not suspended.
+
+        Every record from before the Unix time `checked_until_s` must be applied, and its checks resolved.
+        """
+        held_revisions: dict[str, float] = collections.defaultdict(lambda: math.inf)
+        for charges in self.provisional_charges.values():
+            for charge in charges.values():
+                for member_id, _ in charge.payments:
+                    held_revisions[member_id] = min(held_revisions[member_id], charge.revision)
+        checked_until_s = min(now_s, checked_until_s)
         for member_id, member in self.members.items():
-            if member_id not in suspended_member_ids and (credit := member.settle_batches(now_s)):
+            if member_id not in suspended_member_ids and (
+                credit := member.settle_batches(now_s, checked_until_s, held_revisions[member_id])
+            ):
                 self.accounts[member_id].settled_credit += credit
+
+    def subsidize_orphaned_charges(self, now_s: float) -> list[str]:
+        """Make the treasury pay for the answers that may or may not have been sent. Return their request IDs."""
+        request_ids = []
+        for charges in self.provisional_charges.values():
+            for request_id, charge in list(charges.items()):
+                if charge.is_orphaned and now_s >= charge.ended_at_s + ORPHAN_TIMEOUT_S:
+                    request_ids.append(request_id)
+                    for member_id, credit in self._refund_charge(charges.pop(request_id)):
+                        self.accounts[TREASURY_ACCOUNT_ID].spent_credit += credit
+                        self.record_payment(member_id, charge.revision, TREASURY_ACCOUNT_ID, credit)
+        return request_ids
+
+    def _reverse_charge(self, charge: ProvisionalCharge) -> None:
+        for member_id, credit in self._refund_charge(charge):
+            self.members[member_id].find_settlement_batch(charge.revision).credit -= credit
+
+    def _refund_charge(self, charge: ProvisionalCharge) -> Iterator[tuple[str, int]]:
+        """Refund the fee, and yield the member ID and credit of each job refunded. A conviction refunds the others."""
+        self.accounts[charge.account_id].refunded_credit += charge.fee
+        self.accounts[TREASURY_ACCOUNT_ID].spent_credit += charge.fee
+        funded_count = len(charge.payments) - charge.subsidized_job_count
+        for index, (member_id, credit) in enumerate(charge.payments):
+            if credit and self.members[member_id].can_change_credit(charge.revision):
+                payer_id = charge.account_id if index < funded_count else TREASURY_ACCOUNT_ID
+                self.accounts[payer_id].refunded_credit += credit
+                self.record_payment(member_id, charge.revision, payer_id, -credit)
+                yield member_id, credit
 
     def _apply_request(self, request: RequestRecord, writer_id: str, max_job_count: int) -> None:
         ended_at_s = math.ceil(request.ended_at_s)
@@ -89,8 +140,7 @@ class LedgerState:
             member_id = job.signed_receipt.receipt.member_id
             member = self.members[member_id]
             is_first_record = job.prior_credit is None
-            is_counted = is_first_record and not request.is_screen
-            member.job_count += is_counted
+            member.job_count += is_first_record and not request.is_screen
             disposition, credit = job.disposition, job.added_credit
             if disposition and not disposition.is_paid:
                 continue
@@ -102,10 +152,15 @@ class LedgerState:
                 payer.refunded_credit += credit
                 continue
             batch = member.get_open_settlement_batch(self.revision, ended_at_s, max_job_count)
-            batch.job_count += is_counted
             batch.credit += credit
-            if self._is_recording_payments:
-                self.record_payment(member_id, self.revision, payer_id, credit)
+            self.record_payment(member_id, self.revision, payer_id, credit)
+            is_moved = not is_first_record and member.can_change_credit(request.prior_revision)
+            if is_moved:
+                self._move_prior_credit(request, job, batch)
+            if request.is_interim:
+                batch.interim_job_count += 1
+            elif not request.is_screen:  # Only a job with its final draw lets earlier ones settle.
+                batch.job_count += is_first_record or is_moved
             if disposition and job.has_new_draw and not job.is_running:
                 batch.open_check_count += 1
         if request.fee:
@@ -113,8 +168,26 @@ class LedgerState:
             self.accounts[TREASURY_ACCOUNT_ID].settled_credit += request.fee
         if request.account_id != TREASURY_ACCOUNT_ID:
             requester.add_allowance(writer_id, previously_spent_credit - requester.spent_credit)
+        if request.is_provisional:
+            self.provisional_charges[writer_id][request.request_id] = create_provisional_charge(request, self.revision)
+
+    def _move_prior_credit(self, request: RequestRecord, job: JobRecord, batch: SettlementBatch) -> None:
+        """Keep all the credit of `job` in `batch`, so that it settles or is voided as a whole."""
+        member_id, prior_credit = job.signed_receipt.receipt.member_id, job.prior_credit or 0
+        prior_batch = self.members[member_id].find_settlement_batch(request.prior_revision)
+        prior_batch.interim_job_count -= 1
+        if prior_batch is batch:
+            return
+        prior_batch.credit -= prior_credit
+        batch.credit += prior_credit
+        payments = (request.account_id, prior_credit - job.prior_subsidy), (TREASURY_ACCOUNT_ID, job.prior_subsidy)
+        for payer_id, credit in payments:
+            self.record_payment(member_id, request.prior_revision, payer_id, -credit)
+            self.record_payment(member_id, self.revision, payer_id, credit)
 
     def record_payment(self, member_id: str, job_revision: int, payer_id: str, credit: int) -> None:
+        if not (credit and self._is_recording_payments):
+            return
         payer = self.accounts[payer_id]
         if payer.payer_number is None:
             payer.payer_number = len(self.payer_ids)

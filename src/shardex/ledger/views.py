@@ -25,6 +25,7 @@ class RequestView(Struct, frozen=True):
     jobs: list[JobView]
     tainted: bool  # A convicted or suspended member ran one of its jobs, or `RequestRecord.is_tainted` is set.
     fee: int  # What the requester paid to the treasury, besides the jobs' credit.
+    is_subsidized: bool  # The treasury paid instead of the requester, because the answer may not have been sent.
 
 
 class TaintedRequest(Struct, frozen=True):

@@ -1,6 +1,7 @@
 """POST /v1/completions and POST /v1/chat/completions."""
 
 import asyncio
+import contextlib
 import dataclasses
 import functools
 
@@ -10,6 +11,7 @@ from shardex.clock import get_monotonic_s
 from shardex.errors import InvalidInputError, OverloadedError, UnavailableError
 from shardex.gateway.api.access import FairShare, read_body
 from shardex.gateway.api.batch import Batch
+from shardex.gateway.api.delivery import Delivery
 from shardex.gateway.api.errors import ChatContextLengthError
 from shardex.gateway.api.forwarding import Forwarder
 from shardex.gateway.api.metrics import ApiMetrics
@@ -46,6 +48,7 @@ class _Completion:
     encoder: ResponseEncoder
     choice_index: int
     echo_text: str
+    delivery: Delivery
 
     def create_output(self) -> OutputBuffer:
         return OutputBuffer(
@@ -136,6 +139,7 @@ class CompletionRoutes:
         prompt_token_count = sum(len(token_ids) for token_ids, _ in prompts)
         encoder = ResponseEncoder(parameters, request_id, prompt_token_count, len(prompts) * sample_count)
         is_fully_verified = parameters.verification == "full"
+        delivery = Delivery(request)
 
         def create_completion(index: int) -> _Completion:
             prompt_index, sample_index = divmod(index, sample_count)
@@ -150,8 +154,9 @@ class CompletionRoutes:
                 selectors and selectors.create_selector(prompts[prompt_index][0], sampling),
                 handle_start,
             )
+            echo_text = echo_texts[prompt_index]
             return _Completion(
-                parameters, generation_request, tokenizer, received_at_s, encoder, index, echo_texts[prompt_index]
+                parameters, generation_request, tokenizer, received_at_s, encoder, index, echo_text, delivery
             )
 
         stream = EventStream(request) if parameters.stream else None
@@ -164,7 +169,10 @@ class CompletionRoutes:
             )
         if stream:
             return await stream.send_response(generation, admitted)
-        return web.Response(body=await generation, content_type="application/json")
+        with contextlib.closing(delivery):
+            body = await generation
+            delivery.confirm_choices()
+        return web.Response(body=body, content_type="application/json")
 
     def _require_capacity(self, manifest_id: str, account_id: str) -> None:
         """Refuse before the prompt is encoded, so that an overload costs the admitted requests little."""
@@ -233,11 +241,17 @@ class CompletionRoutes:
         self._fair_share.acquire(request.manifest.manifest_id, request.account_id)
         try:
             record = await self._engine.generate(request, sink)
-        except OverloadedError:
-            is_refused = not request.is_fully_verified  # Full verification has a separate cap.
+            last_bytes = sink.output.finish_output(record)
+        except BaseException as error:
+            sink.is_sent.set_result(False)
+            # Full verification has a separate cap.
+            is_refused = isinstance(error, OverloadedError) and not request.is_fully_verified
             raise
         finally:
             release_share()
         duration_s = get_monotonic_s() - completion.received_at_s
         self._metrics.record_completion(len(request.prompt_token_ids), len(sink.output.token_ids), duration_s)
-        return sink.output.finish_output(record)
+        completion.delivery.add_choice(sink.is_sent)
+        if stream:
+            completion.delivery.confirm_choices()
+        return last_bytes

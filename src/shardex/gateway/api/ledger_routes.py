@@ -65,7 +65,8 @@ class LedgerRoutes:
             view = None
         if view is None or not (caller.is_admin or view.account_id == caller.account_id):
             raise NotFoundError(f"request_id={request_id!r} is not a recorded request of this account")
-        return create_json_response({"id": request_id, "jobs": view.jobs, "tainted": view.tainted, "fee": view.fee})
+        fields = {"jobs": view.jobs, "tainted": view.tainted, "fee": view.fee, "subsidized": view.is_subsidized}
+        return create_json_response({"id": request_id, **fields})
 
     async def list_members(self, request: web.Request, caller: ApiKeyRecord) -> web.Response:
         """A label names a person, so only an admin and the member itself see it."""

@@ -1,17 +1,21 @@
 """Draws a request's committed jobs, records them in the ledger, and hands them to the auditor."""
 
 import asyncio
+import collections
 import dataclasses
+import functools
 import time
 
-from shardex.accounting.writer import LedgerWriter, Reservation
+from msgspec.structs import replace
+
+from shardex.accounting.writer import CommitUnknownError, LedgerWriter, Reservation
 from shardex.errors import ShardexError
 from shardex.gateway.auditing.auditor import Auditor
 from shardex.gateway.committed import CommittedAttempt
 from shardex.gateway.request import GenerationRequest
 from shardex.gateway.running.pricing import compute_fee, price_attempts
 from shardex.ledger.receipt import SignedReceipt
-from shardex.ledger.records import Disposition, JobRecord, RequestRecord
+from shardex.ledger.records import TREASURY_ACCOUNT_ID, Disposition, JobRecord, RequestRecord
 
 
 @dataclasses.dataclass(slots=True)
@@ -21,6 +25,7 @@ class _Entry:
     is_running: bool = True
     recorded_jobs: list[JobRecord] = dataclasses.field(default_factory=list)
     recorded_attempt: CommittedAttempt | None = None
+    subsidies: collections.Counter[int] = dataclasses.field(default_factory=collections.Counter)  # By block index.
     has_started_checks: bool = False
     screen_fee: int = 0
 
@@ -34,6 +39,7 @@ class _Entry:
                 prior_credit=previous.credit if previous else None,
                 is_running=self.is_running,
                 was_running=previous.is_running if previous else False,
+                prior_subsidy=self.subsidies[index],
             )
             for index, disposition in enumerate(self.dispositions)
         ]
@@ -49,14 +55,21 @@ class Billing:
         self._auditor = auditor
         self._entries: dict[bytes, _Entry] = {}  # By ticket ID, in the order of the attempts.
         self._commit_lock = asyncio.Lock()
+        self._revision = 0  # Of the latest record.
+        self._is_commit_unknown = False  # The store may have a later record, or may apply one at any time.
 
     def update_attempt(self, attempt: CommittedAttempt, is_running: bool, is_check_forced: bool = False) -> None:
         dispositions = self._auditor.draw_jobs(attempt, is_running, is_check_forced)
         entry = self._entries.setdefault(attempt.ticket.ticket_id, _Entry(attempt, dispositions))
         entry.attempt, entry.dispositions, entry.is_running = attempt, dispositions, is_running
 
-    async def commit_record(self, delivered_count: int, is_interim: bool) -> RequestRecord:
-        """Pay for the positions behind `delivered_count` tokens, then start the checks of the ended attempts."""
+    async def commit_record(
+        self, delivered_count: int, is_interim: bool, is_sent: asyncio.Future[bool] | None = None
+    ) -> RequestRecord:
+        """Pay for the positions behind `delivered_count` tokens, then start the checks of the ended attempts.
+
+        With `is_sent`, the tokens are not delivered yet, and the charge is reversed if its result is False.
+        """
         async with self._commit_lock:
             request = self._request
             # An attempt may advance or end during the commit.
@@ -78,13 +91,36 @@ class Billing:
             )
             if jobs:
                 record.cached_token_count = snapshots[0][1].ticket.cached_token_count
-                await self._writer.commit(record, self._reservation)
+                record.prior_revision = self._revision
+                await self._write_record(record, is_sent)
+            payer_ids = map(record.get_payer_id, range(len(jobs)))
             for (entry, attempt, is_running), job_list in zip(snapshots, job_lists, strict=True):
                 entry.recorded_jobs, entry.recorded_attempt = job_list, attempt
+                for index, (job, payer_id) in enumerate(zip(job_list, payer_ids, strict=False)):
+                    if payer_id == TREASURY_ACCOUNT_ID:
+                        entry.subsidies[index] += job.added_credit
                 if not (is_running or entry.has_started_checks):
                     entry.has_started_checks = True
-                    self._auditor.start_checks(attempt, job_list)
+                    if is_sent is None:
+                        self._auditor.start_checks(attempt, job_list)
+                    else:
+                        is_sent.add_done_callback(functools.partial(self._start_deferred_checks, attempt, job_list))
             return record
+
+    async def _write_record(self, record: RequestRecord, is_sent: asyncio.Future[bool] | None) -> None:
+        if self._is_commit_unknown:
+            raise CommitUnknownError(f"the previous record of request_id={record.request_id} may be in the store")
+        try:
+            self._revision = await self._writer.commit(record, self._reservation, is_sent)
+        except (CommitUnknownError, asyncio.CancelledError):
+            self._is_commit_unknown = True
+            raise
+
+    def _start_deferred_checks(
+        self, attempt: CommittedAttempt, jobs: list[JobRecord], is_sent: asyncio.Future[bool]
+    ) -> None:
+        """A reversed job adds no stake, and the treasury must not pay for its screen, because its fee is refunded."""
+        self._auditor.start_checks(attempt, jobs if is_sent.result() else [replace(job, credit=0) for job in jobs])
 
     def withdraw_record(self, error: ShardexError) -> None:
         """Make a running `commit_record` raise `error`, unless its record may already be in the store."""
@@ -94,7 +130,8 @@ class Billing:
         """Release the reservation. If the last commit failed, check what an earlier one recorded."""
         self._writer.release(self._reservation)
         for ticket_id, entry in self._entries.items():
-            if entry.has_started_checks:
+            # The edges of a record that may be durable must stay with the members, for the adopter of its checks.
+            if entry.has_started_checks or self._is_commit_unknown:
                 continue
             if attempt := entry.recorded_attempt:
                 self._auditor.start_checks(attempt, entry.recorded_jobs)

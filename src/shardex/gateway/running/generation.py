@@ -42,7 +42,6 @@ class Generation:
         self._model = model
         self._chains = chains
         self._sink = sink
-        self.is_buffered = sink.is_buffered
         self._attempt: Attempt | None = None
         self._policy: RequestPolicy[Attempt] = RequestPolicy(sink.is_buffered, request.is_fully_verified)
         self._wait_timeout: asyncio.Timeout | None = None  # While it waits for the replicas, memory or the client.
@@ -109,7 +108,7 @@ class Generation:
         if not self._policy.abort_error:
             self._withdraw_record = billing.withdraw_record
             try:
-                return await billing.commit_record(len(self.token_ids), is_interim=False)
+                return await billing.commit_record(len(self.token_ids), is_interim=False, is_sent=self._sink.is_sent)
             except ShardexError as error:
                 if error is not self._policy.abort_error:
                     raise

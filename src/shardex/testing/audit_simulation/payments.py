@@ -139,7 +139,7 @@ class Request:
     def start_checks(self, attempt: CommittedAttempt, jobs: list[JobRecord]) -> None:
         """The simulator has already scheduled them."""
 
-    async def commit(self, record: RequestRecord, reservation: None) -> None:
+    async def commit(self, record: RequestRecord, reservation: None, is_sent: None) -> int:
         ledger = self._world.ledger
         record.ended_at_s = self._world.now_s
         account = ledger.state.accounts[_ACCOUNT_ID]
@@ -148,6 +148,7 @@ class Request:
         self._charged_credit += account.spent_credit - previously_spent_credit
         for job in record.jobs:
             self._paid_credits[job.signed_receipt.receipt.member_id] += job.added_credit
+        return ledger.state.revision
 
     def _record_periodically(self) -> Process:
         world = self._world
