@@ -158,6 +158,20 @@ def test_provisioning_a_gateway_again_replaces_its_api_url(tmp_path, moved_names
     assert json.loads(cluster_path.read_text())["api_urls"] == expected_urls
 
 
+def test_provisioning_a_gateway_for_https_deletes_its_plain_http_url(tmp_path):
+    run_shardex("init", "--data-dir", tmp_path / "operator", "--coordinator", "127.0.0.1:8401")
+    cluster_path = tmp_path / "operator" / "cluster.json"
+    arguments = ("provision", "gateway", "--cluster", cluster_path, "--output-dir", tmp_path / "gateway")
+    arguments += ("--address", "a.invalid:8402", "--api-address", "0.0.0.0:8400")
+    run_shardex(*arguments)
+    # At commit 1cf7ee6, this configuration served plain HTTP.
+    cluster_path.write_text(cluster_path.read_text().replace("https://", "http://"))
+    run_shardex(*arguments)
+    assert json.loads(cluster_path.read_text())["api_urls"] == ["https://a.invalid:8400"]
+    assert "api_plain_http" in run_shardex(*arguments, "--set", "api_url=http://a.invalid", expected_status=1)
+    assert not load_config(tmp_path / "gateway").api_url
+
+
 def test_grant_without_an_admin_key_names_the_missing_field(tmp_path):
     (tmp_path / "cluster.json").write_text('{"api_key": "sx-key"}')
     assert "has no admin_key" in run_shardex("grant", "alice", 1, "--cluster", tmp_path, expected_status=1)

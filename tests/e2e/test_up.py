@@ -12,6 +12,7 @@ import psutil
 import pytest
 
 from shardex.cluster.api_client import ApiClient, ApiError
+from shardex.model.standin import write_standin
 from shardex.trust.identity import Role
 from tests.support import run_shardex, run_up_command, wait_until
 
@@ -134,3 +135,41 @@ async def test_stopping_member_finishes_its_running_job(start_cluster):
 def test_selftest_passes_at_the_drift_bound_and_fails_far_above_it():
     assert json.loads(run_shardex("selftest", "--drift", "1e-6", "--json"))["is_passed"]
     assert "audits would fail" in run_shardex("selftest", "--drift", "1e-3", expected_status=1)
+
+
+async def test_resuming_undoes_no_deletion_setting_or_unpublishing(tmp_path):
+    with run_up_command(tmp_path, "--members", "4", "--replica-budget", "0.09") as first:
+        option = ("--cluster", first.cluster_path)
+        saved_key = run_shardex("api-key", "create", "admin", "--admin", "--save", *option).strip()
+        deleted_keys = (first.description.admin_key, first.description.api_key)
+        for api_key in deleted_keys:
+            run_shardex("api-key", "delete", api_key, *option)
+        run_shardex("configure", "--replica-budget", "0.1", *option)
+        run_shardex("unpublish", "standin-0", *option)
+    with run_up_command(tmp_path) as second:
+        description = second.description
+        for api_key in deleted_keys:
+            async with ApiClient(description.api_urls, api_key) as client:
+                with pytest.raises(ApiError, match="HTTP 401"):
+                    await client.get_json("/v1/balance")
+        assert description.admin_key == saved_key
+        async with ApiClient(description.api_urls, description.api_key) as client:
+            assert (await client.get_json("/v1/models"))["data"] == []
+        assert "replica_budget = 0.1\n" in run_shardex("configure", *option)
+
+
+@pytest.mark.parametrize("is_unpublished", [False, True])
+def test_revoked_weights_stay_out_although_their_manifest_id_changes(tmp_path, is_unpublished):
+    model_directory, data_directory = tmp_path / "model", tmp_path / "co-op"
+    write_standin(model_directory, "tiny", 0)
+    with run_up_command(data_directory, "--model", model_directory, "--members", "4") as first:
+        option = ("--cluster", first.cluster_path)
+        if is_unpublished:
+            run_shardex("unpublish", model_directory, *option)
+        run_shardex("revoke", "--manifest", first.description.models[0].manifest_id, *option)
+    (model_directory / "added_tokens.json").write_text("{}")  # As when a release includes another file.
+    with run_up_command(data_directory) as second:
+        assert second.description.models == []
+        assert "--allow-revoked-weights" in run_shardex("publish", model_directory, *option, expected_status=1)
+        run_shardex("publish", model_directory, "--allow-revoked-weights", *option)
+        run_shardex("publish", model_directory, "--credit-per-token", "2", *option)

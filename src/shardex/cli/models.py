@@ -37,6 +37,9 @@ def run_publish(
     is_immediate: Annotated[
         bool, typer.Option("--immediate", help="Retire the name's previous manifest before this one is servable.")
     ] = False,
+    allows_revoked_weights: Annotated[
+        bool, typer.Option("--allow-revoked-weights", help="Although a revoked manifest has this name and weights.")
+    ] = False,
     is_json: JsonOption = False,
 ) -> None:
     """Sign a model and upload it. Returns once the replicas hold it."""
@@ -60,6 +63,7 @@ def run_publish(
                         task_id, description=phase, completed=completed, total=total
                     ),
                     is_immediate,
+                    allows_revoked_weights,
                 )
 
     default_name = f"{model}:{quantization}" if quantization else model

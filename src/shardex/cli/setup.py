@@ -18,7 +18,14 @@ from shardex.cluster.description import (
 from shardex.cluster.operator import Operator
 from shardex.errors import InvalidInputError
 from shardex.files import write_atomically
-from shardex.node.config import CONFIG_FILE_NAME, create_config, parse_address, parse_assignments, read_config_file
+from shardex.node.config import (
+    CONFIG_FILE_NAME,
+    NodeConfig,
+    create_config,
+    parse_address,
+    parse_assignments,
+    read_config_file,
+)
 from shardex.store.server.provisioning import load_store_cluster
 from shardex.trust.identity import Role
 
@@ -82,13 +89,18 @@ def provision_service(
         settings |= {"api_host": api.host, "api_port": api.port}
     settings |= parse_assignments(assignments or [])
     was_provisioned = (output_directory / CONFIG_FILE_NAME).exists()
-    previous_api_url = create_config(read_config_file(output_directory)).get_api_url() if was_provisioned else None
+    saved_settings = read_config_file(output_directory) if was_provisioned else {"role": role.value}
+    previous_api_url = create_config(saved_settings).get_api_url() if was_provisioned else ""
+    if role == ServiceRole.GATEWAY:
+        _check_api_scheme(create_config(saved_settings | settings))
     operator = Operator.from_cluster_file(cluster_path)
     node_id, config = operator.provision_node(output_directory, Role(role), settings)
     if role == ServiceRole.GATEWAY:
         description, api_url = read_cluster_file(cluster_path), config.get_api_url()
-        # Commands would otherwise send their key to the previous URL first, possibly without TLS.
-        kept_urls = [url for url in description.api_urls if url == api_url or url != previous_api_url]
+        # Commands would otherwise send their key to the previous URL first, possibly without TLS. Schemes are ignored,
+        # because an earlier release derived another scheme from the same configuration.
+        replaced = {url.partition("://")[2] for url in (previous_api_url, api_url)}
+        kept_urls = [url for url in description.api_urls if url == api_url or url.partition("://")[2] not in replaced]
         description.api_urls = list(dict.fromkeys([*kept_urls, api_url]))
         if config.uses_api_tls and not config.api_certificate_file:
             description.api_authority_pem = operator.api_authority.create_root_pem()
@@ -98,3 +110,11 @@ def provision_service(
         write_cluster_file(locate_cluster_file(cluster_path), description)
     print(f"Provisioned {role} {node_id}")
     print(f"Copy {output_directory} to {host} and run: shardex {role} --data-dir DIR")
+
+
+def _check_api_scheme(config: NodeConfig) -> None:
+    if config.uses_api_tls and config.get_api_url().lower().startswith("http:"):
+        raise InvalidInputError(
+            f"api_url={config.api_url} is plain HTTP, but this gateway serves HTTPS; "
+            "pass --set api_url=https://HOST:PORT, or --set api_plain_http=true"
+        )

@@ -16,6 +16,10 @@ _CERTIFICATE_HINT = (
     ". If the authority was rotated, update api_authority_pem in the cluster file; "
     "a member does so with `shardex api-key claim`"
 )
+_HTTPS_HINT = (
+    ". If the gateway now serves HTTPS, update api_urls and api_authority_pem in the cluster file; "
+    "a member does so with `shardex api-key claim`"
+)
 
 
 class ApiError(ShardexError):
@@ -46,9 +50,10 @@ class ApiClient:
         self._api_urls = api_urls
         if not (api_key.isascii() and api_key.isprintable()):
             raise InvalidInputError("the API key has a character that is not printable ASCII, such as a curly quote")
+        self._headers = {"Authorization": f"Bearer {api_key}"}
+        self._unconfirmed_urls = {url for url in api_urls if url.lower().startswith("http:")}
         self._session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(ssl=create_tls_context(authority_pem)) if authority_pem else None,
-            headers={"Authorization": f"Bearer {api_key}"},
             timeout=aiohttp.ClientTimeout(connect=CONNECT_TIMEOUT_S, sock_read=READ_TIMEOUT_S),
         )
 
@@ -92,11 +97,20 @@ class ApiClient:
         failures, hint = [], ""
         for url in self._api_urls:
             try:
-                return await self._session.request(method, url.rstrip("/") + path, json=body)
+                if url in self._unconfirmed_urls:
+                    # Without the key, which would cross the network in plain text even if the port expects TLS.
+                    async with self._session.get(url.rstrip("/") + "/healthz"):
+                        self._unconfirmed_urls.discard(url)
+                return await self._session.request(method, url.rstrip("/") + path, json=body, headers=self._headers)
             except aiohttp.ClientConnectorCertificateError as error:
                 reason = getattr(error.certificate_error, "verify_message", error.certificate_error)
                 failures.append(f"the certificate of {url} is not trusted: {reason}")
                 hint = _CERTIFICATE_HINT
             except (aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError) as error:
                 failures.append(str(error))
+            except (aiohttp.ServerDisconnectedError, aiohttp.ClientOSError) as error:
+                if url not in self._unconfirmed_urls:
+                    raise  # The request may have had its effect.
+                failures.append(f"{url} does not answer plain HTTP: {error}")
+                hint = _HTTPS_HINT
         raise UnavailableError(f"no gateway is reachable: {'; '.join(failures)}{hint}")

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping
 from pathlib import Path
 from typing import Any, NoReturn
@@ -28,7 +29,7 @@ from shardex.cluster.operator import Operator
 from shardex.cluster.options import LocalClusterOptions, save_options
 from shardex.cluster.processes import NodeGroup, PortAllocator, open_node_group
 from shardex.cluster.readiness import find_unmet_condition, find_unreached_service
-from shardex.cluster.services import provision_services, start_store
+from shardex.cluster.services import OPERATOR_DIRECTORY_NAME, provision_services, start_store
 from shardex.coordinator.placement.model import MIN_HOLDER_COUNT
 from shardex.errors import InvalidInputError, RevokedError, UnavailableError
 from shardex.model.hub import resolve_model_directory
@@ -37,8 +38,8 @@ from shardex.model.packing import PackingOptions
 from shardex.model.standin import get_standin_name, write_standin
 from shardex.node.publishing import publish_model
 from shardex.node.runtime import Node, open_node
-from shardex.registry.access import add_api_key, generate_api_key
-from shardex.registry.records import ServiceRecord, Settings
+from shardex.registry.access import add_api_key, find_api_key, generate_api_key
+from shardex.registry.records import ServiceRecord
 from shardex.registry.registry import Registry
 from shardex.tasks import run_together
 from shardex.trust.identity import Role
@@ -65,7 +66,7 @@ class LocalCluster:
         self.cluster_path = options.data_directory / CLUSTER_FILE_NAME
         self.registry = registry  # Call `refresh` before reading its mirrors.
         self.operator = operator
-        self.description = _load_or_create_keys(operator)
+        self.description = _load_keys(operator)
         self.description.nodes = group.nodes
         self._group = group
 
@@ -137,10 +138,24 @@ class LocalCluster:
         registry, description = self.registry, self.description
         rows = {service.address.node_id: service for service in services}
         await registry.services.write(rows, registry.services.rows.keys() - rows.keys())
-        await registry.save_settings(Settings(replica_budget=self.options.replica_budget))
-        for api_key, account_id in ((description.api_key, USER_ACCOUNT_ID), (description.admin_key, ADMIN_ACCOUNT_ID)):
-            await add_api_key(registry, api_key, account_id, is_admin=account_id == ADMIN_ACCOUNT_ID)
+        if self.options.replica_budget is not None:
+            await registry.save_settings(replace(registry.get_settings(), replica_budget=self.options.replica_budget))
+        description.api_key = await self._ensure_api_key(description.api_key, USER_ACCOUNT_ID)
+        description.admin_key = await self._ensure_api_key(description.admin_key, ADMIN_ACCOUNT_ID)
+        _save_keys(self.operator.path, description)
+        for account_id in (USER_ACCOUNT_ID, ADMIN_ACCOUNT_ID):
             await grant_credit(registry.store, account_id, INITIAL_CREDIT, grant_id=f"initial-{account_id}")
+
+    async def _ensure_api_key(self, saved_key: str, account_id: str) -> str:
+        """Return `saved_key` if the store accepts it, and otherwise a new key: it may have been deleted on purpose."""
+        record = find_api_key(self.registry, saved_key)
+        if record and (record.expires_at_s is None or time.time() < record.expires_at_s):
+            return saved_key
+        if saved_key:
+            logger.warning("The saved key of account %s was deleted or has expired; creating a new one", account_id)
+        api_key = generate_api_key()
+        await add_api_key(self.registry, api_key, account_id, is_admin=account_id == ADMIN_ACCOUNT_ID)
+        return api_key
 
     async def _publish_models(self, model_directories: dict[str, Path]) -> None:
         directory = self.operator.path / PUBLISHER_DIRECTORY_NAME
@@ -154,9 +169,12 @@ class LocalCluster:
         await self.registry.refresh()
 
     async def _publish_model(self, node: Node, name: str, directory: Path) -> ModelDescription | None:
-        # Another contract would give another manifest, which a revocation of the earlier one would not cover.
-        model = self.registry.models.rows.get(name)
-        previous = self.registry.get_manifest(model.manifest_id) if model else None
+        previous = self.registry.get_model(name)
+        stored_manifests = filter(None, map(self.registry.get_manifest, self.registry.manifests.rows))
+        if previous is None and any(manifest.content.name == name for manifest in stored_manifests):
+            logger.warning("Not serving %s: it was unpublished; `shardex publish` publishes it again", name)
+            return None
+        # Another contract would give another manifest.
         wire_dtype = previous.content.contract.wire_dtype if previous else None
         options = PackingOptions(quantization=self.options.quantization, wire_dtype=wire_dtype)
         if self.options.draft_model and name in self.options.models:
@@ -204,8 +222,8 @@ async def start_local_cluster(options: LocalClusterOptions) -> AsyncIterator[Loc
     cluster_path = options.data_directory / CLUSTER_FILE_NAME
     async with contextlib.AsyncExitStack() as resources:
         group = await resources.enter_async_context(open_node_group(options.data_directory))
-        cluster_path.unlink(missing_ok=True)  # Its presence means that this run is ready.
-        resources.callback(cluster_path.unlink, missing_ok=True)
+        _delete_cluster_file(cluster_path)  # Its presence means that this run is ready.
+        resources.callback(_delete_cluster_file, cluster_path)
         ports = PortAllocator()
         operator, services = provision_services(group, options, ports, start_store(group, options, ports))
         model_directories = await _prepare_model_directories(options)
@@ -243,13 +261,24 @@ async def _watch_processes(group: NodeGroup) -> NoReturn:
         await asyncio.sleep(_POLL_INTERVAL_S)
 
 
-def _load_or_create_keys(operator: Operator) -> ClusterDescription:
+def _delete_cluster_file(cluster_path: Path) -> None:
+    """Keep its keys, which `api-key create --save` may have replaced."""
+    operator_directory = cluster_path.parent / OPERATOR_DIRECTORY_NAME
+    if cluster_path.exists() and operator_directory.exists():
+        _save_keys(operator_directory, read_cluster_file(cluster_path))
+    cluster_path.unlink(missing_ok=True)
+
+
+def _save_keys(operator_directory: Path, description: ClusterDescription) -> None:
     """The API keys outlive a run in the operator's own cluster file."""
+    keys = ClusterDescription(api_key=description.api_key, admin_key=description.admin_key)
+    write_cluster_file(operator_directory / CLUSTER_FILE_NAME, keys)
+
+
+def _load_keys(operator: Operator) -> ClusterDescription:
     path = operator.path / CLUSTER_FILE_NAME
-    if not path.exists():
-        write_cluster_file(path, ClusterDescription(api_key=generate_api_key(), admin_key=generate_api_key()))
     return replace(
-        read_cluster_file(path),
+        read_cluster_file(path) if path.exists() else ClusterDescription(),
         operator_dir=str(operator.path),
         publisher_dir=str(operator.path / PUBLISHER_DIRECTORY_NAME),
     )

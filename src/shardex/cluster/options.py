@@ -30,13 +30,14 @@ class LocalClusterOptions(Struct, frozen=True):
     replica_count: int | None = None  # 1 on SQLite, 2 on etcd.
     store: Literal["sqlite", "etcd"] = "sqlite"
     drift: float = 1e-6
-    replica_budget: float = 0.08
+    replica_budget: float | None = None  # The setting in the store, which `configure` changes.
     behaviors: tuple[tuple[int, str], ...] = ()  # (member count, specification).
     node_settings: dict[str, Any] = {}  # Configuration keys for every node.
     quantization: Quantization | None = None  # Of every model.
 
     def __post_init__(self) -> None:
-        derive_rates(self.replica_budget)
+        if self.replica_budget is not None:
+            derive_rates(self.replica_budget)
         if not 0 <= self.drift < 1:
             raise InvalidInputError(f"--drift {self.drift} must be in [0, 1)")
         if self.gateway_count is not None and self.gateway_count < self.cell_count:
@@ -55,7 +56,7 @@ def merge_saved_options(data_directory: Path, given: dict[str, Any]) -> LocalClu
     path = data_directory / _OPTIONS_FILE_NAME
     try:
         saved = msgspec.json.decode(path.read_bytes(), type=dict[str, Any]) if path.exists() else {}
-        values = {**saved, **given, "data_directory": data_directory}
+        values = {**saved, "replica_budget": None, **given, "data_directory": data_directory}
         return msgspec.convert(values, LocalClusterOptions, dec_hook=lambda _, value: Path(value))
     except msgspec.DecodeError as error:
         raise InvalidInputError(f"invalid options in {path}: {error}") from None

@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import Literal
 
 from shardex.clock import get_monotonic_s
-from shardex.errors import OverloadedError, UnavailableError, VerificationError
+from shardex.errors import NotFoundError, OverloadedError, RevokedError, UnavailableError, VerificationError
 from shardex.manifest.schema import VerifiedManifest
 from shardex.model.packing import METADATA_FILE_NAMES, PackedModel, PackingOptions, pack_model
 from shardex.node.messages import ListReplicas, PublishManifest
@@ -24,6 +24,7 @@ from shardex.registry.replicas import REPLICAS_PER_BLOCK
 from shardex.transport.connection import Connection
 from shardex.transport.messages import NodeAddress
 from shardex.trust.identity import Role
+from shardex.trust.revocation import RevocationKind
 
 logger = logging.getLogger(__name__)
 
@@ -44,12 +45,15 @@ async def publish_model(
     options: PackingOptions = PackingOptions(),  # noqa: B008
     on_progress: PublishingCallback = lambda phase, completed_bytes, total_bytes: None,
     is_immediate: bool = False,
+    allows_revoked_weights: bool = False,
 ) -> VerifiedManifest:
     """Return once the replicas hold the model durably and `name` refers to it. `node` must be a publisher."""
     modification_times = _read_modification_times(directory)
     packed = await _pack_in_thread(node, directory, name, options, on_progress)
     manifest = packed.manifest
     node.trust.require(manifest)
+    if not allows_revoked_weights:
+        await _refuse_revoked_weights(node, manifest)
 
     def report_upload(verified_bytes: int, total_bytes: int) -> None:
         # The swarm refuses to serve a changed chunk, which would otherwise only show as a stalled upload.
@@ -71,6 +75,30 @@ async def publish_model(
             name,
         )
     return manifest
+
+
+async def _refuse_revoked_weights(node: Node, manifest: VerifiedManifest) -> None:
+    """Raise RevokedError if `manifest` would return a revoked manifest's weights to service under the same name.
+
+    A manifest's ID does not identify a model: it changes with any option, and with the files that a release includes.
+    """
+
+    def is_same_model(other: VerifiedManifest) -> bool:
+        return (other.content.name, other.content.blocks) == (manifest.content.name, manifest.content.blocks)
+
+    with contextlib.suppress(NotFoundError):
+        current = await node.resolve_model(manifest.content.name)
+        if is_same_model(current) and not node.trust.is_revoked(current):
+            return  # Revocation is also how an operator deletes an earlier version from the replicas.
+    for revocation in list(node.trust.revocations):
+        with contextlib.suppress(NotFoundError):  # `revoke --force` accepts any ID.
+            if revocation.kind == RevocationKind.MANIFEST and is_same_model(
+                await node.get_manifest(revocation.subject_id)
+            ):
+                raise RevokedError(
+                    f"manifest_id={revocation.subject_id}, with the same name and weights, is revoked; "
+                    "if its fault was in another file or an option, run `shardex publish --allow-revoked-weights`"
+                )
 
 
 async def _pack_in_thread(
