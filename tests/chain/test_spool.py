@@ -2,12 +2,14 @@ import collections
 import errno
 import os
 import random
+import time
 
 import pytest
 
 from shardex.chain import spool as spool_module
 from shardex.chain.spool import Spool
 from shardex.errors import NotFoundError, OverloadedError, UnavailableError
+from shardex.member.prefixes import Prefixes
 
 QUOTA_BYTES = 1 << 16
 FIRST, SECOND = b"1" * 16, b"2" * 16
@@ -75,13 +77,18 @@ async def test_prefix_is_served_after_a_power_cut_at_any_offset(tmp_path):
             assert await spool.read_edge(FIRST, 1, 10) == b"a" * 10
 
 
-async def test_full_spool_refuses_jobs_instead_of_dropping_recent_evidence(tmp_path, monkeypatch):
+async def test_full_spool_refuses_jobs_instead_of_dropping_evidence_of_any_age(tmp_path, monkeypatch):
     spool = Spool(tmp_path, QUOTA_BYTES)
     write_ticket(spool, FIRST, bytes(40_000))
     with pytest.raises(OverloadedError, match="max_spool_bytes"):
         spool.reserve(SECOND, 40_000)
     assert len(await spool.read_edge(FIRST, 1, 40_000)) == 40_000
-    monkeypatch.setattr(spool_module, "MIN_RETENTION_S", -1)
+    now_s = time.monotonic()
+    with monkeypatch.context() as patch, pytest.raises(OverloadedError):
+        patch.setattr(time, "monotonic", lambda: now_s + 100 * 86400)
+        spool.reserve(SECOND, 40_000)
+    assert len(await spool.read_edge(FIRST, 1, 40_000)) == 40_000
+    spool.release_ticket(FIRST)
     write_ticket(spool, SECOND, bytes(40_000))
     assert get_disk_usage_bytes(tmp_path) == spool.used_bytes <= QUOTA_BYTES
 
@@ -90,7 +97,7 @@ def test_released_bytes_leave_the_disk(tmp_path):
     spool = Spool(tmp_path, QUOTA_BYTES)
     write_ticket(spool, FIRST, bytes(100))
     spool.release_ticket(FIRST)
-    spool.discard_expired()
+    spool.close_segment()
     assert get_disk_usage_bytes(tmp_path) == spool.used_bytes == 0
 
 
@@ -109,21 +116,34 @@ async def test_full_disk_fails_one_batch_only(tmp_path, monkeypatch):
     spool.close_segment()
 
 
-async def test_expiry_and_eviction_spare_retained_and_running_tickets(tmp_path, monkeypatch):
+async def test_expiry_and_release_spare_retained_and_running_tickets(tmp_path):
     spool = Spool(tmp_path, QUOTA_BYTES)
     for ticket_id in (FIRST, SECOND):
         write_ticket(spool, ticket_id, bytes(QUOTA_BYTES // 4))
     spool.reserve(b"running", 1)
     spool.append_parts([(b"running", 1, b"x")])
-    spool.release_older(1000, {FIRST})
+    prefixes = Prefixes(spool, None)
+    prefixes.expire_tickets(1000, [FIRST])
     assert await spool.read_edge(SECOND, 1, 1) == b"\0"
-    spool.release_older(0, {FIRST})
+    prefixes.expire_tickets(0, [FIRST])
+    prefixes.release_ticket(FIRST)
     with pytest.raises(NotFoundError):
         await spool.read_edge(SECOND, 1, 1)
-    monkeypatch.setattr(spool_module, "MIN_RETENTION_S", 0)
-    with pytest.raises(OverloadedError):
-        spool.reserve(b"large", QUOTA_BYTES - 1000)
     assert [await spool.read_edge(ticket_id, 1, 1) for ticket_id in (FIRST, b"running")] == [b"\0", b"x"]
+    prefixes.expire_tickets(0, [])
+    assert spool.get_edge_size_bytes(FIRST, 1) == 0
+    spool.close_segment()
+
+
+async def test_extended_edge_survives_a_restart_and_stays_within_the_quota(tmp_path):
+    for payload in (b"first", b"second"):
+        spool = Spool(tmp_path, QUOTA_BYTES)
+        spool.extend_edge(FIRST, 0, payload)
+        spool.close_segment()
+    with pytest.raises(OverloadedError):
+        spool.extend_edge(FIRST, 0, bytes(QUOTA_BYTES))
+    assert await spool.read_edge(FIRST, 0, spool.get_edge_size_bytes(FIRST, 0)) == b"firstsecond"
+    assert get_disk_usage_bytes(tmp_path) == spool.used_bytes
 
 
 async def test_long_stream_does_not_keep_the_prompts_of_released_jobs(tmp_path):

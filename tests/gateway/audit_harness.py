@@ -16,7 +16,7 @@ from shardex.audit.verdict import Verdict
 from shardex.chain.checks import FetchEdge
 from shardex.chain.messages import ExpireJobs, ReleaseJobs
 from shardex.chain.ticket import Ticket
-from shardex.errors import NotFoundError, RevokedError
+from shardex.errors import NotFoundError, RevokedError, UnavailableError
 from shardex.gateway.auditing import auditor
 from shardex.gateway.committed import CommittedAttempt
 from shardex.gateway.request import GenerationRequest
@@ -25,9 +25,11 @@ from shardex.gateway.running.billing import Billing
 from shardex.ledger.receipt import compute_digest, verify_receipt
 from shardex.ledger.records import Disposition
 from shardex.model.job import Sampling
+from shardex.registry.records import Capacity, MemberRecord, ServiceRecord
 from shardex.registry.registry import Registry
 from shardex.tasks import run_periodically, run_together
-from shardex.trust.identity import Identity
+from shardex.transport.messages import NodeAddress
+from shardex.trust.identity import Identity, Role
 from tests.accounting.simulation import run_simulation
 
 MEMBER_IDS = ["a", "b", "c", "d"]
@@ -53,8 +55,8 @@ class Member:
 
 
 class Gateway:
-    def __init__(self, harness, gateway_id):
-        self.harness = harness
+    def __init__(self, harness, gateway_id, cell):
+        self.harness, self.gateway_id = harness, gateway_id
         self.store = harness.cooperative.create_client()
         self.registry = Registry(self.store)
         self.registry.get_manifest = lambda _: harness.model.manifest
@@ -62,16 +64,19 @@ class Gateway:
         node = SimpleNamespace(
             registry=self.registry, trust=trust, endpoint=mock.Mock(), node_id=gateway_id, identity=Identity.generate()
         )
-        node.data_directory = None  # No edge is large enough for a file.
-        node.config = SimpleNamespace(get_usable_memory_bytes=lambda: 0, charge_screens=False)
+        node.data_directory = harness.directory / gateway_id
+        node.data_directory.mkdir(exist_ok=True)
+        node.config = SimpleNamespace(get_usable_memory_bytes=lambda: 0, charge_screens=False, max_spool_bytes=1 << 30)
         self.endpoint, self.reports = node.endpoint, []
-        self.directory = Directory(node.endpoint, self.registry, trust, 0)
+        self.directory = Directory(node.endpoint, self.registry, trust, cell)
         self.members = [self.directory.get_member(member_id) for member_id in MEMBER_IDS]
         for state, member in zip(self.members, harness.members, strict=True):
-            state.connection = SimpleNamespace(send=member.send, call=functools.partial(harness.call_member, member))
-        self.writer = LedgerWriter(self.store, gateway_id, 0, self._adopt_checks, self._drop_checks)
+            connection = SimpleNamespace(send=member.send, call=functools.partial(harness.call_member, member))
+            state.connection = None if cell else connection
+        self.writer = LedgerWriter(self.store, gateway_id, cell, self._adopt_checks, self._drop_checks)
         with mock.patch.object(auditor, "Judges", return_value=harness.judges):
             self.auditor = auditor.Auditor(node, self.directory, self.writer)
+        self.auditor._relay.pool.set_addresses = lambda _: None
         self.task = None
 
     def _adopt_checks(self, checks):
@@ -81,17 +86,26 @@ class Gateway:
         self.auditor.drop_checks()
 
     def connect_gateway(self, other):
-        handlers = {call.args[0]: call.args[1] for call in other.endpoint.on_message.call_args_list}
+        calls = other.endpoint.on_message.call_args_list + other.endpoint.on_request.call_args_list
+        handlers, peer = {call.args[0]: call.args[1] for call in calls}, SimpleNamespace(peer_id=self.gateway_id)
 
         def send(message):
             self.reports.append(message)
-            handlers[type(message)](SimpleNamespace(peer_id=self.writer.writer_id), message)
+            handlers[type(message)](peer, message)
 
-        self.auditor._gateways.connections["other"] = SimpleNamespace(send=send)
+        async def call(request, *_):
+            await asyncio.sleep(0.01)
+            if other.task.cancelled():
+                raise UnavailableError("the gateway is down")
+            return await handlers[type(request)](peer, request)
+
+        for pool in (self.auditor._gateways, self.auditor._relay.pool):
+            pool.connections[other.gateway_id] = SimpleNamespace(send=send, call=call)
 
     def kill(self):
         self.task.cancel()
         self.auditor.drop_checks()
+        self.auditor._saved_edges.spool.close_segment()
 
     def list_paused_ids(self):
         return [member.member_id for member in self.members if not member.lag.has_room()]
@@ -122,8 +136,8 @@ class Request:
     async def commit_record(
         self, token_count, drawn_ids, is_running=False, disposition=Disposition.REPLICA, is_delivered=True
     ):
-        async def read_edge(index):
-            return harness.create_edge(index, token_count) if index in (0, len(MEMBER_IDS)) else None
+        async def read_edge(index, offset_bytes=0):
+            return harness.create_edge(index, token_count)[offset_bytes:] if index in (0, len(MEMBER_IDS)) else None
 
         harness, ticket_id = self._gateway.harness, self.ticket.ticket_id
         harness.token_counts[ticket_id].append(token_count)
@@ -141,8 +155,9 @@ class Request:
 
 
 class Harness:
-    def __init__(self, cooperative, model):
-        self.cooperative, self.model = cooperative, model
+    def __init__(self, cooperative, model, directory):
+        self.cooperative, self.model, self.directory = cooperative, model, directory
+        self.gateways = {}  # The latest process of each, by ID.
         self.members = [Member() for _ in MEMBER_IDS]
         self.token_counts = collections.defaultdict(list)  # Of each record, by ticket ID.
         self.judged_jobs = []  # Member ID and token count.
@@ -157,14 +172,25 @@ class Harness:
         settlement = Settlement(cooperative.store, registry.convictions, registry.suspensions, archive, "node", 10**6)
         cooperative.nodes.append(SimpleNamespace(task=asyncio.create_task(settlement.run())))
 
-    async def start_gateway(self, gateway_id="gateway"):
-        gateway = Gateway(self, gateway_id)
+    async def start_gateway(self, gateway_id="gateway", cell=0):
+        """Every member is in cell 0."""
+        gateway = self.gateways[gateway_id] = Gateway(self, gateway_id, cell)
         await gateway.auditor.start()
         await gateway.writer.start()
         mirror = run_periodically(gateway.registry.refresh, 0.5)
         gateway.task = asyncio.create_task(run_together(gateway.writer.run(), gateway.auditor.run(), mirror))
         self.cooperative.nodes.append(gateway)
         return gateway
+
+    async def register_gateways(self):
+        """Make the gateways know and reach each other, as they do in a real co-op."""
+        await self.registry.members.write(dict.fromkeys(MEMBER_IDS, MemberRecord(Capacity(0, 0), 0)))
+        for gateway_id, gateway in self.gateways.items():
+            address = NodeAddress(gateway_id, "", 0)
+            await self.registry.services.put(gateway_id, ServiceRecord(Role.GATEWAY, address, gateway.directory._cell))
+            for other in self.gateways.values():
+                if other is not gateway:
+                    gateway.connect_gateway(other)
 
     def create_edge(self, edge_index, token_count):
         return bytes([edge_index]) * self.model.layout.get_edge_size_bytes(edge_index, token_count, 1)
@@ -224,13 +250,15 @@ class Harness:
 def simulate(test_function):
     """Turn `async def test(harness, gateway)` into a pytest test."""
 
-    async def run_harness(model, cooperative):
+    async def run_harness(model, directory, cooperative):
         await grant_credit(cooperative.store, "requester", 10**9)
-        harness = Harness(cooperative, model)
+        harness = Harness(cooperative, model, directory)
         await test_function(harness, await harness.start_gateway())
+        for gateway in harness.gateways.values():
+            gateway.auditor._saved_edges.spool.close_segment()
 
     def run_test(model, tmp_path, monkeypatch, caplog):
-        run_simulation(functools.partial(run_harness, model), tmp_path, monkeypatch)
+        run_simulation(functools.partial(run_harness, model, tmp_path), tmp_path, monkeypatch)
         if errors := [record for record in caplog.records if record.levelname == "ERROR"]:
             pytest.fail(f"a background task failed: {errors}")
 

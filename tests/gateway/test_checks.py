@@ -84,7 +84,7 @@ async def test_ends_of_an_overdue_edge_are_paused_only_until_it_arrives(harness,
 @simulate
 async def test_slow_check_limits_the_window_at_another_gateway_until_it_or_its_gateway_ends(harness, gateway):
     other = await harness.start_gateway("other")
-    gateway.connect_gateway(other)
+    await harness.register_gateways()
     harness.verdict_delay_s = 20
     for end_check, delay_s in ((lambda: None, 20), (gateway.kill, REPORT_LIFETIME_S + 0.3)):
         await gateway.run_request("b")

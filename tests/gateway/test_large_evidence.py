@@ -16,6 +16,7 @@ from shardex.chain.spool import Spool
 from shardex.errors import ProtocolError, RevokedError, UnauthorizedError
 from shardex.gateway.auditing.evidence import RouteEvidence
 from shardex.gateway.auditing.judges import Judges
+from shardex.gateway.auditing.relay import Relay
 from shardex.ledger.receipt import Receipt, compute_digest, sign_receipt
 from shardex.member.behavior import Behavior
 from shardex.member.evidence import EvidenceServer
@@ -136,7 +137,8 @@ async def test_large_edge_reaches_a_replica_without_being_loaded(connect_gateway
     EvidenceServer(SimpleNamespace(endpoint=member), Behavior(), spool)
     receipt = Receipt(b"ticket", "", 1, "member", 1, 1, Sampling(), *[compute_digest(tensor, b"salt")] * 2, b"salt")
     model = SimpleNamespace(layout=SimpleNamespace(get_edge_size_bytes=lambda *_: len(tensor)))
-    route = RouteEvidence(SimpleNamespace(get_member=lambda _: to_member), model, [receipt])
+    directory = SimpleNamespace(get_member=lambda _: SimpleNamespace(connection=to_member, call=to_member.call))
+    route = RouteEvidence(directory, Relay(mock.Mock(), None, directory, "gateway", spool), model, [receipt])
     replica.on_request(JudgeJobs, judge_jobs := mock.AsyncMock(return_value=[]), Role.GATEWAY)
     tracemalloc.start()
     try:

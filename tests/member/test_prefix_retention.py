@@ -5,6 +5,7 @@ from unittest import mock
 
 import pytest
 
+from shardex.chain.spool import Spool
 from shardex.member.job import LoadedBlock
 from shardex.member.prefixes import Prefixes
 from tests.virtual_time import run_in_virtual_time
@@ -25,3 +26,16 @@ async def test_prefix_expires_by_its_work_per_byte(parameter_count, position_siz
         await asyncio.sleep(delay_s)
         prefixes.discard_unusable([job.loaded])
         assert prefixes.size_bytes == expected_size_bytes
+
+
+def test_edges_of_a_retained_prefix_expire_only_with_it(tmp_path):
+    layout = mock.Mock(parameter_counts=[1], position_sizes_bytes=[1], compute_job_memory_bytes=lambda *_: 1)
+    job, spool = mock.Mock(loaded=LoadedBlock(None, 0, None, layout)), Spool(tmp_path, 1 << 20)
+    job.ticket.ticket_id, job.ticket.is_resumed, prefixes = b"ticket", False, Prefixes(spool, None)
+    spool.extend_edge(b"ticket", 0, b"rows")
+    spool.close_segment()
+    prefixes.retain_job(job, None)
+    assert prefixes.expire_tickets(0, []) == [b"ticket"]
+    assert spool.get_edge_size_bytes(b"ticket", 0) == 4
+    prefixes.discard_unusable([])
+    assert spool.used_bytes == 0

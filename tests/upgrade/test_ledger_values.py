@@ -14,8 +14,10 @@ import pytest
 from shardex.accounting import layout
 from shardex.accounting.migration import migrate_ledger
 from shardex.errors import UnavailableError, VerificationError
+from shardex.ledger.records import Outcome
 from shardex.ledger.segment import RequestQuery, search_segment
 from tests.accounting.simulation import Cooperative, run_simulation
+from tests.ledger.builders import create_resolution
 
 WRITER_ID = "0" * 16
 VALUES = msgspec.msgpack.decode(Path(__file__).with_name("ledger-3452801.msgpack").read_bytes())
@@ -48,7 +50,11 @@ def test_racing_and_interrupted_migrations_keep_balances_and_payers(tmp_path, mo
         credits = {member_id: (view.pending_credit, view.voided_credit) for member_id, view in members.items()}
         assert credits == {"convicted": (0, 20), "fined": (0, 0), "follower": (30, 0)}
         assert await cooperative.get_balance() == 70
-        assert (gateway.open_jobs, (await cooperative.reader.get_audit_totals()).oldest_unresolved_s) == ([], 0)
+        assert gateway.open_jobs
+        for job in gateway.open_jobs:  # As the auditor does, since no gateway has their edges.
+            gateway.writer.resolve(create_resolution(job, Outcome.EXCUSED))
+        await asyncio.sleep(5)
+        assert (await cooperative.reader.get_audit_totals()).oldest_unresolved_s == 0
         await cooperative.convictions.put("follower", "reason")
         await asyncio.sleep(60)
         assert await cooperative.get_balance() == 100

@@ -35,7 +35,7 @@ from shardex.errors import (
     VerificationError,
 )
 from shardex.ledger.batch import Batch, CheckCounts, CheckId, OpenCheck, get_check_id
-from shardex.ledger.records import Outcome, RequestRecord, Resolution
+from shardex.ledger.records import RequestRecord, Resolution
 from shardex.ledger.request_id import create_request_id, parse_request_id
 from shardex.ledger.views import Standing
 from shardex.store.interface import Store
@@ -457,15 +457,8 @@ class LedgerWriter:
             self._report_adopted(checks)
 
     def _report_adopted(self, checks: list[OpenCheck]) -> None:
-        verifiable_checks = []
-        for check in checks:
-            receipt = check.job.signed_receipt.receipt
-            if receipt.salt:
-                verifiable_checks.append(check)
-            else:  # Format version 1: its tensors were only in the memory of the previous release's processes.
-                self.resolve(Resolution(*get_check_id(receipt), Outcome.EXCUSED))
-        if verifiable_checks and not self._is_closed:
-            self._on_adopted(verifiable_checks)
+        if checks and not self._is_closed:
+            self._on_adopted(checks)
 
     def _end_incarnation(self, error: AppendFencedError) -> None:
         """Drop the allowances and checks that the fence took, and keep the records that are not in the log."""

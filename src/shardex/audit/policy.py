@@ -6,6 +6,7 @@ The gateway and the simulator are the two drivers. Edge `i` is the input of bloc
 
 import collections
 import dataclasses
+import enum
 from collections.abc import Generator, Iterable, Set
 from typing import Any, NamedTuple
 
@@ -16,15 +17,28 @@ MIN_RETRY_DELAY_S = 1.0
 MAX_RETRY_DELAY_S = 600.0
 # These count the delays between rounds, not elapsed time, so a pause of the gateway does not consume them.
 INNER_EDGE_TIMEOUT_S = 3.0
-OUTER_EDGE_TIMEOUT_S = 120.0  # For an absent member, which may be restarting with the gateway.
-OUTER_EDGE_ROUND_COUNT = 3  # For connected members.
+# For an outer edge that no gateway has saved:
+WINDOW_TIMEOUT_S = 7.0  # Then the missing edges no longer keep their members from work.
+OUTER_EDGE_TIMEOUT_S = 120.0  # For another member of the span, which may be restarting with the gateway.
+CHECKED_MEMBER_TIMEOUT_S = 3600.0  # For the member whose job is checked.
+OUTER_EDGE_ROUND_COUNT = 3  # Afterwards, or once all are connected.
+
+
+class ExcuseCause(enum.Enum):
+    """Why a job ends without a verdict."""
+
+    LOST_EDGE = "lost_edge"  # No gateway and no member supplies it.
+    REVOKED_MODEL = "revoked_model"
+    CONVICTED_MEMBER = "convicted_member"  # The conviction has voided the job's credit.
+    EXPLAINED_SPAN = "explained_span"  # Another member of a mismatched span is convicted.
+    LIFTED_SUSPENSION = "lifted_suspension"
 
 
 @dataclasses.dataclass(frozen=True)
 class LoadEdge:
     """Result: whether any holder supplied the committed bytes. The driver keeps the last two loaded edges.
 
-    Until `ResolveJob`, the gateway gives no job to the ends of an edge that is missing or overdue.
+    Until `ResolveJob` or `ReleaseWindows`, the gateway gives no job to the ends of an edge that is missing or overdue.
     """
 
     edge_index: int
@@ -62,19 +76,40 @@ class ResolveJob:
 
 
 @dataclasses.dataclass(frozen=True)
+class ReleaseWindows:
+    """The check stays open, but limits no window: it lacks an edge that a gateway has lost or cannot supply."""
+
+
+@dataclasses.dataclass(frozen=True)
+class CountExcuse:
+    cause: ExcuseCause
+
+
+@dataclasses.dataclass(frozen=True)
 class WaitForChange:
     """Wait until a member of the route reconnects or changes state, or for `timeout_s`. Result: the delay."""
 
     timeout_s: float
 
 
-Action = LoadEdge | JudgeBlocks | WitnessMembers | SetSuspension | ReadStatus | ResolveJob | WaitForChange
+Action = (
+    LoadEdge
+    | JudgeBlocks
+    | WitnessMembers
+    | SetSuspension
+    | ReadStatus
+    | ResolveJob
+    | ReleaseWindows
+    | CountExcuse
+    | WaitForChange
+)
 
 
 class RouteStatus(NamedTuple):
     convicted_indices: Set[int]
     suspended_indices: Set[int]  # By this check.
-    connected_indices: Set[int]
+    connected_indices: Set[int]  # To any gateway.
+    has_absent_gateway: bool = False
 
 
 class CheckPolicy:
@@ -90,13 +125,14 @@ class CheckPolicy:
         else:
             self._pending_indices.add(block_index)
         self._mismatched_spans: set[range] = set()
-        self._connected_round_counts: collections.Counter[range] = collections.Counter()
+        self._final_round_counts: collections.Counter[range] = collections.Counter()
+        self._is_excuse_due = False  # In this round.
         self._total_delay_s = 0.0
 
     def run(self) -> Generator[Action, Any, None]:
         """End once the drawn job is resolved and this check suspends no member."""
         while self._pending_indices:
-            first_index = min(self._pending_indices)
+            first_index, self._is_excuse_due = min(self._pending_indices), False
             yield from self._judge_pending_blocks()
             yield from self._lift_suspensions()
             if self._drawn_index is not None and self._pending_indices <= self._suspended_indices:
@@ -104,7 +140,7 @@ class CheckPolicy:
                 yield ResolveJob(outcome, bool(self._pending_indices))
             if self._pending_indices and min(self._pending_indices) >= first_index:
                 delay_s = min(MAX_RETRY_DELAY_S, self._total_delay_s + MIN_RETRY_DELAY_S)
-                self._total_delay_s += yield WaitForChange(delay_s)
+                self._total_delay_s += yield WaitForChange(MIN_RETRY_DELAY_S if self._is_excuse_due else delay_s)
 
     def _judge_pending_blocks(self) -> Generator[Action, Any, None]:
         """Split the pending blocks at each available edge, and judge each part."""
@@ -128,14 +164,24 @@ class CheckPolicy:
             index, start = stop - 1, stop
 
     def _excuse_if_lost(self, span: range) -> Generator[Action, Any, None]:
-        """An outer edge of `span` was lost with a gateway. Its members may only be restarting too."""
+        """An outer edge of `span` is missing. Its gateway may have saved it, and its members may be restarting."""
+        indices = self._pending_indices.intersection(span) - self._suspended_indices
+        if not indices:
+            return
         status: RouteStatus = yield ReadStatus()
-        is_connected = status.connected_indices >= set(span)
-        # A member may have connected since its fetch failed, so one such round proves nothing.
-        self._connected_round_counts[span] = self._connected_round_counts[span] + 1 if is_connected else 0
-        is_absent = not is_connected and self._total_delay_s >= OUTER_EDGE_TIMEOUT_S
-        if is_absent or self._connected_round_counts[span] >= OUTER_EDGE_ROUND_COUNT:
-            self._set_outcome(set(span) - self._suspended_indices, Outcome.EXCUSED)
+        yield from self._excuse_jobs(indices & status.convicted_indices, ExcuseCause.CONVICTED_MEMBER)
+        if self._total_delay_s >= WINDOW_TIMEOUT_S:
+            yield ReleaseWindows()
+        timeout_s = OUTER_EDGE_TIMEOUT_S if status.connected_indices >= indices else CHECKED_MEMBER_TIMEOUT_S
+        is_due = status.connected_indices >= set(span) or self._total_delay_s >= timeout_s
+        if status.has_absent_gateway or not is_due:
+            self._final_round_counts[span] = 0
+            return
+        # A holder may have connected since its fetch failed, so one such round proves nothing.
+        self._final_round_counts[span] += 1
+        self._is_excuse_due = True
+        if self._final_round_counts[span] >= OUTER_EDGE_ROUND_COUNT:
+            yield from self._excuse_jobs(indices, ExcuseCause.LOST_EDGE)
 
     def _should_judge(self, span: range) -> bool:
         if self._pending_indices.isdisjoint(span) or span in self._mismatched_spans:
@@ -159,7 +205,8 @@ class CheckPolicy:
         self._mismatched_spans.add(span)
         status: RouteStatus = yield ReadStatus()
         if not status.convicted_indices.isdisjoint(span):  # The conviction explains the mismatch.
-            self._set_outcome(span, Outcome.EXCUSED)
+            yield from self._excuse_jobs(status.convicted_indices & set(span), ExcuseCause.CONVICTED_MEMBER)
+            yield from self._excuse_jobs(span, ExcuseCause.EXPLAINED_SPAN)
         elif indices := set(span) - self._outcomes.keys() - self._suspended_indices:
             self._pending_indices |= indices
             self._suspended_indices |= indices
@@ -170,12 +217,23 @@ class CheckPolicy:
         if not self._suspended_indices:
             return
         status: RouteStatus = yield ReadStatus()
-        is_explained = not status.convicted_indices.isdisjoint(self._suspended_indices)
-        remaining_indices = frozenset() if is_explained else status.suspended_indices
-        self._set_outcome(self._suspended_indices - remaining_indices, Outcome.EXCUSED)
+        yield from self._excuse_jobs(self._suspended_indices & status.convicted_indices, ExcuseCause.CONVICTED_MEMBER)
+        # A member whose suspension an operator lifted is still a suspect.
+        suspect_indices = self._suspended_indices.union(*self._mismatched_spans) - self._list_cleared_indices()
+        if not status.convicted_indices.isdisjoint(suspect_indices):
+            yield from self._excuse_jobs(self._suspended_indices, ExcuseCause.EXPLAINED_SPAN)
+        yield from self._excuse_jobs(self._suspended_indices - status.suspended_indices, ExcuseCause.LIFTED_SUSPENSION)
         if indices := self._suspended_indices - self._pending_indices:
             self._suspended_indices -= indices
             yield SetSuspension(indices, False)
+
+    def _list_cleared_indices(self) -> set[int]:
+        return {index for index, outcome in self._outcomes.items() if outcome in (Outcome.PASSED, Outcome.SPAN_PASSED)}
+
+    def _excuse_jobs(self, block_indices: Iterable[int], cause: ExcuseCause) -> Generator[Action, Any, None]:
+        for index in sorted(self._pending_indices.intersection(block_indices)):
+            self._set_outcome([index], Outcome.EXCUSED)
+            yield CountExcuse(cause)
 
     def _set_outcome(self, block_indices: Iterable[int], outcome: Outcome) -> None:
         for index in self._pending_indices.intersection(block_indices):

@@ -31,8 +31,6 @@ from shardex.errors import NotFoundError, OverloadedError, UnavailableError
 FORMAT_HEADER = b"shardex spool 1\n"
 SEGMENT_SIZE_BYTES = 1 << 20
 PART_SIZE_BYTES = 2 << 20  # A longer edge is read, hashed and fetched in parts.
-RETENTION_S = 30 * 86400.0  # Also for the tickets of a suspension.
-MIN_RETENTION_S = 600.0  # When the quota is full. Time asleep does not count.
 MIN_FREE_DISK_BYTES = 1 << 30  # For other programs, and for what other spools on the disk have reserved.
 MIN_FREE_DISK_SHARE = 0.05  # Instead, if that is less.
 MIN_PRIVATE_RESERVATION_BYTES = 128 << 10
@@ -56,11 +54,10 @@ class _Segment:
 
 
 class _Entry:
-    __slots__ = ("created_at_s", "ended_at_s", "extents", "reserved_bytes", "segments")
+    __slots__ = ("ended_at_s", "extents", "reserved_bytes", "segments")
 
-    def __init__(self, created_at_s: float, reserved_bytes: int, ended_at_s: float | None = None) -> None:
-        self.created_at_s = created_at_s  # Unix time.
-        self.ended_at_s = ended_at_s
+    def __init__(self, reserved_bytes: int, ended_at_s: float | None = None) -> None:
+        self.ended_at_s = ended_at_s  # Time asleep does not count.
         self.reserved_bytes = reserved_bytes  # Not yet written.
         self.extents = bytearray()  # In `_EXTENT_FORMAT`, so that a step leaves no object behind.
         self.segments: list[_Segment] = []
@@ -84,12 +81,12 @@ class Spool:
     def __init__(self, directory: Path, quota_bytes: int) -> None:
         self.used_bytes = 0  # In segments, or reserved.
         self.directory = directory
+        self.retained_ids: Set[bytes] = frozenset()  # The tickets of suspensions.
         self._quota_bytes = quota_bytes
         self._entries = collections.OrderedDict[bytes, _Entry]()  # By ticket ID, oldest first.
         self._segment: _Segment | None = None  # The one that `_descriptor` appends to.
         self._descriptor = -1
         self._segment_number = 0
-        self._retained_ids: Set[bytes] = frozenset()
         self._private_ids: set[bytes] = set()  # The tickets that may still write to a private segment.
         self._disk_limit_bytes, self._disk_measured_at_s = 0, -math.inf
         directory.mkdir(mode=0o700, exist_ok=True)
@@ -103,14 +100,8 @@ class Spool:
 
     def reserve(self, ticket_id: bytes, size_bytes: int) -> None:
         """Set space aside for a ticket's edges. Raise OverloadedError if the quota or the disk does not allow it."""
-        if not self.has_room(size_bytes):
-            self._evict_entries(self._quota_bytes - size_bytes)
-        if not self.has_room(size_bytes):
-            raise OverloadedError(
-                f"the job needs {size_bytes} bytes, and {self.used_bytes} of max_spool_bytes={self._quota_bytes} "
-                f"are in use; the disk allows {max(0, self._disk_limit_bytes)}"
-            )
-        self._entries[ticket_id] = _Entry(time.time(), size_bytes)
+        self._require_room(size_bytes)
+        self._entries[ticket_id] = _Entry(size_bytes)
         self.used_bytes += size_bytes
         if size_bytes >= MIN_PRIVATE_RESERVATION_BYTES:
             self._private_ids.add(ticket_id)
@@ -122,12 +113,33 @@ class Spool:
         if parts:
             self._append_shared_record(*_split_parts(parts))
 
+    def extend_edge(self, ticket_id: bytes, edge_index: int, payload: bytes) -> None:
+        """Append to an edge of a ticket without a reservation. Raise like `reserve` and `append_parts`."""
+        self._require_room(len(payload))
+        self._entries.setdefault(ticket_id, _Entry(0)).reserved_bytes += len(payload)
+        self.used_bytes += len(payload)
+        try:
+            self.append_parts([(ticket_id, edge_index, payload)])
+        finally:
+            self.end_ticket(ticket_id)
+
+    def get_edge_size_bytes(self, ticket_id: bytes, edge_index: int) -> int:
+        entry = self._entries.get(ticket_id)
+        return sum(size_bytes for _, _, size_bytes in entry.list_extents(edge_index)) if entry else 0
+
     def discard_tail(self, ticket_id: bytes, edge_index: int, size_bytes: int) -> None:
         """Remove an edge's last `size_bytes`, which still count against its reservation. Raise like `append_parts`."""
         self._private_ids.discard(ticket_id)
         self._append_shared_record([(ticket_id, edge_index, -size_bytes)], [])
         self._entries[ticket_id].reserved_bytes -= size_bytes
         self.used_bytes -= size_bytes
+
+    def _require_room(self, size_bytes: int) -> None:
+        if not self.has_room(size_bytes):
+            raise OverloadedError(
+                f"the job needs {size_bytes} bytes, and {self.used_bytes} of max_spool_bytes={self._quota_bytes} "
+                f"are in use; the disk allows {max(0, self._disk_limit_bytes)}"
+            )
 
     def _append_private_parts(self, parts: Sequence[EdgePart]) -> list[EdgePart]:
         """Return the parts that belong in the shared segment."""
@@ -192,26 +204,22 @@ class Spool:
             entry.reserved_bytes, entry.ended_at_s = 0, time.monotonic()
 
     def release_ticket(self, ticket_id: bytes) -> None:
+        """Delete a ticket's edges. Nothing else does. One of `retained_ids` stays until it is released again."""
         self._private_ids.discard(ticket_id)
-        if entry := self._entries.pop(ticket_id, None):
+        if ticket_id not in self.retained_ids and (entry := self._entries.pop(ticket_id, None)):
             self.used_bytes -= entry.reserved_bytes
             for segment in entry.segments:
                 segment.ticket_count -= 1
                 self._delete_if_unused(segment)
 
-    def release_older(self, max_age_s: float, retained_ids: Set[bytes]) -> None:
-        """Release the tickets that ended over `max_age_s` ago. Exempt `retained_ids` from that and from eviction."""
-        self._retained_ids = retained_ids
-        for ticket_id in self._list_ended_ids(max_age_s):
-            self.release_ticket(ticket_id)
-
-    def discard_expired(self) -> None:
-        """Release the tickets that are older than RETENTION_S, and delete released bytes from an idle spool."""
-        expired_at_s = time.time() - RETENTION_S
-        for ticket_id in [key for key, entry in self._entries.items() if entry.created_at_s < expired_at_s]:
-            if self._entries[ticket_id].ended_at_s is not None:
-                self.release_ticket(ticket_id)
-        self.close_segment()
+    def list_expired_ids(self, max_age_s: float) -> list[bytes]:
+        """Return the tickets that ended over `max_age_s` ago."""
+        ended_before_s = time.monotonic() - max_age_s
+        return [
+            ticket_id
+            for ticket_id, entry in self._entries.items()
+            if entry.ended_at_s is not None and entry.ended_at_s < ended_before_s
+        ]
 
     async def read_edge(self, ticket_id: bytes, edge_index: int, size_bytes: int, offset_bytes: int = 0) -> bytes:
         """Return `size_bytes` of an edge, not yet verified. Raise NotFoundError if they are not held."""
@@ -266,33 +274,16 @@ class Spool:
             with contextlib.suppress(FileNotFoundError):
                 os.unlink(segment.path)
 
-    def _evict_entries(self, max_used_bytes: int) -> None:
-        for ticket_id in self._list_ended_ids(MIN_RETENTION_S):
-            if not 0 <= max_used_bytes < self.used_bytes:
-                return
-            self.release_ticket(ticket_id)
-
-    def _list_ended_ids(self, min_age_s: float) -> list[bytes]:
-        ended_before_s = time.monotonic() - min_age_s
-        return [
-            ticket_id
-            for ticket_id, entry in self._entries.items()
-            if entry.ended_at_s is not None
-            and entry.ended_at_s < ended_before_s
-            and ticket_id not in self._retained_ids
-        ]
-
     def _load_segment(self, path: Path) -> None:
         """Index the records of a segment, up to the first that is malformed."""
-        status = path.stat()
-        segment = _Segment(str(path), status.st_size)
+        segment = _Segment(str(path), path.stat().st_size)
         self.used_bytes += segment.size_bytes
         with path.open("rb") as file, contextlib.suppress(msgspec.DecodeError, struct.error):
             is_supported = file.read(len(FORMAT_HEADER)) == FORMAT_HEADER
             while is_supported:
                 header = file.read(min(int.from_bytes(file.read(_SIZE_FIELD_BYTES)), segment.size_bytes))
                 for ticket_id, edge_index, size_bytes in _decoder.decode(header):
-                    entry = self._entries.setdefault(ticket_id, _Entry(status.st_mtime, 0, time.monotonic()))
+                    entry = self._entries.setdefault(ticket_id, _Entry(0, time.monotonic()))
                     entry.add_extent(edge_index, segment, file.tell(), size_bytes)
                     file.seek(min(max(size_bytes, 0), segment.size_bytes), os.SEEK_CUR)
         self._delete_if_unused(segment)

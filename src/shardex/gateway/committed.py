@@ -1,7 +1,6 @@
 """What running a request hands to auditing."""
 
-from collections.abc import Awaitable, Callable
-from typing import NamedTuple
+from typing import NamedTuple, Protocol
 
 from shardex.chain.layout import ChainLayout
 from shardex.chain.ticket import Ticket
@@ -15,6 +14,11 @@ class Model(NamedTuple):
     layout: ChainLayout
 
 
+class EdgeReader(Protocol):
+    async def __call__(self, edge_index: int, offset_bytes: int = 0) -> Edge | None:
+        """Return the gateway's copy of the first, the last or a witnessed edge, and None for any other edge index."""
+
+
 class CommittedAttempt(NamedTuple):
     """The positions of one ticket for which every member's commitment was verified."""
 
@@ -22,8 +26,7 @@ class CommittedAttempt(NamedTuple):
     ticket: Ticket
     token_count: int
     edge_digests: list[bytes]  # By edge index.
-    # Returns the gateway's copy of the first, the last or a witnessed edge, and None for any other edge index.
-    read_edge: Callable[[int], Awaitable[Edge | None]]
+    read_edge: EdgeReader
 
     def create_receipt(self, block_index: int) -> Receipt:
         digests = self.edge_digests

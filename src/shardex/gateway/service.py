@@ -6,6 +6,7 @@ import contextlib
 from shardex.accounting.service import create_reader
 from shardex.errors import RevokedError
 from shardex.gateway.api.server import run_api
+from shardex.gateway.auditing.relay import MEMBER_REDIAL_TIMEOUT_S
 from shardex.gateway.engine import Engine
 from shardex.node.memory import collect_garbage_periodically
 from shardex.node.runtime import Node
@@ -13,7 +14,6 @@ from shardex.tasks import retry_until_available, run_together, start_task
 from shardex.trust.revocation import Revocation, RevocationKind
 
 DRAIN_TIMEOUT_S = 5.0
-MEMBER_REDIAL_TIMEOUT_S = 6.0
 _POLL_INTERVAL_S = 0.05
 _REVOCATION_POLL_INTERVAL_S = 1.0
 

@@ -6,6 +6,7 @@ therefore that of a job that computed every position, and a check judges the who
 
 import collections
 import dataclasses
+from collections.abc import Iterable
 
 from shardex.chain.spool import Spool
 from shardex.clock import get_monotonic_s
@@ -80,6 +81,14 @@ class Prefixes:
             prefix.is_released = True
         else:
             self._spool.release_ticket(ticket_id)
+
+    def expire_tickets(self, max_age_s: float, retained_ids: Iterable[bytes]) -> list[bytes]:
+        """Release and return the tickets that ended over `max_age_s` ago. The spool keeps `retained_ids`."""
+        self._spool.retained_ids = frozenset(retained_ids)
+        ticket_ids = self._spool.list_expired_ids(max_age_s)
+        for ticket_id in ticket_ids:
+            self.release_ticket(ticket_id)
+        return ticket_ids
 
     def make_room(self, max_size_bytes: int, spool_size_bytes: int, kept_ticket_id: bytes = b"") -> None:
         """Evict until the caches take at most `max_size_bytes` and the spool can reserve `spool_size_bytes`."""

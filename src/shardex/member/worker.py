@@ -145,7 +145,7 @@ class Worker:
         try:
             while True:
                 await asyncio.sleep(_CLEANUP_INTERVAL_S)
-                self._spool.discard_expired()
+                self._spool.close_segment()  # It may hold only released bytes.
                 jobs = self._runner.jobs.values()
                 self._links.close_unused({edge for job in jobs for edge in (job.source, job.destination)})
         finally:
@@ -153,9 +153,9 @@ class Worker:
             self._spool.close_segment()
 
     def _expire_jobs(self, _: Connection, message: ExpireJobs) -> None:
-        self._spool.release_older(message.max_age_s, frozenset(message.retained_ids))
+        expired_ids = self._runner.prefixes.expire_tickets(message.max_age_s, message.retained_ids)
         for session in self._sessions.values():  # A drain must not wait for the end of a suspension.
-            session.unreleased_ids.difference_update(message.retained_ids)
+            session.unreleased_ids.difference_update(message.retained_ids, expired_ids)
 
     def _open_session(self, connection: Connection, message: OpenSession) -> None:
         self._sessions[connection.peer_id] = GatewaySession(connection, TicketVerifier(message.session_key), set())

@@ -4,12 +4,14 @@ import asyncio
 import collections
 import dataclasses
 import functools
+import logging
 import math
 from collections.abc import Sequence
 from typing import NamedTuple
 
 from shardex.accounting.writer import LedgerWriter
 from shardex.audit.draw import AuditEpoch, compute_draw, select_check
+from shardex.audit.policy import ExcuseCause
 from shardex.audit.probation import compute_probation_rate
 from shardex.chain.layout import ChainLayout
 from shardex.clock import get_monotonic_s
@@ -21,7 +23,10 @@ from shardex.gateway.auditing.epochs import Epochs
 from shardex.gateway.auditing.evidence import RouteEvidence
 from shardex.gateway.auditing.judges import Judges
 from shardex.gateway.auditing.overdue_checks import OVERDUE_CHECK_AGE_S, REPORT_INTERVAL_S, OverdueCheckSharing
+from shardex.gateway.auditing.relay import Relay
 from shardex.gateway.auditing.releases import Releases
+from shardex.gateway.auditing.saved_edges import SavedEdges
+from shardex.gateway.auditing.screens import load_screen
 from shardex.gateway.auditing.stakes import Stakes
 from shardex.gateway.committed import CommittedAttempt, Model
 from shardex.gateway.routing.directory import Directory, MemberState
@@ -29,15 +34,18 @@ from shardex.gateway.running.pricing import compute_screen_credit
 from shardex.ledger.batch import CheckId, OpenCheck, get_job_check_id
 from shardex.ledger.records import Disposition, JobRecord, Outcome
 from shardex.node.runtime import Node
-from shardex.tasks import run_periodically, run_together, start_task
+from shardex.tasks import retry_until_available, run_periodically, run_together, start_task
 from shardex.transport.messages import NodeAddress
 from shardex.transport.pool import ConnectionPool
 from shardex.trust.identity import Role
+
+logger = logging.getLogger(__name__)
 
 MIN_EVIDENCE_BUDGET_BYTES = 48 << 20
 EVIDENCE_SHARE_OF_MEMORY = 1 / 16  # Encoding and encrypting a call to a replica make further copies.
 MIN_PASSED_CHECK_COUNT_FOR_BATCHING = 64
 UPDATE_INTERVAL_S = 1.0
+FAILED_CHECK_RETRY_DELAY_S = 10.0
 _DRAIN_POLL_INTERVAL_S = 0.05
 
 
@@ -48,6 +56,8 @@ class _OpenAttempt:
     computed_credit: int = 0  # The size of each job in its draw and its window, whatever it is paid.
     check_ids: dict[int, CheckId] = dataclasses.field(default_factory=dict)  # By block index.
     screen_rates: dict[int, float] = dataclasses.field(default_factory=dict)  # Likewise, if `charges_screens`.
+    saving_task: asyncio.Task[None] | None = None  # From the first draw that opens a check.
+    may_be_adopted: bool = False  # This gateway was fenced after such a draw.
 
 
 class _Check(NamedTuple):
@@ -70,18 +80,21 @@ class Auditor:
         self._gateway_count = 1
         self.charges_screens = node.config.charge_screens
         self._gateways = ConnectionPool(node.endpoint, Role.GATEWAY)
-        self._sharing = OverdueCheckSharing(node.endpoint, self._gateways, directory)
+        self._saved_edges = SavedEdges(node.data_directory, node.config.max_spool_bytes)
+        self._relay = Relay(node.endpoint, node.registry, directory, node.node_id, self._saved_edges.spool)
+        self._sharing = OverdueCheckSharing(node.endpoint, self._relay.pool, directory, node.registry)
         self._stakes = Stakes(node.endpoint, self._gateways, directory, writer)
         self._epochs = Epochs(node.registry, directory, node.node_id)
         self.judges = Judges(node.endpoint, node.registry, node.trust, node.data_directory)
         self.replica_prober = self.judges.prober
-        self._checker = Checker(directory, self._epochs, self.judges, writer, node.identity)
+        self._checker = Checker(directory, self._epochs, self.judges, writer, node.identity, self._saved_edges)
         budget_bytes = int(EVIDENCE_SHARE_OF_MEMORY * node.config.get_usable_memory_bytes())
         self._budgets = EvidenceBudgets(max(MIN_EVIDENCE_BUDGET_BYTES, budget_bytes))
-        self._releases = Releases(directory, node.registry, writer)
+        self._releases = Releases(directory, node.registry, writer, self._saved_edges)
         self._batches = CheckBatches()
         self._attempts: dict[bytes, _OpenAttempt] = {}  # By ticket ID.
         self._checks: dict[CheckId, _Check] = {}
+        self._adoption_tasks: set[asyncio.Task[None]] = set()  # They wait for a manifest, or check a screen.
 
     async def start(self) -> None:
         await self._epochs.start()
@@ -89,6 +102,7 @@ class Auditor:
     async def run(self) -> None:
         await run_together(
             self.replica_prober.run(),
+            self._relay.run(),
             run_periodically(self._epochs.update, UPDATE_INTERVAL_S),
             run_periodically(self._share_overdue_checks, REPORT_INTERVAL_S),
             run_periodically(self._stakes.send_report, REPORT_INTERVAL_S),
@@ -109,6 +123,8 @@ class Auditor:
         self.drop_checks()
         self.judges.close()
         self._gateways.close()
+        self._relay.pool.close()
+        self._saved_edges.spool.close_segment()
 
     def set_other_gateways(self, addresses: Sequence[NodeAddress]) -> None:
         """`addresses` are those of this cell, with which each member's window is shared."""
@@ -116,7 +132,7 @@ class Auditor:
         self._gateways.set_addresses(addresses)
 
     def count_unresolved_checks(self) -> int:
-        return sum(not check.driver.is_resolved for check in self._checks.values())
+        return sum(not check.driver.is_resolved for check in self._checks.values()) + len(self._adoption_tasks)
 
     def add_metrics(self) -> None:
         add_metric = self._node.metrics.add
@@ -125,6 +141,9 @@ class Auditor:
             name = outcome.name.lower()
             get_count = functools.partial(self._checker.outcome_counts.__getitem__, outcome)
             add_metric(f"checks_{name}_total", f"Checks that ended as {name}.", get_count)
+        for cause in ExcuseCause:
+            get_count = functools.partial(self._checker.excuse_counts.__getitem__, cause)
+            add_metric(f"excuses_{cause.value}_total", f"Jobs without a verdict, with cause {cause.value}.", get_count)
 
     def open_attempt(self, members: Sequence[MemberState]) -> bytes:
         """Return a new ticket ID."""
@@ -154,6 +173,8 @@ class Auditor:
             if self.charges_screens and rates.uses_screens and not is_forced:
                 state.screen_rates[index] = max(min_rate, rates.total_rate) - rates.replica_rate
             dispositions.append(disposition)
+        if any(disposition.opens_check for disposition in dispositions):
+            state.saving_task = start_task(self._saved_edges.save_attempt(attempt, state.saving_task))
         return dispositions
 
     def compute_screen_fee(self, attempt: CommittedAttempt, jobs: list[JobRecord]) -> int:
@@ -179,8 +200,15 @@ class Auditor:
                 member.lag.resolve_check(get_job_check_id(job))
         receipts = [job.signed_receipt.receipt for job in jobs]
         has_reused_prefix = attempt.ticket.cached_token_count > 0 and not attempt.ticket.is_resumed
-        route = RouteEvidence(self._directory, attempt.model, receipts, attempt.read_edge, has_reused_prefix)
-        self._check_route(route, [job for job in jobs if job.disposition.opens_check], is_adopted=False)
+        route = RouteEvidence(
+            self._directory, self._relay, attempt.model, receipts, attempt.read_edge, has_reused_prefix
+        )
+        tasks = [self._start_check(route, job, is_adopted=False) for job in jobs if job.disposition.opens_check]
+        # Only a gateway that has owned every check of a ticket knows when none needs its edges. Otherwise they expire.
+        if tasks and not state.may_be_adopted:
+            start_task(self._release_after_checks(route, tasks))
+        elif not state.may_be_adopted:
+            self._releases.release_route(route)
         utilizations = (member.lag.get_utilization() for member in state.members)
         self._batches.observe_lags(attempt.ticket.manifest_id, utilizations)
 
@@ -199,18 +227,18 @@ class Auditor:
             if ticket_id not in self._attempts:
                 checks_by_ticket[ticket_id].append(check)
         for ticket_checks in checks_by_ticket.values():
-            jobs, receipts = [check.job for check in ticket_checks], ticket_checks[0].route
-            if manifest := self._node.registry.get_manifest(receipts[0].manifest_id):
-                model = Model(manifest, ChainLayout(manifest.content))
-                self._check_route(RouteEvidence(self._directory, model, receipts), jobs, is_adopted=True)
-            else:
-                for job in jobs:
-                    self._checker.record_outcome(job.signed_receipt.receipt, Outcome.EXCUSED)
+            task = start_task(self._adopt_ticket(ticket_checks))
+            self._adoption_tasks.add(task)
+            task.add_done_callback(self._adoption_tasks.discard)
 
     def drop_checks(self) -> None:
         """Forget every check, because this gateway was fenced and they belong to their adopter."""
         while self._checks:
             self._checks.popitem()[1].cancel()
+        for task in self._adoption_tasks:
+            task.cancel()
+        for state in self._attempts.values():
+            state.may_be_adopted = state.saving_task is not None
 
     def expedite_checks(self, manifest_id: str) -> None:
         self._batches.start_now(manifest_id)
@@ -218,15 +246,33 @@ class Auditor:
     async def _share_overdue_checks(self) -> None:
         due_s = get_monotonic_s() - OVERDUE_CHECK_AGE_S
         drivers = ((check_id, check.driver) for check_id, check in self._checks.items())
-        self._sharing.send_report([key for key, each in drivers if each.started_at_s < due_s and not each.is_resolved])
+        self._sharing.send_report(
+            [key for key, each in drivers if each.started_at_s < due_s and each.is_limiting_windows]
+        )
         self._sharing.expire_reports()
 
-    def _check_route(self, route: RouteEvidence, jobs: list[JobRecord], is_adopted: bool) -> None:
-        tasks = [self._start_check(route, job, is_adopted) for job in jobs]
-        if not tasks:
-            self._releases.release_route(route)
-        elif not (is_adopted and jobs[0].is_running):  # A fenced gateway may still run the ticket, and draw it again.
-            start_task(self._release_after_checks(route, tasks))
+    async def _adopt_ticket(self, checks: list[OpenCheck]) -> None:
+        registry, signed = self._node.registry, checks[0].job.signed_receipt
+        if not registry.get_manifest(signed.receipt.manifest_id):
+            await retry_until_available(registry.manifests.refresh)
+        if not (manifest := registry.get_manifest(signed.receipt.manifest_id)):
+            for check in checks:
+                self._checker.excuse_job(check.job.signed_receipt.receipt, ExcuseCause.REVOKED_MODEL)
+            return
+        model = Model(manifest, ChainLayout(manifest.content))
+        if signed.receipt.salt:
+            route = RouteEvidence(self._directory, self._relay, model, checks[0].route)
+            for check in checks:
+                self._start_check(route, check.job, is_adopted=True)
+        else:
+            await asyncio.gather(*(self._check_adopted_screen(model, check.job) for check in checks))
+
+    async def _check_adopted_screen(self, model: Model, job: JobRecord) -> None:
+        """A job of format version 1 has no salt either. No gateway has its edges."""
+        if evidence := await load_screen(self._relay, model, job.signed_receipt):
+            await self._checker.judge_screen(model, evidence, job.disposition == Disposition.REPLICA)
+        else:
+            self._checker.excuse_job(job.signed_receipt.receipt, ExcuseCause.LOST_EDGE)
 
     async def _release_after_checks(self, route: RouteEvidence, tasks: list[asyncio.Task[None]]) -> None:
         for task in tasks:
@@ -240,8 +286,8 @@ class Auditor:
                 return check.task
             check.cancel()  # The job's final check replaces its provisional one.
         driver = CheckDriver(self._node, self._checker, self._budgets, route, job)
-        if is_adopted and not driver.is_resolved:  # The member's lag at the previous gateway is unknown.
-            self._directory.get_member(check_id[-1]).lag.block_until_resolved(check_id)
+        if is_adopted:
+            driver.block_window()
         self._checks[check_id] = _Check(job, driver, start_task(self._run_check(driver, job, is_adopted)))
         return self._checks[check_id].task
 
@@ -252,5 +298,11 @@ class Auditor:
         is_urgent = is_adopted or window.passed_check_count < MIN_PASSED_CHECK_COUNT_FOR_BATCHING
         if not is_urgent and job.disposition != Disposition.ESCALATION:
             await self._batches.wait_for_batch(receipt.manifest_id, window.get_utilization())
-        await driver.run_check(is_adopted)
+        while True:
+            try:
+                await driver.run_check(is_adopted)
+                break
+            except Exception:  # No other task would ever resolve the check.
+                logger.exception("the check of member_id=%s failed, and will be repeated", receipt.member_id)
+                await asyncio.sleep(FAILED_CHECK_RETRY_DELAY_S)
         del self._checks[get_job_check_id(job)]

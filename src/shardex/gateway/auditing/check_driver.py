@@ -37,6 +37,7 @@ class CheckDriver:
         self, node: Node, checker: Checker, budgets: EvidenceBudgets, route: RouteEvidence, job: JobRecord
     ) -> None:
         self.is_resolved = not job.disposition.opens_check  # Then only suspensions remain.
+        self.is_limiting_windows = not self.is_resolved
         self.started_at_s = math.inf
         self._registry = node.registry
         self._trust = node.trust
@@ -49,27 +50,46 @@ class CheckDriver:
         self._check_key = create_check_key(self._receipt.ticket_id, self._receipt.block_index)
         self._edges: dict[int, Edge] = {}  # The last two that were loaded.
         self._reservation: contextlib.AsyncExitStack | None = None
-        self._round_snapshot: tuple[policy.RouteStatus, list[bytes]] | None = None
+        self._round_snapshot: tuple[policy.RouteStatus, list[bytes | None]] | None = None
+        self._watch: contextlib.ExitStack | None = None
 
     async def run_check(self, is_adopted: bool) -> None:
         """Raise CancelledError if this gateway is revoked, so that the check stays open for its adopter."""
         index, self.started_at_s = self._receipt.block_index, get_monotonic_s()
         status = await self._read_status() if is_adopted else self._get_status()
         try:
+            if is_adopted:
+                self._watch_members()
             if index not in status.convicted_indices or status.suspended_indices:
                 await self._run_policy(None if self.is_resolved else index, status.suspended_indices)
+            elif not self.is_resolved:
+                self._checker.excuse_counts[policy.ExcuseCause.CONVICTED_MEMBER] += 1
         except RevokedError:
             if not self._trust.is_revoked(self._route.model.manifest):
                 raise asyncio.CancelledError from None
-            await self._set_suspensions((await self._read_status()).suspended_indices, False)
+            indices = (await self._read_status()).suspended_indices
+            self._checker.excuse_counts[policy.ExcuseCause.REVOKED_MODEL] += len(
+                indices if self.is_resolved else {index, *indices}
+            )
+            await self._set_suspensions(indices, False)
         finally:
+            if self._watch:
+                self._watch.close()
+                self._watch = None
             await self._release_edges()
         if self.is_resolved:
             self._checker.close_remainder(self._receipt)
         else:
             self._resolve_job(Outcome.EXCUSED, has_remainder=False)
 
+    def block_window(self) -> None:
+        """Give the member no job until the verdict, because its lag since the checked job is unknown."""
+        if not self.is_resolved:
+            self.is_limiting_windows = True
+            self._route.members[self._receipt.block_index].lag.block_until_resolved(get_check_id(self._receipt))
+
     def release_windows(self) -> None:
+        self.is_limiting_windows = False
         self._route.members[self._receipt.block_index].lag.resolve_check(get_check_id(self._receipt))
         for edge_index in range(len(self._route.members) + 1):
             self._set_pause(edge_index, False)
@@ -93,6 +113,8 @@ class CheckDriver:
             case policy.LoadEdge(edge_index):
                 return await self._load_edge(edge_index)
             case policy.JudgeBlocks(span):
+                if not self.is_limiting_windows:
+                    self.block_window()
                 disposition = self._disposition if checked_index in span else Disposition.ESCALATION
                 return await self._checker.judge_blocks(self._route, span, self._edges, disposition)
             case policy.ReadStatus():
@@ -105,7 +127,12 @@ class CheckDriver:
                 await self._set_suspensions(block_indices, is_suspended)
             case policy.ResolveJob(outcome, has_remainder):
                 self._resolve_job(outcome, has_remainder)
+            case policy.ReleaseWindows():
+                self.release_windows()
+            case policy.CountExcuse(cause):
+                self._checker.excuse_counts[cause] += 1
             case policy.WaitForChange(timeout_s):
+                self._watch_members()
                 await self._release_edges()
                 return await self._wait_for_change(timeout_s)
         return None
@@ -132,10 +159,16 @@ class CheckDriver:
     def _set_pause(self, edge_index: int, is_paused: bool) -> None:
         for index in self._route.list_holder_indices(edge_index):
             window = self._route.members[index].lag
-            if is_paused and not self.is_resolved:
+            if is_paused and self.is_limiting_windows:
                 window.block_until_resolved((self, edge_index))
             else:
                 window.resolve_check((self, edge_index))
+
+    def _watch_members(self) -> None:
+        if self._watch is None:
+            self._watch = contextlib.ExitStack()
+            member_ids = [member.member_id for member in self._route.members.values()]
+            self._watch.enter_context(self._route.relay.watch_members(member_ids))
 
     async def _release_edges(self) -> None:
         self._edges = {}
@@ -155,7 +188,7 @@ class CheckDriver:
         return self._get_status()
 
     def _get_status(self) -> policy.RouteStatus:
-        members, rows = self._route.members.items(), self._registry.suspensions.rows
+        members, rows, relay = self._route.members.items(), self._registry.suspensions.rows, self._route.relay
         return policy.RouteStatus(
             {index for index, member in members if member.is_convicted},
             {
@@ -163,16 +196,19 @@ class CheckDriver:
                 for index, member in members
                 if (row := rows.get(member.member_id)) and self._check_key in row.check_keys
             },
-            {index for index, member in members if member.connection},
+            {index for index, member in members if relay.get_session_id(member) is not None},
+            relay.has_absent_gateway(),
         )
 
-    def _get_snapshot(self) -> tuple[policy.RouteStatus, list[bytes]]:
-        return self._get_status(), [member.session_key for member in self._route.members.values()]
+    def _get_snapshot(self) -> tuple[policy.RouteStatus, list[bytes | None]]:
+        return self._get_status(), list(map(self._route.relay.get_session_id, self._route.members.values()))
 
     async def _wait_for_change(self, timeout_s: float) -> float:
         """Compare with the start of the round, because a member may have reconnected after its fetch failed."""
         for poll_count in range(1, round(timeout_s / _POLL_INTERVAL_S) + 1):
             await asyncio.sleep(_POLL_INTERVAL_S)
+            if self._trust.is_revoked(self._route.model.manifest):
+                raise RevokedError(f"manifest_id={self._receipt.manifest_id} is revoked")
             if self._get_snapshot() != self._round_snapshot:
                 return poll_count * _POLL_INTERVAL_S
         return timeout_s

@@ -1,17 +1,20 @@
 """Obtains a verdict on loaded edges, from a screener or a replica. Only a replica's verdict convicts."""
 
+import asyncio
 import collections
 import logging
 import time
 
 from shardex.accounting.writer import LedgerWriter
 from shardex.audit.evidence import Evidence
+from shardex.audit.policy import ExcuseCause
 from shardex.audit.score import do_outputs_agree
 from shardex.audit.verdict import Verdict
 from shardex.errors import RevokedError, ShardexError
 from shardex.gateway.auditing.epochs import Epochs
 from shardex.gateway.auditing.evidence import RouteEvidence, request_signature
 from shardex.gateway.auditing.judges import Judges
+from shardex.gateway.auditing.saved_edges import SavedEdges
 from shardex.gateway.auditing.screens import Screen, run_screen
 from shardex.gateway.committed import Model
 from shardex.gateway.edges import Edge
@@ -20,6 +23,7 @@ from shardex.ledger.batch import get_check_id
 from shardex.ledger.receipt import Receipt, SignedReceipt
 from shardex.ledger.records import TREASURY_ACCOUNT_ID, Disposition, JobRecord, Outcome, RequestRecord, Resolution
 from shardex.model.admissibility import is_admissible
+from shardex.tasks import start_task
 from shardex.transport.file_buffer import cast_to_field
 from shardex.trust.identity import Identity
 
@@ -32,9 +36,17 @@ _CONFIRMED_BY_SCREEN = Verdict(is_mismatch=False, has_unverified_token=False, sc
 
 class Checker:
     def __init__(
-        self, directory: Directory, epochs: Epochs, judges: Judges, writer: LedgerWriter, identity: Identity
+        self,
+        directory: Directory,
+        epochs: Epochs,
+        judges: Judges,
+        writer: LedgerWriter,
+        identity: Identity,
+        saved_edges: SavedEdges,
     ) -> None:
         self.outcome_counts: collections.Counter[Outcome] = collections.Counter()
+        self.excuse_counts: collections.Counter[ExcuseCause] = collections.Counter()
+        self._saved_edges = saved_edges
         self._directory = directory
         self._epochs = epochs
         self._judges = judges
@@ -63,6 +75,21 @@ class Checker:
                 return _CONFIRMED_BY_SCREEN
         return await self._judge_job(model, evidence, disposition == Disposition.REPLICA, route.has_reused_prefix)
 
+    async def judge_screen(self, model: Model, evidence: Evidence, is_drawn: bool) -> bool:
+        """Resolve the open check of a screen, and return whether it passed."""
+        receipt = evidence.signed_receipt.receipt
+        try:
+            verdict = await self._judge_job(model, evidence, is_drawn)
+        except RevokedError:
+            self.excuse_job(receipt, ExcuseCause.REVOKED_MODEL)
+            return False
+        self.record_outcome(receipt, Outcome.CONVICTED if verdict.is_mismatch else Outcome.PASSED)
+        return not verdict.is_mismatch
+
+    def excuse_job(self, receipt: Receipt, cause: ExcuseCause) -> None:
+        self.excuse_counts[cause] += 1
+        self.record_outcome(receipt, Outcome.EXCUSED)
+
     def record_outcome(self, receipt: Receipt, outcome: Outcome, has_remainder: bool = False) -> None:
         self.outcome_counts[outcome] += 1
         if outcome != Outcome.PASSED:
@@ -86,18 +113,18 @@ class Checker:
             self._writer.defer_screen(record)
             return True
         self._writer.count_checks(screen_count=1)
+        # A fence cancels this task but not the record, whose check would then stay open without an owner.
+        return await asyncio.shield(start_task(self._record_and_judge_screen(model, record, screen))) and does_agree
+
+    async def _record_and_judge_screen(self, model: Model, record: RequestRecord, screen: Screen) -> bool:
+        evidence, receipt = screen.evidence, screen.evidence.signed_receipt.receipt
+        for edge_index, edge in enumerate((evidence.input, evidence.output), receipt.block_index):
+            await self._saved_edges.append_edge(receipt.ticket_id, edge_index, edge)
         try:
             await self._writer.commit(record, None)
         except ShardexError:
             return False  # A replica judges the screened job instead.
-        outcome = Outcome.EXCUSED
-        try:
-            verdict = await self._judge_job(model, screen.evidence, screen.is_drawn)
-            outcome = Outcome.CONVICTED if verdict.is_mismatch else Outcome.PASSED
-        except RevokedError:
-            pass
-        self.record_outcome(receipt, outcome)
-        return does_agree and outcome == Outcome.PASSED
+        return await self.judge_screen(model, evidence, screen.is_drawn)
 
     async def _judge_job(
         self, model: Model, evidence: Evidence, is_random: bool, has_reused_prefix: bool = False

@@ -2,29 +2,23 @@
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Iterable
 from pathlib import Path
 
 from shardex.chain.checks import FetchEdge, SignReceipt
 from shardex.errors import ShardexError
-from shardex.gateway.committed import Model
+from shardex.gateway.auditing.relay import FETCH_TIMEOUT_S, HEDGE_BYTES_PER_S, Relay
+from shardex.gateway.committed import EdgeReader, Model
 from shardex.gateway.edges import Edge, collect_edge, compute_edge_digest
 from shardex.gateway.routing.directory import Directory, MemberState
 from shardex.ledger.receipt import Receipt, SignedReceipt, sign_receipt, verify_receipt
 from shardex.tasks import start_task
 from shardex.trust.identity import Identity
 
-FETCH_TIMEOUT_S = 2.0
 SIGNATURE_TIMEOUT_S = 0.5
 # The other end of an edge is also asked if the first is slower than this.
 _HEDGE_DELAY_S = 0.25
-_HEDGE_BYTES_PER_S = 2e6  # Below a home uplink.
 _SLOW_UPLINK_BYTES_PER_S = 5e5
-
-
-def compute_fetch_timeout_s(size_bytes: int) -> float:
-    """The transport does not count the time in which the transfer progresses."""
-    return FETCH_TIMEOUT_S + size_bytes / _HEDGE_BYTES_PER_S
 
 
 def compute_overdue_delay_s(size_bytes: int) -> float:
@@ -32,19 +26,21 @@ def compute_overdue_delay_s(size_bytes: int) -> float:
 
 
 def compute_hedge_delay_s(size_bytes: int) -> float:
-    return _HEDGE_DELAY_S + size_bytes / _HEDGE_BYTES_PER_S
+    return _HEDGE_DELAY_S + size_bytes / HEDGE_BYTES_PER_S
 
 
 class RouteEvidence:
     def __init__(
         self,
         directory: Directory,
+        relay: Relay,
         model: Model,
         receipts: Iterable[Receipt],
-        read_edge: Callable[[int], Awaitable[Edge | None]] | None = None,
+        read_edge: EdgeReader | None = None,
         has_reused_prefix: bool = False,
     ) -> None:
-        """`read_edge` returns the gateway's own copies; an adopter has none."""
+        """`read_edge` returns the gateway's own copies; an adopter asks for the saved ones instead."""
+        self.relay = relay
         self.model = model
         self.has_reused_prefix = has_reused_prefix
         self.receipts = {receipt.block_index: receipt for receipt in receipts}
@@ -78,15 +74,18 @@ class RouteEvidence:
             for fetch in asyncio.as_completed(fetches):
                 if edge := await fetch:
                     return edge
-            return None
         finally:
             for task in fetches:  # The slower copy must not outlive the check's memory reservation.
                 task.cancel()
+        if self._read_edge:
+            return None
+        ticket_id, size_bytes = self.receipts[checked_index].ticket_id, self.get_edge_size_bytes(edge_index)
+        return await self._verify_edge(edge_index, await self.relay.fetch_saved_edge(ticket_id, edge_index, size_bytes))
 
     async def _fetch_edge(self, block_index: int, edge_index: int, temporary_directory: Path) -> Edge | None:
         async def fetch_part(size_bytes: int, offset_bytes: int) -> bytes:
             request = FetchEdge(self.receipts[block_index].ticket_id, edge_index, size_bytes, offset_bytes)
-            return await self.members[block_index].call(request, compute_fetch_timeout_s(size_bytes), size_bytes)
+            return await self.relay.fetch_from_member(self.members[block_index], request)
 
         try:
             edge = await collect_edge(fetch_part, self.get_edge_size_bytes(edge_index), temporary_directory)

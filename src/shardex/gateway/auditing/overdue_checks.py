@@ -1,10 +1,12 @@
-"""Makes a slow check limit its member's window at every gateway of the cell, not only at the one that owns it."""
+"""Makes a slow check limit its member's window at every gateway of its cell, not only at the one that owns it."""
 
+import collections
 from typing import NamedTuple
 
 from shardex.clock import get_monotonic_s
 from shardex.gateway.routing.directory import Directory
 from shardex.ledger.batch import CheckId
+from shardex.registry.registry import Registry
 from shardex.transport.connection import Connection
 from shardex.transport.endpoint import Endpoint
 from shardex.transport.messages import Message
@@ -29,19 +31,27 @@ class _Report(NamedTuple):
 
 
 class OverdueCheckSharing:
-    def __init__(self, endpoint: Endpoint, gateways: ConnectionPool, directory: Directory) -> None:
+    def __init__(self, endpoint: Endpoint, gateways: ConnectionPool, directory: Directory, registry: Registry) -> None:
         self._directory = directory
+        self._registry = registry
         self._gateways = gateways
         self._reports: dict[str, _Report] = {}  # By gateway ID; none is empty.
-        self._has_overdue_checks = False
+        self._informed_ids: set[str] = set()  # The gateways whose last report was not empty.
         endpoint.on_message(OverdueChecks, self._handle_report, Role.GATEWAY)
 
     def send_report(self, check_ids: list[CheckId]) -> None:
         """`check_ids` are this gateway's overdue checks, oldest first."""
-        if check_ids or self._has_overdue_checks:
-            for connection in self._gateways.connections.values():
-                connection.send(OverdueChecks(check_ids[:MAX_REPORTED_CHECK_COUNT]))
-        self._has_overdue_checks = bool(check_ids)
+        ids_by_cell = collections.defaultdict[int | None, list[CheckId]](list)
+        for check_id in check_ids:
+            if member := self._registry.members.rows.get(check_id[-1]):
+                ids_by_cell[member.cell].append(check_id)
+        previous_ids, self._informed_ids = self._informed_ids, set()
+        for gateway_id, connection in self._gateways.connections.items():
+            service = self._registry.services.rows.get(gateway_id)
+            if reported_ids := ids_by_cell[service.cell] if service else []:
+                self._informed_ids.add(gateway_id)
+            if reported_ids or gateway_id in previous_ids:
+                connection.send(OverdueChecks(reported_ids[:MAX_REPORTED_CHECK_COUNT]))
 
     def expire_reports(self) -> None:
         for gateway_id, report in list(self._reports.items()):

@@ -8,6 +8,7 @@ from shardex.accounting.writer import LedgerWriter
 from shardex.chain.messages import ExpireJobs, ReleaseJobs
 from shardex.clock import get_monotonic_s
 from shardex.gateway.auditing.evidence import RouteEvidence
+from shardex.gateway.auditing.saved_edges import SavedEdges
 from shardex.gateway.routing.directory import Directory, MemberState
 from shardex.registry.registry import Registry
 from shardex.registry.suspensions import list_suspending_ticket_ids
@@ -26,7 +27,8 @@ class _Batch:
 
 
 class Releases:
-    def __init__(self, directory: Directory, registry: Registry, writer: LedgerWriter) -> None:
+    def __init__(self, directory: Directory, registry: Registry, writer: LedgerWriter, saved_edges: SavedEdges) -> None:
+        self._saved_edges = saved_edges
         self._directory = directory
         self._registry = registry
         self._writer = writer
@@ -35,6 +37,7 @@ class Releases:
         self._batches: dict[MemberState, _Batch] = collections.defaultdict(_Batch)
 
     def release_route(self, route: RouteEvidence) -> None:
+        self._saved_edges.spool.release_ticket(route.receipts[0].ticket_id)
         for index, member in route.members.items():
             batch = self._batches[member]
             batch.ticket_ids.append(route.receipts[index].ticket_id)
@@ -43,6 +46,7 @@ class Releases:
                 self._send_batch(member)
 
     def release_immediately(self, ticket_id: bytes, members: Iterable[MemberState]) -> None:
+        self._saved_edges.spool.release_ticket(ticket_id)
         for member in members:
             self._batches[member].ticket_ids.append(ticket_id)
             self._send_batch(member)
@@ -55,7 +59,7 @@ class Releases:
                 self._send_batch(member)
 
     async def send_expiry_when_due(self) -> None:
-        """Release the tickets whose ReleaseJobs was lost with a gateway or a connection: no check is as old as they."""
+        """Release the tickets that were adopted, or whose ReleaseJobs was lost: no check is as old as they."""
         if get_monotonic_s() < self._expiry_due_s and self._retained_ids == list_suspending_ticket_ids(self._registry):
             return
         oldest_check_time_s = await self._writer.read_oldest_check_time_s()
@@ -63,6 +67,7 @@ class Releases:
         self._retained_ids = list_suspending_ticket_ids(self._registry)
         self._expiry_due_s = get_monotonic_s() + EXPIRY_INTERVAL_S
         message = ExpireJobs(time.time() - oldest_check_time_s + EXPIRY_MARGIN_S, self._retained_ids)
+        self._saved_edges.expire_tickets(message.max_age_s, message.retained_ids)
         for member in self._directory.members.values():
             member.send(message)
 

@@ -1,22 +1,26 @@
 """Has another member recompute a drawn job."""
 
+import asyncio
 import random
 from collections.abc import Container
 from typing import NamedTuple
 
 from shardex.audit.draw import compute_draw
 from shardex.audit.evidence import Evidence
+from shardex.audit.policy import MIN_RETRY_DELAY_S, OUTER_EDGE_ROUND_COUNT
 from shardex.audit.rates import MIN_SCREENER_COUNT
 from shardex.chain.checks import RunScreen
 from shardex.chain.layout import MIN_MULTIPLICATIONS_PER_S
 from shardex.errors import ProtocolError, ShardexError
 from shardex.gateway.auditing.epochs import Epochs
+from shardex.gateway.auditing.relay import Relay
 from shardex.gateway.committed import Model
 from shardex.gateway.edges import compute_edge_digest
 from shardex.gateway.routing.directory import Directory, MemberState
 from shardex.ledger.receipt import Receipt, SignedReceipt, verify_receipt
 from shardex.model.job_layout import BlockLayout
 from shardex.transport.connection import MIN_BYTES_PER_S
+from shardex.transport.file_buffer import cast_to_field
 
 MIN_SCREEN_TIMEOUT_S = 1.5
 MAX_SCREENER_ATTEMPT_COUNT = 4
@@ -55,6 +59,34 @@ async def run_screen(
         draw = compute_draw(epoch.seed, ticket_id, receipt.block_index, screener.member_id)
         return Screen(evidence, draw < epoch.screen_mode_rates.replica_rate)
     return None
+
+
+async def load_screen(relay: Relay, model: Model, signed: SignedReceipt) -> Evidence | None:
+    """Return an adopted screen with the edges that its gateway saved, or None once no gateway has them."""
+    with relay.watch_members([signed.receipt.member_id]):
+        failed_round_count = 0
+        while failed_round_count < OUTER_EDGE_ROUND_COUNT:
+            has_absent_gateway = relay.has_absent_gateway()
+            if evidence := await _fetch_screen(relay, model, signed):
+                return evidence
+            failed_round_count = 0 if has_absent_gateway else failed_round_count + 1
+            await asyncio.sleep(MIN_RETRY_DELAY_S)
+    return None
+
+
+async def _fetch_screen(relay: Relay, model: Model, signed: SignedReceipt) -> Evidence | None:
+    receipt, row_sizes_bytes = signed.receipt, model.layout.row_sizes_bytes
+
+    async def fetch_edge(edge_index: int, row_count: int, digest: bytes) -> bytes:
+        edge = await relay.fetch_saved_edge(receipt.ticket_id, edge_index, row_count * row_sizes_bytes[edge_index])
+        return cast_to_field(edge) if edge and await compute_edge_digest(edge, b"") == digest else b""
+
+    if not (input_edge := await fetch_edge(receipt.block_index, receipt.token_count, receipt.input_digest)):
+        return None
+    job = Evidence(signed, input_edge, b"").create_job_input()
+    row_count = BlockLayout(model.manifest.content, receipt.block_index).count_output_rows(job)
+    output_edge = await fetch_edge(receipt.block_index + 1, row_count, receipt.output_digest)
+    return Evidence(signed, input_edge, output_edge) if output_edge else None
 
 
 async def _call_screener(screener: MemberState, model: Model, request: RunScreen, receipt: Receipt) -> Evidence:

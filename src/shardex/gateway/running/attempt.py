@@ -58,13 +58,15 @@ class EdgeCopies:
         elif edge_index in self._witnessed_indices:
             self._spool.discard_tail(self._ticket.ticket_id, edge_index, size_bytes)
 
-    async def read_edge(self, token_count: int, edge_index: int) -> Edge | None:
-        size_bytes = self._get_size_bytes(edge_index, token_count)
+    async def read_edge(self, token_count: int, edge_index: int, offset_bytes: int = 0) -> Edge | None:
+        size_bytes = self._get_size_bytes(edge_index, token_count) - offset_bytes
+        read_part = functools.partial(self._read_part, edge_index, offset_bytes)
         with contextlib.suppress(NotFoundError):
-            return await collect_edge(functools.partial(self._read_part, edge_index), size_bytes, self._spool.directory)
+            return await collect_edge(read_part, size_bytes, self._spool.directory)
         return None
 
-    async def _read_part(self, edge_index: int, size_bytes: int, offset_bytes: int) -> bytes:
+    async def _read_part(self, edge_index: int, start_offset_bytes: int, size_bytes: int, offset_bytes: int) -> bytes:
+        offset_bytes += start_offset_bytes
         if edge_index in self._buffers:
             return self._buffers[edge_index][offset_bytes : offset_bytes + size_bytes]
         return await self._spool.read_edge(self._ticket.ticket_id, edge_index, size_bytes, offset_bytes)

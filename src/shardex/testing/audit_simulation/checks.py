@@ -7,8 +7,9 @@ from shardex.audit import policy
 from shardex.audit.verdict import Verdict
 from shardex.gateway.auditing.auditor import MIN_PASSED_CHECK_COUNT_FOR_BATCHING
 from shardex.gateway.auditing.check_batches import compute_batch_interval_s
-from shardex.gateway.auditing.evidence import compute_fetch_timeout_s, compute_hedge_delay_s, compute_overdue_delay_s
+from shardex.gateway.auditing.evidence import compute_hedge_delay_s, compute_overdue_delay_s
 from shardex.gateway.auditing.overdue_checks import OVERDUE_CHECK_AGE_S, REPORT_INTERVAL_S
+from shardex.gateway.auditing.relay import compute_fetch_timeout_s
 from shardex.ledger.records import Disposition, Outcome
 from shardex.registry.suspensions import compute_witness_period
 from shardex.testing.audit_simulation.world import Attempt, Member, Process, World
@@ -45,6 +46,7 @@ class Check:
 
     def _run_check(self, is_adopted: bool) -> Process:
         world, window = self._world, self._windows[self._block_index]
+        self._is_blocking = not self.is_resolved
         if is_adopted and not self.is_resolved:
             window.block_until_resolved(self)
         elif (
@@ -70,7 +72,7 @@ class Check:
             event = yield from self._perform_action(action)
 
     def _report_overdue(self) -> Process:
-        if not self.is_resolved:
+        if self._is_blocking:
             for window in self.attempt.members[self._block_index].windows:
                 window.add_remote_check((self, "remote"))
         yield from ()
@@ -95,6 +97,8 @@ class Check:
                     world.report_change(members[index])
                     if is_suspended and members[index] not in (world.cheater, world.accomplice):
                         world.result.counts["suspensions of honest members"] += 1
+            case policy.ReleaseWindows():
+                self._release_windows()
             case policy.ResolveJob(outcome):
                 self._resolve_job(outcome)
             case policy.WaitForChange(timeout_s):
@@ -110,13 +114,17 @@ class Check:
         self._world.ledger.close_check(self.attempt, self._block_index, outcome)
         self._world.result.counts[f"checks {outcome.name.lower()}"] += 1
         self._windows[self._block_index].passed_check_count += outcome == Outcome.PASSED
+        self._release_windows()
+        if outcome == Outcome.CONVICTED:
+            self._convict_member(self.attempt.members[self._block_index])
+
+    def _release_windows(self) -> None:
+        self._is_blocking = False
         self._windows[self._block_index].resolve_check(self)
         for window in self.attempt.members[self._block_index].windows:
             window.resolve_check((self, "remote"))
         for edge_index in range(len(self._windows) + 1):
             self._set_pause(edge_index, False)
-        if outcome == Outcome.CONVICTED:
-            self._convict_member(self.attempt.members[self._block_index])
 
     def _convict_member(self, member: Member) -> None:
         member.is_convicted = True
@@ -146,7 +154,7 @@ class Check:
 
     def _set_pause(self, edge_index: int, is_paused: bool) -> None:
         for window in self._windows[max(0, edge_index - 1) : edge_index + 1]:
-            is_blocking = is_paused and not self.is_resolved
+            is_blocking = is_paused and self._is_blocking
             (window.block_until_resolved if is_blocking else window.resolve_check)((self, edge_index))
 
     def _fetch_edge(self, edge_index: int, size_bytes: int) -> tuple[bool, float]:

@@ -1,0 +1,221 @@
+"""Checks whose gateway crashes, is fenced or is replaced by one of another cell."""
+
+import asyncio
+import shutil
+from unittest import mock
+
+from msgspec.structs import replace
+
+from shardex.accounting.adoption import FOREIGN_ADOPTION_TIMEOUT_S
+from shardex.audit.evidence import Evidence
+from shardex.audit.lag import MIN_WINDOW_JOB_COUNT
+from shardex.audit.policy import OUTER_EDGE_TIMEOUT_S, WINDOW_TIMEOUT_S, ExcuseCause
+from shardex.chain.checks import RunScreen
+from shardex.gateway.auditing import auditor, checker
+from shardex.gateway.auditing.evidence import RouteEvidence
+from shardex.gateway.auditing.screens import Screen
+from shardex.ledger.batch import OpenCheck
+from shardex.ledger.receipt import SignedReceipt, compute_digest
+from shardex.ledger.records import Disposition, Outcome
+from shardex.registry.suspensions import lift_suspension
+from tests.gateway.audit_harness import simulate
+from tests.gateway.test_checks import ADOPTION_DELAY_S, RELEASE_TIMEOUT_S, suspend_pair
+from tests.ledger.builders import create_job
+from tests.support import wait_until
+
+
+def get_excuse_counts(gateway):
+    return +gateway.auditor._checker.excuse_counts
+
+
+async def crash_before_verdict(harness, gateway, drawn_ids):
+    harness.verdict_delay_s = 10_000
+    await gateway.run_request(drawn_ids)
+    await asyncio.sleep(1)
+    gateway.kill()
+    harness.verdict_delay_s = 0.05
+
+
+async def restart_gateway(harness):
+    gateway = await harness.start_gateway()
+    await harness.register_gateways()
+    return gateway
+
+
+@simulate
+async def test_check_that_another_cell_adopts_waits_for_the_members_cell_and_limits_its_window(harness, gateway):
+    adopter = await harness.start_gateway("adopter", cell=1)
+    await harness.register_gateways()
+    harness.members[1].is_wrong = True
+    await crash_before_verdict(harness, gateway, "b")
+    await asyncio.sleep(2 * OUTER_EDGE_TIMEOUT_S)
+    assert (adopter.auditor.count_unresolved_checks(), await harness.count_held_checks()) == (1, [0, 1, 0, 0])
+    harness.verdict_delay_s = 10
+    gateway = await restart_gateway(harness)
+    await asyncio.sleep(10)
+    await asyncio.gather(*(gateway.run_request("") for _ in range(MIN_WINDOW_JOB_COUNT + 1)))
+    assert gateway.list_paused_ids() == ["b"]
+    await asyncio.sleep(20)
+    assert (await harness.list_ids("convictions"), await harness.list_ids("witness_periods")) == (["b"], [])
+
+
+@simulate
+async def test_suspension_that_another_cell_adopts_ends_when_the_edge_arrives(harness, gateway):
+    adopter = await harness.start_gateway("adopter", cell=1)
+    await harness.register_gateways()
+    await suspend_pair(harness, gateway)
+    gateway.kill()
+    await asyncio.sleep(FOREIGN_ADOPTION_TIMEOUT_S + 5)
+    assert adopter.writer._appender.open_checks.entries
+    gateway = await restart_gateway(harness)
+    await asyncio.sleep(300)
+    harness.members[2].withheld_indices, gateway.members[2].session_key = set(), b"reconnected"
+    await asyncio.sleep(4)
+    assert (await harness.list_ids("suspensions"), await harness.list_ids("convictions")) == ([], ["b"])
+
+
+@simulate
+async def test_fenced_gateway_does_not_release_the_edges_of_its_adopters_check(harness, gateway):
+    adopter = await harness.start_gateway("adopter")
+    await harness.register_gateways()
+    harness.members[1].is_wrong = True
+    harness.withhold_edge(2)
+    request = await gateway.open_request()
+    await request.commit_record(10, "c", is_running=True)
+    gateway.store.is_partitioned = True
+    await asyncio.sleep(ADOPTION_DELAY_S + 8)
+    assert await harness.list_ids("suspensions") == ["b", "c"]
+    gateway.store.is_partitioned = False
+    await request.commit_record(30, "")
+    await asyncio.sleep(RELEASE_TIMEOUT_S)
+    assert not any(member.released_ids for member in harness.members)
+    harness.members[2].withheld_indices, adopter.members[2].session_key = set(), b"reconnected"
+    await asyncio.sleep(3)
+    assert (await harness.list_ids("suspensions"), await harness.list_ids("convictions")) == ([], ["b"])
+
+
+@simulate
+async def test_member_that_withholds_an_outer_edge_is_convicted_by_the_saved_copy(harness, gateway):
+    harness.members[3].is_wrong = True
+    harness.withhold_edge(4)
+    request = await gateway.open_request()
+    await request.commit_record(10, "d", is_running=True)
+    await request.commit_record(30, "d", is_running=True)
+    gateway.kill()
+    await harness.start_gateway()
+    await asyncio.sleep(10)
+    assert (harness.judged_jobs, await harness.list_ids("convictions")) == ([("d", 30)], ["d"])
+
+
+@simulate
+async def test_check_waits_for_an_absent_gateways_copy_without_pausing_members(harness, gateway):
+    adopter = await harness.start_gateway("adopter")
+    await harness.register_gateways()
+    harness.members[0].is_wrong = True
+    harness.withhold_edge(0)
+    await crash_before_verdict(harness, gateway, "a")
+    await asyncio.sleep(2 * OUTER_EDGE_TIMEOUT_S)
+    assert (adopter.list_paused_ids(), await harness.count_held_checks()) == ([], [1, 0, 0, 0])
+    await restart_gateway(harness)
+    await asyncio.sleep(10)
+    assert await harness.list_ids("convictions") == ["a"]
+
+
+@simulate
+async def test_removal_of_the_absent_gateway_ends_the_wait_and_the_excuse_is_counted(harness, gateway):
+    adopter = await harness.start_gateway("adopter")
+    await harness.register_gateways()
+    harness.withhold_edge(0)
+    await crash_before_verdict(harness, gateway, "a")
+    await asyncio.sleep(30)
+    await harness.registry.services.delete("gateway")
+    await asyncio.sleep(6)
+    assert (get_excuse_counts(adopter), await harness.count_held_checks()) == ({ExcuseCause.LOST_EDGE: 1}, [0] * 4)
+
+
+@simulate
+async def test_checks_without_edges_pause_no_online_member_while_another_is_absent(harness, gateway):
+    """This is the state after a restore."""
+    await crash_before_verdict(harness, gateway, "abcd")
+    shutil.rmtree(harness.directory / "gateway")
+    for edge_index in range(5):
+        harness.withhold_edge(edge_index)
+    gateway = await harness.start_gateway()
+    gateway.members[2].connection = None
+    await asyncio.sleep(2 * WINDOW_TIMEOUT_S)
+    assert (gateway.list_paused_ids(), await harness.count_held_checks()) == ([], [0, 0, 1, 1])
+    await asyncio.sleep(3 * OUTER_EDGE_TIMEOUT_S)
+    assert await harness.count_held_checks() == [0, 0, 1, 0]
+
+
+@simulate
+async def test_conviction_of_a_member_whose_suspension_was_lifted_clears_the_others(harness, gateway):
+    await suspend_pair(harness, gateway)
+    await lift_suspension(harness.registry, "b")
+    await asyncio.sleep(3)
+    await harness.registry.convict("b", "another job", b"")
+    await asyncio.sleep(3)
+    assert await harness.list_ids("suspensions") == []
+    assert get_excuse_counts(gateway) == {ExcuseCause.LIFTED_SUSPENSION: 1, ExcuseCause.EXPLAINED_SPAN: 1}
+
+
+@simulate
+async def test_check_that_fails_unexpectedly_is_repeated(harness, gateway):
+    with mock.patch.object(RouteEvidence, "load_edge", side_effect=OSError), mock.patch.object(auditor, "logger"):
+        await gateway.run_request("b")
+        await asyncio.sleep(1)
+    await asyncio.sleep(auditor.FAILED_CHECK_RETRY_DELAY_S + 1)
+    assert (harness.judged_jobs, await harness.count_held_checks()) == ([("b", 10)], [0] * 4)
+
+
+@simulate
+async def test_check_of_format_version_1_is_excused_and_pauses_nobody(harness, gateway):
+    job = create_job("b", disposition=Disposition.REPLICA)
+    job.signed_receipt = SignedReceipt(replace(job.signed_receipt.receipt, salt=b""), b"")
+    gateway.auditor.adopt_checks([OpenCheck(job, 0.0, 1, [])])
+    await asyncio.sleep(1)
+    assert gateway.list_paused_ids() == []
+    await asyncio.sleep(10)
+    assert get_excuse_counts(gateway) == {ExcuseCause.LOST_EDGE: 1}
+
+
+def patch_screener(harness, handle_screen=lambda: None):
+    """Make the member "screener" answer a screen, which is drawn."""
+
+    async def run_screen(directory, epochs, model, screened, route_ids):
+        receipt = screened.signed_receipt.receipt
+        request = RunScreen(bytes(16), receipt.manifest_id, receipt.block_index, screened.create_job_input())
+        receipt = request.create_receipt("screener", model.layout, compute_digest(screened.input), screened.output)
+        handle_screen()
+        return Screen(Evidence(SignedReceipt(receipt, b""), screened.input, screened.output), is_drawn=True)
+
+    agree = mock.Mock(return_value=True)
+    return mock.patch.multiple(checker, run_screen=run_screen, is_admissible=agree, do_outputs_agree=agree)
+
+
+@simulate
+async def test_open_check_of_a_screen_gets_its_verdict_after_a_restart(harness, gateway):
+    harness.verdict_delay_s = 10_000
+    with patch_screener(harness):
+        await (await gateway.open_request()).commit_record(10, "b", disposition=Disposition.SCREEN)
+        await asyncio.sleep(1)
+        gateway.kill()
+    harness.verdict_delay_s = 0.05
+    gateway = await harness.start_gateway()
+    await asyncio.sleep(10)
+    assert sorted(harness.judged_jobs) == [("b", 10), ("screener", 10)]
+    assert gateway.auditor._checker.outcome_counts == {Outcome.PASSED: 2}
+    assert not gateway.writer._appender.open_checks.entries
+
+
+@simulate
+async def test_screen_whose_record_is_written_after_a_fence_is_judged(harness, gateway):
+    adopter = await harness.start_gateway("adopter")
+    with patch_screener(harness, lambda: setattr(gateway.store, "is_partitioned", True)):
+        await (await gateway.open_request()).commit_record(10, "b", disposition=Disposition.SCREEN)
+        await wait_until(lambda: gateway.store.is_partitioned)
+    await asyncio.sleep(ADOPTION_DELAY_S)
+    gateway.store.is_partitioned = False
+    await asyncio.sleep(5)
+    assert sorted(harness.judged_jobs) == [("b", 10), ("screener", 10)]
+    assert not (gateway.writer._appender.open_checks.entries or adopter.writer._appender.open_checks.entries)
