@@ -1,5 +1,6 @@
 import json
 import os
+from types import SimpleNamespace
 
 import pytest
 
@@ -185,3 +186,53 @@ def test_direct_and_buffered_writes_mix_in_one_shard(tmp_path, monkeypatch):
                 shard.read_chunk(0, chunk)
         shard.commit()
     assert cache.read_file(sample.manifest, sample.file) == sample.content
+
+
+@pytest.mark.parametrize("restart_count", [1, 2])
+def test_restarted_cache_holds_a_shard_only_once_it_is_verified(tmp_path, shard_path, restart_count):
+    corrupt_file(shard_path)
+    for _ in range(restart_count):
+        restarted = ShardCache(tmp_path)
+    corrupt_key, intact_key = get_keys(SAMPLE)
+    assert not verify_cache(tmp_path).failures
+    assert (restarted.is_stored(intact_key), restarted.is_complete(intact_key)) == (True, False)
+    assert [shard.chunk_mask for shard in restarted.pin_shards([corrupt_key, intact_key])] == [0b110, 0b111]
+    assert os.listdir(tmp_path / "cache") == [intact_key.file_name]
+
+
+def test_bit_rot_in_a_running_cache_is_found_once_its_verification_is_old(cache, shard_path, monkeypatch):
+    status, keys = shard_path.stat(), get_keys(SAMPLE)
+    corrupt_file(shard_path)
+    os.utime(shard_path, ns=(status.st_atime_ns, status.st_mtime_ns))
+    assert cache.list_due_for_scrub(keys) == []
+    monkeypatch.setattr(stored_shard, "MAX_VERIFICATION_AGE_S", 0.0)
+    for key in cache.list_due_for_scrub(keys):
+        cache.scrub_shard(key)
+    assert list(map(cache.is_complete, keys)) == [False, True]
+
+
+def test_protected_shards_stay_usable_above_a_lowered_quota(tmp_path, cache):
+    fill_cache(cache, other := create_sample(1))
+    restarted = ShardCache(tmp_path, quota_bytes=SHARD_SIZE_BYTES)
+    restarted.protected_keys = frozenset([*get_keys(SAMPLE), *get_keys(other)])
+    with pytest.raises(OverloadedError, match="quota_bytes"):
+        restarted.pin_shards(get_keys(create_sample(2))[:1])
+    for sample in (SAMPLE, other):
+        assert restarted.read_file(sample.manifest, sample.file) == sample.content
+
+
+def test_idle_shards_are_evicted_before_the_disk_is_full(tmp_path, monkeypatch):
+    def measure_disk(_):
+        """Other programs leave room for 5.5 shards, of which one must stay free."""
+        used_bytes = sum(path.stat().st_size for path in (tmp_path / "cache").iterdir())
+        return SimpleNamespace(total=20 * SHARD_SIZE_BYTES, free=int(5.5 * SHARD_SIZE_BYTES) - used_bytes)
+
+    monkeypatch.setattr("shutil.disk_usage", measure_disk)
+    cache, samples = ShardCache(tmp_path), [create_sample(seed) for seed in range(5)]
+    for sample in samples:
+        fill_cache(cache, sample)
+        assert measure_disk(tmp_path).free >= 2 * SHARD_SIZE_BYTES
+    cache.pin_shards(get_keys(samples[4]))
+    cache.pin_shards(get_keys(samples[0]))
+    with pytest.raises(OverloadedError, match="is full"):
+        cache.pin_shards(get_keys(samples[1]))

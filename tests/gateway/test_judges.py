@@ -54,7 +54,7 @@ async def chain(tmp_path, monkeypatch, request):
 
     services = [ServiceRecord(Role.REPLICA, NodeAddress(name, "127.0.0.1", 1)) for name in "abcd"]
     registry = mock.Mock(list_services=lambda _: services, get_manifest=lambda _: manifest)
-    registry.declined_blocks.rows = {}
+    registry.declined_blocks.rows = registry.holdings.rows = {}
     with contextlib.closing(
         JudgeQueue(lambda _, index, *sizes: contextlib.nullcontext(load_block(index)), 1, 1 << 20)
     ) as queue:

@@ -58,4 +58,10 @@ class CacheLayout:
         self.cache_directory = data_directory / "cache"  # Complete shards.
         self.staging_directory = data_directory / "staging"  # Sparse files of verified chunks.
         self.leaves_directory = data_directory / "leaves"  # Merkle leaves; checked against the root when loaded.
-        self.directories = (self.cache_directory, self.staging_directory, self.leaves_directory)
+        self.unverified_directory = data_directory / "unverified"  # Complete shards of an earlier process.
+        self.directories = (
+            self.cache_directory,
+            self.staging_directory,
+            self.leaves_directory,
+            self.unverified_directory,
+        )

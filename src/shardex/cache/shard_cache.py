@@ -1,33 +1,41 @@
 """A node's shards under a disk quota. The methods block and are thread-safe."""
 
 import collections
-import contextlib
 import itertools
 import mmap
 import os
+import shutil
 import threading
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 from pathlib import Path
 
 from shardex.cache.layout import CacheLayout, ShardKey, get_shard_keys, parse_file_name
 from shardex.cache.stored_shard import StoredShard, translate_disk_errors
-from shardex.errors import OverloadedError, VerificationError
+from shardex.errors import OverloadedError
 from shardex.files import sync_directory
 from shardex.manifest.schema import FileEntry, VerifiedManifest
 from shardex.tasks import apply_in_threads
 
+# For other programs, and for the spool. Idle shards are evicted to keep twice as much free.
+MIN_FREE_DISK_BYTES = 1 << 30
+MIN_FREE_DISK_SHARE = 0.05  # Instead, if that is less.
+
 
 class ShardCache:
-    """Evicts the least recently used unpinned shards to stay within `quota_bytes`.
+    """Evicts the least recently used idle shards to stay within `quota_bytes`, and to leave disk space free.
 
-    A staged shard is charged its full size, so a download that starts can finish.
+    A shard is idle unless it is pinned or in `protected_keys`. A staged shard is charged its full size, so a
+    download that starts can finish.
     """
 
     def __init__(self, data_directory: Path, quota_bytes: int | None = None) -> None:
         self.layout = CacheLayout(data_directory)
         self.used_bytes = 0
+        self.protected_keys: frozenset[ShardKey] = frozenset()  # Unlike a pin, this reserves and loads nothing.
         self._quota_bytes = quota_bytes
-        self._shards: dict[ShardKey, StoredShard] = {}  # Least recently used first.
+        self._shards: collections.OrderedDict[ShardKey, StoredShard] = (
+            collections.OrderedDict()
+        )  # Least recently used first.
         self._pin_counts: collections.Counter[ShardKey] = collections.Counter()
         self._lock = threading.Lock()
         with translate_disk_errors(data_directory):
@@ -49,6 +57,9 @@ class ShardCache:
         try:
             for shard in shards:
                 shard.load()
+            if any(not shard.has_all_chunks for shard in shards):
+                with self._lock:
+                    self._free_disk_space()
         except BaseException:
             self.unpin_shards(keys)
             raise
@@ -65,7 +76,7 @@ class ShardCache:
     def delete_unpinned(self, keys: Iterable[ShardKey]) -> None:
         with self._lock:
             for key in keys:
-                if key in self._shards and key not in self._pin_counts:
+                if key in self._shards and self._is_idle(key):
                     self._evict_shard(key)
 
     def read_file(self, manifest: VerifiedManifest, file_entry: FileEntry, thread_count: int = 1) -> memoryview:
@@ -96,42 +107,93 @@ class ShardCache:
         with self._lock:
             return list(self._shards)
 
-    def scrub_shard(self, key: ShardKey) -> None:
-        """Hash a complete shard again and evict it if it is corrupt. Its order of eviction is unchanged."""
+    def is_complete(self, key: ShardKey) -> bool:
+        """Return whether a shard is durable, and this process has verified it. Does not block."""
+        return (shard := self._shards.get(key)) is not None and shard.is_complete
+
+    def is_stored(self, key: ShardKey) -> bool:
+        """Like `is_complete`, but also true of a shard that has not been hashed since this process started."""
+        return (shard := self._shards.get(key)) is not None and (shard.is_unverified or shard.is_complete)
+
+    def has_space(self, keys: Collection[ShardKey], min_free_bytes: int) -> bool:
+        """Return whether `keys` fit beside the pinned shards, and leave `min_free_bytes`, if the others are evicted."""
         with self._lock:
-            shard = self._shards.get(key)
-        if shard is None or not shard.cache_path.exists():
-            return
-        shard.load()
-        buffer = memoryview(bytearray(key.get_chunk_size(0)))
-        with contextlib.suppress(VerificationError):
-            for chunk_index in range(key.chunk_count if shard.is_complete else 0):
-                shard.read_chunk(chunk_index, buffer[: key.get_chunk_size(chunk_index)])
+            used_keys = {*keys, *self._pin_counts}
+            evictable_bytes = sum(map(self._count_written_bytes, self._shards.keys() - used_keys))
+            required_bytes = self._count_unwritten_bytes(used_keys) + min_free_bytes
+        if self._quota_bytes is not None and sum(key.disk_size_bytes for key in used_keys) > self._quota_bytes:
+            return False
+        return required_bytes <= self._measure_disk()[1] + evictable_bytes
+
+    def list_due_for_scrub(self, keys: Iterable[ShardKey]) -> list[ShardKey]:
+        return [key for key in keys if (shard := self._shards.get(key)) and shard.is_scrub_due()]
+
+    def scrub_shard(self, key: ShardKey) -> None:
+        """Hash a shard again if that is due, and evict it if it is corrupt. Its order of eviction is unchanged."""
+        if shard := self._shards.get(key):
+            shard.scrub()
 
     def _scan_directories(self) -> None:
         paths = [path for directory in self.layout.directories for path in directory.iterdir()]
         for path in sorted(paths, key=os.path.getmtime):
             if key := parse_file_name(path.name):
-                self._touch_shard(key)
+                shard = self._touch_shard(key)
+                if path.parent in (self.layout.cache_directory, self.layout.unverified_directory):
+                    shard.mark_unverified()
 
     def _touch_shard(self, key: ShardKey) -> StoredShard:
         if key not in self._shards:
             self.used_bytes += key.disk_size_bytes
-        self._shards[key] = shard = self._shards.pop(key, None) or StoredShard(self.layout, key)
-        return shard
+            self._shards[key] = StoredShard(self.layout, key)
+        self._shards.move_to_end(key)  # Readers without the lock never find the key absent.
+        return self._shards[key]
+
+    def _is_idle(self, key: ShardKey) -> bool:
+        return key not in self._pin_counts and key not in self.protected_keys
 
     def _free_space(self, size_bytes: int) -> None:
+        """Shards that are already on disk stay usable above the quota, as after it was lowered."""
         if self._quota_bytes is None or self.used_bytes + size_bytes <= self._quota_bytes:
             return
-        unpinned_keys = [key for key in self._shards if key not in self._pin_counts]
-        required_bytes = self.used_bytes + size_bytes - sum(key.disk_size_bytes for key in unpinned_keys)
-        if required_bytes > self._quota_bytes:
+        idle_keys = list(filter(self._is_idle, self._shards))
+        required_bytes = self.used_bytes + size_bytes - sum(key.disk_size_bytes for key in idle_keys)
+        if size_bytes and required_bytes > self._quota_bytes:
             raise OverloadedError(
                 f"the shards in use need {required_bytes} bytes, over quota_bytes={self._quota_bytes}"
             )
-        for key in unpinned_keys:
+        for key in idle_keys:
             if self.used_bytes + size_bytes > self._quota_bytes:
                 self._evict_shard(key)
+
+    def _free_disk_space(self) -> None:
+        """Make room on the disk for the rest of every pinned shard, or raise OverloadedError."""
+        total_bytes, free_bytes = self._measure_disk()
+        min_free_bytes = min(MIN_FREE_DISK_BYTES, int(MIN_FREE_DISK_SHARE * total_bytes))
+        unwritten_bytes = self._count_unwritten_bytes(self._pin_counts)
+        idle_sizes = {key: self._count_written_bytes(key) for key in self._shards if self._is_idle(key)}
+        if unwritten_bytes + min_free_bytes > free_bytes + sum(idle_sizes.values()):
+            raise OverloadedError(
+                f"the disk of {self.layout.cache_directory} is full: it has {free_bytes=}, the shards in use need "
+                f"{unwritten_bytes} more bytes, and {min_free_bytes} must stay free"
+            )
+        for key, size_bytes in idle_sizes.items():
+            if free_bytes < unwritten_bytes + 2 * min_free_bytes:
+                self._evict_shard(key)
+                free_bytes += size_bytes
+
+    def _measure_disk(self) -> tuple[int, int]:
+        """Return the disk's total and free bytes."""
+        with translate_disk_errors(self.layout.cache_directory):
+            usage = shutil.disk_usage(self.layout.cache_directory)
+        return usage.total, usage.free
+
+    def _count_written_bytes(self, key: ShardKey) -> int:
+        if (shard := self._shards.get(key)) is None:
+            return 0
+        return key.size_bytes if shard.is_unverified else shard.verified_bytes
+
+    def _count_unwritten_bytes(self, keys: Iterable[ShardKey]) -> int:
+        return sum(key.size_bytes - self._count_written_bytes(key) for key in keys)
 
     def _evict_shard(self, key: ShardKey) -> None:
         self._shards[key].delete()

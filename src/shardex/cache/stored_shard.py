@@ -14,13 +14,15 @@ from collections.abc import Iterator, Mapping
 from pathlib import Path
 
 from shardex.cache.layout import CacheLayout, ShardKey
+from shardex.clock import get_monotonic_s
 from shardex.errors import OverloadedError, UnavailableError, VerificationError
-from shardex.files import skip_bytes, sync_descriptor, sync_directory
+from shardex.files import read_file_version, skip_bytes, sync_descriptor, sync_directory
 from shardex.manifest.merkle import DIGEST_SIZE_BYTES, compute_root, hash_leaf
 
 logger = logging.getLogger(__name__)
 
 MIN_DIRECT_SHARD_SIZE_BYTES = 256 << 20
+MAX_VERIFICATION_AGE_S = 24 * 3600.0  # Bounds how long bit rot in a file that nobody reads goes unnoticed.
 
 
 @contextlib.contextmanager
@@ -81,10 +83,13 @@ class StoredShard:
         self.leaves = b""  # Empty until known; always verified against the root.
         self.chunk_mask = 0  # Bit i is set if chunk i is on disk.
         self.is_complete = False  # Durable in cache/.
+        self.is_unverified = False  # Complete before this process started, and not hashed since.
         self._layout = layout
         self._file_offset = 0  # Of the shard's first byte, in the file that holds it.
         self._is_loaded = False
         self._is_deleted = False
+        self._verified_version: int | None = None  # See `read_file_version`.
+        self._verified_at_s = 0.0
         # A large shard bypasses the page cache until it is first read, which means that a peer needs it.
         self._direct_flag = getattr(os, "O_DIRECT", 0) if key.size_bytes >= MIN_DIRECT_SHARD_SIZE_BYTES else 0
         self._lock = threading.Lock()
@@ -108,11 +113,21 @@ class StoredShard:
         return self._layout.staging_directory / self.key.file_name
 
     @property
+    def _unverified_path(self) -> Path:
+        return self._layout.unverified_directory / self.key.file_name
+
+    @property
     def _leaves_path(self) -> Path:
         return self._layout.leaves_directory / self.key.file_name
 
+    def mark_unverified(self) -> None:
+        """Move a shard that an earlier process completed out of cache/, until `load` has hashed it."""
+        self.is_unverified = True
+        with contextlib.suppress(OSError):  # It has been moved before, or the disk is full, which `load` reports.
+            os.replace(self.cache_path, self._unverified_path)
+
     def load(self) -> None:
-        """Recover the state from disk, once. Staged chunks count only if they hash correctly again."""
+        """Recover the state from disk, once. Chunks count only if they hash correctly again."""
         with self._lock, translate_disk_errors(self.cache_path):
             if self._is_loaded:
                 return
@@ -120,12 +135,34 @@ class StoredShard:
                 if do_leaves_match(self.key, leaves := self._leaves_path.read_bytes()):
                     self.leaves = leaves
             if self.cache_path.exists():
-                self._load_complete()
+                os.replace(self.cache_path, self._unverified_path)
+            if self._unverified_path.exists():
+                self._load_unverified()
             elif self.leaves and self._staging_path.exists():
                 self._load_staged()
             else:
                 self._delete_content()
-            self._is_loaded = True
+            self._is_loaded, self.is_unverified = True, False
+
+    def is_scrub_due(self) -> bool:
+        """Return whether the shard is unverified, has changed on disk, or was last hashed too long ago."""
+        if not self.is_complete:
+            return self.is_unverified
+        try:
+            is_changed = read_file_version(self.cache_path) != self._verified_version
+        except OSError:
+            return True
+        return is_changed or get_monotonic_s() - self._verified_at_s > MAX_VERIFICATION_AGE_S
+
+    def scrub(self) -> None:
+        """Hash the shard if that is due, and evict it if it is corrupt."""
+        self.load()
+        if self.is_scrub_due():
+            buffer = memoryview(bytearray(self.key.get_chunk_size(0)))
+            with contextlib.suppress(VerificationError), translate_disk_errors(self.cache_path):
+                for chunk_index in range(self.key.chunk_count):
+                    self.read_chunk(chunk_index, buffer[: self.key.get_chunk_size(chunk_index)])
+                self._record_verification()
 
     def set_leaves(self, leaves: bytes) -> None:
         """Store `leaves`, or raise VerificationError if they do not hash to the root."""
@@ -166,6 +203,7 @@ class StoredShard:
                 # After a failed fsync the kernel may have dropped the data, and a second fsync would report success.
                 self._delete_content()
                 raise
+            self._record_verification()
             self._mark_complete()
 
     def read_chunk(self, chunk_index: int, destination: memoryview) -> bytes:
@@ -192,7 +230,7 @@ class StoredShard:
         with self._lock, translate_disk_errors(self.cache_path):
             self._delete_content()
             self._leaves_path.unlink(missing_ok=True)
-            self._is_deleted = True
+            self._is_deleted, self.is_unverified = True, False
 
     def _require_not_deleted(self) -> None:
         if self._is_deleted:
@@ -212,23 +250,43 @@ class StoredShard:
         leaf = hash_leaf(destination)
         return leaf if size_bytes == len(destination) and leaf == get_leaf(self.leaves, chunk_index) else None
 
-    def _load_complete(self) -> None:
-        if not self.leaves and do_leaves_match(self.key, leaves := hash_file(self.cache_path, self.key)):
-            self._save_leaves(leaves)
-        if self.leaves and self.cache_path.stat().st_size == self.key.size_bytes:
-            # The previous process may have crashed between the rename and the directory's fsync.
+    def _load_unverified(self) -> None:
+        actual_leaves = self._hash_content(self._unverified_path)
+        if self._unverified_path.stat().st_size == self.key.size_bytes and do_leaves_match(self.key, actual_leaves):
+            if not self.leaves:
+                self._save_leaves(actual_leaves)
+            os.replace(self._unverified_path, self.cache_path)
             sync_directory(self._layout.cache_directory)
+            self._record_verification()
             self._mark_complete()
+            return
+        logger.warning("evicting root=%s: it is corrupt on disk", self.key.root)
+        if self.leaves and actual_leaves:  # No other node may have the intact chunks.
+            os.replace(self._unverified_path, self._staging_path)
+            self._load_staged()
         else:
-            logger.warning("evicting root=%s: it is corrupt on disk", self.key.root)
             self._delete_content()
 
     def _load_staged(self) -> None:
+        if not (actual_leaves := self._hash_content(self._staging_path)):
+            self._delete_content()
+            return
         os.truncate(self._staging_path, self.key.size_bytes)
-        actual_leaves = hash_file(self._staging_path, self.key)
         for index in range(self.key.chunk_count):
             if get_leaf(actual_leaves, index) == get_leaf(self.leaves, index):
                 self.chunk_mask |= 1 << index
+
+    def _hash_content(self, path: Path) -> bytes:
+        """Return the leaves of `path`, or none if it has a bad sector."""
+        try:
+            return hash_file(path, self.key)
+        except OSError as error:
+            if error.errno != errno.EIO:
+                raise
+            return b""
+
+    def _record_verification(self) -> None:
+        self._verified_version, self._verified_at_s = read_file_version(self.cache_path), get_monotonic_s()
 
     def _write_staged(self, contents: Mapping[int, bytes | memoryview]) -> None:
         """Write each run of consecutive chunks with one system call."""
@@ -272,4 +330,5 @@ class StoredShard:
     def _delete_content(self) -> None:
         self.chunk_mask, self.is_complete = 0, False
         self.cache_path.unlink(missing_ok=True)
+        self._unverified_path.unlink(missing_ok=True)
         self._staging_path.unlink(missing_ok=True)

@@ -9,7 +9,7 @@ from typing import NoReturn
 
 from shardex.clock import get_monotonic_s, get_tick_delay_s
 from shardex.errors import OverloadedError, UnavailableError, VerificationError
-from shardex.node.messages import LeaseGrant, Ping, PushRevocations, RenewLease, RestoreRevocations
+from shardex.node.messages import LeaseGrant, PushRevocations, RenewLease, RestoreRevocations
 from shardex.registry.registry import Registry
 from shardex.store.table import refresh_tables
 from shardex.transport.connection import Connection
@@ -74,7 +74,6 @@ class LeaseService:
         self._restore_lock = asyncio.Lock()
         registry.revocations.add_listener(self._push_new_revocations)
         registry.convictions.add_listener(self._push_new_revocations)
-        endpoint.on_request(Ping, self._answer_ping, Role.GATEWAY)
         endpoint.on_request(RenewLease, self._renew_lease, *ENROLLED_ROLES)
         endpoint.on_request(RestoreRevocations, self._handle_restore, *ENROLLED_ROLES)
 
@@ -109,9 +108,6 @@ class LeaseService:
 
     async def _refresh_revocations(self) -> None:
         await refresh_tables(self._registry.store, [self._registry.revocations, self._registry.convictions])
-
-    async def _answer_ping(self, connection: Connection, request: Ping) -> bool:
-        return True
 
     async def _renew_lease(self, connection: Connection, request: RenewLease) -> LeaseGrant:
         if connection not in self.requested_at_s:

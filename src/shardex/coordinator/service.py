@@ -9,6 +9,7 @@ from shardex.coordinator.leases import LeaseService
 from shardex.coordinator.member_rows import MemberRowWriter
 from shardex.coordinator.members import MemberService
 from shardex.coordinator.placement.service import PlacementService
+from shardex.coordinator.redundancy import RedundancyMonitor
 from shardex.coordinator.settler_process import SettlerProcess
 from shardex.node.runtime import Node
 from shardex.swarm.tracker import Tracker
@@ -41,6 +42,7 @@ async def run_coordinator(node: Node) -> None:
     placement = PlacementService(node, leases, members.get_faults)
     serve_archive(endpoint, node.data_directory)
     settler = SettlerProcess(node.config, node.data_directory, node.node_id, node.metrics)
+    redundancy = RedundancyMonitor(node, replicas.connections, settler.get_metrics)
 
     add_metric = node.metrics.add
     add_metric("leases_granted_total", "Trust leases granted.", lambda: leases.granted_count)
@@ -61,6 +63,7 @@ async def run_coordinator(node: Node) -> None:
             placement.run(),
             catalog.run(),
             settler.run(),
+            redundancy.run(),
         )
     finally:
         replicas.close()

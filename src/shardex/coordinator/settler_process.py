@@ -20,9 +20,11 @@ from typing import NoReturn
 import msgspec
 import uvloop
 from msgspec import Struct
+from msgspec.structs import replace
 
 from shardex.accounting.archive_host import ArchiveHost
 from shardex.accounting.service import Settlement, SettlementMetrics, create_archive_client
+from shardex.clock import get_monotonic_s
 from shardex.node.config import NodeConfig
 from shardex.node.directory import NodeDirectory
 from shardex.node.logs import configure_logging
@@ -40,13 +42,12 @@ logger = logging.getLogger("shardex.coordinator.settler_process")  # `__name__` 
 
 RESTART_DELAY_S = 1.0
 REPORT_INTERVAL_S = 0.5
+MAX_REPORT_AGE_S = 3.0
 CREDENTIALS_RELOAD_INTERVAL_S = 3600.0  # The parent renews the certificate.
 _METRIC_DESCRIPTIONS = {
     "settlement_leader": "1 if this coordinator settles and archives.",
     "unsettled_batches": "Batches of receipts that are not applied to the state.",
     "unarchived_batches": "Batches of receipts that are applied, and still in the store.",
-    "degraded_segments": "Archive segments with fewer reachable copies than the target; from the settlement leader.",
-    "unreachable_segments": "Archive segments with no reachable copy; from the settlement leader.",
     "unrefunded_members": "Convicted members whose voided credit is not refunded yet; from the settlement leader.",
 }
 
@@ -61,12 +62,20 @@ class SettlerProcess:
     def __init__(self, config: NodeConfig, data_directory: Path, node_id: str, metrics: NodeMetrics) -> None:
         self._settings = _Settings(config, str(data_directory), node_id)
         self._metrics = SettlementMetrics()
+        self._reported_at_s = 0.0
         for name, description in _METRIC_DESCRIPTIONS.items():
             metrics.add(name, description, functools.partial(self._get_metric, name))
 
     async def run(self) -> NoReturn:
         """Keep one child running, until cancelled."""
         await run_periodically(self._run_child, RESTART_DELAY_S)
+
+    def get_metrics(self) -> SettlementMetrics:
+        """Return the child's latest report. If the child has stalled, the archive's state is unknown."""
+        metrics = self._metrics
+        if metrics.is_archive_scanned and get_monotonic_s() - self._reported_at_s > MAX_REPORT_AGE_S:
+            return replace(metrics, degraded_segments=metrics.degraded_segments + 1, is_archive_scanned=False)
+        return metrics
 
     def _get_metric(self, name: str) -> float:
         return float(getattr(self._metrics, name))
@@ -86,7 +95,7 @@ class SettlerProcess:
         with contextlib.suppress(BrokenPipeError):
             os.write(child.stdin.fileno(), msgspec.json.encode(self._settings) + b"\n")
         for line in child.stdout:
-            self._metrics = msgspec.json.decode(line, type=SettlementMetrics)
+            self._metrics, self._reported_at_s = msgspec.json.decode(line, type=SettlementMetrics), get_monotonic_s()
         self._metrics = SettlementMetrics()
 
 

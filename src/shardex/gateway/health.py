@@ -12,7 +12,7 @@ from shardex.accounting.log import HEADS_SELECTOR, decode_heads
 from shardex.errors import UnavailableError
 from shardex.gateway.engine import Engine
 from shardex.gateway.prober import ServiceProber
-from shardex.node.messages import Ping
+from shardex.node.replication import GetRedundancy
 from shardex.node.runtime import Node
 from shardex.registry.replicas import list_holders
 from shardex.tasks import run_periodically, run_together
@@ -31,6 +31,8 @@ class Cause(enum.StrEnum):
     REPLICA_BACKLOG = enum.auto()
     CHECKS_DELAYED = enum.auto()
     MODEL_UNAVAILABLE = enum.auto()
+    COPIES_MISSING = enum.auto()
+    DATA_LOST = enum.auto()
 
 
 class Problem(Struct):
@@ -61,7 +63,7 @@ class HealthMonitor:
         self._node = node
         self._writer = engine.writer
         self._replicas = engine.auditor.replica_prober
-        self._coordinators = ServiceProber(node.registry, Role.COORDINATOR, node.link.pool.connections, Ping())
+        self._coordinators = ServiceProber(node.registry, Role.COORDINATOR, node.link.pool.connections, GetRedundancy())
         self._describe_models = describe_models
         self._is_store_readable = True
         self._oldest_check_age_s = 0.0
@@ -81,7 +83,7 @@ class HealthMonitor:
 
     def assess_health(self) -> Health:
         models = self._describe_models()
-        problems = [*self._list_outages(), *self._list_audit_problems()]
+        problems = [*self._list_outages(), *self._list_audit_problems(), *self._list_storage_problems()]
         is_stopped = any(problem.cause in (Cause.NO_LEASE, Cause.STORE_UNAVAILABLE) for problem in problems)
         if not is_stopped and (names := [model["id"] for model in models if not model["is_servable"]]):
             description = f"No complete chain of members holds {_format_list(names)}."
@@ -138,6 +140,22 @@ class HealthMonitor:
             if not any(problem.models for problem in problems):
                 description += " for a member's evidence, or for its gateway"
             problems.append(Problem(Cause.CHECKS_DELAYED, description + "."))
+        return problems
+
+    def _list_storage_problems(self) -> list[Problem]:
+        reports, problems = self._coordinators.responses.values(), []
+        names = sorted({name for report in reports for name in report.lost_model_names})
+        losses = [f"files of {_format_list(names)}"] if names else []
+        if count := max((report.lost_segment_count for report in reports), default=0):
+            losses.append(f"{count} segments of receipts")
+        if count := max((report.lost_evidence_count for report in reports), default=0):
+            losses.append(f"the evidence of {count} convictions")
+        if losses:
+            problems.append(Problem(Cause.DATA_LOST, f"No service has a copy of {'; '.join(losses)}.", models=names))
+        # An unresponsive service is the cause that the operator must act on, and has a problem of its own.
+        if self.are_services_responsive and any(report.is_degraded for report in reports):
+            description = "Some receipts, models or evidence lack a verified copy, so replace no disk yet."
+            problems.append(Problem(Cause.COPIES_MISSING, description))
         return problems
 
     async def _update_metrics(self) -> None:

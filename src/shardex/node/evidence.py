@@ -1,18 +1,20 @@
-"""Evidence files that are too large for the store. They stay on the disk of the replica that convicted."""
+"""Evidence files that are too large for the store. The replica that convicts writes one, and others copy it."""
 
 import asyncio
 import contextlib
-import itertools
+import random
 from collections.abc import AsyncGenerator
+from pathlib import Path
 
 from blake3 import blake3
 
 from shardex.errors import NotFoundError, UnavailableError
 from shardex.files import sync_directory, write_atomically
 from shardex.node.runtime import Node
+from shardex.registry.holdings import Holdings
 from shardex.store.blob import MAX_BLOB_SIZE_BYTES
 from shardex.transport.connection import Connection
-from shardex.transport.messages import Request
+from shardex.transport.messages import NodeAddress, Request
 from shardex.trust.identity import Role
 
 CHUNK_SIZE_BYTES = 1 << 20
@@ -21,10 +23,20 @@ _CALL_TIMEOUT_S = 60.0
 
 
 class ReadEvidence(Request[bytes]):
-    """Gateway to replica: one chunk of an evidence file; empty after its end."""
+    """Gateway or replica to replica: one chunk of an evidence file; empty after its end."""
 
     digest: bytes
     chunk_index: int
+
+
+def get_evidence_directory(node: Node) -> Path:
+    return node.data_directory / _DIRECTORY_NAME
+
+
+def create_evidence_directory(node: Node) -> Path:
+    (directory := get_evidence_directory(node)).mkdir(mode=0o700, exist_ok=True)
+    sync_directory(node.data_directory)
+    return directory
 
 
 async def convict_with_evidence(node: Node, member_id: str, reason: str, content: bytes) -> None:
@@ -32,11 +44,10 @@ async def convict_with_evidence(node: Node, member_id: str, reason: str, content
     if len(content) <= MAX_BLOB_SIZE_BYTES:
         await node.registry.convict(member_id, reason, content)
         return
-    directory = node.data_directory / _DIRECTORY_NAME
+    directory = get_evidence_directory(node)
 
     def write_file() -> str:
-        directory.mkdir(mode=0o700, exist_ok=True)
-        sync_directory(node.data_directory)
+        create_evidence_directory(node)
         write_atomically(directory / (blob_id := blake3(content).hexdigest()), content)
         return blob_id
 
@@ -49,7 +60,7 @@ async def convict_with_evidence(node: Node, member_id: str, reason: str, content
 
 async def answer_read(node: Node, connection: Connection, request: ReadEvidence) -> bytes:
     def read_chunk() -> bytes:
-        with (node.data_directory / _DIRECTORY_NAME / request.digest.hex()).open("rb") as file:
+        with (get_evidence_directory(node) / request.digest.hex()).open("rb") as file:
             file.seek(request.chunk_index * CHUNK_SIZE_BYTES)
             return file.read(CHUNK_SIZE_BYTES)
 
@@ -65,15 +76,33 @@ async def stream_evidence(node: Node, member_id: str) -> AsyncGenerator[bytes, N
     if conviction is None or not conviction.evidence_replica_id:
         yield await node.registry.read_evidence(member_id)
         return
-    if not (service := await node.registry.services.get(conviction.evidence_replica_id)):
-        raise NotFoundError(f"the evidence is on replica_id={conviction.evidence_replica_id}, which was removed")
-    address, digest, hasher = service.address, bytes.fromhex(conviction.evidence_blob_id), blake3()
-    connection = await node.endpoint.connect(address.host, address.port, Role.REPLICA, address.node_id)
-    with contextlib.closing(connection):
-        for chunk_index in itertools.count():
-            if not (chunk := await connection.call(ReadEvidence(digest, chunk_index), _CALL_TIMEOUT_S)):
-                break
-            hasher.update(chunk)
-            yield chunk
-    if hasher.digest() != digest:
-        raise NotFoundError(f"the evidence on replica_id={address.node_id} is damaged")
+    digest, hasher, chunk_index = bytes.fromhex(conviction.evidence_blob_id), blake3(), 0
+    errors: list[NotFoundError | UnavailableError] = []
+    for address in await _list_sources(node, conviction.evidence_blob_id):
+        try:
+            connection = await node.endpoint.connect(address.host, address.port, Role.REPLICA, address.node_id)
+            with contextlib.closing(connection):
+                while chunk := await connection.call(ReadEvidence(digest, chunk_index), _CALL_TIMEOUT_S):
+                    hasher.update(chunk)
+                    chunk_index += 1
+                    yield chunk
+        except (NotFoundError, UnavailableError) as error:
+            errors.append(error)
+            continue
+        if hasher.digest() != digest:
+            raise NotFoundError(f"the evidence on replica_id={address.node_id} is damaged")
+        return
+    error_type = NotFoundError if all(isinstance(error, NotFoundError) for error in errors) else UnavailableError
+    raise error_type(f"no replica supplied the evidence of {member_id=}: {'; '.join(map(str, errors))}")
+
+
+async def _list_sources(node: Node, blob_id: str) -> list[NodeAddress]:
+    """Return the other replicas, holders first. The order is random, so that a retry can avoid a damaged copy."""
+    registry = node.registry
+    await registry.services.refresh()
+    addresses = [each.address for each in registry.list_services(Role.REPLICA) if each.address.node_id != node.node_id]
+    random.shuffle(addresses)
+    return sorted(
+        addresses,
+        key=lambda each: blob_id not in registry.holdings.rows.get(each.node_id, Holdings()).evidence_blob_ids,
+    )

@@ -45,10 +45,6 @@ class LeaseGrant(Struct, array_like=True):
     coordinators: list[NodeAddress]
 
 
-class Ping(Request[bool]):
-    """Gateway to coordinator: answered at once, without the store."""
-
-
 class RenewLease(Request[LeaseGrant]):
     set_digest: bytes  # See TrustState.set_digest.
 

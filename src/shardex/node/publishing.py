@@ -5,7 +5,6 @@ key give the same manifest, so a second run resumes the upload.
 """
 
 import asyncio
-import collections
 import contextlib
 import logging
 import threading
@@ -20,6 +19,7 @@ from shardex.model.packing import METADATA_FILE_NAMES, PackedModel, PackingOptio
 from shardex.node.messages import ListReplicas, PublishManifest
 from shardex.node.replication import ReplicateModel, ReplicationStatus
 from shardex.node.runtime import Node
+from shardex.registry.machines import is_redundant, map_machines
 from shardex.registry.replicas import REPLICAS_PER_BLOCK
 from shardex.transport.connection import Connection
 from shardex.transport.messages import NodeAddress
@@ -29,8 +29,7 @@ from shardex.trust.revocation import RevocationKind
 logger = logging.getLogger(__name__)
 
 STALL_TIMEOUT_S = 120.0
-# Without an unreachable replica, a file may have one copy, which a single disk error destroys.
-UNREACHABLE_REPLICA_TIMEOUT_S = 60.0
+UNREACHABLE_REPLICA_TIMEOUT_S = 60.0  # Then the other replicas take its share.
 _CALL_TIMEOUT_S = 10.0
 _RETRY_DELAY_S = 0.25
 
@@ -130,55 +129,70 @@ class _Upload:
         self._node = node
         self._manifest = manifest
         self._connections: dict[NodeAddress, Connection] = {}
+        self._machines: dict[str, str] = {}  # Of the registered replicas.
+        self._unreachable_ids: frozenset[str] = frozenset()
 
     async def wait_until_durable(self, on_progress: Callable[[int, int], None]) -> None:
-        """Wait until every replica holds its share or stays unreachable, and every file is on at least one."""
+        """Wait until each reachable replica holds its share, and each file has every copy that the co-op can hold."""
         max_verified_bytes, progressed_at_s = 0, get_monotonic_s()
         is_wait_logged = False
         while True:
             statuses, errors = await self._poll_replicas()
-            verified_bytes = sum(status.verified_bytes for status in statuses)
-            total_bytes = sum(status.total_bytes for status in statuses)
-            on_progress(verified_bytes, total_bytes)
-            copy_counts = collections.Counter(path for status in statuses for path in status.durable_paths)
-            missing_paths = [file.path for file in self._manifest.content.files if file.path not in copy_counts]
+            verified_bytes = sum(status.verified_bytes for status in statuses.values())
+            on_progress(verified_bytes, sum(status.total_bytes for status in statuses.values()))
             if verified_bytes > max_verified_bytes:
                 max_verified_bytes, progressed_at_s = verified_bytes, get_monotonic_s()
             stalled_s = get_monotonic_s() - progressed_at_s
-            is_stored = not missing_paths and all(status.is_complete for status in statuses)
-            # A replica may report a complete share before it learns of a block that another has declined.
-            is_replicated = min(copy_counts.values(), default=0) >= min(REPLICAS_PER_BLOCK, len(statuses))
-            if is_stored and (stalled_s > UNREACHABLE_REPLICA_TIMEOUT_S if errors else is_replicated):
-                for error in errors:
-                    logger.warning("some files may have only one copy until a replica returns: %s", error)
+            missing_paths = self._list_missing_paths(statuses)
+            is_complete = all(status.is_complete for status in statuses.values())
+            if is_complete and not missing_paths:
                 return
-            if is_stored and errors and not is_wait_logged:
+            if is_complete and statuses and errors and not is_wait_logged:
                 logger.warning(
                     "waiting up to %g s for an unreachable replica (%s); if it is lost, run `shardex service remove`",
                     UNREACHABLE_REPLICA_TIMEOUT_S,
                     "; ".join(errors),
                 )
                 is_wait_logged = True
+            if statuses and stalled_s > UNREACHABLE_REPLICA_TIMEOUT_S:
+                self._unreachable_ids |= self._machines.keys() - statuses.keys()
             if stalled_s > STALL_TIMEOUT_S:
+                errors += [reason for status in statuses.values() for reason in set(status.refusals.values())]
                 raise UnavailableError(
-                    f"the upload made no progress for {STALL_TIMEOUT_S:g} s: reachable_replica_count={len(statuses)}, "
-                    f"files on no replica={missing_paths}, errors={errors}"
+                    f"the upload made no progress for {STALL_TIMEOUT_S:g} s: reachable_replica_count={len(statuses)} "
+                    f"of {len(self._machines)}, files that lack a copy={missing_paths}, errors={errors}"
                 )
             await asyncio.sleep(_RETRY_DELAY_S)
+
+    def _list_missing_paths(self, statuses: dict[str, ReplicationStatus]) -> list[str]:
+        """Return the files that lack a copy. Raise OverloadedError if too many replicas have no space for one."""
+        missing_paths = []
+        for path in (file.path for file in self._manifest.content.files):
+            refusals = {key: status.refusals[path] for key, status in statuses.items() if path in status.refusals}
+            if refusals and not is_redundant(self._machines.keys() - refusals, self._machines, REPLICAS_PER_BLOCK):
+                replica_id, reason = refusals.popitem()
+                raise OverloadedError(f"replica_id={replica_id} cannot store the model: {reason}")
+            holder_ids = [key for key, status in statuses.items() if path in status.durable_paths]
+            if not is_redundant(holder_ids, self._machines, REPLICAS_PER_BLOCK):
+                missing_paths.append(path)
+        return missing_paths
 
     def close(self) -> None:
         for connection in self._connections.values():
             connection.close()
 
-    async def _poll_replicas(self) -> tuple[list[ReplicationStatus], list[str]]:
+    async def _poll_replicas(self) -> tuple[dict[str, ReplicationStatus], list[str]]:
+        """Return the statuses by replica ID, and the errors of the unreachable replicas."""
         try:
             addresses = await self._node.call_coordinator(ListReplicas())
         except UnavailableError as error:
-            return [], [str(error)]
-        statuses, errors = [], []
-        for result in await asyncio.gather(*map(self._poll_replica, addresses), return_exceptions=True):
+            return {}, [str(error)]
+        self._machines = map_machines(addresses)
+        statuses, errors = {}, []
+        results = await asyncio.gather(*map(self._poll_replica, addresses), return_exceptions=True)
+        for address, result in zip(addresses, results, strict=True):
             if isinstance(result, ReplicationStatus):
-                statuses.append(result)
+                statuses[address.node_id] = result
             elif isinstance(result, UnavailableError) and not isinstance(result, OverloadedError):
                 errors.append(str(result))
             else:
@@ -190,4 +204,4 @@ class _Upload:
         if connection is None or connection.is_closed:
             connection = await self._node.endpoint.connect(address.host, address.port, Role.REPLICA, address.node_id)
             self._connections[address] = connection
-        return await connection.call(ReplicateModel(self._manifest.signed), _CALL_TIMEOUT_S)
+        return await connection.call(ReplicateModel(self._manifest.signed, self._unreachable_ids), _CALL_TIMEOUT_S)

@@ -208,11 +208,11 @@ class Node:
         if not is_coordinator:
             await self.swarm.listen(config.listen_host, self.address, config.swarm_port)
         service = create_service_record(config, self.address)
-        if config.role in SERVICE_ROLES and self.registry.services.rows.get(self.node_id) != service:
-            self._start_task(retry_until_available(lambda: self.registry.services.put(self.node_id, service)))
+        if config.role in SERVICE_ROLES:
+            self._start_task(retry_until_available(lambda: self.registry.register_service(service)))
 
     async def _scrub_cache(self) -> None:
-        """Evict the shards that have rotted, which would otherwise stay until something reads them."""
+        """Return the intact shards to cache/, and evict those that have rotted, before something needs them."""
         for key in self.cache.list_keys():
             try:
                 await asyncio.to_thread(self.cache.scrub_shard, key)

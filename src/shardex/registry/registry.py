@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from shardex.errors import NotFoundError, RevokedError, UnauthorizedError
 from shardex.manifest.schema import SignedManifest, VerifiedManifest
 from shardex.manifest.signing import verify_manifest
+from shardex.registry.holdings import Holdings
 from shardex.registry.records import (
     ApiKeyRecord,
     ConvictionRecord,
@@ -44,6 +45,7 @@ class Registry:
         self.members = Table(store, "members", MemberRecord)  # By node ID.
         self.services = Table(store, "services", ServiceRecord)  # By node ID.
         self.declined_blocks = Table(store, "declined_blocks", DeclinedBlocksRecord)  # By replica ID.
+        self.holdings = Table(store, "holdings", Holdings)  # By replica ID.
         self.api_keys = Table(store, "api_keys", ApiKeyRecord)  # By digest; see registry.access.
         self.publishers = Table(store, "publishers", PublisherRecord)  # By signer ID.
         self.revocations = Table(store, "revocations", RevocationRecord)  # By Revocation.key; without convictions.
@@ -59,6 +61,7 @@ class Registry:
             self.members,
             self.services,
             self.declined_blocks,
+            self.holdings,
             self.api_keys,
             self.publishers,
             self.revocations,
@@ -85,6 +88,20 @@ class Registry:
     def list_services(self, role: Role) -> list[ServiceRecord]:
         """Return the registered services of `role`, running or not, in order of node ID."""
         return [service for _, service in sorted(self.services.rows.items()) if service.role == role]
+
+    async def register_service(self, service: ServiceRecord) -> None:
+        """Write the row of a service that is listening. A replica or coordinator replaces its address's earlier ID.
+
+        That ID cannot answer any more, but would still be assigned copies.
+        """
+        table, address = self.services, service.address
+        if table.rows.get(address.node_id) != service:
+            await table.put(address.node_id, service)
+        for node_id, revision in list(table.revisions.items()) if service.role != Role.GATEWAY else ():
+            if node_id != address.node_id and table.rows.get(node_id) == replace(
+                service, address=replace(address, node_id=node_id)
+            ):
+                await table.write({}, [node_id], {table.get_store_key(node_id): revision})
 
     def list_cells(self) -> list[int]:
         return sorted({gateway.cell for gateway in self.list_services(Role.GATEWAY)})
@@ -183,6 +200,10 @@ class Registry:
         """Like `convict`, for evidence that is already durable in the store or on `replica_id`."""
         record = ConvictionRecord(reason[:MAX_REASON_LENGTH], time.time(), blob_id, replica_id)
         await self.convictions.insert(member_id, record)
+
+    def map_evidence_files(self) -> dict[str, str]:
+        """Return the member of each evidence file that is on replicas instead of in the store, by blob ID."""
+        return {row.evidence_blob_id: key for key, row in self.convictions.rows.items() if row.evidence_replica_id}
 
     async def read_evidence(self, member_id: str) -> bytes:
         conviction = await self.convictions.get(member_id)

@@ -1,31 +1,56 @@
-"""The partition of blocks among the replicas."""
+"""The partition of blocks among the replicas: which should hold a block, and which do."""
 
 from collections.abc import Iterable
 
 from blake3 import blake3
 
+from shardex.registry.machines import Machines, adds_machine, map_machines
 from shardex.registry.registry import Registry
 from shardex.trust.identity import Role
 
 REPLICAS_PER_BLOCK = 2
 
 
-def select_replicas(manifest_id: str, block_index: int, replica_ids: Iterable[str]) -> list[str]:
-    """Return two of `replica_ids`, preferred one first, by rendezvous hashing."""
+def rank_replicas(manifest_id: str, block_index: int, replica_ids: Iterable[str]) -> list[str]:
+    """Return `replica_ids`, preferred one first, by rendezvous hashing."""
 
     def compute_weight(replica_id: str) -> bytes:
         return blake3(f"{manifest_id}:{block_index}:{replica_id}".encode()).digest()
 
-    return sorted(replica_ids, key=compute_weight)[:REPLICAS_PER_BLOCK]
+    return sorted(replica_ids, key=compute_weight)
 
 
-def list_candidates(registry: Registry, manifest_id: str, block_index: int) -> list[str]:
-    """Return the IDs of the replicas that have not declined a block for lack of disk space."""
-    replica_ids = (service.address.node_id for service in registry.list_services(Role.REPLICA))
-    rows = registry.declined_blocks.rows
-    return [each for each in replica_ids if each not in rows or (manifest_id, block_index) not in rows[each].blocks]
+def select_replicas(
+    manifest_id: str, block_index: int, replica_ids: Iterable[str], machines: Machines | None = None
+) -> list[str]:
+    """Return the preferred one of `replica_ids`, and the next that is on another machine, or else the next."""
+    ranked_ids = rank_replicas(manifest_id, block_index, replica_ids)
+    first_ids = ranked_ids[:1]
+    other_ids = sorted(ranked_ids[1:], key=lambda each: not adds_machine(each, first_ids, machines or {}))
+    return [*first_ids, *other_ids][:REPLICAS_PER_BLOCK]
+
+
+def map_replica_machines(registry: Registry) -> dict[str, str]:
+    return map_machines(service.address for service in registry.list_services(Role.REPLICA))
+
+
+def has_declined(registry: Registry, replica_id: str, manifest_id: str, block_index: int) -> bool:
+    """Return whether a replica has declined a block for lack of disk space."""
+    row = registry.declined_blocks.rows.get(replica_id)
+    return row is not None and (manifest_id, block_index) in row.blocks
+
+
+def has_file(registry: Registry, replica_id: str, manifest_id: str, path: str) -> bool:
+    row = registry.holdings.rows.get(replica_id)
+    return row is not None and row.has_file(manifest_id, path)
 
 
 def list_holders(registry: Registry, manifest_id: str, block_index: int) -> list[str]:
-    """Return the IDs of the replicas that hold a block, preferred one first."""
-    return select_replicas(manifest_id, block_index, list_candidates(registry, manifest_id, block_index))
+    """Return the IDs of the replicas that hold a block, preferred one first. If none does, of those that fetch it."""
+    machines = map_replica_machines(registry)
+    if manifest := registry.get_manifest(manifest_id):
+        path = manifest.content.blocks[block_index].file.path
+        if holder_ids := [each for each in machines if has_file(registry, each, manifest_id, path)]:
+            return rank_replicas(manifest_id, block_index, holder_ids)
+    candidate_ids = [each for each in machines if not has_declined(registry, each, manifest_id, block_index)]
+    return select_replicas(manifest_id, block_index, candidate_ids, machines)

@@ -15,15 +15,14 @@ from shardex.chain.checks import (
     SelectTokens,
 )
 from shardex.node.evidence import ReadEvidence, answer_read
-from shardex.node.replication import ReplicateModel
 from shardex.node.runtime import Node
 from shardex.replica.block_pool import BlockPool
 from shardex.replica.chunk_audit import ChunkAuditor
 from shardex.replica.judge_queue import JudgeQueue
 from shardex.replica.judging import Judge
 from shardex.replica.prefix_cache import PrefixCache
-from shardex.replica.seeding import Seeder
 from shardex.replica.selecting import TokenSelectionService
+from shardex.replica.storage import ReplicaStorage
 from shardex.replica.transfer_budget import TransferBudget
 from shardex.tasks import run_periodically, run_together
 from shardex.trust.identity import Role
@@ -37,7 +36,7 @@ _MAX_PREFIX_SHARE_OF_MEMORY = 1 / 4  # Taken from the blocks' share while they l
 
 async def run_replica(node: Node) -> None:
     """Serve until cancelled."""
-    seeder = Seeder(node)
+    storage = ReplicaStorage(node)
     memory_bytes = node.config.get_usable_memory_bytes()
     prefixes = PrefixCache(int(_MAX_PREFIX_SHARE_OF_MEMORY * memory_bytes))
     blocks = BlockPool(node, int(_BLOCK_SHARE_OF_MEMORY * memory_bytes), prefixes.limit_size)
@@ -45,7 +44,6 @@ async def run_replica(node: Node) -> None:
     transfers = TransferBudget(max_queued_bytes)
     with contextlib.closing(JudgeQueue(blocks.hold_block, node.config.get_core_count(), max_queued_bytes)) as queue:
         judge = Judge(node, queue, prefixes)
-        node.endpoint.on_request(ReplicateModel, seeder.answer_publisher, Role.PUBLISHER)
         node.endpoint.on_request(GetBacklog, judge.answer_backlog, Role.GATEWAY)
         node.endpoint.on_request(ReserveTransfer, transfers.answer_reservation, Role.GATEWAY)
         node.endpoint.on_message(EndTransfer, transfers.handle_end, Role.GATEWAY)
@@ -53,7 +51,7 @@ async def run_replica(node: Node) -> None:
         node.endpoint.on_request(JudgeProbe, judge.answer_probe, Role.COORDINATOR)
         node.endpoint.on_request(ReplayBlock, judge.answer_replay, Role.GATEWAY)
         node.endpoint.on_request(JudgeTokens, judge.answer_tokens, Role.GATEWAY)
-        node.endpoint.on_request(ReadEvidence, functools.partial(answer_read, node), Role.GATEWAY)
+        node.endpoint.on_request(ReadEvidence, functools.partial(answer_read, node), Role.GATEWAY, Role.REPLICA)
         selection = TokenSelectionService(node, blocks.hold_block)
         node.endpoint.on_request(SelectTokens, selection.answer_selections, Role.GATEWAY)
         ChunkAuditor(node)
@@ -70,6 +68,6 @@ async def run_replica(node: Node) -> None:
         node.metrics.add("judge_queue_bytes", "Tensors that await a verdict.", lambda: queue.queued_size_bytes)
         node.metrics.add("loaded_blocks", "Blocks in memory.", lambda: len(blocks))
         await run_together(
-            seeder.run(),
+            storage.run(),
             run_periodically(blocks.drop_unused_blocks, _BLOCK_SWEEP_INTERVAL_S),
         )

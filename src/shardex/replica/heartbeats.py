@@ -1,0 +1,45 @@
+"""Tells which replicas are lost, so that the others replace their copies without an operator."""
+
+import collections
+
+from shardex.clock import get_monotonic_s
+from shardex.registry.holdings import Holdings
+from shardex.registry.registry import Registry
+from shardex.registry.replicas import map_replica_machines
+
+HEARTBEAT_INTERVAL_S = 60.0
+MAX_MISSED_HEARTBEAT_COUNT = 10
+
+
+class Heartbeats:
+    """Each replica rewrites its row of `holdings` periodically.
+
+    Time is counted in this replica's own writes, so neither a clock nor a store outage makes another seem lost.
+    """
+
+    def __init__(self, registry: Registry, node_id: str) -> None:
+        self._registry = registry
+        self._node_id = node_id
+        self._revisions: collections.deque[int] = collections.deque(maxlen=MAX_MISSED_HEARTBEAT_COUNT + 1)
+        self._due_at_s = 0.0
+
+    async def write_holdings(self, holdings: Holdings) -> None:
+        """Write `holdings` if they have changed, or a heartbeat is due."""
+        table, is_due = self._registry.holdings, get_monotonic_s() >= self._due_at_s
+        if is_due or holdings != table.rows.get(self._node_id):
+            await table.put(self._node_id, holdings)
+            await table.refresh()
+        if is_due:
+            self._revisions.append(table.revision)
+            self._due_at_s = get_monotonic_s() + HEARTBEAT_INTERVAL_S
+
+    def map_live_replicas(self) -> dict[str, str]:
+        """Return the machine of each registered replica that has not missed MAX_MISSED_HEARTBEAT_COUNT heartbeats."""
+        registry = self._registry
+        min_revision = self._revisions[0] if len(self._revisions) == self._revisions.maxlen else 0
+        return {
+            replica_id: machine
+            for replica_id, machine in map_replica_machines(registry).items()
+            if max(registry.services.revisions[replica_id], registry.holdings.revisions.get(replica_id, 0))
+            >= min_revision
+        }
