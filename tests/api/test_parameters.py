@@ -46,9 +46,9 @@ def test_refusal_names_parameter(name, value):
 
 
 def test_neutral_values_and_nulls_select_defaults():
-    parameters = parse_completion(n=1, presence_penalty=0.0, logprobs=None, echo=False, temperature=None, seed=-1)
+    parameters = parse_completion(n=1, presence_penalty=0.0, logprobs=None, echo=False, temperature=None, seed=-2)
     sampling = parameters.create_sampling()
-    assert (sampling.temperature, sampling.top_p, sampling.seed) == (1.0, 1.0, (1 << 64) - 1)
+    assert (sampling.temperature, sampling.top_p, sampling.seed) == (1.0, 1.0, (1 << 64) - 2)
 
 
 @pytest.mark.parametrize(("prompt", "expected"), [("a", "a"), (["a"], "a"), ([1], [1]), ([[1, 2]], [1, 2])])
@@ -83,3 +83,32 @@ def test_any_body_is_refused_or_gives_sampling_that_members_accept(fields):
     except InvalidInputError:
         return
     assert is_valid_sampling(parameters.create_sampling())
+
+
+SCHEMA = {"type": "object", "required": ["ok"]}
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [
+        {"response_format": {"type": "json_schema", "json_schema": SCHEMA}},
+        {"response_format": {"type": "json_object", "schema": SCHEMA}},
+        {"response_format": {"type": "json_object", "json_schema": {"schema": SCHEMA}}},
+        {"tools": [{"function": {"name": "f"}, "parameters": SCHEMA}], "tool_choice": "required"},
+        {"tools": [{"function": {"name": "f", "input_schema": SCHEMA}}], "tool_choice": "required"},
+    ],
+)
+def test_misplaced_schema_is_refused(fields):
+    body = {"model": "m", "messages": [{"role": "user", "content": ""}]}
+    with pytest.raises(InvalidInputError, match=r"schema"):
+        parse_body(json.dumps(body | fields).encode(), ChatParameters)
+
+
+def test_schema_with_the_fields_of_openai_is_accepted():
+    json_schema = {"name": "reply", "description": "", "strict": True, "schema": SCHEMA}
+    parameters = parse_completion(response_format={"type": "json_schema", "json_schema": json_schema})
+    assert parameters.response_format.get_schema() == SCHEMA
+
+
+def test_seed_of_minus_one_is_random():
+    assert len({parse_completion(seed=-1).create_sampling().seed for _ in range(3)}) == 3

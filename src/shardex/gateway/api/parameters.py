@@ -35,6 +35,7 @@ _NEUTRAL_VALUES: dict[str, object] = {
     "reasoning_effort": None,
 }
 
+_SCHEMA_KEYS = {"parameters", "input_schema", "inputSchema", "schema"}  # Where other APIs put a tool's schema.
 _NO_DEFAULTS = SamplingDefaults()
 _Name = Annotated[str, Meta(max_length=MAX_NAME_LENGTH)]
 _StopString = Annotated[str, Meta(max_length=MAX_STOP_STRING_LENGTH)]
@@ -49,20 +50,26 @@ class StreamOptions(Struct, forbid_unknown_fields=True):
     include_obfuscation: bool | None = None
 
 
-class JsonSchema(Struct):
+class JsonSchema(Struct, forbid_unknown_fields=True):
     schema: dict[str, Any] = {}
+    name: str | None = None  # Ignored, as are the next two: every schema is enforced.
+    description: str | None = None
+    strict: bool | None = None
 
 
-class ResponseFormat(Struct):
+class ResponseFormat(Struct, forbid_unknown_fields=True):
     type: Literal["text", "json_object", "json_schema"]
     json_schema: JsonSchema | None = None
+    strict: bool | None = None  # Ignored.
 
     def __post_init__(self) -> None:
         if self.type == "json_schema" and self.json_schema is None:
             raise ValueError("`response_format` lacks `json_schema`")
+        if self.type != "json_schema" and self.json_schema is not None:
+            raise ValueError(f"`response_format` has `json_schema`, but type={self.type!r}; expected 'json_schema'")
 
     def get_schema(self) -> dict[str, Any] | None:
-        if self.type == "json_schema" and self.json_schema:
+        if self.json_schema:
             return self.json_schema.schema
         return None if self.type == "text" else {"type": "object"}
 
@@ -134,6 +141,9 @@ class Parameters(Struct, forbid_unknown_fields=True, kw_only=True):
         for tool in self.tools or ():
             if not (isinstance(tool.get("function"), dict) and isinstance(tool["function"].get("name"), str)):
                 raise ValueError("each of `tools` needs a string `function.name`")
+            if self.is_constrained and "parameters" not in tool["function"]:
+                for name in _SCHEMA_KEYS & {*tool, *tool["function"]}:
+                    raise ValueError(f"a tool has its schema in `{name}`; expected it in `function.parameters`")
         if self.tools and not isinstance(self, ChatParameters):
             raise ValueError("`tools` requires /v1/chat/completions")
         if self._is_tool_call_required and not self.get_callable_tool_names():
@@ -148,6 +158,8 @@ class Parameters(Struct, forbid_unknown_fields=True, kw_only=True):
             raise ValueError("`top_logprobs` requires `logprobs`")
         if self.scores_prompt:
             self.verification = "full"  # Members return no states for the prompt, so the replicas replay it.
+        if self.seed == -1:
+            self.seed = None  # As in vLLM.
         if self.seed is not None and not -(1 << 63) <= self.seed < 1 << 64:
             raise ValueError("`seed` must be a 64-bit integer")
 

@@ -10,11 +10,21 @@ import secrets
 from collections.abc import Collection
 from typing import Any
 
+import msgspec
+
 from shardex.model.detokenizer import find_partial_match
 
 _START_TAG = "<tool_call>"
+_END_TAG = "</tool_call>"
 _SEPARATOR_PATTERN = re.compile(r"(?:[\s;]|</?tool_call>|<\|/?tool_call\|>|\[TOOL_CALLS\])*")
 _CALL_ID_LENGTH = 9  # Mistral's templates refuse any other length.
+_scanner = json.JSONDecoder(parse_int=str, parse_float=str)  # It only finds the end of a value.
+
+
+class _Call(msgspec.Struct):
+    name: str
+    arguments: msgspec.Raw = msgspec.Raw()
+    parameters: msgspec.Raw = msgspec.Raw()  # Llama's name for `arguments`.
 
 
 class ToolCallParser:
@@ -43,24 +53,35 @@ class ToolCallParser:
         """Return the remaining content, and the calls in OpenAI's format."""
         content = self.filter_text(last_text)
         try:
-            calls = [self._convert_call(value) for value in _parse_values(self._withheld_text)]
+            values, later_content = _split_values(self._withheld_text)
+            calls = list(map(self._convert_call, values))
         except (ValueError, RecursionError):
             calls = []
-        return (content if calls else content + self._withheld_text), calls
+        if not calls:
+            return content + self._withheld_text, []
+        return content + (later_content if self._has_content else later_content.lstrip()), calls
 
-    def _convert_call(self, value: object) -> dict[str, Any]:
-        match value:
-            case {"name": str(name), "arguments": dict(arguments)} | {"name": str(name), "parameters": dict(arguments)}:
-                if name in self._tool_names:
-                    function = {"name": name, "arguments": json.dumps(arguments, allow_nan=False)}
-                    return {"id": secrets.token_hex()[:_CALL_ID_LENGTH], "type": "function", "function": function}
-        raise ValueError("the value is not a call of a declared tool")
+    def _convert_call(self, value: msgspec.Raw) -> dict[str, Any]:
+        """The arguments are never decoded, so their numbers keep the digits that the model wrote."""
+        call = msgspec.json.decode(value, type=_Call)
+        arguments = bytes(call.arguments or call.parameters).decode()
+        if call.name not in self._tool_names or not arguments.startswith("{"):
+            raise ValueError("the value is not a call of a declared tool")
+        function = {"name": call.name, "arguments": arguments}
+        return {"id": secrets.token_hex()[:_CALL_ID_LENGTH], "type": "function", "function": function}
 
 
-def _parse_values(text: str) -> list[object]:
-    values: list[object] = []
-    index = 0
+def _split_values(text: str) -> tuple[list[msgspec.Raw], str]:
+    """Return the JSON values of `text`, and the content that follows their end tags."""
+    values: list[msgspec.Raw] = []
+    index, content = 0, ""
     while (separator := _SEPARATOR_PATTERN.match(text, index)) and separator.end() < len(text):
-        value, index = json.JSONDecoder().raw_decode(text, separator.end())
-        values += value if isinstance(value, list) else [value]
-    return values
+        if separator.group().rstrip().endswith(_END_TAG):
+            part = text[text.rindex(_END_TAG, index, separator.end()) + len(_END_TAG) :].partition(_START_TAG)[0]
+            content += part.rstrip()
+            index = separator.end() + len(part.lstrip())
+        else:
+            _, index = _scanner.raw_decode(text, separator.end())
+            value = text[separator.end() : index]
+            values += msgspec.json.decode(value if value.startswith("[") else f"[{value}]", type=list[msgspec.Raw])
+    return values, content
