@@ -67,7 +67,7 @@ class CommitUnknownError(UnavailableError):
 class _QueuedRequest:
     record: RequestRecord
     future: asyncio.Future[int] | None
-    is_sent: asyncio.Future[bool] | None = None  # Of a provisional record.
+    is_sent: asyncio.Future[bool | None] | None = None  # Of a provisional record.
     revision: int = 0  # Once it is durable.
     funding_task: asyncio.Task[Reservation | None] | None = None  # Reserves the record's cost again after a fence.
 
@@ -191,13 +191,13 @@ class LedgerWriter:
             self._wakeup.set()
 
     async def commit(
-        self, record: RequestRecord, reservation: Reservation | None, is_sent: asyncio.Future[bool] | None = None
+        self, record: RequestRecord, reservation: Reservation | None, is_sent: asyncio.Future[bool | None] | None = None
     ) -> int:
         """Charge for `record`, and return its ledger revision once it is durable. Cancelling does not withdraw it.
 
         An interim record leaves the rest of `reservation` open. The record is written exactly once, also if this
         writer is fenced. An error other than CommitUnknownError means that it is never written.
-        With `is_sent`, the charge is provisional, and that result confirms or reverses it.
+        With `is_sent`, the charge is provisional, and that result confirms or reverses it. None orphans it.
         """
         self._require_open()
         self._validate_record(record)
@@ -320,7 +320,7 @@ class LedgerWriter:
     def _has_unwritten_records(self) -> bool:
         return bool(self._queue or self._unfunded_queue or self._deferred_records or self._list_delivery_results())
 
-    def _list_delivery_results(self) -> list[tuple[str, bool]]:
+    def _list_delivery_results(self) -> list[tuple[str, bool | None]]:
         """Return the request ID and the result of `is_sent` of each provisional charge that has one."""
         futures = ((request_id, queued.is_sent) for request_id, queued in self._provisional_requests.items())
         return [(request_id, future.result()) for request_id, future in futures if future and future.done()]
@@ -347,7 +347,7 @@ class LedgerWriter:
         self._complete_requests(batch, self._appender.revision)
 
     def _complete_requests(self, batch: Batch, revision: int) -> None:
-        for request_id in batch.sent_request_ids:
+        for request_id in (*batch.sent_request_ids, *batch.orphaned_request_ids):
             del self._provisional_requests[request_id]
         for _ in batch.requests:
             queued = self._queue.popleft()
@@ -396,8 +396,8 @@ class LedgerWriter:
         batch = Batch(check_counts=self._check_counts)
         self._check_counts = CheckCounts()
         for request_id, is_sent in self._list_delivery_results():
-            if is_sent:
-                batch.sent_request_ids.append(request_id)
+            if is_sent is not False:
+                (batch.sent_request_ids if is_sent else batch.orphaned_request_ids).append(request_id)
             else:
                 unsent = self._provisional_requests.pop(request_id)
                 self._deferred_records.append(unsent.record.create_reversal(unsent.revision))

@@ -43,7 +43,7 @@ class OutputSink(Protocol):
     is_buffered: bool  # The output is sent whole, after its record is durable, so `sent_count` stays 0.
     sent_count: int
     is_ready: asyncio.Event | None  # While it is clear, output waits for the client or for other choices.
-    is_sent: asyncio.Future[bool]  # Whether a buffered output reached the client's connection.
+    is_sent: asyncio.Future[bool | None]  # Whether a buffered output reached the client's connection.
 
     def add_token(self, token_id: int) -> bool:
         """Return whether generation continues."""

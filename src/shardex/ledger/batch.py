@@ -57,6 +57,7 @@ class Batch(Struct, array_like=True):
     check_counts: CheckCounts = field(default_factory=CheckCounts)
     carried_checks: list[OpenCheck] = []  # Open checks from an earlier batch, of this or an adopted writer.
     sent_request_ids: list[str] = []  # Their provisional charges are final.
+    orphaned_request_ids: list[str] = []  # The writer cannot learn whether their answers were sent.
 
 
 class StoredBatch(NamedTuple):

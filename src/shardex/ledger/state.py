@@ -58,6 +58,8 @@ class LedgerState:
                 self._reverse_charge(reversed_charge)
         for request_id in batch.sent_request_ids:
             self.provisional_charges[writer_id].pop(request_id, None)
+        for request_id in self.provisional_charges[writer_id].keys() & batch.orphaned_request_ids:
+            self.provisional_charges[writer_id][request_id].is_orphaned = True
         for account_id, credit in batch.returns.items():
             self.accounts[account_id].add_allowance(writer_id, -credit)
             self.accounts[account_id].returned_credit += credit

@@ -14,9 +14,9 @@ class Delivery:
 
     def __init__(self, request: web.Request) -> None:
         self._request = request
-        self._results: list[asyncio.Future[bool]] = []
+        self._results: list[asyncio.Future[bool | None]] = []
 
-    def add_choice(self, is_sent: asyncio.Future[bool]) -> None:
+    def add_choice(self, is_sent: asyncio.Future[bool | None]) -> None:
         self._results.append(is_sent)
 
     def confirm_choices(self) -> None:

@@ -23,7 +23,7 @@ class ChoiceSink:
     ) -> None:
         self.is_buffered = stream is None
         self.is_ready = is_ready
-        self.is_sent: asyncio.Future[bool] = asyncio.get_running_loop().create_future()
+        self.is_sent: asyncio.Future[bool | None] = asyncio.get_running_loop().create_future()
         self.sent_count = 0
         self.output = create_output()
         self._create_output = create_output

@@ -18,7 +18,7 @@ _IDLE_TIMEOUT_S = 10.0
 
 
 class TargetHealth:
-    """Probes `url` while requests go to it, or would if it were healthy."""
+    """Probes `url` while requests go to it, or it is unhealthy."""
 
     def __init__(self, session: aiohttp.ClientSession, url: str) -> None:
         self._session = session
@@ -38,6 +38,7 @@ class TargetHealth:
     @contextlib.asynccontextmanager
     async def guard_request(self) -> AsyncIterator[None]:
         """Raise TimeoutError if a probe fails before the body ends."""
+        self.check_health()
         async with asyncio.timeout(None) as timeout:
             self._timeouts.add(timeout)
             try:
@@ -45,17 +46,22 @@ class TargetHealth:
             finally:
                 self._timeouts.discard(timeout)
 
+    def abort_requests(self) -> None:
+        while self._timeouts:
+            self._timeouts.pop().reschedule(0)
+
     def close(self) -> None:
         if self._prober:
             self._prober.cancel()
 
     async def _probe_until_idle(self) -> None:
-        while self._timeouts or get_monotonic_s() < self._used_at_s + _IDLE_TIMEOUT_S:
+        # An unhealthy target gets no request, so only a probe can show that it has recovered.
+        while self._timeouts or not self._is_healthy or get_monotonic_s() < self._used_at_s + _IDLE_TIMEOUT_S:
             await asyncio.sleep(PROBE_INTERVAL_S)
             was_healthy, self._is_healthy = self._is_healthy, await self._probe_target()
             # One failure may be a delay of this process, so open requests are aborted on the second.
-            while not (was_healthy or self._is_healthy) and self._timeouts:
-                self._timeouts.pop().reschedule(0)
+            if not (was_healthy or self._is_healthy):
+                self.abort_requests()
 
     async def _probe_target(self) -> bool:
         try:

@@ -64,7 +64,7 @@ class Billing:
         entry.attempt, entry.dispositions, entry.is_running = attempt, dispositions, is_running
 
     async def commit_record(
-        self, delivered_count: int, is_interim: bool, is_sent: asyncio.Future[bool] | None = None
+        self, delivered_count: int, is_interim: bool, is_sent: asyncio.Future[bool | None] | None = None
     ) -> RequestRecord:
         """Pay for the positions behind `delivered_count` tokens, then start the checks of the ended attempts.
 
@@ -107,7 +107,7 @@ class Billing:
                         is_sent.add_done_callback(functools.partial(self._start_deferred_checks, attempt, job_list))
             return record
 
-    async def _write_record(self, record: RequestRecord, is_sent: asyncio.Future[bool] | None) -> None:
+    async def _write_record(self, record: RequestRecord, is_sent: asyncio.Future[bool | None] | None) -> None:
         if self._is_commit_unknown:
             raise CommitUnknownError(f"the previous record of request_id={record.request_id} may be in the store")
         try:
@@ -117,10 +117,11 @@ class Billing:
             raise
 
     def _start_deferred_checks(
-        self, attempt: CommittedAttempt, jobs: list[JobRecord], is_sent: asyncio.Future[bool]
+        self, attempt: CommittedAttempt, jobs: list[JobRecord], is_sent: asyncio.Future[bool | None]
     ) -> None:
         """A reversed job adds no stake, and the treasury must not pay for its screen, because its fee is refunded."""
-        self._auditor.start_checks(attempt, jobs if is_sent.result() else [replace(job, credit=0) for job in jobs])
+        is_reversed = is_sent.result() is False
+        self._auditor.start_checks(attempt, [replace(job, credit=0) for job in jobs] if is_reversed else jobs)
 
     def withdraw_record(self, error: ShardexError) -> None:
         """Make a running `commit_record` raise `error`, unless its record may already be in the store."""
