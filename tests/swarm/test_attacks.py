@@ -336,3 +336,44 @@ async def test_announcing_another_nodes_address(network, sample):
     member.tracker_connection.send(AnnounceFile(sample.file_id, NodeAddress("0" * 64, HOST, member.address.port), True))
     await wait_until(lambda: member.tracker_connection.is_closed)
     assert member.tracker_connection.close_reason != "closed locally"
+
+
+@pytest.mark.parametrize("is_one_peer", [True, False], ids=["one peer", "idle peers"])
+async def test_idle_links_give_way_to_a_downloader_and_to_an_outbound_only_source(network, monkeypatch, is_one_peer):
+    monkeypatch.setattr(peers, "MAX_ORIGIN_LINK_COUNT", 4)
+    if not is_one_peer:
+        monkeypatch.setattr(peers, "REPLACEMENT_STALL_TIME_S", 0.2)
+    *samples, new_sample = [Sample(os.urandom(100)) for _ in range(5)]
+    replica, (_, connector) = await network.add_peer(Role.REPLICA), create_connector(network)
+
+    async def take_all_links():
+        for sample in samples:
+            replica.seed(sample)
+            await open_link(connector if is_one_peer else create_connector(network)[1], replica.address, sample)
+        assert len(replica.swarm.exchange.peers.links) == 4
+
+    await take_all_links()
+    await (await network.add_peer()).fetch(samples[0], stall_timeout_s=5)
+    await take_all_links()
+    outbound_peer = await network.add_source(new_sample, Role.PUBLISHER, is_listening=False)
+    assert (await replica.fetch(new_sample, stall_timeout_s=5)).source_ids == {outbound_peer.node_id}
+
+
+@pytest.mark.parametrize("is_self_report", [True, False], ids=["self-report", "accomplice"])
+async def test_false_report_does_not_displace_a_true_one(network, sample, is_self_report):
+    replica, source = await network.add_peer(Role.REPLICA), await network.add_source(sample)
+    liar, reporter = source if is_self_report else await network.add_peer(), await network.add_peer()
+    chunk_indices, is_released = [], asyncio.Event()
+
+    async def hold_audit(_, request):
+        chunk_indices.append(request.report.chunk_index)
+        await is_released.wait()
+
+    replica.endpoint.on_request(AuditSource, hold_audit, Role.COORDINATOR)
+    for peer, chunk_index in ((liar, 0), (reporter, 1)):
+        peer.seed(sample)
+        peer.tracker_connection.send(ReportTampering(sample.file_id, source.node_id, chunk_index))
+        await peer.tracker_connection.call(FindPeers(sample.file_id, 1, frozenset(), False), 10)  # Follows the report.
+    is_released.set()
+    await wait_until(lambda: 1 in chunk_indices, timeout_s=5)
+    assert chunk_indices == ([1] if is_self_report else [0, 1])

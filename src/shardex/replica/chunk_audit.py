@@ -32,22 +32,22 @@ class ChunkAuditor:
     def __init__(self, node: Node) -> None:
         self.audit_count = 0
         self._node = node
-        self._audited_ids: set[str] = set()  # Every coordinator relays the same report.
+        self._audited_reports: list[ReportTampering] = []  # Every coordinator relays the same report.
         node.endpoint.on_request(AuditSource, self._handle_request, Role.COORDINATOR)
         node.metrics.add("chunk_audits_total", "Sources checked after a tampering report.", lambda: self.audit_count)
 
     async def _handle_request(self, tracker: Connection, request: AuditSource) -> None:
         source_id = request.report.source_id
-        if source_id in self._audited_ids or self._node.trust.is_convicted(source_id):
+        if request.report in self._audited_reports or self._node.trust.is_convicted(source_id):
             return
-        self._audited_ids.add(source_id)
+        self._audited_reports.append(request.report)
         try:
             if cause := await self._find_tampering(tracker, request):
                 logger.warning("convicting member_id=%s: %s", source_id, cause)
                 await self._node.registry.convict(source_id, cause, b"")
             self.audit_count += 1
         finally:
-            self._audited_ids.remove(source_id)
+            self._audited_reports.remove(request.report)
 
     async def _find_tampering(self, tracker: Connection, request: AuditSource) -> str | None:
         file_id = request.report.file_id

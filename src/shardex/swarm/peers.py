@@ -27,7 +27,7 @@ logger = logging.getLogger(__name__)
 
 TARGET_LINK_COUNT = 8  # Per file.
 DOWNLOAD_LINK_COUNT = 24  # Divided among the files being downloaded; each gets at least one.
-MAX_MEMBER_LINK_COUNT = 32  # Beyond this, a node refuses inbound links and introductions.
+MAX_MEMBER_LINK_COUNT = 32  # At this, an inbound link or an introduction must replace another link.
 MAX_ORIGIN_LINK_COUNT = 128
 DIALS_PER_SEARCH = 4
 MIN_SEARCH_INTERVAL_S = 0.05
@@ -137,13 +137,32 @@ class PeerManager:
     def _is_full(self) -> bool:
         return len(self.links) + sum(map(len, self._dialled_ids.values())) >= self._max_link_count
 
+    def _make_room(self, peer_id: str) -> bool:
+        """Return whether `peer_id` may have another link. At the limit, close one that is idle or over its share."""
+        if not self._is_full():
+            return True
+        counts, now_s = collections.Counter(link.peer_id for link in self.links), get_monotonic_s()
+        links = [
+            link
+            for link in self.links
+            if counts[link.peer_id] > counts[peer_id] + 1
+            or (now_s - link.active_at_s > REPLACEMENT_STALL_TIME_S and not link.has_accepted_chunk)
+        ]
+        if not links or self._is_refused(peer_id):
+            return False
+        max(links, key=lambda link: (counts[link.peer_id], -link.active_at_s)).stream.close("replaced by another peer")
+        return True
+
     def _handle_introduction(self, _: Connection, message: IntroducePeer) -> None:
-        if (transfer := self._transfers.get(message.file_id)) and not self._is_full():
+        transfer, peer_id = self._transfers.get(message.file_id), message.address.node_id
+        if transfer and not self._is_linked(transfer, peer_id) and self._make_room(peer_id):
             self._start_dial(transfer, message.address)
 
+    def _is_linked(self, transfer: Transfer, peer_id: str) -> bool:
+        return any(link.peer_id == peer_id for link in transfer.links) or peer_id in self._dialled_ids.get(transfer, ())
+
     def _start_dial(self, transfer: Transfer, address: NodeAddress) -> None:
-        is_linked = any(link.peer_id == address.node_id for link in transfer.links)
-        if not is_linked and address.node_id not in self._dialled_ids.get(transfer, ()):
+        if not self._is_linked(transfer, address.node_id):
             self._dialled_ids[transfer].add(address.node_id)
             start_task(self._dial_peer(transfer, address))
 
@@ -168,7 +187,7 @@ class PeerManager:
             raise NotFoundError(f"path={bitmap.file_id.path} is not served")
         for link in [link for link in transfer.links if link.is_inbound and link.peer_id == stream.peer_id]:
             link.stream.close("the peer has opened a new link")
-        if self._is_full():
+        if not self._make_room(stream.peer_id):
             raise OverloadedError(f"this node has {self._max_link_count} links")
         self._add_link(Link(stream, transfer, is_inbound=True), bitmap)
 

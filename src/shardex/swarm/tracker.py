@@ -4,6 +4,7 @@ All state is in memory and tied to connections. A request costs a constant time,
 """
 
 import asyncio
+import collections
 import dataclasses
 import logging
 import random
@@ -55,7 +56,6 @@ class _Client:
     def __init__(self, role: Role) -> None:
         self.holders: dict[FileId, _Holder] = {}
         self.search_limiter = RateLimiter(MEMBER_SEARCHES_PER_S if role == Role.MEMBER else None, burst_duration_s=10)
-        self.report_limiter = RateLimiter(REPORTS_PER_S, burst_duration_s=300)
 
 
 class _HolderList:
@@ -94,7 +94,11 @@ class Tracker:
         self._clients: dict[Connection, _Client] = {}
         self._member_clients: dict[str, list[_Client]] = {}  # `shardex fetch` shares its member's identity.
         self._replica_connections: list[Connection] = []
-        self._audited_ids: set[str] = set()
+        # By reporter ID, so that a new connection renews nothing.
+        self._report_limiters: dict[str, RateLimiter] = collections.defaultdict(
+            lambda: RateLimiter(REPORTS_PER_S, burst_duration_s=300)
+        )
+        self._pending_audits: dict[str, dict[str, AuditSource]] = {}  # By source ID, then reporter ID, oldest first.
         self._audit_slots = asyncio.Semaphore(MAX_CONCURRENT_AUDIT_COUNT)
         endpoint.on_connect(self._add_connection)
         for connection in endpoint.connections:
@@ -182,22 +186,35 @@ class Tracker:
         return next((client.holders[file_id] for client in clients if file_id in client.holders), None)
 
     def _handle_report(self, connection: Connection, report: ReportTampering) -> None:
-        limiter = self._clients[connection].report_limiter
-        source = self._get_member_holder(report.source_id, report.file_id)
-        is_redundant = report.source_id in self._audited_ids or self._trust.is_convicted(report.source_id)
-        if source and not is_redundant and not limiter.get_delay_s():
+        """Queue one report per source and reporter, so that a false report cannot displace another node's."""
+        source_id, reporter_id = report.source_id, connection.peer_id
+        source, limiter = self._get_member_holder(source_id, report.file_id), self._report_limiters[reporter_id]
+        pending = self._pending_audits.get(source_id, {})
+        is_redundant = reporter_id in pending or any(request.report == report for request in pending.values())
+        if not source or source_id == reporter_id or is_redundant or self._trust.is_convicted(source_id):
+            return
+        if not limiter.get_delay_s():
             limiter.charge(1)
-            self._audited_ids.add(report.source_id)
-            start_task(self._request_audit(AuditSource(report, source.address)))
+            pending[reporter_id] = AuditSource(report, source.address)
+            if source_id not in self._pending_audits:
+                self._pending_audits[source_id] = pending
+                start_task(self._audit_source(source_id))
+
+    async def _audit_source(self, source_id: str) -> None:
+        pending = self._pending_audits[source_id]
+        try:
+            while pending and not self._trust.is_convicted(source_id):
+                reporter_id = next(iter(pending))
+                await self._request_audit(pending[reporter_id])
+                del pending[reporter_id]
+        finally:
+            del self._pending_audits[source_id]
 
     async def _request_audit(self, request: AuditSource) -> None:
-        try:
-            for _ in range(AUDIT_ATTEMPT_COUNT):
-                if await self._try_audit(request):
-                    return
-                await asyncio.sleep(AUDIT_RETRY_DELAY_S)
-        finally:
-            self._audited_ids.remove(request.report.source_id)
+        for _ in range(AUDIT_ATTEMPT_COUNT):
+            if await self._try_audit(request):
+                return
+            await asyncio.sleep(AUDIT_RETRY_DELAY_S)
 
     async def _try_audit(self, request: AuditSource) -> bool:
         """Ask each replica in turn, and return whether one reached a conclusion."""

@@ -139,6 +139,11 @@ class Link:
     def unneeded_mask(self) -> int:
         return self.transfer.held_mask | self.transfer.claimed_mask | self.accepted_mask
 
+    @property
+    def has_accepted_chunk(self) -> bool:
+        """Whether a chunk is on its way in either direction. An unanswered offer does not count."""
+        return bool(self.accepted_at_s) or self.upload_count > len(self.sent_offers)
+
     def is_update_due(self, now_s: float) -> bool:
         """Offers and answers carry most changes. Only a chunk that is needed again cannot wait for one."""
         changed_mask = self._reported_mask ^ self.unneeded_mask
