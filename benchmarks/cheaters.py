@@ -120,9 +120,9 @@ def format_values(values: list[float]) -> str:
 
 
 def describe_coalition(name: str, trials: list[TrialResult]) -> list[object]:
-    """The gain is the credit beyond 1 per computed position. A suspended member's credit cannot be spent."""
+    """The gain is the credit beyond 1 per computed position. It includes disputed jobs, which stay pending."""
     members, leaders = [member for trial in trials for member in trial.members], list_cheaters(trials)
-    gain_credit = sum(member.kept_credit * (not member.is_excluded) - member.computed_tokens for member in members)
+    gain_credit = sum(member.kept_credit - member.computed_tokens for member in members)
     job_credit = sum(member.acknowledged_credit for member in members) / sum(member.job_count for member in members)
     excluded_count = sum(member.is_excluded for member in members)
     return [name, len(leaders), excluded_count, f"{gain_credit / job_credit / len(leaders):+.0f}"]

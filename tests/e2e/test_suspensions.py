@@ -22,7 +22,7 @@ async def test_suspension_survives_restarts_until_an_operator_decides(start_clus
 
         async def list_suspended_ids():
             members = (await client.get_json("/v1/members"))["data"]
-            return sorted(member["id"] for member in members if member["state"] == "suspended")
+            return sorted(member["id"] for member in members if member["state"] == "suspended" or member["is_disputed"])
 
         async def is_resolved():
             return not (await client.get_json("/v1/audits"))["oldest_unresolved_s"]

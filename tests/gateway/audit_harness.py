@@ -145,8 +145,9 @@ class Request:
         digests = [compute_digest(edge, ticket_id) for edge in edges]
         attempt = CommittedAttempt(harness.model, self.ticket, token_count, digests, read_edge)
         dispositions = [disposition if each in drawn_ids else Disposition.UNDRAWN for each in MEMBER_IDS]
-        with mock.patch.object(auditor, "select_check", side_effect=dispositions):
+        with mock.patch.object(auditor, "select_check", side_effect=dispositions) as select_check:
             self._billing.update_attempt(attempt, is_running)
+        self.min_rates = [call.args[2] for call in select_check.call_args_list]
         if not is_running:
             self._gateway.auditor.end_attempt(ticket_id)
         record = await self._billing.commit_record(token_count if is_delivered else 0, is_interim=is_running)
@@ -222,6 +223,10 @@ class Harness:
         table = getattr(self.registry, table_name)
         await table.refresh()
         return sorted(table.rows)
+
+    async def list_unresolved_ids(self):
+        """Return the members that are suspended, or have a dispute."""
+        return sorted({*await self.list_ids("suspensions"), *await self.list_ids("disputes")})
 
     async def count_held_checks(self):
         """Return the number of checks that keep each member's credit from settling."""

@@ -71,7 +71,7 @@ async def test_suspension_that_another_cell_adopts_ends_when_the_edge_arrives(ha
     await asyncio.sleep(300)
     harness.members[2].withheld_indices, gateway.members[2].session_key = set(), b"reconnected"
     await asyncio.sleep(4)
-    assert (await harness.list_ids("suspensions"), await harness.list_ids("convictions")) == ([], ["b"])
+    assert (await harness.list_unresolved_ids(), await harness.list_ids("convictions")) == ([], ["b"])
 
 
 @simulate
@@ -91,7 +91,7 @@ async def test_fenced_gateway_does_not_release_the_edges_of_its_adopters_check(h
     assert not any(member.released_ids for member in harness.members)
     harness.members[2].withheld_indices, adopter.members[2].session_key = set(), b"reconnected"
     await asyncio.sleep(3)
-    assert (await harness.list_ids("suspensions"), await harness.list_ids("convictions")) == ([], ["b"])
+    assert (await harness.list_unresolved_ids(), await harness.list_ids("convictions")) == ([], ["b"])
 
 
 @simulate
@@ -155,7 +155,7 @@ async def test_conviction_of_a_member_whose_suspension_was_lifted_clears_the_oth
     await asyncio.sleep(3)
     await harness.registry.convict("b", "another job", b"")
     await asyncio.sleep(3)
-    assert await harness.list_ids("suspensions") == []
+    assert await harness.list_unresolved_ids() == []
     assert get_excuse_counts(gateway) == {ExcuseCause.LIFTED_SUSPENSION: 1, ExcuseCause.EXPLAINED_SPAN: 1}
 
 

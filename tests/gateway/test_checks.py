@@ -66,7 +66,7 @@ async def test_honest_members_without_their_edge_are_paused_then_pass_and_are_wi
     await asyncio.sleep(1)
     assert gateway.list_paused_ids() == ["b", "c"]
     await asyncio.sleep(4)
-    assert gateway.list_paused_ids() == await harness.list_ids("suspensions") == []
+    assert gateway.list_paused_ids() == await harness.list_unresolved_ids() == []
     assert await harness.list_ids("witness_periods") == ["b", "c"]
     assert await harness.count_held_checks() == [0] * 4
 
@@ -105,7 +105,7 @@ async def test_suspension_ends_when_a_slow_uplink_delivers_the_edge(harness, gat
     harness.members[2].withheld_indices, harness.members[2].transfer_duration_s = set(), 10
     gateway.members[2].session_key = b"reconnected"
     await asyncio.sleep(25)
-    assert (await harness.list_ids("suspensions"), await harness.list_ids("convictions")) == ([], ["b"])
+    assert (await harness.list_unresolved_ids(), await harness.list_ids("convictions")) == ([], ["b"])
     assert await harness.count_held_checks() == [0] * 4
     await asyncio.sleep(RELEASE_TIMEOUT_S)
     assert harness.members[0].released_ids == [request.ticket.ticket_id]
@@ -134,11 +134,11 @@ async def test_drain_does_not_wait_for_a_suspension_and_the_adopter_ends_it(harn
     await gateway.writer.close()
     gateway.kill()
     await asyncio.sleep(2 * OUTER_EDGE_TIMEOUT_S)
-    assert (await harness.list_ids("suspensions"), adopter.list_paused_ids()) == (["b", "c"], [])
+    assert (await harness.list_unresolved_ids(), adopter.list_paused_ids()) == (["b", "c"], [])
     harness.members[2].withheld_indices = set()
     adopter.members[2].session_key = b"reconnected"
     await asyncio.sleep(3)
-    assert (await harness.list_ids("suspensions"), await harness.list_ids("convictions")) == ([], ["b"])
+    assert (await harness.list_unresolved_ids(), await harness.list_ids("convictions")) == ([], ["b"])
     assert not adopter.writer._appender.open_checks.entries
 
 
@@ -150,7 +150,7 @@ async def test_loss_of_an_outer_edge_does_not_end_a_suspension(harness, gateway)
         harness.withhold_edge(edge_index)
     gateway.kill()
     await asyncio.sleep(5 * OUTER_EDGE_TIMEOUT_S)
-    assert await harness.list_ids("suspensions") == ["b", "c"]
+    assert await harness.list_unresolved_ids() == ["b", "c"]
 
 
 @simulate
@@ -170,7 +170,7 @@ async def test_conviction_within_the_span_clears_the_other_members(harness, gate
     await suspend_pair(harness, gateway)
     await harness.registry.convict("b", "another job", b"")
     await asyncio.sleep(3)
-    assert await harness.list_ids("suspensions") == []
+    assert await harness.list_unresolved_ids() == []
 
 
 @simulate
@@ -183,7 +183,7 @@ async def test_outer_edge_that_is_lost_with_a_gateway_blames_nobody(harness, gat
     await wait_until(adopter.list_paused_ids)
     assert adopter.list_paused_ids() == ["a"]
     await asyncio.sleep(5)
-    assert adopter.list_paused_ids() == await harness.list_ids("suspensions") == []
+    assert adopter.list_paused_ids() == await harness.list_unresolved_ids() == []
     assert await harness.count_held_checks() == [0] * 4
 
 

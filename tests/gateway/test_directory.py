@@ -12,7 +12,7 @@ def test_member_that_moved_to_another_cell_gets_no_jobs_or_screens():
     block, key = BlockId("model", 0), ("model", 0)
     record = MemberRecord(Capacity(1, 1), cell=3, block=block, admitted_blocks=(block,))
     registry = mock.Mock(members=mock.Mock(rows={"member": record}), convictions=mock.Mock(rows={}))
-    registry.suspensions.rows = registry.witness_periods.rows = {}
+    registry.suspensions.rows = registry.disputes.rows = registry.witness_periods.rows = {}
     directory = Directory(mock.Mock(), registry, mock.Mock(is_convicted=lambda _: False), cell=3)
     (handle_row_change,) = registry.members.add_listener.call_args.args
     member = directory.get_member("member")
@@ -33,7 +33,7 @@ def test_member_cannot_choose_its_ring_position_by_its_id():
         for member_id in member_ids
     }
     registry = mock.Mock(members=mock.Mock(rows=rows), convictions=mock.Mock(rows={}))
-    registry.suspensions.rows = registry.witness_periods.rows = {}
+    registry.suspensions.rows = registry.disputes.rows = registry.witness_periods.rows = {}
 
     def list_ring(connected_ids):
         directory = Directory(mock.Mock(), registry, mock.Mock(is_convicted=lambda _: False), cell=0)

@@ -15,9 +15,11 @@ from shardex.ledger import views
 from shardex.ledger.accounts import Account, Funding, Member, compute_treasury_funding
 from shardex.ledger.batch import get_job_check_id
 from shardex.ledger.conservation import check_conservation
-from shardex.ledger.records import TREASURY_ACCOUNT_ID, JobRecord
+from shardex.ledger.records import TREASURY_ACCOUNT_ID, JobRecord, RequestRecord
+from shardex.ledger.request_id import parse_request_id
 from shardex.ledger.segment import RequestQuery
 from shardex.ledger.state import LedgerState
+from shardex.registry.registry import create_dispute_table
 from shardex.store.interface import Selector, Store
 from shardex.store.table import Table
 from shardex.tasks import ConcurrencyLimiter
@@ -43,6 +45,7 @@ class LedgerReader:
         self._store = store
         self._convictions = convictions
         self._suspensions = suspensions
+        self._disputes = create_dispute_table(store)
         self._history = history
         self._load_lock = asyncio.Lock()
         self._load_count = 0
@@ -74,28 +77,31 @@ class LedgerReader:
 
         def create_job_view(job: JobRecord) -> views.JobView:
             receipt = job.signed_receipt.receipt
+            member = members[receipt.member_id]
             is_refunded = layout.get_unverifiable_key(get_job_check_id(job)) in snapshot.entries
             if not job.disposition.is_paid or is_refunded:
                 state = views.JobState.UNVERIFIABLE
-            elif revision <= members[receipt.member_id].settled_revision:
+            elif revision <= member.settled_revision and receipt.ticket_id.hex() not in member.held_jobs:
                 state = views.JobState.SETTLED
             else:
                 state = views.JobState.VOIDED if receipt.member_id in convicted_ids else views.JobState.PENDING
             return views.JobView(receipt.member_id, receipt.block_index, 0 if is_reversed else job.credit, state)
 
         jobs = [create_job_view(job) for job in record.jobs]
-        is_tainted = record.is_tainted or bool(convicted_ids or member_ids & self._suspensions.rows.keys())
+        is_tainted = (
+            record.is_tainted or bool(convicted_ids) or any(self._is_suspect(each, record) for each in member_ids)
+        )
         fee = 0 if is_subsidized else record.fee
         return views.RequestView(record.request_id, record.account_id, jobs, is_tainted, fee, is_subsidized)
 
     async def list_tainted_requests(self, member_id: str, limit: int = 1000) -> list[views.TaintedRequest]:
-        """Return the latest retained requests of a convicted or suspended member, newest first; otherwise none."""
+        """Return the latest retained requests that a member taints, newest first."""
         await self._refresh_member_states()
         requests: dict[str, views.TaintedRequest] = {}
-        if member_id in self._convictions.rows or member_id in self._suspensions.rows:
+        if any(member_id in table.rows for table in (self._convictions, self._suspensions, self._disputes)):
             async for logged in self._history.iterate_requests(RequestQuery(member_id=member_id)):
                 record = logged.record
-                if not record.is_screen:
+                if not record.is_screen and self._is_suspect(member_id, record):
                     request = views.TaintedRequest(record.request_id, record.account_id, record.ended_at_s)
                     requests.setdefault(record.request_id, request)
                 if len(requests) >= limit:
@@ -137,8 +143,16 @@ class LedgerReader:
             ledger = await retry_on_truncation(lambda: self._load_state(partitions_selector))
         return check_conservation(ledger.state, ledger.fundings, ledger.revision)
 
+    def _is_suspect(self, member_id: str, record: RequestRecord) -> bool:
+        """A dispute does not taint the requests that began after it, because their edges were witnessed."""
+        if member_id in self._convictions.rows or member_id in self._suspensions.rows:
+            return True
+        dispute = self._disputes.rows.get(member_id)
+        return bool(dispute and parse_request_id(record.request_id).created_at_ms <= 1000 * dispute.readmitted_at_s)
+
     async def _refresh_member_states(self) -> None:
         await self._suspensions.refresh()  # First, so that a suspension that becomes a conviction is seen as either.
+        await self._disputes.refresh()
         await self._convictions.refresh()
 
     async def _get_state(self) -> _LoadedLedger:

@@ -12,6 +12,7 @@ from shardex.accounting.payer_index import PayerIndex, encode_payments
 from shardex.clock import get_monotonic_s
 from shardex.errors import TooLargeError, UnavailableError
 from shardex.ledger.state import LedgerState
+from shardex.registry.registry import create_dispute_table
 from shardex.store.interface import Selector, Snapshot, Store
 from shardex.store.table import Table, Transaction
 
@@ -45,6 +46,7 @@ class Settler:
         self._payer_index = PayerIndex(store)
         self._convictions = convictions
         self._suspensions = suspensions
+        self._disputes = create_dispute_table(store)
         self._settler_id = settler_id
         self._state: LedgerState | None = None  # Equal to the checkpoint at `_summary_revision`.
         self._stored_values: dict[str, bytes] = {}
@@ -96,6 +98,8 @@ class Settler:
         await self._suspensions.refresh()
         self._suspensions.add_mirror_condition(transaction)
         self._suspended_member_ids = set(self._suspensions.rows)
+        await self._disputes.refresh()
+        disputed_jobs = {member_id: row.get_jobs_by_ticket() for member_id, row in self._disputes.rows.items()}
         await self._convictions.refresh()
         self._convictions.add_mirror_condition(transaction)  # No credit settles after a durable conviction.
         state.convict_members(self._convictions.rows)
@@ -106,7 +110,7 @@ class Settler:
         applied_until_s = 0.0 if has_backlog else now_s
         transaction.puts.update(encode_subsidized_ids(state.subsidize_orphaned_charges(applied_until_s)))
         check_times_s = [head.get_evidence_time_s() for head in decode_heads(snapshot).values() if head.has_duties]
-        state.settle_members(now_s, self._suspended_member_ids, min([applied_until_s, *check_times_s]))
+        state.settle_members(now_s, self._suspended_member_ids, min([applied_until_s, *check_times_s]), disputed_jobs)
         await self._write_checkpoint(state, transaction)
         return has_backlog
 

@@ -252,6 +252,10 @@ class LedgerWriter:
             self._resolutions.setdefault(check_id, resolution)
             (self._retained_ids.add if has_remainder else self._retained_ids.discard)(check_id)
 
+    def get_open_check(self, check_id: CheckId) -> OpenCheck | None:
+        entry = self._appender.open_checks.entries.get(check_id)
+        return entry[1] if entry else None
+
     def count_checks(self, replica_check_count: int = 0, escalation_count: int = 0, screen_count: int = 0) -> None:
         self._check_counts.add_counts(CheckCounts(replica_check_count, escalation_count, screen_count))
 

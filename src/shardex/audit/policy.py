@@ -107,7 +107,7 @@ Action = (
 
 class RouteStatus(NamedTuple):
     convicted_indices: Set[int]
-    suspended_indices: Set[int]  # By this check.
+    suspended_indices: Set[int]  # By this check, including those that the driver has readmitted with a dispute.
     connected_indices: Set[int]  # To any gateway.
     has_absent_gateway: bool = False
 

@@ -14,6 +14,7 @@ MAX_COLLUDING_SHARE = 1 / 3
 MIN_SCREENER_COUNT = 8
 REPLICA_MODE_RATE = 0.08
 SCREEN_MODE_RATE = 0.10
+DISPUTED_MEMBER_RATE = 0.5  # A withholder needs a second failed check, which must take few of its JOB_HORIZON jobs.
 MAX_BUDGETED_SCREEN_RATE = 0.4  # Probation adds screens.
 # Draws are random, so their expected share stays below the budget.
 _BUDGET_UTILIZATION = 0.9

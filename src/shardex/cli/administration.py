@@ -94,10 +94,12 @@ async def _delete_service(registry: Registry, cluster_path: Path, service: Servi
 
 
 def lift_member_suspension(member_id: str, cluster_path: ClusterOption) -> None:
-    """End a member's suspension without a verdict: it gets jobs again, and its held credit settles."""
-    run_with_registry(
-        cluster_path, lambda registry: lift_suspension(registry, expand_id(member_id, registry.suspensions.rows))
-    )
+    """End a member's suspension and disputes without a verdict: its held credit settles."""
+
+    async def lift_member(registry: Registry) -> None:
+        await lift_suspension(registry, expand_id(member_id, {*registry.suspensions.rows, *registry.disputes.rows}))
+
+    run_with_registry(cluster_path, lift_member)
     print(f"Lifted the suspension of {member_id}")
 
 

@@ -2,10 +2,11 @@
 
 import bisect
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from operator import attrgetter
 
 from msgspec import Struct
+from msgspec.structs import replace
 
 SETTLEMENT_JOB_COUNT = 2000
 SETTLEMENT_AGE_S = 24 * 3600
@@ -59,6 +60,14 @@ class SettlementBatch(Struct, array_like=True, gc=False):
     interim_job_count: int = 0  # Jobs of running requests. Their next record moves their credit to a later batch.
 
 
+class DisputedJob(Struct, frozen=True, array_like=True, gc=False):
+    """A job in a mismatched span whose wrong block is unknown."""
+
+    credit: int
+    payer_id: str
+    revision: int  # Of its record; 0 if unknown.
+
+
 class Member(Struct, array_like=True):
     job_count: int = 0  # Screens excluded.
     settlement_batches: list[SettlementBatch] = []  # The pending credit, oldest first.
@@ -67,10 +76,12 @@ class Member(Struct, array_like=True):
     voided_credit: int = 0
     unrefunded_credit: int = 0  # Voided credit that has not reached its requesters yet.
     passed_check_count: int = 0
+    held_jobs: dict[str, DisputedJob] = {}  # By hex ticket ID. Their batches have settled without them.
 
     @property
     def pending_credit(self) -> int:
-        return sum(batch.credit for batch in self.settlement_batches)
+        held_jobs = self.held_jobs.values() if self.voided_revision is None else ()
+        return sum(batch.credit for batch in self.settlement_batches) + sum(job.credit for job in held_jobs)
 
     def get_open_settlement_batch(self, revision: int, ended_at_s: int, max_job_count: int) -> SettlementBatch:
         """Return the batch for a new job. A revision never spans two, so it identifies a job's batch."""
@@ -110,6 +121,17 @@ class Member(Struct, array_like=True):
         self.settled_revision = mature[-1].last_revision
         del self.settlement_batches[:mature_count]
         return credit
+
+    def hold_disputed_jobs(self, jobs: Mapping[str, DisputedJob], credit: int, previous_revision: int) -> int:
+        """Take `jobs` out of `credit`, which matured after `previous_revision`, and add the jobs no longer held."""
+        if self.voided_revision is not None:
+            return credit
+        for ticket_id, job in jobs.items():
+            is_mature = previous_revision < (job.revision or self.settled_revision) <= self.settled_revision
+            if is_mature and ticket_id not in self.held_jobs:
+                self.held_jobs[ticket_id] = held_job = replace(job, credit=min(job.credit, credit))
+                credit -= held_job.credit
+        return credit + sum(self.held_jobs.pop(ticket_id).credit for ticket_id in self.held_jobs.keys() - jobs.keys())
 
     def _count_mature_batches(self, now_s: float) -> int:
         later_job_count = 0  # Jobs after the current batch and before the first open check.

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from shardex.ledger import version1
 from shardex.ledger.encoding import PREVIOUS_FORMAT_VERSION, decode_value, set_current_version
 from shardex.ledger.receipt import Receipt
-from shardex.ledger.records import Disposition, JobRecord, RequestRecord, Resolution
+from shardex.ledger.records import TREASURY_ACCOUNT_ID, Disposition, JobRecord, RequestRecord, Resolution
 
 CheckId = tuple[bytes, int, str]  # Ticket ID, block index, member ID.
 
@@ -30,13 +30,16 @@ class OpenCheck(Struct, array_like=True, gc=False):
     opened_at_s: float  # Infinite if no verdict is due.
     job_revision: int  # The revision of the batch with the job's final draw; 0 if the check holds no credit.
     route: list[Receipt]  # Of every block of the job's attempt, in order.
+    payer_id: str = TREASURY_ACCOUNT_ID
+    record_revision: int = 0  # Of the job's record, also if it holds no credit; 0 in format version 2.
 
     def create_closed_check(self, resolution: Resolution) -> "ClosedCheck":
         return ClosedCheck(resolution, self.job_revision)
 
     def create_remainder(self) -> "OpenCheck":
         """Return what stays open after the job's resolution, so that an adopter can end the check's suspensions."""
-        return OpenCheck(replace(self.job, disposition=Disposition.UNDRAWN), math.inf, 0, self.route)
+        job = replace(self.job, disposition=Disposition.UNDRAWN)
+        return replace(self, job=job, opened_at_s=math.inf, job_revision=0)
 
 
 class ClosedCheck(Struct, frozen=True, array_like=True, gc=False):
@@ -95,9 +98,10 @@ def get_job_check_id(job: JobRecord) -> CheckId:
 def _create_open_check(request: RequestRecord, job: JobRecord, job_revision: int) -> OpenCheck:
     receipts = (each.signed_receipt.receipt for each in request.jobs)
     route = [receipt for receipt in receipts if receipt.ticket_id == job.signed_receipt.receipt.ticket_id]
+    payer_id = TREASURY_ACCOUNT_ID if request.subsidized_job_count else request.account_id
     if job.is_running:
-        return OpenCheck(job, math.inf, 0, route)
-    return OpenCheck(job, request.ended_at_s, job_revision, route)
+        return OpenCheck(job, math.inf, 0, route, payer_id, job_revision)
+    return OpenCheck(job, request.ended_at_s, job_revision, route, payer_id, job_revision)
 
 
 class OpenChecks:

@@ -4,7 +4,7 @@ import collections
 import math
 from collections.abc import Container, Iterable, Iterator, Mapping
 
-from shardex.ledger.accounts import Account, Member, SettlementBatch
+from shardex.ledger.accounts import Account, DisputedJob, Member, SettlementBatch
 from shardex.ledger.batch import Batch, CheckCounts, ClosedCheck
 from shardex.ledger.payers import Payments
 from shardex.ledger.provisional import ORPHAN_TIMEOUT_S, ProvisionalCharge, create_provisional_charge
@@ -74,8 +74,11 @@ class LedgerState:
         for member_id in member_ids:
             member = self.members[member_id]
             if member.voided_revision is None:
-                member.voided_revision = self.revision
                 member.voided_credit = member.unrefunded_credit = member.pending_credit
+                member.voided_revision = self.revision
+                for job in member.held_jobs.values():  # The payer index has dropped them.
+                    member.unrefunded_credit -= job.credit
+                    self.accounts[job.payer_id].refunded_credit += job.credit
                 member.settlement_batches = []
 
     def refund_voided_credit(self, member_id: str, refunds: Mapping[str, int]) -> None:
@@ -88,9 +91,13 @@ class LedgerState:
             member.unrefunded_credit = 0
 
     def settle_members(
-        self, now_s: float, suspended_member_ids: Container[str] = (), checked_until_s: float = math.inf
+        self,
+        now_s: float,
+        suspended_member_ids: Container[str] = (),
+        checked_until_s: float = math.inf,
+        disputed_jobs: Mapping[str, Mapping[str, DisputedJob]] | None = None,
     ) -> None:
-        """Settle the mature credit of every member that is not suspended.
+        """Settle the mature credit of every member that is not suspended, except its `disputed_jobs`.
 
         Every record from before the Unix time `checked_until_s` must be applied, and its checks resolved.
         """
@@ -101,9 +108,13 @@ class LedgerState:
                     held_revisions[member_id] = min(held_revisions[member_id], charge.revision)
         checked_until_s = min(now_s, checked_until_s)
         for member_id, member in self.members.items():
-            if member_id not in suspended_member_ids and (
-                credit := member.settle_batches(now_s, checked_until_s, held_revisions[member_id])
-            ):
+            if member_id in suspended_member_ids:
+                continue
+            previous_revision, jobs = member.settled_revision, (disputed_jobs or {}).get(member_id, {})
+            credit = member.settle_batches(now_s, checked_until_s, held_revisions[member_id])
+            if jobs or member.held_jobs:
+                credit = member.hold_disputed_jobs(jobs, credit, previous_revision)
+            if credit:
                 self.accounts[member_id].settled_credit += credit
 
     def subsidize_orphaned_charges(self, now_s: float) -> list[str]:

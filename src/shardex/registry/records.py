@@ -4,6 +4,7 @@ from typing import Annotated
 
 from msgspec import Meta, Struct
 
+from shardex.ledger.accounts import DisputedJob
 from shardex.transport.messages import NodeAddress
 from shardex.trust.identity import NodeId, Role
 from shardex.trust.revocation import Revocation
@@ -103,6 +104,16 @@ class ConvictionRecord(Struct, frozen=True):
 class SuspensionRecord(Struct, frozen=True):
     suspended_at_s: float
     check_keys: frozenset[str]  # "TICKET_ID/BLOCK_INDEX" of each check with the member in a mismatched span.
+
+
+class DisputeRecord(Struct, frozen=True):
+    """What remains of a member's suspensions that ended without a verdict. It works again, and is witnessed."""
+
+    readmitted_at_s: float  # The latest time.
+    jobs: dict[str, DisputedJob]  # By check key, as in `SuspensionRecord`.
+
+    def get_jobs_by_ticket(self) -> dict[str, DisputedJob]:
+        return {check_key.partition("/")[0]: job for check_key, job in self.jobs.items()}
 
 
 class WitnessRecord(Struct, frozen=True):

@@ -15,6 +15,7 @@ from shardex.registry.records import (
     ConvictionRecord,
     DeclinedBlocksRecord,
     DemandRecord,
+    DisputeRecord,
     InvitationRecord,
     MemberRecord,
     ModelRecord,
@@ -35,6 +36,11 @@ MAX_REASON_LENGTH = 1000
 _SETTINGS_KEY = "current"
 
 
+def create_dispute_table(store: Store) -> Table[DisputeRecord]:
+    """Its rows are by member ID. Refresh it after the suspensions, from which its jobs come."""
+    return Table(store, "disputes", DisputeRecord)
+
+
 class Registry:
     """Methods named `get_*`, `list_*` and `is_*` read the mirrors, which `refresh` and `run` update."""
 
@@ -51,6 +57,7 @@ class Registry:
         self.revocations = Table(store, "revocations", RevocationRecord)  # By Revocation.key; without convictions.
         self.convictions = Table(store, "convictions", ConvictionRecord)  # By member ID.
         self.suspensions = Table(store, "suspensions", SuspensionRecord)  # By member ID.
+        self.disputes = create_dispute_table(store)
         self.witness_periods = Table(store, "witness_periods", WitnessRecord)  # By member ID.
         self.settings = Table(store, "settings", Settings)  # One row; see `get_settings`.
         self.demand = Table(store, "demand", DemandRecord)  # By gateway ID. Only placement refreshes it.
@@ -67,6 +74,7 @@ class Registry:
             self.revocations,
             self.convictions,
             self.suspensions,
+            self.disputes,
             self.witness_periods,
             self.settings,
         ]

@@ -1,11 +1,15 @@
-"""Updates of members' suspensions and witness periods. Each is atomic."""
+"""Updates of members' suspensions, disputes and witness periods."""
 
 import time
 
 from shardex.errors import NotFoundError
-from shardex.registry.records import SuspensionRecord, WitnessRecord
+from shardex.ledger.accounts import DisputedJob
+from shardex.registry.records import DisputeRecord, SuspensionRecord, WitnessRecord
 from shardex.registry.registry import Registry
+from shardex.store.table import RowT, Table
 
+# Long enough for a neighbour to restart and supply the edge, which convicts the cheater before its next job.
+SUSPENSION_DURATION_S = 30.0
 MIN_WITNESS_DURATION_S = 600.0
 MAX_WITNESS_DURATION_S = 7 * 86400.0
 WITNESS_HALF_LIFE_S = 6 * 3600.0
@@ -15,30 +19,75 @@ def create_check_key(ticket_id: bytes, block_index: int) -> str:
     return f"{ticket_id.hex()}/{block_index}"
 
 
+def list_check_keys(registry: Registry, member_id: str) -> set[str]:
+    """Return the checks that suspend the member, or have left a dispute with it."""
+    suspension, dispute = registry.suspensions.rows.get(member_id), registry.disputes.rows.get(member_id)
+    return {*(suspension.check_keys if suspension else ()), *(dispute.jobs if dispute else ())}
+
+
 def list_suspending_ticket_ids(registry: Registry) -> list[bytes]:
-    check_keys = (key for row in registry.suspensions.rows.values() for key in row.check_keys)
+    member_ids = registry.suspensions.rows.keys() | registry.disputes.rows.keys()
+    check_keys = (key for member_id in member_ids for key in list_check_keys(registry, member_id))
     return sorted({bytes.fromhex(key.partition("/")[0]) for key in check_keys})
 
 
+async def refresh_suspensions(registry: Registry) -> None:
+    await registry.suspensions.refresh()
+    await registry.disputes.refresh()
+
+
 async def set_suspension(registry: Registry, member_id: str, check_key: str, is_suspended: bool) -> None:
-    """Add or remove `check_key` as a cause of the member's suspension. The row exists while it has a cause."""
-    table = registry.suspensions
-    while True:
-        row, revision = await table.get_with_revision(member_id)
-        row = row or SuspensionRecord(time.time(), frozenset())
-        if (check_key in row.check_keys) == is_suspended:
+    """Add `check_key` as a cause of the member's suspension, or remove it from its suspension and its dispute."""
+    await _set_suspension_cause(registry, member_id, check_key, is_suspended)
+    while not is_suspended:
+        row, revision = await registry.disputes.get_with_revision(member_id)
+        if row is None or row.jobs.pop(check_key, None) is None:
             return
-        row = SuspensionRecord(row.suspended_at_s, row.check_keys ^ {check_key})
-        puts, deletes = ({member_id: row}, []) if row.check_keys else ({}, [member_id])
-        if await table.write(puts, deletes, {table.get_store_key(member_id): revision}):
+        if await _write_row(registry.disputes, member_id, row if row.jobs else None, revision):
+            return
+
+
+async def readmit_member(registry: Registry, member_id: str, check_key: str, job: DisputedJob) -> None:
+    """Replace the suspension that `check_key` causes, if any, with a dispute over `job`. The dispute comes first."""
+    while True:
+        suspension, suspension_revision = await registry.suspensions.get_with_revision(member_id)
+        if suspension is None or check_key not in suspension.check_keys:
+            return
+        row, revision = await registry.disputes.get_with_revision(member_id)
+        row = DisputeRecord(time.time(), {**(row.jobs if row else {}), check_key: job})
+        conditions = {
+            registry.suspensions.get_store_key(member_id): suspension_revision,
+            registry.disputes.get_store_key(member_id): revision,
+        }
+        if await registry.disputes.write({member_id: row}, (), conditions):
+            await _set_suspension_cause(registry, member_id, check_key, False)
             return
 
 
 async def lift_suspension(registry: Registry, member_id: str) -> None:
-    """Remove every cause of the member's suspension. Each check that caused it then excuses the member."""
-    if await registry.suspensions.get(member_id) is None:
-        raise NotFoundError(f"member_id={member_id} is not suspended")
+    """Remove every cause of the member's suspension and dispute. Each check that caused one then excuses the member."""
+    if await registry.suspensions.get(member_id) is None and await registry.disputes.get(member_id) is None:
+        raise NotFoundError(f"member_id={member_id} is not suspended, and has no disputed job")
+    await start_witness_period(registry, member_id)
     await registry.suspensions.delete(member_id)
+    await registry.disputes.delete(member_id)
+
+
+async def _set_suspension_cause(registry: Registry, member_id: str, check_key: str, is_suspended: bool) -> None:
+    """The row exists while it has a cause."""
+    while True:
+        row, revision = await registry.suspensions.get_with_revision(member_id)
+        row = row or SuspensionRecord(time.time(), frozenset())
+        if (check_key in row.check_keys) == is_suspended:
+            return
+        row = SuspensionRecord(row.suspended_at_s, row.check_keys ^ {check_key})
+        if await _write_row(registry.suspensions, member_id, row if row.check_keys else None, revision):
+            return
+
+
+async def _write_row(table: Table[RowT], key: str, row: RowT | None, expected_revision: int) -> bool:
+    puts, deletes = ({}, [key]) if row is None else ({key: row}, [])
+    return await table.write(puts, deletes, {table.get_store_key(key): expected_revision})
 
 
 def compute_witness_period(previous: WitnessRecord | None, now_s: float) -> WitnessRecord | None:

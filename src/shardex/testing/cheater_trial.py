@@ -43,7 +43,7 @@ class MemberOutcome(Struct):
     job_count_from_first_skip: int
     computed_tokens: float  # The positions of its jobs and screens, less those that its strategy saves.
     # From the co-op:
-    state: str
+    state: str  # "suspended" includes a member that works again with a disputed job.
     kept_credit: int  # Pending and settled.
     voided_credit: int
     # From the responses:
@@ -259,7 +259,7 @@ def _create_outcome(node: NodeDescription, row: dict[str, Any], acknowledged_cre
         repeated_count=sum(entry.saved_share > 0 and not entry.is_skipped for entry in entries),
         job_count_from_first_skip=sum(not entry.is_screen for entry in from_first_skip),
         computed_tokens=sum(entry.token_count * (1 - entry.saved_share) for entry in entries),
-        state=row["state"],
+        state="suspended" if row["is_disputed"] and row["state"] != "convicted" else row["state"],
         kept_credit=row["pending_credit"] + row["settled_credit"],
         voided_credit=row["voided_credit"],
         acknowledged_credit=acknowledged_credit,

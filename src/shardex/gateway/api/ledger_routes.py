@@ -22,6 +22,7 @@ from shardex.node.runtime import Node
 from shardex.registry.access import list_account_ids
 from shardex.registry.records import ApiKeyRecord, MemberRecord
 from shardex.registry.registry import Registry
+from shardex.registry.suspensions import refresh_suspensions
 from shardex.trust.identity import Role, expand_id, resolve_id
 
 MAX_TAINTED_REQUEST_COUNT = 100_000
@@ -173,7 +174,7 @@ class LedgerRoutes:
 
     async def _describe_members(self) -> list[dict[str, Any]]:
         views = await self._reader.list_members()
-        await self._registry.suspensions.refresh()
+        await refresh_suspensions(self._registry)
         await self._registry.convictions.refresh()  # A member whose credit is voided must show as convicted.
         no_jobs = MemberView()
         return [
@@ -186,6 +187,7 @@ class LedgerRoutes:
         return {
             "id": member_id,
             "state": _get_member_state(self._registry, member_id, member),
+            "is_disputed": member_id in self._registry.disputes.rows,
             "cell": member.cell,
             "model": manifest.content.name if manifest else None,
             "block_index": member.block.block_index if member.block else None,

@@ -13,6 +13,7 @@ from shardex.accounting.writer import LedgerWriter
 from shardex.audit.draw import AuditEpoch, compute_draw, select_check
 from shardex.audit.policy import ExcuseCause
 from shardex.audit.probation import compute_probation_rate
+from shardex.audit.rates import DISPUTED_MEMBER_RATE
 from shardex.chain.layout import ChainLayout
 from shardex.clock import get_monotonic_s
 from shardex.gateway.auditing.byte_budget import EvidenceBudgets
@@ -167,6 +168,8 @@ class Auditor:
             draw = compute_draw(state.epoch.seed, draw_id, index, member.member_id)
             rates = state.epoch.get_rates(ticket.manifest_id, index)
             min_rate = compute_probation_rate(state.computed_credit, self._stakes.get_credit(member, now_s), rates)
+            if member.is_disputed:
+                min_rate = max(min_rate, DISPUTED_MEMBER_RATE)
             disposition = Disposition.ESCALATION if is_forced else select_check(draw, rates, min_rate)
             if disposition.opens_check and not is_running:
                 state.check_ids[index] = (ticket.ticket_id, index, member.member_id)

@@ -18,8 +18,16 @@ from shardex.gateway.running.pricing import compute_screen_credit
 from shardex.ledger.batch import get_check_id
 from shardex.ledger.records import Disposition, JobRecord, Outcome
 from shardex.node.runtime import Node
-from shardex.registry.suspensions import create_check_key, set_suspension, start_witness_period
-from shardex.tasks import retry_until_available
+from shardex.registry.suspensions import (
+    SUSPENSION_DURATION_S,
+    create_check_key,
+    list_check_keys,
+    readmit_member,
+    refresh_suspensions,
+    set_suspension,
+    start_witness_period,
+)
+from shardex.tasks import retry_until_available, start_task
 
 logger = logging.getLogger(__name__)
 
@@ -46,12 +54,14 @@ class CheckDriver:
         self._budgets = budgets
         self._route = route
         self._disposition = _select_disposition(job, route.model.manifest.content.credit_per_token)
+        self._job = job
         self._receipt = job.signed_receipt.receipt
         self._check_key = create_check_key(self._receipt.ticket_id, self._receipt.block_index)
         self._edges: dict[int, Edge] = {}  # The last two that were loaded.
         self._reservation: contextlib.AsyncExitStack | None = None
         self._round_snapshot: tuple[policy.RouteStatus, list[bytes | None]] | None = None
         self._watch: contextlib.ExitStack | None = None
+        self._readmission_tasks: list[asyncio.Task[None]] = []
 
     async def run_check(self, is_adopted: bool) -> None:
         """Raise CancelledError if this gateway is revoked, so that the check stays open for its adopter."""
@@ -60,6 +70,7 @@ class CheckDriver:
         try:
             if is_adopted:
                 self._watch_members()
+            self._schedule_readmission(status.suspended_indices)
             if index not in status.convicted_indices or status.suspended_indices:
                 await self._run_policy(None if self.is_resolved else index, status.suspended_indices)
             elif not self.is_resolved:
@@ -73,6 +84,8 @@ class CheckDriver:
             )
             await self._set_suspensions(indices, False)
         finally:
+            while self._readmission_tasks:
+                self._readmission_tasks.pop().cancel()
             if self._watch:
                 self._watch.close()
                 self._watch = None
@@ -125,6 +138,8 @@ class CheckDriver:
                     await retry_until_available(update)
             case policy.SetSuspension(block_indices, is_suspended):
                 await self._set_suspensions(block_indices, is_suspended)
+                if is_suspended:
+                    self._schedule_readmission(block_indices)
             case policy.ResolveJob(outcome, has_remainder):
                 self._resolve_job(outcome, has_remainder)
             case policy.ReleaseWindows():
@@ -183,18 +198,27 @@ class CheckDriver:
             update = functools.partial(set_suspension, self._registry, member_id, self._check_key, is_suspended)
             await retry_until_available(update)
 
+    def _schedule_readmission(self, block_indices: Set[int]) -> None:
+        """This is no action of the policy, whose rounds a suspended member can prolong by supplying an edge slowly."""
+        self._readmission_tasks += [start_task(self._readmit_member(index)) for index in block_indices]
+
+    async def _readmit_member(self, block_index: int) -> None:
+        await asyncio.sleep(SUSPENSION_DURATION_S)
+        member_id, job = self._route.members[block_index].member_id, self._checker.create_disputed_job(self._job)
+        await retry_until_available(functools.partial(readmit_member, self._registry, member_id, self._check_key, job))
+
     async def _read_status(self) -> policy.RouteStatus:
-        await retry_until_available(self._registry.suspensions.refresh)
+        await retry_until_available(functools.partial(refresh_suspensions, self._registry))
         return self._get_status()
 
     def _get_status(self) -> policy.RouteStatus:
-        members, rows, relay = self._route.members.items(), self._registry.suspensions.rows, self._route.relay
+        members, relay = self._route.members.items(), self._route.relay
         return policy.RouteStatus(
             {index for index, member in members if member.is_convicted},
             {
                 index
                 for index, member in members
-                if (row := rows.get(member.member_id)) and self._check_key in row.check_keys
+                if self._check_key in list_check_keys(self._registry, member.member_id)
             },
             {index for index, member in members if relay.get_session_id(member) is not None},
             relay.has_absent_gateway(),

@@ -19,7 +19,8 @@ from shardex.gateway.auditing.screens import Screen, run_screen
 from shardex.gateway.committed import Model
 from shardex.gateway.edges import Edge
 from shardex.gateway.routing.directory import Directory
-from shardex.ledger.batch import get_check_id
+from shardex.ledger.accounts import DisputedJob
+from shardex.ledger.batch import OpenCheck, get_check_id
 from shardex.ledger.receipt import Receipt, SignedReceipt
 from shardex.ledger.records import TREASURY_ACCOUNT_ID, Disposition, JobRecord, Outcome, RequestRecord, Resolution
 from shardex.model.admissibility import is_admissible
@@ -95,6 +96,11 @@ class Checker:
         if outcome != Outcome.PASSED:
             logger.info("check of member_id=%s ended as %s", receipt.member_id, outcome.name)
         self._writer.resolve(Resolution(*get_check_id(receipt), outcome), has_remainder)
+
+    def create_disputed_job(self, job: JobRecord) -> DisputedJob:
+        """Describe any job of the ticket of `job`, which has an open check. All earn the same."""
+        check = self._writer.get_open_check(get_check_id(job.signed_receipt.receipt)) or OpenCheck(job, 0.0, 0, [])
+        return DisputedJob(job.credit, check.payer_id, check.record_revision)
 
     def close_remainder(self, receipt: Receipt) -> None:
         self._writer.resolve(Resolution(*get_check_id(receipt), Outcome.EXCUSED))

@@ -11,7 +11,7 @@ from shardex.gateway.auditing.evidence import RouteEvidence
 from shardex.gateway.auditing.saved_edges import SavedEdges
 from shardex.gateway.routing.directory import Directory, MemberState
 from shardex.registry.registry import Registry
-from shardex.registry.suspensions import list_suspending_ticket_ids
+from shardex.registry.suspensions import list_suspending_ticket_ids, refresh_suspensions
 
 MAX_RELEASE_DELAY_S = 10.0
 MAX_UNRELEASED_SIZE_BYTES = 2 << 20  # Per member.
@@ -63,7 +63,7 @@ class Releases:
         if get_monotonic_s() < self._expiry_due_s and self._retained_ids == list_suspending_ticket_ids(self._registry):
             return
         oldest_check_time_s = await self._writer.read_oldest_check_time_s()
-        await self._registry.suspensions.refresh()  # Afterwards, because a check suspends before it is resolved.
+        await refresh_suspensions(self._registry)  # Afterwards, because a check suspends before it is resolved.
         self._retained_ids = list_suspending_ticket_ids(self._registry)
         self._expiry_due_s = get_monotonic_s() + EXPIRY_INTERVAL_S
         message = ExpireJobs(time.time() - oldest_check_time_s + EXPIRY_MARGIN_S, self._retained_ids)

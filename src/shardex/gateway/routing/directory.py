@@ -14,7 +14,7 @@ from shardex.chain.ticket import SESSION_KEY_SIZE_BYTES
 from shardex.clock import get_monotonic_s
 from shardex.errors import ProtocolError, UnavailableError
 from shardex.gateway.routing.speed import StepTimes
-from shardex.registry.records import SuspensionRecord, WitnessRecord
+from shardex.registry.records import DisputeRecord, SuspensionRecord, WitnessRecord
 from shardex.registry.registry import Registry
 from shardex.transport.addresses import restrict_address
 from shardex.transport.connection import Connection
@@ -50,6 +50,7 @@ class MemberState:
         self.step_times = collections.defaultdict[BlockKey, StepTimes](StepTimes)
         self.is_convicted = False
         self.witnessed_until_s = 0.0  # Unix time.
+        self.is_disputed = False
         self.is_unresponsive = False
         self.backoff_until_s = 0.0
         self.relayed_job_count = 0  # The number of coming jobs whose edges are relayed.
@@ -61,7 +62,7 @@ class MemberState:
     @property
     def is_witnessed(self) -> bool:
         """Whether the gateway must relay, hash and keep the member's edges."""
-        return time.time() < self.witnessed_until_s
+        return self.is_disputed or time.time() < self.witnessed_until_s
 
     def send(self, message: Message) -> None:
         if self.connection:
@@ -119,6 +120,7 @@ class Directory:
         registry.members.add_listener(lambda member_id, _: self._index_member(self.get_member(member_id)))
         registry.convictions.add_listener(lambda member_id, _: self.mark_convicted(member_id))
         registry.suspensions.add_listener(self._apply_suspension)
+        registry.disputes.add_listener(self._apply_dispute)
         registry.witness_periods.add_listener(self._apply_witness_period)
         trust.add_listener(self._apply_convictions)
 
@@ -126,6 +128,7 @@ class Directory:
         if member_id not in self.members:
             self.members[member_id] = member = MemberState(member_id)
             member.is_convicted = self._trust.is_convicted(member_id) or member_id in self._registry.convictions.rows
+            member.is_disputed = member_id in self._registry.disputes.rows
             self._apply_witness_period(member_id, self._registry.witness_periods.rows.get(member_id))
         return self.members[member_id]
 
@@ -140,6 +143,9 @@ class Directory:
         self._index_member(member)
         if suspension:
             self.handle_loss(member)
+
+    def _apply_dispute(self, member_id: str, dispute: DisputeRecord | None) -> None:
+        self.get_member(member_id).is_disputed = dispute is not None
 
     def _apply_witness_period(self, member_id: str, period: WitnessRecord | None) -> None:
         self.get_member(member_id).witnessed_until_s = period.ends_at_s if period else 0.0

@@ -1,0 +1,83 @@
+"""What follows a suspension whose edge never arrives."""
+
+import asyncio
+from unittest import mock
+
+from shardex.audit.rates import DISPUTED_MEMBER_RATE
+from shardex.gateway.auditing import auditor
+from shardex.ledger import accounts
+from shardex.registry.suspensions import MIN_WITNESS_DURATION_S, SUSPENSION_DURATION_S, lift_suspension
+from tests.gateway.audit_harness import simulate
+from tests.gateway.test_checks import suspend_pair
+
+
+async def dispute_pair(harness, gateway):
+    """Return the disputed request and a later one, once all credit that can settle has settled."""
+    request = await suspend_pair(harness, gateway)
+    await asyncio.sleep(SUSPENSION_DURATION_S + 1)
+    assert (await harness.list_ids("suspensions"), await harness.list_ids("disputes")) == ([], ["b", "c"])
+    later_request = await gateway.run_request("")
+    with mock.patch.object(accounts, "SETTLEMENT_AGE_S", 1):
+        await asyncio.sleep(65)
+    return request, later_request
+
+
+async def describe_request(harness, request):
+    view = await harness.cooperative.reader.get_request(request.request_id)
+    return view.tainted, [job.state for job in view.jobs]
+
+
+@simulate
+async def test_members_work_again_and_only_the_disputed_job_stays_pending_and_tainted(harness, gateway):
+    request, later_request = await dispute_pair(harness, gateway)
+    assert await describe_request(harness, request) == (True, ["settled", "pending", "pending", "settled"])
+    assert await describe_request(harness, later_request) == (False, ["settled"] * 4)
+    reader, credit = harness.cooperative.reader, 10 * harness.model.manifest.content.credit_per_token
+    assert [each.request_id for each in await reader.list_tainted_requests("c")] == [request.request_id]
+    member = (await reader.list_members())["c"]
+    assert (member.pending_credit, member.settled_credit) == (credit, credit)
+    assert harness.members[0].expiries[-1].retained_ids == [request.ticket.ticket_id]
+
+
+@simulate
+async def test_disputed_members_stay_witnessed_and_are_drawn_more_often(harness, gateway):
+    await suspend_pair(harness, gateway)
+    await asyncio.sleep(MIN_WITNESS_DURATION_S + 10)
+    assert [member.is_witnessed for member in gateway.members] == [False, True, True, False]
+    request = await gateway.open_request()
+    with mock.patch.object(auditor, "compute_probation_rate", return_value=0):
+        await request.commit_record(10, "")
+    assert request.min_rates == [0, DISPUTED_MEMBER_RATE, DISPUTED_MEMBER_RATE, 0]
+
+
+@simulate
+async def test_conviction_refunds_the_cheaters_disputed_job_and_pays_the_honest_one(harness, gateway):
+    request, _ = await dispute_pair(harness, gateway)
+    balance = await harness.cooperative.get_balance()
+    await harness.registry.convict("b", "another job", b"")
+    await asyncio.sleep(65)
+    assert await harness.list_ids("disputes") == []
+    assert await describe_request(harness, request) == (True, ["settled", "voided", "settled", "settled"])
+    assert await harness.cooperative.get_balance() == balance + 10 * harness.model.manifest.content.credit_per_token
+
+
+@simulate
+async def test_edge_that_reaches_an_adopter_ends_the_dispute(harness, gateway):
+    adopter = await harness.start_gateway("adopter")
+    await dispute_pair(harness, gateway)
+    gateway.kill()
+    await asyncio.sleep(2 * SUSPENSION_DURATION_S)
+    assert (await harness.list_ids("suspensions"), await harness.list_ids("disputes")) == ([], ["b", "c"])
+    harness.members[2].withheld_indices, adopter.members[2].session_key = set(), b"reconnected"
+    await asyncio.sleep(3)
+    assert (await harness.list_ids("disputes"), await harness.list_ids("convictions")) == ([], ["b"])
+
+
+@simulate
+async def test_lifted_dispute_settles_and_its_member_stays_witnessed(harness, gateway):
+    request, _ = await dispute_pair(harness, gateway)
+    await harness.registry.witness_periods.delete("c")
+    await lift_suspension(harness.registry, "c")
+    await asyncio.sleep(65)
+    assert await describe_request(harness, request) == (True, ["settled", "pending", "settled", "settled"])
+    assert gateway.members[2].is_witnessed and not gateway.members[2].is_disputed
