@@ -1,17 +1,20 @@
-"""An archive copy counts only if it is verified, and copies must be on two machines."""
+"""An archive copy counts only if it is verified, copies must be on two machines, and none expires early."""
 
 import asyncio
 import builtins
 import contextlib
 import errno
 import os
+import time
+import types
 from unittest import mock
 
-from shardex.accounting import archive_host, layout
+from shardex.accounting import archive_host, archiver, layout, log
 from shardex.accounting.service import SettlementMetrics
 from shardex.transport.messages import NodeAddress
 from tests.accounting.simulation import simulate
 from tests.accounting.test_archive import archive_requests, assert_requests_pending, count_copies
+from tests.ledger.builders import create_job
 
 
 def place_hosts(cooperative, machines):
@@ -153,3 +156,16 @@ async def test_restarted_host_hashes_every_copy_before_it_counts(cooperative):
     assert intact_paths
     assert not path.exists() or not path.read_bytes().endswith(b"?")
     assert (count_copies(cooperative.hosts.values()), get_degraded_count(cooperative.nodes[0])) == ({3}, 0)
+
+
+@simulate
+async def test_receipts_archived_under_a_slow_clock_are_kept_after_its_correction(cooperative):
+    request_ids = await archive_requests(cooperative, 1, retention_s=1000)
+    slow_time = types.SimpleNamespace(time=lambda: time.time() - 2000)
+    with mock.patch.object(log, "time", slow_time), mock.patch.object(archiver, "time", slow_time):
+        request_ids.append(await cooperative.nodes[1].commit_request([create_job("member"), create_job("other")]))
+        await asyncio.sleep(60)  # Includes the return of the allowance, which is the last batch.
+    await asyncio.sleep(900)
+    await assert_requests_pending(cooperative, request_ids)
+    await asyncio.sleep(200)
+    assert count_copies(cooperative.hosts.values()) == set()

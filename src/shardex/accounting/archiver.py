@@ -66,8 +66,12 @@ class Archiver:
             if is_full and len(groups) == CONCURRENT_SEGMENT_COUNT:
                 break
         segments = await asyncio.gather(*map(self._write_segment, groups))
+        # Expiry is irreversible, so the fastest clock dates a segment, and the slowest expires it.
+        writer_ids = {stored.writer_id for batches in groups for stored in batches}
+        times_s = [head.written_at_s for key, head in heads.items() if head.is_active or key in writer_ids]
+        now_s = max([time.time(), *times_s])
         for segment, batches in zip(segments, groups, strict=True):
-            if not await self._commit_segment(segment, batches):
+            if not await self._commit_segment(segment, batches, now_s):
                 if len(groups) > 1:  # Repeating a small round costs little.
                     self._backoff_until_s = get_monotonic_s() + CONFLICT_BACKOFF_S
                 return False
@@ -114,27 +118,33 @@ class Archiver:
         if not spans_machines(host_ids, self._archive.get_machines()):
             raise UnavailableError(f"receipts stay in the store: fewer than {MIN_MACHINE_COUNT} machines accept them")
 
-    async def _commit_segment(self, segment: layout.Segment, batches: list[StoredBatch]) -> bool:
+    async def _commit_segment(self, segment: layout.Segment, batches: list[StoredBatch], now_s: float) -> bool:
         """Return False if another archiver has archived any of `batches`. A conflict with a repair is retried."""
         while True:
             snapshot = await self._store.read(Selector(layout.ARCHIVE_KEY))
             state = layout.decode_entry(snapshot, layout.ARCHIVE_KEY, layout.ArchiveState)
             if any(stored.sequence <= state.sequences.get(stored.writer_id, 0) for stored in batches):
                 return False
-            if await self._append_segment(segment, batches, state, layout.get_revision(snapshot, layout.ARCHIVE_KEY)):
+            state_revision = layout.get_revision(snapshot, layout.ARCHIVE_KEY)
+            if await self._append_segment(segment, batches, state, state_revision, now_s):
                 return True
 
     async def _append_segment(
-        self, segment: layout.Segment, batches: list[StoredBatch], state: layout.ArchiveState, state_revision: int
+        self,
+        segment: layout.Segment,
+        batches: list[StoredBatch],
+        state: layout.ArchiveState,
+        state_revision: int,
+        now_s: float,
     ) -> int | None:
         """Add `segment` to the catalog and to `state`, and delete its batches. Return the transaction's revision."""
-        now_s = time.time()
         page, segments = layout.CatalogPage(segment.span, now_s, now_s), [segment]
         if state.pages and now_s < state.pages[-1].created_at_s + PAGE_DURATION_S:
             last_segments = await read_page(self._store, state.pages[-1])
             if len(last_segments) < PAGE_SEGMENT_COUNT:
                 last_page = state.pages.pop()
-                page = replace(last_page, span=merge_spans([last_page.span, segment.span]), updated_at_s=now_s)
+                span, updated_at_s = merge_spans([last_page.span, segment.span]), max(last_page.updated_at_s, now_s)
+                page = replace(last_page, span=span, updated_at_s=updated_at_s)
                 segments = [*last_segments, segment]
         state.pages.append(page)
         state.sequences.update((stored.writer_id, stored.sequence) for stored in batches)
