@@ -15,7 +15,7 @@ from shardex.cluster.local import LocalClusterOptions, start_local_cluster
 
 MEMBER_COUNT = 24
 PROMPT_LENGTH = 513
-MODES = {"replica": (0.08, False), "screen": (0.005, False), "screen, charge_screens": (0.005, True)}
+REPLICA_BUDGETS = {"replica": 0.08, "screen": 0.005}
 
 
 async def measure_gain(client: ApiClient, request_count: int) -> str:
@@ -42,9 +42,9 @@ async def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--request-count", type=int, default=1000)
     arguments = parser.parse_args()
-    for mode, (replica_budget, charge_screens) in MODES.items():
+    for mode, replica_budget in REPLICA_BUDGETS.items():
         with tempfile.TemporaryDirectory() as directory:
-            settings = {"min_prefix_multiplication_count": 1, "charge_screens": charge_screens}
+            settings = {"min_prefix_multiplication_count": 1}
             options = LocalClusterOptions(
                 Path(directory), member_count=MEMBER_COUNT, replica_budget=replica_budget, node_settings=settings
             )

@@ -66,7 +66,7 @@ class Gateway:
         )
         node.data_directory = harness.directory / gateway_id
         node.data_directory.mkdir(exist_ok=True)
-        node.config = SimpleNamespace(get_usable_memory_bytes=lambda: 0, charge_screens=False, max_spool_bytes=1 << 30)
+        node.config = SimpleNamespace(get_usable_memory_bytes=lambda: 0, max_spool_bytes=1 << 30)
         self.endpoint, self.reports = node.endpoint, []
         self.directory = Directory(node.endpoint, self.registry, trust, cell)
         self.members = [self.directory.get_member(member_id) for member_id in MEMBER_IDS]

@@ -4,6 +4,7 @@ import asyncio
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
 from shardex.accounting.adoption import ADOPTION_TIMEOUT_S
 from shardex.audit.draw import AuditEpoch, compute_draw
@@ -18,6 +19,7 @@ from shardex.gateway.auditing.overdue_checks import REPORT_LIFETIME_S
 from shardex.gateway.auditing.releases import EXPIRY_INTERVAL_S, EXPIRY_MARGIN_S, MAX_RELEASE_DELAY_S
 from shardex.ledger.records import Disposition
 from shardex.ledger.views import Standing
+from shardex.registry.records import Settings
 from shardex.registry.suspensions import lift_suspension
 from tests.gateway.audit_harness import simulate
 from tests.support import wait_until
@@ -34,6 +36,12 @@ async def suspend_pair(harness, gateway):
     await asyncio.sleep(5)
     assert await harness.list_ids("suspensions") == ["b", "c"]
     return request
+
+
+async def enter_screen_mode(harness):
+    await harness.registry.save_settings(Settings(replica_budget=0.005))
+    await asyncio.sleep(2)
+    return derive_rates(0.005)
 
 
 @simulate
@@ -292,7 +300,7 @@ async def test_treasury_pays_for_no_screen_of_an_unpaid_job(harness, gateway):
 
 @simulate
 async def test_screen_fee_covers_the_expected_pay_for_probation_and_for_cached_positions(harness, gateway):
-    rates, gateway.auditor.charges_screens = derive_rates(0.005), True
+    rates = await enter_screen_mode(harness)
     screen_credit = 4 * 1000 * harness.model.manifest.content.credit_per_token
     for cached_token_count, is_delivered, draw_rate in [(0, True, 1), (992, True, rates.total_rate), (0, False, 0)]:
         request = await gateway.open_request(cached_token_count)
@@ -300,6 +308,23 @@ async def test_screen_fee_covers_the_expected_pay_for_probation_and_for_cached_p
             assert (await request.commit_record(995, "", is_running=True, is_delivered=is_delivered)).fee == 0
             record = await request.commit_record(1000, "", is_delivered=is_delivered)
         assert 0 <= record.fee - max(0, draw_rate - rates.replica_rate) * screen_credit < 1
+
+
+@simulate
+async def test_screens_that_the_reserved_fee_does_not_cover_go_to_replicas(harness, gateway):
+    """Otherwise a coalition that fails over at will has each attempt screened at the treasury's expense."""
+    rates, request = await enter_screen_mode(harness), await gateway.open_request()
+    with (
+        mock.patch.object(AuditEpoch, "get_rates", return_value=rates),
+        mock.patch.object(auditor, "compute_probation_rate", return_value=1),
+    ):
+        await request.commit_record(700, "a", disposition=Disposition.SCREEN)
+        request.ticket = replace(request.ticket, ticket_id=gateway.auditor.open_attempt(gateway.members))
+        request.ticket = replace(request.ticket, prompt_token_count=701)
+        with mock.patch.object(gateway.auditor, "start_checks"):
+            record = await request.commit_record(1000, "a", disposition=Disposition.SCREEN)
+    assert [job.disposition for job in record.jobs[::4]] == [Disposition.SCREEN, Disposition.ESCALATION]
+    assert 0 < record.fee <= sum(job.credit for job in record.jobs)
 
 
 @simulate

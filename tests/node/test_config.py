@@ -94,3 +94,8 @@ def test_data_directory_admits_one_node(tmp_path):
         with pytest.raises(UnavailableError, match=f"process {os.getpid()}"), hold_lock(lock_path):
             pass
     assert get_lock_holder_pid(lock_path) is None
+
+
+def test_saved_charge_screens_of_an_earlier_release_is_ignored(tmp_path):
+    (tmp_path / "config.toml").write_text('role = "gateway"\ncharge_screens = true\n')
+    assert load_config(tmp_path).role == "gateway"

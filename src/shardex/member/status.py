@@ -49,7 +49,7 @@ def _describe_state(member: "Member") -> tuple[str, str]:
     if not member.node.trust.has_lease:
         return "idle", f"no trust lease ({member.node.link.last_error}); check this machine's network"
     if assignment.is_suspended:
-        return "suspended", "a check awaits this member's tensors; stay online, and ask the operator if it lasts"
+        return "suspended", "a check awaits this member's tensors; stay online, and jobs resume within a minute"
     if assignment.block is None:
         return "idle", assignment.notice or "waiting for an assignment"
     if assignment.block not in follower.loaded_blocks:

@@ -75,9 +75,6 @@ class NodeConfig(Struct, frozen=True, kw_only=True, omit_defaults=True):
     # Relaying every edge hides members' addresses from one another, but costs the gateway every activation.
     # Turn it on only where members cannot reach one another. See journal/direct-or-relayed.md.
     relay_all_edges: bool = False
-    # Requesters pay the expected cost of screens, so a coalition gains nothing from requests to its own members. It
-    # raises every price in screen mode, so turn it on only if that is abused. See journal/self-dealing.md.
-    charge_screens: bool = False
     min_prefix_multiplication_count: PositiveInt = 2 * 10**10  # A cheaper prefix is computed again.
     drafting: Literal["off", "lookup", "all"] = "all"  # "all" also runs the draft models that publishers name.
     # A request is refused unless token `i` is predicted within `first_token_deadline_s + i * token_interval_s`.
@@ -176,11 +173,13 @@ def load_config(data_directory: Path, overrides: Mapping[str, Any] | None = None
 def read_config_file(data_directory: Path) -> dict[str, Any]:
     path = data_directory / CONFIG_FILE_NAME
     try:
-        return tomllib.loads(read_text_file(path))
+        values = tomllib.loads(read_text_file(path))
     except FileNotFoundError:
         raise InvalidInputError(f"{path} does not exist; `shardex join` or `shardex provision` creates it") from None
     except tomllib.TOMLDecodeError as error:
         raise InvalidInputError(f"{path} is not valid TOML: {error}") from None
+    values.pop("charge_screens", None)  # An earlier release saved it. Screen mode now always charges.
+    return values
 
 
 def save_config(data_directory: Path, config: NodeConfig) -> None:

@@ -76,7 +76,7 @@ class TrialResult(Struct):
     failed_count: int
     duration_s: float
     mispriced_count: int  # Answers whose jobs were not paid exactly once for each position of each block.
-    overcharged_credit: int  # What the requester spent beyond the credit in its responses.
+    overcharged_credit: int  # What the requester spent beyond the credit and fees in its responses.
     unexplained_count: int  # Wrong answers on which no paid member logged a deviation.
     traceback_count: int  # In the nodes' logs. A behavior that raises an exception does not test its strategy.
 
@@ -85,7 +85,7 @@ class _Trial:
     def __init__(self, description: ClusterDescription, admin: ApiClient, seed: int) -> None:
         self.answers: list[_Answer] = []
         self.acknowledged_credits: collections.Counter[str] = collections.Counter()
-        self.refused_count = self.failed_count = self.mispriced_count = 0
+        self.refused_count = self.failed_count = self.mispriced_count = self.fee = 0
         self.max_unresolved_s = 0.0
         self.is_stopping = False
         self._description = description
@@ -110,6 +110,7 @@ class _Trial:
         jobs = [job for job in response["shardex"]["jobs"] if job["credit"]]
         for job in jobs:
             self.acknowledged_credits[job["member_id"]] += job["credit"]
+        self.fee += response["shardex"].get("fee", 0)
         position_count = arrival.prompt_tokens + arrival.output_tokens - 1
         self.mispriced_count += sum(job["credit"] for job in jobs) != position_count * credit_per_token
         member_ids = {job["member_id"] for job in jobs}
@@ -215,7 +216,7 @@ async def run_trial(
             failed_count=trial.failed_count,
             duration_s=duration_s,
             mispriced_count=trial.mispriced_count,
-            overcharged_credit=spent_credit - trial.acknowledged_credits.total(),
+            overcharged_credit=spent_credit - trial.acknowledged_credits.total() - trial.fee,
             unexplained_count=await trial.attribute_wrong_answers(members),
             traceback_count=sum(map(_count_tracebacks, description.nodes)),
         )

@@ -56,7 +56,7 @@ class _OpenAttempt:
     epoch: AuditEpoch
     computed_credit: int = 0  # The size of each job in its draw and its window, whatever it is paid.
     check_ids: dict[int, CheckId] = dataclasses.field(default_factory=dict)  # By block index.
-    screen_rates: dict[int, float] = dataclasses.field(default_factory=dict)  # Likewise, if `charges_screens`.
+    screen_rates: dict[int, float] = dataclasses.field(default_factory=dict)  # Likewise, in screen mode.
     saving_task: asyncio.Task[None] | None = None  # From the first draw that opens a check.
     may_be_adopted: bool = False  # This gateway was fenced after such a draw.
 
@@ -79,7 +79,6 @@ class Auditor:
         self._directory = directory
         self._writer = writer
         self._gateway_count = 1
-        self.charges_screens = node.config.charge_screens
         self._gateways = ConnectionPool(node.endpoint, Role.GATEWAY)
         self._saved_edges = SavedEdges(node.data_directory, node.config.max_spool_bytes)
         self._relay = Relay(node.endpoint, node.registry, directory, node.node_id, self._saved_edges.spool)
@@ -96,6 +95,11 @@ class Auditor:
         self._attempts: dict[bytes, _OpenAttempt] = {}  # By ticket ID.
         self._checks: dict[CheckId, _Check] = {}
         self._adoption_tasks: set[asyncio.Task[None]] = set()  # They wait for a manifest, or check a screen.
+
+    @property
+    def charges_screens(self) -> bool:
+        """It follows the stored `replica_budget`: one gateway without the fee would let a coalition farm screens."""
+        return self._epochs.current.screen_mode_rates.uses_screens
 
     async def start(self) -> None:
         await self._epochs.start()
@@ -173,7 +177,7 @@ class Auditor:
             disposition = Disposition.ESCALATION if is_forced else select_check(draw, rates, min_rate)
             if disposition.opens_check and not is_running:
                 state.check_ids[index] = (ticket.ticket_id, index, member.member_id)
-            if self.charges_screens and rates.uses_screens and not is_forced:
+            if rates.uses_screens and not is_forced:
                 state.screen_rates[index] = max(min_rate, rates.total_rate) - rates.replica_rate
             dispositions.append(disposition)
         if any(disposition.opens_check for disposition in dispositions):
@@ -181,7 +185,7 @@ class Auditor:
         return dispositions
 
     def compute_screen_fee(self, attempt: CommittedAttempt, jobs: list[JobRecord]) -> int:
-        """Return the expected pay for screens of `jobs`, or 0 unless `charges_screens`. Call before `start_checks`."""
+        """Return the expected pay for screens of `jobs`. Call before `start_checks`."""
         rates, price = (
             self._attempts[attempt.ticket.ticket_id].screen_rates,
             attempt.model.manifest.content.credit_per_token,

@@ -13,7 +13,7 @@ from shardex.errors import ShardexError
 from shardex.gateway.auditing.auditor import Auditor
 from shardex.gateway.committed import CommittedAttempt
 from shardex.gateway.request import GenerationRequest
-from shardex.gateway.running.pricing import compute_fee, price_attempts
+from shardex.gateway.running.pricing import compute_fee, compute_max_credit, price_attempts
 from shardex.ledger.receipt import SignedReceipt
 from shardex.ledger.records import TREASURY_ACCOUNT_ID, Disposition, JobRecord, RequestRecord
 
@@ -84,7 +84,7 @@ class Billing:
             if self._auditor.charges_screens:
                 for (entry, attempt, _), job_list in zip(snapshots, job_lists, strict=True):
                     if not entry.has_started_checks:
-                        entry.screen_fee = self._auditor.compute_screen_fee(attempt, job_list)
+                        self._price_screens(entry, attempt, job_list)
                     fee += 0 if is_interim else entry.screen_fee
             record = RequestRecord(
                 request.request_id, request.account_id, time.time(), jobs, fee=fee, is_interim=is_interim
@@ -106,6 +106,16 @@ class Billing:
                     else:
                         is_sent.add_done_callback(functools.partial(self._start_deferred_checks, attempt, job_list))
             return record
+
+    def _price_screens(self, entry: _Entry, attempt: CommittedAttempt, jobs: list[JobRecord]) -> None:
+        """Repeated failovers can exceed the reserved fee. Replicas then judge the jobs, and no screen is paid."""
+        entry.screen_fee = self._auditor.compute_screen_fee(attempt, jobs)
+        max_fee = compute_max_credit(self._request, has_screen_fee=True) - compute_max_credit(self._request)
+        if sum(each.screen_fee for each in self._entries.values()) > max_fee:
+            entry.screen_fee = 0
+            for index, job in enumerate(jobs):
+                if job.disposition == Disposition.SCREEN:
+                    job.disposition = entry.dispositions[index] = Disposition.ESCALATION
 
     async def _write_record(self, record: RequestRecord, is_sent: asyncio.Future[bool | None] | None) -> None:
         if self._is_commit_unknown:

@@ -28,7 +28,7 @@ def check_credit(history: History) -> Iterator[str | None]:
             lookup = lookups.get(request.request_id) or RequestLookup(request.request_id, None, error="not looked up")
             violation = _find_request_violation(request, lookup, convicted_ids)
             yield violation and f"acknowledged {request.request_id} {violation}"
-    yield from _check_prices(history, lookups)
+    yield from _check_prices(history, lookups, last.screen_count > first.screen_count)
     yield from _check_totals(history, first, last, lookups)
 
 
@@ -53,10 +53,11 @@ def _find_request_violation(request: Request, lookup: RequestLookup, convicted_i
     return None
 
 
-def _check_prices(history: History, lookups: dict[str, RequestLookup]) -> Iterator[str]:
+def _check_prices(history: History, lookups: dict[str, RequestLookup], has_screens: bool) -> Iterator[str]:
     """Each delivered position is paid once. Only a broken connection leaves the delivered count unknown.
 
     Only a prompt with a repeated seed may have a discount. A failed request does not report whether it had one.
+    Only a paid request in screen mode has a fee, of at most the price of all its positions.
     """
     prices = {model.name: model.credit_per_token for model in history.list_events(events.Model)}
     seed_counts = collections.Counter((each.model_name, each.arrival.seed) for each in history.list_events(Request))
@@ -74,8 +75,13 @@ def _check_prices(history: History, lookups: dict[str, RequestLookup]) -> Iterat
                 for cached_count in (request.cached_token_count, max_cached_count)
             )
             credit = sum(job.credit for job in lookup.jobs or [])
-            if lookup.fee or credit > price or (is_exact and credit < min_price):
-                yield f"{request.request_id} has credit={credit} and fee={lookup.fee}, expected {price} and 0"
+            max_fee = _get_max_price(request, prices) if has_screens and credit else 0
+            if lookup.fee > max_fee or credit > price or (is_exact and credit < min_price):
+                yield f"{request.request_id} has {credit=} and fee={lookup.fee}, expected {price} and at most {max_fee}"
+
+
+def _get_max_price(request: Request, prices: dict[str, int]) -> int:
+    return prices[request.model_name] * (request.arrival.prompt_tokens + request.arrival.output_tokens)
 
 
 def _count_billed_positions(request: Request, output_count: int, cached_count: int) -> int:
@@ -92,7 +98,7 @@ def _check_totals(
         for job in lookup.jobs or []:
             if job.state in (JobState.PENDING, JobState.SETTLED):
                 expected_credits[job.member_id] += job.credit
-    unknown_credit = _bound_unknown_credit(history)
+    unknown_credit = _bound_unknown_credit(history) * (2 if last.screen_count > first.screen_count else 1)  # With fees.
     initial_credits = {member.id: _get_credit(member) for member in first.members}
     earned_credits = {member.id: _get_credit(member) - initial_credits.get(member.id, 0) for member in last.members}
     convicted_ids = {member.id for member in last.members if member.state == "convicted"}
@@ -120,7 +126,7 @@ def _bound_unknown_credit(history: History) -> int:
     """Bound the cost of the requests that a gateway received and then answered with neither an ID nor a refusal."""
     prices = {model.name: model.credit_per_token for model in history.list_events(events.Model)}
     return sum(
-        prices[request.model_name] * (request.arrival.prompt_tokens + request.arrival.output_tokens)
+        _get_max_price(request, prices)
         for request in history.list_events(Request)
         if request.api_url and not request.request_id and request.status in (0, 200)
     )
