@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from shardex.accounting.adoption import ADOPTION_TIMEOUT_S
 from shardex.accounting.operations import grant_credit
 from shardex.ledger.accounts import INTERIM_RECORD_TIMEOUT_S, SETTLEMENT_JOB_COUNT
+from shardex.ledger.batch import get_job_check_id
 from shardex.ledger.provisional import ORPHAN_TIMEOUT_S
 from shardex.ledger.records import TREASURY_ACCOUNT_ID, Disposition, Outcome, RequestRecord
 from tests.accounting.simulation import run_simulation, simulate
@@ -171,3 +172,14 @@ def test_treasury_pays_for_the_provisional_charge_of_a_lost_gateway(tmp_path, mo
         assert await get_credits(cooperative) == (0, 0, 0, 0)
 
     run_simulation(run_test, tmp_path, monkeypatch)
+
+
+@simulate
+async def test_open_check_of_a_reversed_job_has_no_credit_to_dispute(cooperative):
+    gateway, _ = await start_gateways(cooperative)
+    job, is_sent = create_job("member", 100, Disposition.REPLICA), asyncio.get_running_loop().create_future()
+    record = RequestRecord(gateway.writer.create_request_id(), "requester", time.time(), [job])
+    await gateway.writer.commit(record, await gateway.writer.reserve("requester", 100), is_sent)
+    is_sent.set_result(False)
+    await asyncio.sleep(1)
+    assert gateway.writer.get_open_check(get_job_check_id(job)).job.credit == 0

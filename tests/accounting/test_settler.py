@@ -3,8 +3,12 @@
 import asyncio
 from unittest import mock
 
-from shardex.accounting import layout, settler
+from shardex.accounting import checkpoint, layout, settler
+from shardex.accounting.funding import read_funds
+from shardex.accounting.log import HEADS_SELECTOR
 from shardex.accounting.operations import grant_credit
+from shardex.accounting.progress import SUMMARY_SELECTOR, SettlementProgress
+from shardex.errors import TooLargeError
 from tests.accounting.simulation import simulate
 from tests.ledger.builders import create_job
 
@@ -43,3 +47,46 @@ async def test_large_checkpoint_is_written_less_often(cooperative):
     small_checkpoint_count = await count_checkpoints()
     with mock.patch.object(settler, "CHECKPOINT_BYTES_PER_S", 1):
         assert 0.3 < await count_checkpoints() / small_checkpoint_count < 0.5
+
+
+@simulate
+async def test_accounts_may_exceed_one_transaction(cooperative):
+    gateway, max_size_bytes = await start_funded_gateway(cooperative), 20_000
+    account_ids = [f"{index:0100}" for index in range(600)]
+
+    def validate_checkpoint(_, puts, __):
+        if layout.SUMMARY_KEY in puts and sum(map(len, puts.values())) > max_size_bytes:
+            raise TooLargeError("the checkpoint is too large")
+
+    with (
+        mock.patch.multiple(checkpoint, MAX_SMALL_VALUE_SIZE_BYTES=150, MAX_MERGED_SIZE_BYTES=max_size_bytes // 4),
+        mock.patch("tests.accounting.simulation.validate_transaction", validate_checkpoint),
+    ):
+        settlement = cooperative.start_coordinator().settlement
+        for account_id in account_ids:
+            await grant_credit(cooperative.store, account_id, 20)
+        for index in 2 * list(range(10)):  # Each batch changes most partitions.
+            jobs = [create_job("member", 10)]
+            await asyncio.gather(*(gateway.commit_request(jobs, each) for each in account_ids[index::10]))
+        await asyncio.sleep(60)
+        assert settlement.get_metrics().unsettled_batches == 0
+        assert {funds.balance for funds in (await read_funds(cooperative.store, account_ids)).values()} == {0}
+        stored = await cooperative.store.read(*checkpoint.CHECKPOINT_SELECTORS)
+        assert sum(len(entry.value) for entry in stored.entries.values()) > 3 * max_size_bytes
+        assert {checkpoint.decode_state(stored).accounts[each].spent_credit for each in account_ids} == {20}
+
+
+@simulate
+async def test_stall_of_settlement_is_measured_only_while_batches_wait(cooperative):
+    gateway, progress = await start_funded_gateway(cooperative), SettlementProgress()
+
+    async def measure_stall_s():
+        for _ in range(2):
+            await asyncio.sleep(40)
+            progress.observe_snapshot(await cooperative.store.read(HEADS_SELECTOR, SUMMARY_SELECTOR))
+        return round(progress.stall_duration_s)
+
+    await gateway.commit_request([create_job("member")])
+    assert await measure_stall_s() == 40
+    cooperative.start_coordinator()
+    assert await measure_stall_s() == 0

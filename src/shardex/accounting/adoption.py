@@ -1,5 +1,6 @@
 """Detecting dead or paused writers, and taking over their open checks."""
 
+import time
 from collections.abc import Iterable
 from typing import NamedTuple
 
@@ -90,6 +91,6 @@ async def adopt_writer(store: Store, appender: LogAppender, suspect: Suspect) ->
         )
     else:
         head = replace(head, replay_sequence=head.sequence + 1, first_check_id=None, oldest_check_opened_at_s=None)
-    batch = Batch(closed_writer_id=suspect.writer_id, carried_checks=checks)
+    batch = Batch(closed_writer_id=suspect.writer_id, carried_checks=checks, fenced_at_s=int(time.time()))
     updates = {layout.HEAD_PREFIX + suspect.writer_id: Update(suspect.head_revision, head)}
     return checks if await appender.append_batch(batch, updates) else []

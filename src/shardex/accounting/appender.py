@@ -73,11 +73,20 @@ class LogAppender:
             raise UnavailableError(f"ledger writes have failed for {WRITE_FAILURE_TIMEOUT_S:g} s: {self._write_error}")
 
     def get_failure_duration_s(self) -> float:
-        """Return for how long the current append has been retried, or 0 before WRITE_FAILURE_TIMEOUT_S."""
+        """Return for how long the current append or claim has been retried, or 0 before WRITE_FAILURE_TIMEOUT_S."""
         return get_monotonic_s() - self._started_at_s if self._write_error else 0.0
 
     async def claim_log(self) -> None:
-        """Fence the previous incarnation, return its allowances and take over its open checks."""
+        """Fence the previous incarnation, return its allowances and take over its open checks. Retry forever."""
+        started_at_s = get_monotonic_s()
+        while True:
+            try:
+                return await self._claim_log_once()
+            except UnavailableError as error:
+                self._started_at_s = started_at_s
+                await self._handle_failure("claim", error)
+
+    async def _claim_log_once(self) -> None:
         snapshot = await self._store.read(Selector(self._head_key), Selector(layout.REVISION_OFFSET_KEY))
         self._revision_offset = layout.decode_entry(snapshot, layout.REVISION_OFFSET_KEY, int)
         entry = snapshot.entries.get(self._head_key)
@@ -152,19 +161,21 @@ class LogAppender:
         A revision never recurs, so once the conditions have failed, no delayed attempt can be applied.
         """
         self._started_at_s = get_monotonic_s()
-        deadline_s = self._started_at_s + WRITE_FAILURE_TIMEOUT_S
         while True:
             try:
                 if revision := await self._store.transact(conditions, puts):
                     return revision
                 snapshot = await self._store.read(Selector(self._head_key))
             except UnavailableError as error:
-                logger.warning("ledger append of sequence=%d will be retried: %s", head.sequence, error)
-                if get_monotonic_s() >= deadline_s:
-                    self._write_error = error
-                await asyncio.sleep(RETRY_DELAY_S)
+                await self._handle_failure(f"append of sequence={head.sequence}", error)
             else:
                 return self._interpret_conflict(snapshot.entries.get(self._head_key), head)
+
+    async def _handle_failure(self, operation_name: str, error: UnavailableError) -> None:
+        logger.warning("ledger %s will be retried: %s", operation_name, error)
+        if get_monotonic_s() >= self._started_at_s + WRITE_FAILURE_TIMEOUT_S:
+            self._write_error = error
+        await asyncio.sleep(RETRY_DELAY_S)
 
     def _interpret_conflict(self, entry: Entry | None, head: layout.Head) -> int | None:
         if entry is not None and entry.revision == self.head_revision:

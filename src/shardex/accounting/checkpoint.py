@@ -1,17 +1,25 @@
-"""The ledger state in the store: a summary, and partitions of accounts and members."""
+"""The ledger state in the store: a summary, and partitions of accounts and members.
+
+A checkpoint is one transaction. Accounts have no limit, so a large partition of them is stored as a base value, which
+is rarely rewritten, and an overlay of the rows that have changed since.
+"""
 
 import collections
-from collections.abc import Iterable
+import functools
+from collections.abc import Iterable, Mapping
 
 import msgspec
 
 from shardex.accounting import layout
 from shardex.ledger.accounts import Account, Member
-from shardex.ledger.encoding import encode_value
+from shardex.ledger.encoding import decode_value, encode_value
 from shardex.ledger.provisional import ProvisionalCharge
 from shardex.ledger.state import LedgerState
-from shardex.store.interface import Selector, Snapshot
+from shardex.store.interface import MAX_TRANSACTION_SIZE_BYTES, Selector, Snapshot
 
+MAX_SMALL_VALUE_SIZE_BYTES = 16 << 10  # A larger partition gets an overlay, and a larger overlay is merged.
+MAX_MERGED_SIZE_BYTES = MAX_TRANSACTION_SIZE_BYTES // 4  # Per checkpoint, unless one partition is larger.
+_OVERLAY_SUFFIX = "/overlay"  # It sorts after its base, so decoding in key order applies it.
 CHECKPOINT_SELECTORS = (
     Selector(layout.SUMMARY_KEY),
     Selector(layout.ACCOUNTS_PREFIX, is_prefix=True),
@@ -41,6 +49,49 @@ def decode_members(snapshot: Snapshot, member_ids: Iterable[str]) -> dict[str, M
         encoded = layout.decode_entry(snapshot, key, dict[str, msgspec.Raw]).get(member_id)
         members[member_id] = Member() if encoded is None else msgspec.msgpack.decode(encoded, type=Member)
     return members
+
+
+def list_account_keys(account_id: str) -> tuple[str, str]:
+    """Return the keys that may hold the account. A row in the second replaces one in the first."""
+    key = layout.get_partition_key(layout.ACCOUNTS_PREFIX, account_id)
+    return key, key + _OVERLAY_SUFFIX
+
+
+def decode_accounts(snapshot: Snapshot, account_ids: Iterable[str]) -> dict[str, Account]:
+    """Decode only `account_ids`, whose keys must be in `snapshot`."""
+    decode_rows = functools.cache(lambda key: layout.decode_entry(snapshot, key, dict[str, msgspec.Raw]))
+    accounts = {}
+    for account_id in account_ids:
+        base, overlay = map(decode_rows, list_account_keys(account_id))
+        encoded = overlay.get(account_id, base.get(account_id))
+        accounts[account_id] = Account() if encoded is None else msgspec.msgpack.decode(encoded, type=Account)
+    return accounts
+
+
+def select_writes(values: Mapping[str, bytes], stored_values: Mapping[str, bytes]) -> dict[str, bytes]:
+    """Return the puts that turn the checkpoint in `stored_values` into `values`, which are from `encode_state`."""
+    puts, overlays = dict(values), {}
+    for key, value in values.items():
+        if key.startswith(layout.ACCOUNTS_PREFIX) and key in stored_values:
+            if len(value) > MAX_SMALL_VALUE_SIZE_BYTES:
+                overlays[key] = _encode_overlay(value, stored_values[key])
+            elif key + _OVERLAY_SUFFIX in stored_values:
+                puts[key + _OVERLAY_SUFFIX] = encode_value({})
+    merged_size_bytes = 0
+    for key, overlay in sorted(overlays.items(), key=lambda item: -len(item[1])):
+        is_affordable = not merged_size_bytes or merged_size_bytes + len(values[key]) <= MAX_MERGED_SIZE_BYTES
+        if len(overlay) > MAX_SMALL_VALUE_SIZE_BYTES and is_affordable:
+            merged_size_bytes += len(values[key])
+            puts[key + _OVERLAY_SUFFIX] = encode_value({})
+        else:
+            puts[key + _OVERLAY_SUFFIX] = overlay
+            del puts[key]
+    return {key: value for key, value in puts.items() if value != stored_values.get(key)}
+
+
+def _encode_overlay(value: bytes, base_value: bytes) -> bytes:
+    rows, base_rows = (decode_value(each, dict[str, msgspec.Raw]) for each in (value, base_value))
+    return encode_value({row_id: row for row_id, row in rows.items() if row != base_rows.get(row_id)})
 
 
 def encode_state(state: LedgerState, settler_id: str, conviction_count: int) -> dict[str, bytes]:

@@ -1,11 +1,13 @@
 """Reading what accounts can withdraw, and preparing the updates that withdraw it."""
 
 import collections
+import time
 from collections.abc import Collection
 from typing import NamedTuple
 
 from shardex.accounting import layout
 from shardex.accounting.appender import Update
+from shardex.accounting.checkpoint import decode_accounts, list_account_keys
 from shardex.ledger.accounts import Account, Funding
 from shardex.ledger.withdrawals import WITHDRAWAL_PARTITION_COUNT, WithdrawalPartitions
 from shardex.store.interface import Selector, Snapshot, Store
@@ -15,6 +17,7 @@ class AccountFunds(NamedTuple):
     balance: int  # As of the last checkpoint.
     partitions: WithdrawalPartitions
     partition_revisions: dict[str, int]  # By key, in the order of partition index.
+    transferable_credit: int
 
     def create_updates(self, credit: int, preferred_partition_index: int) -> dict[str, Update]:
         keys = list(self.partition_revisions)
@@ -24,14 +27,13 @@ class AccountFunds(NamedTuple):
 
 async def read_funds(store: Store, account_ids: Collection[str]) -> dict[str, AccountFunds]:
     keys = {layout.GRANTED_PREFIX + account_id for account_id in account_ids}
-    keys |= {layout.get_partition_key(layout.ACCOUNTS_PREFIX, account_id) for account_id in account_ids}
+    keys |= {key for account_id in account_ids for key in list_account_keys(account_id)}
     partition_selectors = [
         Selector(layout.get_withdrawals_prefix(account_id), is_prefix=True) for account_id in account_ids
     ]
     snapshot = await store.read(*map(Selector, keys), *partition_selectors)
-    partitions = layout.decode_entries(snapshot, layout.ACCOUNTS_PREFIX, dict[str, Account])
-    accounts = {account_id: account for each in partitions.values() for account_id, account in each.items()}
-    return {each: _decode_funds(snapshot, each, accounts.get(each, Account())) for each in account_ids}
+    accounts = decode_accounts(snapshot, account_ids)
+    return {account_id: _decode_funds(snapshot, account_id, account) for account_id, account in accounts.items()}
 
 
 def decode_fundings(snapshot: Snapshot) -> dict[str, Funding]:
@@ -50,6 +52,6 @@ def _decode_funds(snapshot: Snapshot, account_id: str, account: Account) -> Acco
     partitions = WithdrawalPartitions(
         account.compute_deposits(funding), [layout.decode_entry(snapshot, key, int) for key in keys]
     )
-    return AccountFunds(
-        account.compute_balance(funding), partitions, {key: layout.get_revision(snapshot, key) for key in keys}
-    )
+    revisions = {key: layout.get_revision(snapshot, key) for key in keys}
+    transferable_credit = max(partitions.free_credit - account.get_fenced_credit(time.time()), 0)
+    return AccountFunds(account.compute_balance(funding), partitions, revisions, transferable_credit)

@@ -6,7 +6,13 @@ import logging
 from typing import Any
 
 from shardex.accounting import layout
-from shardex.accounting.checkpoint import CHECKPOINT_SELECTORS, decode_state, encode_state, encode_subsidized_ids
+from shardex.accounting.checkpoint import (
+    CHECKPOINT_SELECTORS,
+    decode_state,
+    encode_state,
+    encode_subsidized_ids,
+    select_writes,
+)
 from shardex.accounting.log import HEADS_SELECTOR, decode_heads, get_agreed_time_s, get_last_sequences, iterate_logs
 from shardex.accounting.payer_index import PayerIndex, encode_payments
 from shardex.clock import get_monotonic_s
@@ -67,11 +73,12 @@ class Settler:
         try:
             while self.is_catching_up or get_monotonic_s() >= self._paused_until_s:
                 try:
-                    if not await self._run_round(max_size_bytes):
+                    if not (await self._run_round(max_size_bytes) and max_size_bytes):
                         return
                 except TooLargeError as error:  # A backlog's payments may not fit beside a large state.
-                    if not (max_size_bytes := max_size_bytes // 4):
+                    if not max_size_bytes:
                         raise
+                    max_size_bytes //= 4  # At 0, the round applies no batch, and only merges overlays.
                     logger.warning("repeating the round with max_size_bytes=%d: %s", max_size_bytes, error)
                 self.is_catching_up = True
         finally:
@@ -89,7 +96,8 @@ class Settler:
         # A round that fails leaves the state ahead of the checkpoint, so the next one loads it again.
         state, self._state = self._state or await self._load_state(), None
         size_bytes = 0
-        async for stored in iterate_logs(self._store, state.sequences, get_last_sequences(snapshot)):
+        last_sequences = get_last_sequences(snapshot) if max_size_bytes else {}
+        async for stored in iterate_logs(self._store, state.sequences, last_sequences):
             state.apply_batch(stored.decode_batch(), stored.writer_id, stored.sequence, stored.revision)
             size_bytes += len(stored.encoded)
             if size_bytes >= max_size_bytes:
@@ -173,7 +181,8 @@ class Settler:
     async def _write_checkpoint(self, state: LedgerState, transaction: Transaction) -> None:
         values = encode_state(state, self._settler_id, len(self._convictions.rows))
         transaction.conditions[layout.SUMMARY_KEY] = self._summary_revision
-        transaction.puts |= {key: value for key, value in values.items() if value != self._stored_values.get(key)}
+        puts = select_writes(values, self._stored_values)
+        transaction.puts |= puts
         transaction.puts[layout.SUMMARY_KEY] = values[layout.SUMMARY_KEY]
         pause_s = min(sum(map(len, transaction.puts.values())) / CHECKPOINT_BYTES_PER_S, MAX_PAUSE_S)
         # A payment implies a new batch, so no earlier checkpoint has used this revision in a key.
@@ -183,7 +192,7 @@ class Settler:
         if revision is None:
             return
         self.is_leader = True
-        self._state, self._stored_values = state, values
+        self._state, self._stored_values = state, self._stored_values | puts
         self._summary_revision, self._summary_changed_at_s = revision, get_monotonic_s()
         self._paused_until_s = get_monotonic_s() + pause_s
         self._unrefunded_member_ids = {key for key, member in state.members.items() if member.unrefunded_credit}

@@ -71,11 +71,12 @@ async def transfer_credit(
             raise TooLargeError(
                 f"account_id={source_id} has used {usage.id_count} transfer IDs; omit transfer_id, or ask an admin"
             )
-        moved_credit = funds.partitions.free_credit if credit is None else credit
-        if moved_credit > funds.partitions.free_credit:
+        moved_credit = funds.transferable_credit if credit is None else credit
+        if moved_credit > funds.transferable_credit:
             raise InsufficientCreditError(
-                f"account_id={source_id} can transfer {funds.partitions.free_credit}, not {credit}; "
+                f"account_id={source_id} can transfer {funds.transferable_credit}, not {credit}; "
                 "pending credit cannot move, and gateways hold some credit until 30 s after the account's last request"
+                ", or for 10 minutes after one of them fails"
             )
         if not moved_credit and not transfer_id:
             return 0

@@ -123,7 +123,10 @@ class LedgerWriter:
     async def start(self) -> None:
         """Take over this gateway's log, waiting for the store if necessary."""
         await retry_until_available(lambda: require_supported_format(self._store), RETRY_DELAY_S)
-        await retry_until_available(self._appender.claim_log, RETRY_DELAY_S)
+        await self._start_incarnation()
+
+    async def _start_incarnation(self) -> None:
+        await self._appender.claim_log()
         self._is_fenced = False
         self._record_commit()
         self._report_adopted([check for _, check in self._appender.open_checks.entries.values()])
@@ -302,13 +305,13 @@ class LedgerWriter:
             except AppendFencedError as error:
                 self._end_incarnation(error)
                 if not self._is_closed:
-                    await self.start()
+                    await self._start_incarnation()
 
     async def _close_log(self) -> None:
         while self._has_unwritten_records() or not self._is_fenced:
             try:
                 if self._is_fenced:
-                    await self.start()
+                    await self._start_incarnation()
                 if self._unfinished_commit is None:
                     await self._appender.finish_append()  # An adoption may have been cancelled.
                 while self._has_unwritten_changes():
@@ -378,6 +381,10 @@ class LedgerWriter:
             queued = self._unfunded_queue.popleft()
             if reservation := task.result():
                 self._allowances.release(reservation)
+            elif queued.is_sent:  # Its answer is not sent, so the treasury need not pay for it.
+                message = f"account_id={queued.record.account_id} has spent this request's reservation"
+                queued.complete_commit(InsufficientCreditError(message))
+                continue
             self._allowances.charge_request(queued.record)
             self._queue.append(queued)
         for queued in itertools.islice(self._unfunded_queue, MAX_FUNDING_TASK_COUNT):

@@ -9,6 +9,7 @@ from typing import Any, Literal
 from msgspec import Struct
 
 from shardex.accounting.log import HEADS_SELECTOR, decode_heads
+from shardex.accounting.progress import SUMMARY_SELECTOR, SettlementProgress
 from shardex.errors import UnavailableError
 from shardex.gateway.engine import Engine
 from shardex.gateway.prober import ServiceProber
@@ -21,6 +22,7 @@ from shardex.trust.identity import Role
 UPDATE_INTERVAL_S = 2.0
 MAX_CHECK_AGE_S = 30.0
 MAX_BACKLOG_S = 10.0
+MAX_SETTLEMENT_STALL_S = 30.0
 
 
 class Cause(enum.StrEnum):
@@ -30,6 +32,7 @@ class Cause(enum.StrEnum):
     REPLICA_UNRESPONSIVE = enum.auto()
     REPLICA_BACKLOG = enum.auto()
     CHECKS_DELAYED = enum.auto()
+    SETTLEMENT_STALLED = enum.auto()
     MODEL_UNAVAILABLE = enum.auto()
     COPIES_MISSING = enum.auto()
     DATA_LOST = enum.auto()
@@ -67,6 +70,7 @@ class HealthMonitor:
         self._describe_models = describe_models
         self._is_store_readable = True
         self._oldest_check_age_s = 0.0
+        self._settlement = SettlementProgress()
         self._causes: set[Cause] = set()
         for cause in Cause:
             is_present = functools.partial(self._has_cause, cause)
@@ -111,6 +115,9 @@ class HealthMonitor:
             if len(node_ids) == len(self._node.registry.list_services(Role.COORDINATOR)):
                 description += " No other coordinator renews trust leases."
             problems.append(Problem(Cause.COORDINATOR_UNRESPONSIVE, description, node_ids))
+        if not problems and (stall_s := self._settlement.stall_duration_s) > MAX_SETTLEMENT_STALL_S:
+            description = f"No credit has settled or been refunded for {stall_s:.0f} s; see the coordinators' logs."
+            problems.append(Problem(Cause.SETTLEMENT_STALLED, description))
         if not self._node.trust.has_lease:
             problems.append(Problem(Cause.NO_LEASE, "This gateway has no trust lease, so it refuses requests."))
         return problems
@@ -164,9 +171,11 @@ class HealthMonitor:
 
     async def _probe_store(self) -> None:
         try:
-            heads = decode_heads(await self._node.store.read(HEADS_SELECTOR))
+            snapshot = await self._node.store.read(HEADS_SELECTOR, SUMMARY_SELECTOR)
+            heads = decode_heads(snapshot)
+            self._settlement.observe_snapshot(snapshot)
         except UnavailableError:
-            self._is_store_readable = False
+            self._is_store_readable, self._settlement = False, SettlementProgress()
             return
         times_s = [head.oldest_check_opened_at_s for head in heads.values() if head.oldest_check_opened_at_s]
         self._is_store_readable, self._oldest_check_age_s = (

@@ -13,6 +13,7 @@ SETTLEMENT_AGE_S = 24 * 3600
 SETTLEMENT_BATCH_DURATION_S = 3600
 # An interim record without a successor after this time is the last one of its request, whose gateway has crashed.
 INTERIM_RECORD_TIMEOUT_S = 600
+FENCED_CREDIT_TIMEOUT_S = 600  # For this long, an allowance that a fence has returned cannot be transferred.
 
 
 class Funding(Struct, gc=False):
@@ -31,6 +32,8 @@ class Account(Struct, array_like=True):
     returned_credit: int = 0
     allowances: dict[str, int] = {}  # The current allowance of each writer.
     payer_number: int | None = None  # Its index in `LedgerState.payer_ids`, from its first recorded payment.
+    fenced_credit: int = 0  # What recent fences have returned; not cumulative.
+    fenced_at_s: int = 0  # Unix time of the latest of them.
 
     def compute_balance(self, funding: Funding) -> int:
         return self._compute_income(funding) - self.spent_credit
@@ -44,6 +47,16 @@ class Account(Struct, array_like=True):
     def add_allowance(self, writer_id: str, credit: int) -> None:
         if allowance := self.allowances.pop(writer_id, 0) + credit:
             self.allowances[writer_id] = allowance
+
+    def get_fenced_credit(self, now_s: float) -> int:
+        """Return the credit that a fenced gateway may still need for the requests that it has admitted."""
+        return self.fenced_credit if now_s < self.fenced_at_s + FENCED_CREDIT_TIMEOUT_S else 0
+
+    def return_allowance(self, writer_id: str, fenced_at_s: int) -> None:
+        if credit := self.allowances.pop(writer_id, 0):
+            self.returned_credit += credit
+            if fenced_at_s:
+                self.fenced_credit, self.fenced_at_s = self.get_fenced_credit(fenced_at_s) + credit, fenced_at_s
 
     def _compute_income(self, funding: Funding) -> int:
         return funding.granted_credit + self.settled_credit + self.refunded_credit

@@ -61,6 +61,7 @@ class Batch(Struct, array_like=True):
     carried_checks: list[OpenCheck] = []  # Open checks from an earlier batch, of this or an adopted writer.
     sent_request_ids: list[str] = []  # Their provisional charges are final.
     orphaned_request_ids: list[str] = []  # The writer cannot learn whether their answers were sent.
+    fenced_at_s: int = 0  # Unix time. Set if `closed_writer_id` was fenced, and so may still have requests to charge.
 
 
 class StoredBatch(NamedTuple):
@@ -122,6 +123,11 @@ class OpenChecks:
                     self.entries.pop(get_job_check_id(job), None)
                 if job.disposition and job.disposition.opens_check and job.has_new_draw:
                     self._append_check(_create_open_check(request, job, revision), sequence)
+                elif job.disposition and (entry := self.entries.get(get_job_check_id(job))):
+                    # A dispute holds the job's current credit, and refunds it after a conviction.
+                    current_job = replace(entry[1].job, credit=0 if request.is_reversal else job.credit)
+                    check = replace(entry[1], job=current_job, record_revision=revision)
+                    self.entries[get_job_check_id(job)] = entry[0], check
 
     def summarize_after(self, batch: Batch, sequence: int) -> tuple[int, float | None]:
         """Return the first sequence to replay, and when the oldest check was opened, once `batch` is applied."""

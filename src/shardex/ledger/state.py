@@ -44,7 +44,7 @@ class LedgerState:
         self.sequences[writer_id] = sequence
         if batch.closed_writer_id is not None:
             for account in self.accounts.values():
-                account.returned_credit += account.allowances.pop(batch.closed_writer_id, 0)
+                account.return_allowance(batch.closed_writer_id, batch.fenced_at_s)
             for charge in self.provisional_charges[batch.closed_writer_id].values():
                 charge.is_orphaned = True
         for account_id, credit in batch.withdrawals.items():

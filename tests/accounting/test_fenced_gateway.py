@@ -1,0 +1,63 @@
+"""The requests that a gateway admitted before it was fenced."""
+
+import asyncio
+import time
+
+import pytest
+
+from shardex.accounting.adoption import ADOPTION_TIMEOUT_S
+from shardex.accounting.operations import grant_credit
+from shardex.accounting.transfers import transfer_credit
+from shardex.errors import InsufficientCreditError
+from shardex.ledger.accounts import FENCED_CREDIT_TIMEOUT_S
+from shardex.ledger.records import TREASURY_ACCOUNT_ID, RequestRecord
+from tests.accounting.simulation import simulate
+from tests.ledger.builders import create_job
+
+
+async def fence_gateway(cooperative):
+    """Grant 1,000, and reserve 600 at a gateway that then loses the store. Return both gateways and the reservation."""
+    await grant_credit(cooperative.store, "requester", 1000)
+    cooperative.start_coordinator()
+    fenced, adopter = [await cooperative.start_gateway(f"gateway-{index}") for index in range(2)]
+    reservation = await fenced.writer.reserve("requester", 600)
+    fenced.store.is_partitioned = True
+    await asyncio.sleep(ADOPTION_TIMEOUT_S + 3)
+    return fenced, adopter, reservation
+
+
+def create_record(gateway):
+    return RequestRecord(gateway.writer.create_request_id(), "requester", time.time(), [create_job("member", 500)])
+
+
+@simulate
+async def test_credit_that_a_fence_returned_cannot_be_transferred_until_the_timeout(cooperative):
+    fenced, _, reservation = await fence_gateway(cooperative)
+    assert await transfer_credit(cooperative.store, "requester", "savings", None) == 400
+    fenced.store.is_partitioned = False
+    await fenced.writer.commit(create_record(fenced), reservation)
+    assert (await cooperative.reader.get_balance(TREASURY_ACCOUNT_ID)).spent_credit == 0
+    await asyncio.sleep(FENCED_CREDIT_TIMEOUT_S)
+    assert await transfer_credit(cooperative.store, "requester", "savings", None) == 100
+
+
+@simulate
+async def test_unsent_answer_is_refused_if_its_credit_was_spent_elsewhere(cooperative):
+    fenced, adopter, reservation = await fence_gateway(cooperative)
+    await adopter.commit_request([create_job("member", 1000)])
+    fenced.store.is_partitioned = False
+    with pytest.raises(InsufficientCreditError):
+        await fenced.writer.commit(create_record(fenced), reservation, asyncio.get_running_loop().create_future())
+    assert (await cooperative.reader.get_balance(TREASURY_ACCOUNT_ID)).spent_credit == 0
+
+
+@simulate
+async def test_outage_that_follows_the_discovery_of_a_fence_counts_as_a_write_failure(cooperative):
+    fenced, _, _ = await fence_gateway(cooperative)
+    fenced.writer._on_fenced = lambda: setattr(fenced.store, "is_partitioned", True)
+    fenced.store.is_partitioned = False
+    await asyncio.sleep(30)
+    assert fenced.store.is_partitioned and fenced.writer.get_failure_duration_s() > 25
+    fenced.store.is_partitioned = False
+    await asyncio.sleep(1)
+    assert fenced.writer.get_failure_duration_s() == 0
