@@ -80,6 +80,7 @@ def test_correct_history_passes_after_a_round_trip(correct_events, tmp_path):
         ("P4", "last", {"members": [HONEST, replace(CHEATER, job_count=2001)]}),
         ("P4", "last", {"members": [replace(HONEST, state="suspended")]}),
         ("P5", "lookup 0", {"fee": 1}),
+        ("P5", "lookup 0", {"is_subsidized": True}),
         ("P5", "request 0", {"cached_token_count": 2}),
         ("P5", "lookup 0", {"jobs": None}),
         ("P5", "lookup 0", {"jobs": [JOB, JOB]}),
@@ -161,3 +162,16 @@ def test_stall_that_starts_with_the_fault_is_measured(correct_events):
     changed_events = correct_events | {f"request {request.request_id}": request for request in stalled}
     [cost] = create_report(History(list(changed_events.values()))).fault_costs.values()
     assert cost.longest_stall_s == 12.5 - BIT_ROT.started_at_s
+
+
+@pytest.mark.parametrize(("fault_at_s", "spent_credit", "expected"), [(3, 0, []), (3, 4, ["P5"]), (60, 0, ["P5"])])
+def test_subsidy_needs_a_gateway_fault_and_costs_the_requester_nothing(
+    correct_events, fault_at_s, spent_credit, expected
+):
+    changed_events = correct_events | {
+        "request 0": replace(correct_events["request 0"], is_streamed=False),
+        "lookup 0": replace(correct_events["lookup 0"], is_subsidized=True),
+        "last": replace(correct_events["last"], net_spent_credit=TOTAL_CREDIT - JOB.credit + spent_credit),
+        "kill": events.Fault(FaultKind.KILL, Role.GATEWAY, "gateway", fault_at_s, fault_at_s + 1),
+    }
+    assert list_failed_checks(changed_events.values()) == expected

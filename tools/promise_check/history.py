@@ -82,7 +82,7 @@ async def check_requests(report: Report, client: Client, records: dict[str, Json
     block_counts = await _fetch_block_counts(client)
     lost, mispriced, overcharged, misstated = [], [], [], []
     for exchange in client.exchanges:
-        record = records.get(exchange.request_id, {"jobs": [], "tainted": False, "fee": 0})
+        record = records.get(exchange.request_id, {"jobs": [], "tainted": False, "fee": 0, "subsidized": False})
         jobs = record["jobs"]
         if exchange.is_complete:
             if [{key: job[key] for key in ("member_id", "block_index", "credit")} for job in jobs] != exchange.jobs:
@@ -93,7 +93,7 @@ async def check_requests(report: Report, client: Client, records: dict[str, Json
             is_priced_once = (
                 _is_priced_once(exchange, jobs, block_counts.get(exchange.body.get("model"), 0))
                 if exchange.token_ids
-                else not any(job["credit"] for job in jobs)
+                else record["subsidized"] or not any(job["credit"] for job in jobs)
             )
             if not is_priced_once:
                 mispriced.append((exchange.error, len(exchange.token_ids), jobs))
@@ -121,6 +121,8 @@ def _get_price_factor(exchange: Exchange) -> int:
 
 
 def _is_fee_valid(exchange: Exchange, record: Json) -> bool:
+    if record["subsidized"]:
+        return not record["fee"]
     return bool(record["fee"] == (_get_price_factor(exchange) - 1) * sum(job["credit"] for job in record["jobs"]))
 
 
@@ -136,7 +138,7 @@ async def check_balances(
     """Compare totals exactly, but for the reserved cost of requests whose ID never reached the client."""
     block_counts = await _fetch_block_counts(client)
     earned: collections.Counter[str] = collections.Counter()
-    fees = unknown_credit = 0
+    fees = subsidy = unknown_credit = 0
     for exchange in client.exchanges:
         body, factor = exchange.body, _get_price_factor(exchange)
         was_sent = not exchange.error.startswith("ClientConnectorError")
@@ -146,10 +148,11 @@ async def check_balances(
             fees += record["fee"]
             for job in record["jobs"]:
                 earned[job["member_id"]] += job["credit"] * (job["state"] in PAID_STATES)
+                subsidy += job["credit"] * (job["state"] in PAID_STATES and record["subsidized"])
     balance = await client.get_json("/v1/balance")
-    excess = balance["granted_credit"] - balance["balance"] - earned.total() - fees
+    excess = balance["granted_credit"] - balance["balance"] - earned.total() - fees + subsidy
     report.check_condition(
-        f"P5: the requester paid what /v1/requests shows ({earned.total() + fees}, +{unknown_credit} unidentified)",
+        f"P5: the requester paid what lookups show ({earned.total() + fees - subsidy}, +{unknown_credit} unknown)",
         0 <= excess <= unknown_credit,
         f"it paid {excess} more",
     )

@@ -6,8 +6,10 @@ from collections.abc import Iterator
 from shardex.ledger.views import JobState
 from shardex.testing.faults import history as events
 from shardex.testing.faults.history import History, LedgerSnapshot, MemberAccount, PaidJob, Request, RequestLookup
+from shardex.trust.identity import Role
 
 MAX_UNRESOLVED_S = 30.0
+MAX_CONFIRMATION_DELAY_S = 5.0
 CACHED_POSITIONS_PER_PRICE = 10
 
 
@@ -63,7 +65,9 @@ def _check_prices(history: History, lookups: dict[str, RequestLookup], has_scree
     seed_counts = collections.Counter((each.model_name, each.arrival.seed) for each in history.list_events(Request))
     for request in history.list_events(Request):
         if lookup := lookups.get(request.request_id):
-            is_exact = request.jobs is not None or request.has_error_response
+            if lookup.is_subsidized and not _may_be_subsidized(request, history):
+                yield f"the treasury paid for {request.request_id}, although no fault could have lost its confirmation"
+            is_exact = request.jobs is not None or (request.has_error_response and not lookup.is_subsidized)
             output_count = len(request.token_ids) if is_exact else request.arrival.output_tokens
             is_repeated = seed_counts[request.model_name, request.arrival.seed] > 1
             reusable_count = request.arrival.prompt_tokens - 1 if is_repeated else 0
@@ -78,6 +82,15 @@ def _check_prices(history: History, lookups: dict[str, RequestLookup], has_scree
             max_fee = _get_max_price(request, prices) if has_screens and credit else 0
             if lookup.fee > max_fee or credit > price or (is_exact and credit < min_price):
                 yield f"{request.request_id} has {credit=} and fee={lookup.fee}, expected {price} and at most {max_fee}"
+
+
+def _may_be_subsidized(request: Request, history: History) -> bool:
+    return not request.is_streamed and any(
+        fault.role not in (Role.MEMBER, Role.REPLICA, Role.COORDINATOR)
+        and fault.started_at_s - MAX_CONFIRMATION_DELAY_S <= request.ended_at_s
+        and request.sent_at_s <= fault.ended_at_s + MAX_CONFIRMATION_DELAY_S
+        for fault in history.list_events(events.Fault)
+    )
 
 
 def _get_max_price(request: Request, prices: dict[str, int]) -> int:
@@ -109,7 +122,9 @@ def _check_totals(
         earned, expected = earned_credits.get(member_id, 0), expected_credits[member_id]
         yield f"member {member_id[:12]} earned {earned}, expected {expected}" if earned < expected else None
     fee = sum(lookup.fee for lookup in lookups.values())
-    totals = {"the requester spent": last.net_spent_credit - first.net_spent_credit - fee}
+    subsidized_jobs = (job for lookup in lookups.values() if lookup.is_subsidized for job in lookup.jobs or [])
+    subsidy = sum(job.credit for job in subsidized_jobs if job.state != JobState.VOIDED)
+    totals = {"the requester spent": last.net_spent_credit - first.net_spent_credit - fee + subsidy}
     if last.screen_count == first.screen_count:  # Screens earn credit that no client sees.
         totals["the members earned"] = sum(earned_credits.values())
     for description, total in totals.items():

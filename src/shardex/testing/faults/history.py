@@ -161,11 +161,13 @@ class RequestLookup(Event):
     is_tainted: bool = False
     error: str = ""
     fee: int = 0
+    is_subsidized: bool = False
 
     @classmethod
     def from_response(cls, body: dict[str, Any]) -> Self:
         """`body` is that of GET /v1/requests/{id}."""
-        return cls(body["id"], msgspec.convert(body["jobs"], list[JobView]), body["tainted"], fee=body["fee"])
+        jobs = msgspec.convert(body["jobs"], list[JobView])
+        return cls(body["id"], jobs, body["tainted"], fee=body["fee"], is_subsidized=body["subsidized"])
 
 
 EventT = TypeVar("EventT", bound=Event)
