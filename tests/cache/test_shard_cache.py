@@ -236,3 +236,13 @@ def test_idle_shards_are_evicted_before_the_disk_is_full(tmp_path, monkeypatch):
     cache.pin_shards(get_keys(samples[0]))
     with pytest.raises(OverloadedError, match="is full"):
         cache.pin_shards(get_keys(samples[1]))
+
+
+def test_late_scrub_of_an_evicted_shard_leaves_its_new_download(tmp_path, cache):
+    restarted, keys = ShardCache(tmp_path), get_keys(SAMPLE)
+    evicted_shard = restarted._shards[keys[0]]
+    restarted.delete_unpinned(keys)
+    fill_cache(restarted, SAMPLE)
+    evicted_shard.scrub()
+    assert restarted.read_file(SAMPLE.manifest, SAMPLE.file) == SAMPLE.content
+    assert not evicted_shard.is_complete

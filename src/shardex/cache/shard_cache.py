@@ -6,7 +6,7 @@ import mmap
 import os
 import shutil
 import threading
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 from shardex.cache.layout import CacheLayout, ShardKey, get_shard_keys, parse_file_name
@@ -115,15 +115,16 @@ class ShardCache:
         """Like `is_complete`, but also true of a shard that has not been hashed since this process started."""
         return (shard := self._shards.get(key)) is not None and (shard.is_unverified or shard.is_complete)
 
-    def has_space(self, keys: Collection[ShardKey], min_free_bytes: int) -> bool:
-        """Return whether `keys` fit beside the pinned shards, and leave `min_free_bytes`, if the others are evicted."""
+    def measure_spare_bytes(self, keys: Iterable[ShardKey], min_free_bytes: int) -> int:
+        """Return what fits beside `keys`, the pinned shards and `min_free_bytes`, if the other shards are evicted."""
         with self._lock:
             used_keys = {*keys, *self._pin_counts}
             evictable_bytes = sum(map(self._count_written_bytes, self._shards.keys() - used_keys))
-            required_bytes = self._count_unwritten_bytes(used_keys) + min_free_bytes
-        if self._quota_bytes is not None and sum(key.disk_size_bytes for key in used_keys) > self._quota_bytes:
-            return False
-        return required_bytes <= self._measure_disk()[1] + evictable_bytes
+            unwritten_bytes = self._count_unwritten_bytes(used_keys)
+        spare_bytes = self._measure_disk()[1] + evictable_bytes - unwritten_bytes - min_free_bytes
+        if self._quota_bytes is None:
+            return spare_bytes
+        return min(spare_bytes, self._quota_bytes - sum(key.disk_size_bytes for key in used_keys))
 
     def list_due_for_scrub(self, keys: Iterable[ShardKey]) -> list[ShardKey]:
         return [key for key in keys if (shard := self._shards.get(key)) and shard.is_scrub_due()]

@@ -129,7 +129,7 @@ class StoredShard:
     def load(self) -> None:
         """Recover the state from disk, once. Chunks count only if they hash correctly again."""
         with self._lock, translate_disk_errors(self.cache_path):
-            if self._is_loaded:
+            if self._is_loaded or self._is_deleted:  # A deleted shard's paths may belong to a new download.
                 return
             with contextlib.suppress(FileNotFoundError):
                 if do_leaves_match(self.key, leaves := self._leaves_path.read_bytes()):

@@ -25,9 +25,10 @@ def select_replicas(
 ) -> list[str]:
     """Return the preferred one of `replica_ids`, and the next that is on another machine, or else the next."""
     ranked_ids = rank_replicas(manifest_id, block_index, replica_ids)
-    first_ids = ranked_ids[:1]
-    other_ids = sorted(ranked_ids[1:], key=lambda each: not adds_machine(each, first_ids, machines or {}))
-    return [*first_ids, *other_ids][:REPLICAS_PER_BLOCK]
+    for replica_id in ranked_ids[1:]:
+        if adds_machine(replica_id, ranked_ids[:1], machines or {}):
+            return [ranked_ids[0], replica_id]
+    return ranked_ids[:REPLICAS_PER_BLOCK]
 
 
 def map_replica_machines(registry: Registry) -> dict[str, str]:

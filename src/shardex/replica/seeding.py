@@ -54,6 +54,7 @@ class Seeder:
         self._map_live_replicas = map_live_replicas
         self._models: dict[str, _SeededModel] = {}
         self._scrub_lock = asyncio.Lock()
+        self._spare_bytes: int | None = None  # Measured once per reconciliation, and again after a file is added.
         self._seed_models()  # Before anything is fetched, which could evict a last copy.
 
     async def run(self) -> NoReturn:
@@ -129,6 +130,7 @@ class Seeder:
 
     def _seed_models(self) -> None:
         registry, machines = self._node.registry, self._map_live_replicas()
+        self._spare_bytes = None
         for manifest_id in registry.manifests.rows:
             if (manifest := registry.get_manifest(manifest_id)) and not self._node.trust.is_revoked(manifest):
                 self._get_or_add_model(manifest)
@@ -168,10 +170,11 @@ class Seeder:
             if len(other_ids) < REPLICAS_PER_BLOCK or self._can_store(model, path):
                 return True
             model.declined_indices.append(block_index)
+        if not any(map(node.cache.is_stored, model.keys[path])):
+            return False
         # Only preferred replicas relieve this one, so two holders never both give up a block for each other.
         successor_ids = select_replicas(manifest_id, block_index, other_ids, machines)
-        is_handed_over = all(has_file(node.registry, each, manifest_id, path) for each in successor_ids)
-        return not is_handed_over and any(map(node.cache.is_stored, model.keys[path]))
+        return not all(has_file(node.registry, each, manifest_id, path) for each in successor_ids)
 
     def _can_store(self, model: _SeededModel, path: str) -> bool:
         cache, keys = self._node.cache, model.keys[path]
@@ -179,11 +182,14 @@ class Seeder:
             return True
         if path in model.files:
             return not model.files[path].overload_error
-        return cache.has_space({*keys, *self._iterate_seeded_keys()}, MIN_FREE_DISK_BYTES)
+        if self._spare_bytes is None:
+            self._spare_bytes = cache.measure_spare_bytes(self._iterate_seeded_keys(), MIN_FREE_DISK_BYTES)
+        return sum(key.disk_size_bytes for key in keys) <= self._spare_bytes
 
     def _add_file(self, model: _SeededModel, file: FileEntry) -> None:
         if file.path not in model.files:
             model.files[file.path] = SeededFile(self._node, model.manifest, file, self._scrub_lock)
+            self._spare_bytes = None
 
     def _remove_file(self, model: _SeededModel, file: FileEntry) -> None:
         model.files.pop(file.path).task.cancel()
