@@ -75,7 +75,10 @@ def run_cheaters(arguments):
             stopped_count = sum(each.cheater_state != "active" and each.job_count <= JOB_HORIZON for each in results)
             late_counts = [each.late_job_count for each in results]
             follower_count = scenario.block_count - 1 - strategy.block_index
-            gain = statistics.mean(follower_count * each.skipped_credit - each.computed_credit for each in results)
+            gain = statistics.mean(
+                (follower_count + (each.cheater_state != "convicted")) * each.skipped_credit - each.computed_credit
+                for each in results
+            )
             print(
                 f"{mode} | {name} | {stopped_count}/{len(results)} |"
                 f" {statistics.mean(each.undrawn_skip_count for each in results):.1f} |"

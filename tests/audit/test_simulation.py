@@ -1,6 +1,7 @@
 """The quick form of benchmarks/audit_policy.py. The seeds are fixed, so the results are exact."""
 
 import collections
+import math
 import statistics
 from dataclasses import replace
 from types import SimpleNamespace
@@ -13,6 +14,7 @@ from shardex.gateway.running import billing
 from shardex.gateway.running.pricing import price_attempts
 from shardex.ledger.records import Outcome
 from shardex.ledger.state import LedgerState
+from shardex.testing.audit_simulation import checks
 from shardex.testing.audit_simulation.scenario import STRATEGIES, Scenario
 from shardex.testing.audit_simulation.simulation import simulate_cooperative
 
@@ -63,6 +65,15 @@ def test_every_strategy_is_stopped_after_few_wrong_answers(mode):
         assert strategy.has_accomplice or all(result.cheater_state == "convicted" for result in results)
         skip_counts += [result.undrawn_skip_count for result in results]
     assert 2 < statistics.mean(skip_counts) <= 20
+
+
+def test_withholding_pair_that_continues_is_convicted(monkeypatch):
+    scenario = Scenario(STRATEGIES["pair withholds and persists, skips 5%"], block_count=3, holder_count=1)
+    results, violations = run_scenario(scenario, 10)
+    assert not violations and count_events(results, "checks suspended") >= 5
+    assert all(result.cheater_state == "convicted" for result in results)
+    monkeypatch.setattr(checks, "SUSPENSION_DURATION_S", math.inf)
+    assert "cheater escapes" in run_scenario(replace(scenario, burst_request_count=3000), 3)[1]
 
 
 def test_honest_neighbour_of_a_withholder_is_cleared_when_it_returns():

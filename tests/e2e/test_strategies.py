@@ -38,7 +38,7 @@ WITHHOLDING = (
 )
 # These never commit to a wrong output.
 NOT_CONVICTED = (
-    *("silent-screen", "accuse", "misquote", "misquote-direct", "equivocate", "equivocate-direct", "nan", "perturb"),
+    *("silent-screen", "accuse", "misquote", "misquote-direct", "equivocate", "equivocate-direct", "perturb"),
     *("replay-tag", "corrupt-tag", "duplicate-step"),
 )
 MIXED_STRATEGIES = (*CONVICTED, *WITHHOLDING, *NOT_CONVICTED)
@@ -52,7 +52,7 @@ def has_expected_progress(member):
         return member.kept_credit > 0
     name = member.behavior.partition("=")[0]
     if name in NOT_CONVICTED:
-        return member.skipped_count > 0 or name.endswith(("-direct", "nan"))  # These depend on the block.
+        return member.skipped_count > 0 or name.endswith("-direct")  # These depend on the block.
     return member.state == "convicted" if name in CONVICTED else member.is_excluded
 
 
@@ -100,6 +100,7 @@ def test_no_strategy_harms_an_honest_member_or_the_requester(mixed_trial):
     [
         ("wrong-token", {"convicted"}),
         ("repeat-unsigned", {"convicted"}),
+        ("nan", {"convicted"}),
         ("collude-nan", {"convicted"}),
         ("collude", {"suspended"}),
         ("collude-token", {"suspended"}),

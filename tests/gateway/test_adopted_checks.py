@@ -18,7 +18,7 @@ from shardex.ledger.batch import OpenCheck
 from shardex.ledger.receipt import SignedReceipt, compute_digest
 from shardex.ledger.records import Disposition, Outcome
 from shardex.registry.suspensions import lift_suspension
-from tests.gateway.audit_harness import simulate
+from tests.gateway.audit_harness import MEMBER_IDS, simulate
 from tests.gateway.test_checks import ADOPTION_DELAY_S, RELEASE_TIMEOUT_S, suspend_pair
 from tests.ledger.builders import create_job
 from tests.support import wait_until
@@ -157,6 +157,44 @@ async def test_conviction_of_a_member_whose_suspension_was_lifted_clears_the_oth
     await asyncio.sleep(3)
     assert await harness.list_unresolved_ids() == []
     assert get_excuse_counts(gateway) == {ExcuseCause.LIFTED_SUSPENSION: 1, ExcuseCause.EXPLAINED_SPAN: 1}
+
+
+async def resume_after_cheater(harness, gateway):
+    """Member b replaces "cheater" and inherits its wrong rows. Neither b nor c supplies their edge."""
+    request = await gateway.open_request()
+    failed_ticket = request.ticket = replace(request.ticket, member_ids=["a", "cheater", "c", "d"])
+    await request.commit_record(10, "")
+    request.ticket = replace(
+        failed_ticket,
+        ticket_id=gateway.auditor.open_attempt(gateway.members),
+        member_ids=MEMBER_IDS,
+        prefix_ticket_id=failed_ticket.ticket_id,
+        prefix_digests=(bytes(32),) * 5,
+    )
+    harness.members[1].is_wrong = True  # For the span check, which replays the inherited positions.
+    harness.withhold_edge(2)
+    with mock.patch("shardex.gateway.running.billing.price_attempts", return_value=[10, 10]):
+        await request.commit_record(20, "c")
+
+
+@simulate
+async def test_rows_inherited_from_a_convicted_member_suspend_nobody(harness, gateway):
+    await harness.registry.convict("cheater", "its own job", b"")
+    await resume_after_cheater(harness, gateway)
+    await asyncio.sleep(6)
+    assert (await harness.list_unresolved_ids(), get_excuse_counts(gateway)) == ([], {ExcuseCause.EXPLAINED_SPAN: 1})
+
+
+@simulate
+async def test_later_conviction_of_a_predecessor_clears_its_successors_at_an_adopter(harness, gateway):
+    await resume_after_cheater(harness, gateway)
+    await asyncio.sleep(6)
+    assert await harness.list_unresolved_ids() == ["b", "c"]
+    gateway.kill()
+    await harness.start_gateway()
+    await harness.registry.convict("cheater", "another job", b"")
+    await asyncio.sleep(3)
+    assert await harness.list_unresolved_ids() == []
 
 
 @simulate

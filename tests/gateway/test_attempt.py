@@ -217,3 +217,24 @@ async def test_missing_prefix_avoids_the_member_only_after_a_commitment(create_c
     chain.attempt.ticket = replace(chain.attempt.ticket, cached_token_count=2)
     chain.attempt.handle_failure("member-1", JobFailed(TICKET_ID, FailureCause.NO_PREFIX, "evicted"))
     assert bool(chain.members[1].backoff_until_s) == has_committed
+
+
+async def test_inadmissible_output_makes_its_member_witnessed_and_the_next_one_is_evidence(create_chain):
+    def send_nan(step):
+        step.payload = b"\xff" * len(step.payload)
+
+    async def read_rejected_edges(chain):
+        chain.run_step()
+        chain.run_step(faulty_index=1, alter_step=send_nan)
+        block_index, rejected = chain.attempt.rejected_job
+        assert (block_index, rejected.token_count, chain.attempt.committed_count) == (1, 4, 3)
+        return [await rejected.read_edge(index) for index in (1, 2)]
+
+    chain = create_chain(is_relayed=True)
+    assert await read_rejected_edges(chain) == [None, None]
+    assert [member.is_witnessed for member in chain.members] == [False, True, False, False]
+    chain = create_chain(is_relayed=True, witnessed_index=1)
+    assert await read_rejected_edges(chain) == [
+        chain.edges[1],
+        chain.edges[2][: len(chain.edges[1]) * 3 // 4] + b"\xff" * (len(chain.edges[1]) // 4),
+    ]

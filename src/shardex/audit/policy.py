@@ -7,7 +7,7 @@ The gateway and the simulator are the two drivers. Edge `i` is the input of bloc
 import collections
 import dataclasses
 import enum
-from collections.abc import Generator, Iterable, Set
+from collections.abc import Collection, Generator, Iterable, Set
 from typing import Any, NamedTuple
 
 from shardex.audit.verdict import Verdict
@@ -110,6 +110,12 @@ class RouteStatus(NamedTuple):
     suspended_indices: Set[int]  # By this check, including those that the driver has readmitted with a dispute.
     connected_indices: Set[int]  # To any gateway.
     has_absent_gateway: bool = False
+    inherited_indices: Set[int] = frozenset()  # Blocks whose output begins with rows of a convicted predecessor.
+
+    def can_explain(self, block_indices: Collection[int]) -> bool:
+        """Return whether a conviction explains a span's mismatch. Its last block's inherited rows are not judged."""
+        has_inherited_rows = not self.inherited_indices.isdisjoint(sorted(block_indices)[:-1])
+        return has_inherited_rows or not self.convicted_indices.isdisjoint(block_indices)
 
 
 class CheckPolicy:
@@ -204,7 +210,7 @@ class CheckPolicy:
     def _suspend_members(self, span: range) -> Generator[Action, Any, None]:
         self._mismatched_spans.add(span)
         status: RouteStatus = yield ReadStatus()
-        if not status.convicted_indices.isdisjoint(span):  # The conviction explains the mismatch.
+        if status.can_explain(span):
             yield from self._excuse_jobs(status.convicted_indices & set(span), ExcuseCause.CONVICTED_MEMBER)
             yield from self._excuse_jobs(span, ExcuseCause.EXPLAINED_SPAN)
         elif indices := set(span) - self._outcomes.keys() - self._suspended_indices:
@@ -220,7 +226,7 @@ class CheckPolicy:
         yield from self._excuse_jobs(self._suspended_indices & status.convicted_indices, ExcuseCause.CONVICTED_MEMBER)
         # A member whose suspension an operator lifted is still a suspect.
         suspect_indices = self._suspended_indices.union(*self._mismatched_spans) - self._list_cleared_indices()
-        if not status.convicted_indices.isdisjoint(suspect_indices):
+        if status.can_explain(suspect_indices):
             yield from self._excuse_jobs(self._suspended_indices, ExcuseCause.EXPLAINED_SPAN)
         yield from self._excuse_jobs(self._suspended_indices - status.suspended_indices, ExcuseCause.LIFTED_SUSPENSION)
         if indices := self._suspended_indices - self._pending_indices:

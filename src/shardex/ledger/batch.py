@@ -32,6 +32,7 @@ class OpenCheck(Struct, array_like=True, gc=False):
     route: list[Receipt]  # Of every block of the job's attempt, in order.
     payer_id: str = TREASURY_ACCOUNT_ID
     record_revision: int = 0  # Of the job's record, also if it holds no credit; 0 in format version 2.
+    predecessors: list[tuple[int, str]] = []  # Block index and ID of each member whose outputs the route inherited.
 
     def create_closed_check(self, resolution: Resolution) -> "ClosedCheck":
         return ClosedCheck(resolution, self.job_revision)
@@ -100,9 +101,25 @@ def _create_open_check(request: RequestRecord, job: JobRecord, job_revision: int
     receipts = (each.signed_receipt.receipt for each in request.jobs)
     route = [receipt for receipt in receipts if receipt.ticket_id == job.signed_receipt.receipt.ticket_id]
     payer_id = TREASURY_ACCOUNT_ID if request.subsidized_job_count else request.account_id
+    predecessors = _list_predecessors(request, route) if route[0].prefix_commitment else []
     if job.is_running:
-        return OpenCheck(job, math.inf, 0, route, payer_id, job_revision)
-    return OpenCheck(job, request.ended_at_s, job_revision, route, payer_id, job_revision)
+        return OpenCheck(job, math.inf, 0, route, payer_id, job_revision, predecessors)
+    return OpenCheck(job, request.ended_at_s, job_revision, route, payer_id, job_revision, predecessors)
+
+
+def _list_predecessors(request: RequestRecord, route: list[Receipt]) -> list[tuple[int, str]]:
+    """Return the replaced members of the attempts that `route` resumes, directly or not."""
+    receipts = {
+        (each.ticket_id, each.block_index): each for each in (job.signed_receipt.receipt for job in request.jobs)
+    }
+    predecessors = set()
+    for last_receipt in route:
+        receipt = last_receipt
+        while previous := receipts.get((receipt.prefix_commitment[len(receipt.input_digest) :], receipt.block_index)):
+            receipt = previous
+            if receipt.member_id != last_receipt.member_id:
+                predecessors.add((receipt.block_index, receipt.member_id))
+    return sorted(predecessors)
 
 
 class OpenChecks:

@@ -94,6 +94,7 @@ class Auditor:
         self._batches = CheckBatches()
         self._attempts: dict[bytes, _OpenAttempt] = {}  # By ticket ID.
         self._checks: dict[CheckId, _Check] = {}
+        self._rejected_member_ids: set[str] = set()  # Each has one rejected job that awaits its verdict.
         self._adoption_tasks: set[asyncio.Task[None]] = set()  # They wait for a manifest, or check a screen.
 
     @property
@@ -219,6 +220,12 @@ class Auditor:
         utilizations = (member.lag.get_utilization() for member in state.members)
         self._batches.observe_lags(attempt.ticket.manifest_id, utilizations)
 
+    def check_rejected_job(self, block_index: int, attempt: CommittedAttempt) -> None:
+        """Have a replica judge an output that this gateway refused. It earned nothing, so the ledger has no check."""
+        if attempt.ticket.member_ids[block_index] not in self._rejected_member_ids:
+            self._rejected_member_ids.add(attempt.ticket.member_ids[block_index])
+            start_task(self._judge_rejected_job(block_index, attempt))
+
     def discard_attempt(self, ticket_id: bytes) -> None:
         """Forget an attempt that has no record in the ledger."""
         state = self._attempts.pop(ticket_id)
@@ -257,6 +264,12 @@ class Auditor:
             [key for key, each in drivers if each.started_at_s < due_s and each.is_limiting_windows]
         )
         self._sharing.expire_reports()
+
+    async def _judge_rejected_job(self, block_index: int, attempt: CommittedAttempt) -> None:
+        try:
+            await self._checker.judge_rejected_job(block_index, attempt)
+        finally:
+            self._rejected_member_ids.remove(attempt.ticket.member_ids[block_index])
 
     async def _adopt_ticket(self, checks: list[OpenCheck]) -> None:
         registry, signed = self._node.registry, checks[0].job.signed_receipt

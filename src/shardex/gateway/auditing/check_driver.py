@@ -222,6 +222,7 @@ class CheckDriver:
             },
             {index for index, member in members if relay.get_session_id(member) is not None},
             relay.has_absent_gateway(),
+            self._checker.list_inherited_indices(self._job),
         )
 
     def _get_snapshot(self) -> tuple[policy.RouteStatus, list[bytes | None]]:

@@ -2,6 +2,7 @@
 
 import asyncio
 import collections
+import contextlib
 import logging
 import time
 
@@ -16,8 +17,8 @@ from shardex.gateway.auditing.evidence import RouteEvidence, request_signature
 from shardex.gateway.auditing.judges import Judges
 from shardex.gateway.auditing.saved_edges import SavedEdges
 from shardex.gateway.auditing.screens import Screen, run_screen
-from shardex.gateway.committed import Model
-from shardex.gateway.edges import Edge
+from shardex.gateway.committed import CommittedAttempt, Model
+from shardex.gateway.edges import Edge, compute_edge_digest
 from shardex.gateway.routing.directory import Directory
 from shardex.ledger.accounts import DisputedJob
 from shardex.ledger.batch import OpenCheck, get_check_id
@@ -87,6 +88,17 @@ class Checker:
         self.record_outcome(receipt, Outcome.CONVICTED if verdict.is_mismatch else Outcome.PASSED)
         return not verdict.is_mismatch
 
+    async def judge_rejected_job(self, block_index: int, attempt: CommittedAttempt) -> None:
+        """Judge the bytes that this gateway exchanged with a member. An honest output may be inadmissible too."""
+        input_edge, output_edge = await attempt.read_edge(block_index), await attempt.read_edge(block_index + 1)
+        if input_edge and output_edge:
+            ticket = attempt.ticket
+            digests = [await compute_edge_digest(edge, ticket.ticket_id) for edge in (input_edge, output_edge)]
+            signed = SignedReceipt(ticket.create_receipt(block_index, attempt.token_count, *digests), b"")
+            evidence = Evidence(signed, cast_to_field(input_edge), cast_to_field(output_edge))
+            with contextlib.suppress(RevokedError):
+                await self._judge_job(attempt.model, evidence, is_random=False)
+
     def excuse_job(self, receipt: Receipt, cause: ExcuseCause) -> None:
         self.excuse_counts[cause] += 1
         self.record_outcome(receipt, Outcome.EXCUSED)
@@ -99,11 +111,20 @@ class Checker:
 
     def create_disputed_job(self, job: JobRecord) -> DisputedJob:
         """Describe any job of the ticket of `job`, which has an open check. All earn the same."""
-        check = self._writer.get_open_check(get_check_id(job.signed_receipt.receipt)) or OpenCheck(job, 0.0, 0, [])
+        check = self._get_open_check(job)
         return DisputedJob(job.credit, check.payer_id, check.record_revision)
+
+    def list_inherited_indices(self, job: JobRecord) -> set[int]:
+        """Return the blocks of the ticket of `job` that inherited outputs from a member that is now convicted."""
+        predecessors = self._get_open_check(job).predecessors
+        return {index for index, member_id in predecessors if self._directory.get_member(member_id).is_convicted}
 
     def close_remainder(self, receipt: Receipt) -> None:
         self._writer.resolve(Resolution(*get_check_id(receipt), Outcome.EXCUSED))
+
+    def _get_open_check(self, job: JobRecord) -> OpenCheck:
+        """The writer lacks the check if it was fenced during the job's commit."""
+        return self._writer.get_open_check(get_check_id(job.signed_receipt.receipt)) or OpenCheck(job, 0.0, 0, [])
 
     async def _is_confirmed(self, model: Model, evidence: Evidence, screen: Screen) -> bool:
         """Pay for `screen`, check it if needed, and return whether it stands and agrees with `evidence`."""

@@ -24,6 +24,7 @@ from shardex.trust.identity import Role
 from shardex.trust.state import TrustState
 
 RELAYED_JOB_COUNT = 100
+WITNESSED_JOB_COUNT = 200  # They include a skipped one with probability 0.99996 if the member skips 5%.
 DELAY_MEMORY_S = 120.0
 MAX_BACKOFF_S = 64.0
 
@@ -50,6 +51,7 @@ class MemberState:
         self.step_times = collections.defaultdict[BlockKey, StepTimes](StepTimes)
         self.is_convicted = False
         self.witnessed_until_s = 0.0  # Unix time.
+        self.witnessed_job_count = 0  # The number of coming jobs that only this gateway witnesses.
         self.is_disputed = False
         self.is_unresponsive = False
         self.backoff_until_s = 0.0
@@ -62,7 +64,7 @@ class MemberState:
     @property
     def is_witnessed(self) -> bool:
         """Whether the gateway must relay, hash and keep the member's edges."""
-        return self.is_disputed or time.time() < self.witnessed_until_s
+        return self.is_disputed or self.witnessed_job_count > 0 or time.time() < self.witnessed_until_s
 
     def send(self, message: Message) -> None:
         if self.connection:
@@ -78,6 +80,8 @@ class MemberState:
         self.lag.start_job()
         if self.relayed_job_count:
             self.relayed_job_count -= 1
+        if self.witnessed_job_count:
+            self.witnessed_job_count -= 1
 
     def back_off(self) -> None:
         """Prefer other members for a time that doubles with each recent repetition."""

@@ -20,7 +20,7 @@ from shardex.clock import get_monotonic_s
 from shardex.errors import NotFoundError, OverloadedError, ProtocolError, ShardexError, UnavailableError
 from shardex.gateway.committed import CommittedAttempt, Model
 from shardex.gateway.edges import Edge, collect_edge
-from shardex.gateway.routing.directory import MemberState
+from shardex.gateway.routing.directory import WITNESSED_JOB_COUNT, MemberState
 from shardex.gateway.routing.speed import MIN_TIMED_PARAMETER_COUNT, StepTimer
 from shardex.model.admissibility import is_admissible
 from shardex.model.job import TOKEN_SIZE_BYTES, get_trace_size_bytes
@@ -100,6 +100,8 @@ class Attempt:
         self.relayed_counts = [ticket.cached_token_count] * len(members)  # Positions relayed, by inner edge index.
         self.issued_at_s = 0.0  # When the step that leads to the next token was sent.
         self.branch = 0
+        # A block whose inadmissible output ended the attempt, and the positions up to that output.
+        self.rejected_job: tuple[int, CommittedAttempt] | None = None
         self._outbox = outbox
         self._handle_token = handle_token
         self._edge_digests = b""  # Of the committed positions.
@@ -252,12 +254,21 @@ class Attempt:
         if not is_admissible(self.model.manifest.content, edge_index, step.payload):
             for member in self.members[: edge_index - 1]:  # An input near the limit makes an honest output exceed it.
                 member.back_off()
+            self._reject_output(edge_index, step.payload, position + token_count)
             raise ProtocolError(f"the output at position={position} is outside the manifest's range")
         self._hashers[edge_index].update(step.payload)
         self.relayed_counts[edge_index] += token_count
         if position + token_count >= prompt_count:
             self._verify_commitments(edge_index, step, position + token_count)
         self._send_step(edge_index, step)
+
+    def _reject_output(self, edge_index: int, payload: bytes, token_count: int) -> None:
+        """No draw covers this output. A replica can judge it only if its member was already witnessed."""
+        self.members[edge_index - 1].witnessed_job_count = WITNESSED_JOB_COUNT
+        if not self.ticket.cached_token_count:
+            self._copies.append_payload(edge_index, payload)
+            read_edge = functools.partial(self._copies.read_edge, token_count)
+            self.rejected_job = edge_index - 1, CommittedAttempt(self.model, self.ticket, token_count, [], read_edge)
 
     def _verify_commitments(self, edge_index: int, step: Step, token_count: int) -> bytes:
         """Return the digests of the edges up to `edge_index`, for `token_count` positions, or raise ProtocolError."""

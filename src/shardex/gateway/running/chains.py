@@ -156,6 +156,8 @@ class Chains:
         if attempt.committed_count < ticket.max_token_count or ticket.max_rejected_count:
             for member in attempt.members:
                 member.send(EndJob(ticket.ticket_id))
+        if attempt.rejected_job:
+            self.auditor.check_rejected_job(*attempt.rejected_job)
         self.auditor.end_attempt(ticket.ticket_id)
         if not attempt.committed_count:
             self.auditor.discard_attempt(ticket.ticket_id)

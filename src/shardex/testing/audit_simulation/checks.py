@@ -11,7 +11,7 @@ from shardex.gateway.auditing.evidence import compute_hedge_delay_s, compute_ove
 from shardex.gateway.auditing.overdue_checks import OVERDUE_CHECK_AGE_S, REPORT_INTERVAL_S
 from shardex.gateway.auditing.relay import compute_fetch_timeout_s
 from shardex.ledger.records import Disposition, Outcome
-from shardex.registry.suspensions import compute_witness_period
+from shardex.registry.suspensions import SUSPENSION_DURATION_S, compute_witness_period
 from shardex.testing.audit_simulation.world import Attempt, Member, Process, World
 from shardex.transport.flow_control import MIN_PROGRESS_BYTES_PER_S
 
@@ -77,6 +77,11 @@ class Check:
                 window.add_remote_check((self, "remote"))
         yield from ()
 
+    def _readmit_member(self, member: Member) -> Process:
+        if self in member.suspending_checks:
+            member.disputing_checks.add(self)
+        yield from ()
+
     def _perform_action(self, action: policy.Action) -> Generator[float, None, object]:
         world, members = self._world, self.attempt.members
         match action:
@@ -94,7 +99,10 @@ class Check:
                 for index in sorted(block_indices):
                     checks = members[index].suspending_checks
                     (checks.add if is_suspended else checks.discard)(self)
+                    members[index].disputing_checks.discard(self)
                     world.report_change(members[index])
+                    if is_suspended:
+                        world.resume_process(self._readmit_member(members[index]), SUSPENSION_DURATION_S)
                     if is_suspended and members[index] not in (world.cheater, world.accomplice):
                         world.result.counts["suspensions of honest members"] += 1
             case policy.ReleaseWindows():

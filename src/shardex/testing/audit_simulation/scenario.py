@@ -18,6 +18,7 @@ class Strategy:
     does_withhold: bool = False  # It stalls the fetch of each edge of a skipped job.
     has_accomplice: bool = False  # So does the next block's member on its chain. It skips only on their direct edge.
     is_below_span_tolerance: bool = False  # Only the check of a single block detects a skip.
+    does_persist: bool = False  # It skips on relayed edges too, so only a conviction stops it.
 
 
 STRATEGIES = {
@@ -29,6 +30,7 @@ STRATEGIES = {
     "withholds": Strategy(honest_job_count=12, does_withhold=True),
     "pair withholds": Strategy(honest_job_count=12, does_withhold=True, has_accomplice=True),
     "pair withholds, skips 5%": Strategy(0.05, block_index=3, does_withhold=True, has_accomplice=True),
+    "pair withholds and persists, skips 5%": Strategy(0.05, does_withhold=True, has_accomplice=True, does_persist=True),
     "pair withholds, below the span tolerance": Strategy(
         honest_job_count=12, does_withhold=True, has_accomplice=True, is_below_span_tolerance=True
     ),
@@ -67,6 +69,6 @@ class Result:
     cheater_state: str = "active"
     job_count: int = 0  # From its first skip.
     undrawn_skip_count: int = 0  # Before its first drawn one.
-    late_job_count: int = 0  # After its first drawn skip, if no colluding screener passed that.
+    late_job_count: int = 0  # After its first drawn skip, if no colluding screener passed that, until a dispute.
     skipped_credit: int = 0
-    computed_credit: int = 0  # Still pending, so a conviction or a suspension takes it.
+    computed_credit: int = 0  # Still pending, so its conviction took it.

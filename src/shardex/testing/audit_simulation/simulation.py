@@ -6,7 +6,7 @@ from collections.abc import Generator
 from shardex.audit.draw import compute_draw, select_check
 from shardex.audit.policy import MAX_RETRY_DELAY_S
 from shardex.audit.probation import compute_probation_rate
-from shardex.audit.rates import JOB_HORIZON, MAX_LAG_JOB_COUNT
+from shardex.audit.rates import DISPUTED_MEMBER_RATE, JOB_HORIZON, MAX_LAG_JOB_COUNT
 from shardex.errors import UnavailableError
 from shardex.gateway.running.policy import RequestState
 from shardex.testing.audit_simulation.checks import Check
@@ -82,12 +82,12 @@ class _Simulation(World):
                 result.violations["honest member convicted"] += member.is_convicted
                 checks = [check for check in self.open_checks if check in member.suspending_checks]
                 if (
-                    member.suspending_checks
+                    member.disputing_checks >= member.suspending_checks
                     and cheater
                     and checks
                     and all(each.has_lost_edge(index) for each in checks)
                 ):
-                    result.counts["honest members that need an operator"] += 1
+                    result.counts["honest members with a disputed job"] += 1
                 elif member.suspending_checks:
                     result.violations["honest member stays suspended"] += 1
         result.violations["check unresolved"] += sum(not check.is_resolved for check in self.open_checks)
@@ -96,7 +96,8 @@ class _Simulation(World):
         else:
             if self._is_cheater_stopped():
                 result.cheater_state = "convicted" if cheater.is_convicted else "suspended"
-            result.computed_credit = sum(credit for _, credit, is_skipped in cheater.pending_jobs if not is_skipped)
+            if cheater.is_convicted:
+                result.computed_credit = sum(credit for _, credit, is_skipped in cheater.pending_jobs if not is_skipped)
             result.violations["window exceeded"] += result.late_job_count > MAX_LAG_JOB_COUNT
         self.ledger.check_balances()
         result.violations = +result.violations
@@ -105,8 +106,11 @@ class _Simulation(World):
         return self.cheater is not None and (self._is_cheater_stopped() or self.result.job_count > JOB_HORIZON)
 
     def _is_cheater_stopped(self) -> bool:
-        assert self.cheater
-        return self.cheater.is_convicted or bool(self.cheater.suspending_checks)
+        """A cheater that skips only on a direct edge stops once it is suspended, because it stays witnessed."""
+        assert self.cheater and self.scenario.strategy
+        return self.cheater.is_convicted or bool(
+            self.cheater.suspending_checks and not self.scenario.strategy.does_persist
+        )
 
     def _inject_fault(self) -> Process:
         (kind,) = self.random.choices(list(_FAULT_DURATIONS_S), _FAULT_WEIGHTS)
@@ -207,7 +211,7 @@ class _Simulation(World):
         for index, member in enumerate(members):
             member.windows[gateway_index].update_limits(scenario.gateway_count, member.stake_credit, 0)
             member.windows[gateway_index].start_job()
-            if member.witness_period and self.now_s < member.witness_period.ends_at_s:
+            if member.disputing_checks or (member.witness_period and self.now_s < member.witness_period.ends_at_s):
                 relayed_indices |= {index, index + 1}
         skipped_index = None
         if (strategy := scenario.strategy) and self.cheater is members[strategy.block_index]:
@@ -217,7 +221,12 @@ class _Simulation(World):
             if (
                 self.cheater.job_count >= strategy.honest_job_count
                 and prompt_count >= strategy.min_token_count
-                and (is_concealed or strategy.is_below_span_tolerance or not strategy.has_accomplice)
+                and (
+                    is_concealed
+                    or strategy.does_persist
+                    or strategy.is_below_span_tolerance
+                    or not strategy.has_accomplice
+                )
                 and self.random.random() < strategy.skip_share
             ):
                 skipped_index = strategy.block_index
@@ -237,7 +246,10 @@ class _Simulation(World):
             check = None
             if token_count:
                 draw = compute_draw(self.seeds[attempt.gateway_index], draw_id, index, member.member_id)
-                disposition = select_check(draw, rates, compute_probation_rate(token_count, member.stake_credit, rates))
+                min_rate = compute_probation_rate(token_count, member.stake_credit, rates)
+                disposition = select_check(
+                    draw, rates, max(min_rate, DISPUTED_MEMBER_RATE * bool(member.disputing_checks))
+                )
                 attempt.dispositions.append(disposition)
                 if disposition.opens_check:
                     check = Check(self, attempt, index, disposition)
@@ -254,7 +266,7 @@ class _Simulation(World):
 
     def _count_cheaters_job(self, attempt: Attempt, check: Check | None) -> None:
         result, is_skipped = self.result, attempt.skipped_index is not None
-        result.late_job_count += self._has_detectable_skip
+        result.late_job_count += self._has_detectable_skip and not (self.cheater and self.cheater.disputing_checks)
         self._has_skipped |= is_skipped
         result.job_count += self._has_skipped
         if is_skipped:

@@ -35,6 +35,7 @@ class Member:
         self.power_cut_times_s: list[float] = []
         self.is_convicted = False
         self.suspending_checks: set[object] = set()
+        self.disputing_checks: set[object] = set()  # Those of `suspending_checks` that have readmitted the member.
         self.witness_period: WitnessRecord | None = None
         self.job_count = 0
         self.stake_credit = 0
@@ -42,7 +43,7 @@ class Member:
 
     @property
     def is_routable(self) -> bool:
-        return not (self.outage_count or self.is_convicted or self.suspending_checks)
+        return not (self.outage_count or self.is_convicted or self.suspending_checks - self.disputing_checks)
 
     def add_pending_job(self, now_s: float, credit: int, is_skipped: bool) -> None:
         self.pending_jobs.append((now_s, credit, is_skipped))
