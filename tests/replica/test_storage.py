@@ -6,13 +6,15 @@ import random
 import shutil
 from unittest import mock
 
+import psutil
 import pytest
 from msgspec.structs import replace
 
 from shardex.cache.layout import get_shard_keys
 from shardex.cluster.processes import PortAllocator
-from shardex.coordinator import redundancy
+from shardex.coordinator import redundancy, settler_process
 from shardex.errors import OverloadedError, UnavailableError
+from shardex.gateway.health import HealthMonitor
 from shardex.manifest.signing import sign_manifest
 from shardex.node import evidence, publishing
 from shardex.node.loading import read_file
@@ -21,6 +23,7 @@ from shardex.registry.replicas import list_holders, select_replicas
 from shardex.replica import heartbeats, seeding
 from shardex.trust.identity import Role
 from shardex.trust.revocation import Revocation, RevocationKind
+from tests.coordinator.test_settler_process import find_settler
 from tests.replica.harness import list_shard_names
 from tests.support import wait_until
 from tests.swarm.harness import corrupt_file
@@ -95,11 +98,22 @@ async def test_model_without_a_copy_is_reported_as_lost(plane, monkeypatch):
     await wait_until(lambda: plane.get_metric("unreachable_segments"))
     assert await gateway.call_coordinator(GetRedundancy()) == Redundancy(is_degraded=True)  # It may return with them.
     await plane.start_replica("a")
+    prober = mock.Mock(have_all_responded=True, unresponsive_ids=set(), responses={})
+    engine = mock.Mock(**{"auditor.replica_prober": prober, "writer.get_failure_duration_s.return_value": 0})
+    monitor = HealthMonitor(gateway, engine, list)
+    task = asyncio.create_task(monitor.run())
+    expected_problems = [("data_lost", ["model-0"]), ("copies_missing", [])]
+    await wait_until(
+        lambda: [(each.cause, each.models) for each in monitor.assess_health().problems] == expected_problems
+    )
+    task.cancel()
 
-    async def list_lost_names():
-        return (await gateway.call_coordinator(GetRedundancy())).lost_model_names
 
-    assert await wait_until(list_lost_names, timeout_s=10) == ["model-0"]
+async def test_metric_is_above_zero_while_the_settler_process_is_paused(plane, monkeypatch):
+    monkeypatch.setattr(settler_process, "MAX_REPORT_AGE_S", 1.0)
+    await plane.wait_until_redundant()
+    find_settler(psutil.Process()).suspend()
+    await wait_until(lambda: plane.get_metric("degraded_segments") == 1, timeout_s=10)
 
 
 async def test_copies_of_a_block_are_on_two_machines(plane):
