@@ -8,6 +8,7 @@ from openai import AsyncOpenAI
 
 from shardex.errors import OverloadedError, UnavailableError
 from shardex.gateway.api import streaming
+from shardex.model.isolated_tokenizer import IsolatedTokenizer
 from shardex.model.tokenizer import ModelTokenizer
 from tests.api.harness import API_KEYS, BLOCK, MODEL_NAME
 from tests.api.test_completions import BODY, HEADERS, PATH
@@ -37,10 +38,11 @@ async def test_streamed_choices_have_every_token(client):
 @pytest.mark.parametrize("reply", [f"Yes.\n<tool_call>\n{CALL}\n</tool_call>", CALL, f" [{CALL}]"])
 async def test_streamed_tool_call_returns_as_history(monkeypatch, gateway, model_directory, reply):
     vocabulary = (model_directory / "tokenizer.json").read_bytes()
-    tokenizer = ModelTokenizer({"tokenizer.json": vocabulary, "chat_template.jinja": b"{{ tools }}{{ messages }}"})
+    files = {"tokenizer.json": vocabulary, "chat_template.jinja": b"{{ tools }}{{ messages }}"}
+    tokenizer, isolated_tokenizer = ModelTokenizer(files), await IsolatedTokenizer.load_files(files)
 
     async def get_tokenizer(*_):
-        return tokenizer
+        return isolated_tokenizer
 
     monkeypatch.setattr("shardex.gateway.api.tokenizer_cache.TokenizerCache.get_tokenizer", get_tokenizer)
     gateway.engine.scripts = [[*tokenizer.encode_text(text), 2] for text in (reply, reply[:-20])]

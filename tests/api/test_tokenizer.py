@@ -6,9 +6,9 @@ from hypothesis import strategies as st
 from tokenizers import Tokenizer, decoders, models, pre_tokenizers
 
 from shardex.errors import InvalidInputError
-from shardex.model import chat_template
-from shardex.model.chat_template import render_template
+from shardex.model import isolated_tokenizer
 from shardex.model.detokenizer import Detokenizer
+from shardex.model.isolated_tokenizer import RENDER_LIMITS, IsolatedTokenizer
 from shardex.model.tokenizer import TOKENIZER_FILE_PATHS, ModelTokenizer
 
 MESSAGES = [{"role": "system", "content": "Be brief."}, {"role": "user", "content": "Grüße, 世界 🙂"}]
@@ -126,11 +126,14 @@ def test_malformed_file_is_refused(files, path):
         pytest.param("{% if %}", "Expected an expression", id="syntax_error"),
     ],
 )
-def test_hostile_template_is_refused(monkeypatch, source, expected_message):
-    monkeypatch.setattr(chat_template, "MAX_RENDER_CPU_TIME_S", 0.3)
+async def test_hostile_template_is_refused(monkeypatch, source, expected_message):
+    monkeypatch.setattr(isolated_tokenizer, "RENDER_LIMITS", RENDER_LIMITS._replace(cpu_time_s=0.3))
+    templates = [{"name": "default", "template": source}, {"name": "tool_use", "template": "{{ 2 ** tools[0] }}"}]
+    config = json.dumps({"chat_template": templates}).encode()
+    tokenizer = await IsolatedTokenizer.load_files({"tokenizer_config.json": config})
     with pytest.raises(InvalidInputError, match=expected_message):
-        render_template(source, {"messages": MESSAGES})
-    assert render_template("{{ 2 ** 3 }}", {}) == "8"
+        await tokenizer.render_chat("alice", MESSAGES, {})
+    assert await tokenizer.render_chat("alice", MESSAGES, {"tools": [3]}) == "8"
 
 
 def test_template_syntax_in_message_is_not_evaluated(tokenizer):

@@ -7,23 +7,24 @@ from tokenizers import Tokenizer, decoders, models
 
 from shardex.cluster.api_client import ApiError
 from shardex.errors import InvalidInputError
-from shardex.model.tokenizer import ModelTokenizer
+from shardex.model.isolated_tokenizer import IsolatedTokenizer
 from tests.api.harness import MODEL_NAME
 
 PATH = "/v1/completions"
 BODY = {"model": MODEL_NAME, "prompt": [5], "max_tokens": 3}
 
 
-def create_tokenizer(**fields):
+async def create_tokenizer(**fields):
     """Its unknown token is missing, and decoding token 0 panics."""
     tokenizer = Tokenizer(models.WordLevel({"a": 0, "b": 1}, "missing"))
     tokenizer.decoder = decoders.Strip("a", 5, 5)
-    return ModelTokenizer({"tokenizer.json": json.dumps(json.loads(tokenizer.to_str()) | fields).encode()})
+    content = json.dumps(json.loads(tokenizer.to_str()) | fields).encode()
+    return await IsolatedTokenizer.load_files({"tokenizer.json": content})
 
 
-def test_panic_while_loading_is_a_malformed_file():
+async def test_panic_while_loading_is_a_malformed_file():
     with pytest.raises(InvalidInputError, match=r"malformed.*precompiled_charsmap"):
-        create_tokenizer(normalizer={"type": "Precompiled", "precompiled_charsmap": "AA=="})
+        await create_tokenizer(normalizer={"type": "Precompiled", "precompiled_charsmap": "AA=="})
 
 
 @pytest.mark.parametrize("is_streamed", [False, True])
@@ -34,8 +35,10 @@ def test_panic_while_loading_is_a_malformed_file():
 async def test_failure_ends_only_its_request(
     monkeypatch, gateway, client, is_streamed, prompt, script, expected_message
 ):
+    tokenizer = await create_tokenizer()
+
     async def get_tokenizer(*_):
-        return create_tokenizer()
+        return tokenizer
 
     async def send_request(body):
         if is_streamed:

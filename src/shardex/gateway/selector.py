@@ -5,7 +5,6 @@ replica then applies the output head to that state. See journal/token-selection.
 """
 
 import array
-import asyncio
 from collections.abc import Awaitable, Callable
 
 from shardex.model.arrays import Array
@@ -44,7 +43,7 @@ class TokenSelector:
 
     async def select_token(self, call: CallReplica, state: Array, plain_token_id: int, output_ids: list[int]) -> int:
         """Return the token after `output_ids`. `plain_token_id` is that of `state` without adjustments or a mask."""
-        mask = await asyncio.to_thread(self._constraint.compute_mask, output_ids) if self._constraint else b""
+        mask = await self._constraint.compute_mask(output_ids) if self._constraint else b""
         is_kept = self._is_plain or (
             self._keeps_unaffected_token and self._is_unaffected(plain_token_id, output_ids, mask)
         )

@@ -1,60 +1,64 @@
-"""Chat templates. A publisher supplies them, so they run in worker processes with limited memory and CPU time."""
+"""Renders chat templates. A publisher supplies them, so a service calls this only through `IsolatedTokenizer`."""
 
-import atexit
-import contextlib
+import functools
 import json
-import queue
-import signal
-import subprocess
-import sys
 from collections.abc import Mapping
-from pathlib import Path
+from datetime import datetime
+from typing import Any, NoReturn
 
-from shardex.errors import InvalidInputError, UnavailableError
+import jinja2
+from jinja2.ext import Extension, loopcontrols
+from jinja2.parser import Parser
+from jinja2.sandbox import ImmutableSandboxedEnvironment
+
+from shardex.errors import InvalidInputError
 
 MAX_TEMPLATE_LENGTH = 1 << 16
-MAX_RENDER_CPU_TIME_S = 1.0
-_WORKER_COMMAND = (sys.executable, "-P", str(Path(__file__).with_name("template_worker.py")))
+MAX_RENDERED_LENGTH = 2 << 20
 
-# There are as many workers as the most concurrent renderings so far.
-_idle_workers: queue.SimpleQueue[subprocess.Popen[bytes]] = queue.SimpleQueue()
+
+class _GenerationBlock(Extension):
+    """`{% generation %}` marks the assistant's text for training, and renders as its body."""
+
+    tags = {"generation"}  # noqa: RUF012
+
+    def parse(self, parser: Parser) -> jinja2.nodes.Node:
+        next(parser.stream)
+        return jinja2.nodes.Scope(parser.parse_statements(("name:endgeneration",), drop_needle=True))
+
+
+def _raise_template_error(message: str) -> NoReturn:
+    raise jinja2.TemplateError(message)
+
+
+def _encode_json(
+    value: object, ensure_ascii: bool = False, indent: Any = None, separators: Any = None, sort_keys: bool = False
+) -> str:
+    return json.dumps(value, ensure_ascii=ensure_ascii, indent=indent, separators=separators, sort_keys=sort_keys)
+
+
+@functools.lru_cache(maxsize=32)
+def _compile_template(source: str) -> jinja2.Template:
+    """Compile with the options, filter and globals of transformers."""
+    environment = ImmutableSandboxedEnvironment(
+        trim_blocks=True, lstrip_blocks=True, extensions=[_GenerationBlock, loopcontrols]
+    )
+    environment.filters["tojson"] = _encode_json
+    environment.globals["raise_exception"] = _raise_template_error
+    environment.globals["strftime_now"] = lambda format: datetime.now().strftime(format)
+    return environment.from_string(source)
 
 
 def render_template(source: str, variables: Mapping[str, object]) -> str:
-    """Render a Hugging Face chat template. It blocks, releases the GIL and is thread-safe."""
+    """Render a Hugging Face chat template."""
     if len(source) > MAX_TEMPLATE_LENGTH:
         raise InvalidInputError(f"the model's chat template exceeds {MAX_TEMPLATE_LENGTH} characters")
-    request = json.dumps([source, variables, MAX_RENDER_CPU_TIME_S]).encode()
-    worker = _acquire_worker()
-    assert worker.stdin and worker.stdout
-    with contextlib.suppress(BrokenPipeError):
-        worker.stdin.write(request + b"\n")
-        worker.stdin.flush()
-    reply = worker.stdout.readline()
-    if not reply.endswith(b"\n"):
-        worker.communicate()
-        if worker.returncode == -signal.SIGPROF:
-            raise InvalidInputError(f"the model's chat template exceeded {MAX_RENDER_CPU_TIME_S} s of CPU time")
-        raise UnavailableError(f"the chat template worker exited with returncode={worker.returncode}")
-    _idle_workers.put(worker)
-    is_rendered, text = json.loads(reply)
-    if not is_rendered:
-        raise InvalidInputError(f"the model's chat template failed on messages: {text!r}")
-    return str(text)
-
-
-def _acquire_worker() -> subprocess.Popen[bytes]:
     try:
-        while (worker := _idle_workers.get_nowait()).poll() is not None:
-            worker.communicate()
-    except queue.Empty:
-        # Its own session keeps a terminal's SIGINT from it. It exits at the end of stdin.
-        return subprocess.Popen(_WORKER_COMMAND, stdin=subprocess.PIPE, stdout=subprocess.PIPE, start_new_session=True)
-    return worker
-
-
-@atexit.register
-def _stop_workers() -> None:
-    while not _idle_workers.empty():
-        with _idle_workers.get() as worker:
-            worker.kill()
+        text = _compile_template(source).render(variables)
+        if len(text) > MAX_RENDERED_LENGTH:
+            raise jinja2.TemplateError(f"its output exceeds {MAX_RENDERED_LENGTH} characters")
+    except MemoryError:
+        raise
+    except Exception as error:  # A template can cause an exception of any type.
+        raise InvalidInputError(f"the model's chat template failed on messages: {str(error)[:500]!r}") from None
+    return text

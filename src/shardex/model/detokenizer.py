@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 
-from shardex.model.tokenizer import ModelTokenizer
+from shardex.model.vocabulary import Vocabulary
 
 _REPLACEMENT_CHARACTER = "\ufffd"
 _CONTEXT_TOKEN_COUNT = 4  # Enough for one UTF-8 character in byte tokens.
@@ -51,7 +51,7 @@ class Detokenizer:
     """
 
     def __init__(
-        self, tokenizer: ModelTokenizer, stop_strings: Sequence[str] = (), context_token_ids: Sequence[int] = ()
+        self, tokenizer: Vocabulary, stop_strings: Sequence[str] = (), context_token_ids: Sequence[int] = ()
     ) -> None:
         """`context_token_ids` is the prompt that the output continues; it is empty for a chat reply."""
         self.is_stopped = False

@@ -1,59 +1,60 @@
-"""Constrained decoding with llguidance. The functions and methods block, and release the GIL."""
+"""Constrained decoding. A client's schema chooses the cost of compiling it and of each mask, so both run in workers."""
 
 import json
-import threading
+import secrets
+import weakref
 from collections.abc import Mapping, Sequence
-from typing import Any
-
-from llguidance import LLMatcher, LLTokenizer
+from typing import Any, NamedTuple
 
 from shardex.errors import InvalidInputError
+from shardex.model.matchers import MatcherCache, create_matcher_cache
+from shardex.model.vocabulary import Vocabulary
+from shardex.model.worker import Limits
+from shardex.model.worker_pool import WorkerPool
 
-# With free whitespace, a model can fill `max_tokens` with it.
-_JSON_OPTIONS = {"x-guidance": {"whitespace_flexible": False, "item_separator": ", ", "key_separator": ": "}}
+INDEX_LIMITS = Limits("indexing the model's vocabulary", 20.0, 1 << 30)
+COMPILE_LIMITS = Limits("the JSON schema", 2.0, 256 << 20)
+MASK_LIMITS = Limits("the JSON schema", 6.0, 512 << 20)  # A worker may have to compile the schema again.
+
+# By vocabulary, and then by the model's vocabulary size and end-of-sequence tokens.
+_pools: weakref.WeakKeyDictionary[Vocabulary, dict[tuple[int, tuple[int, ...]], WorkerPool]] = (
+    weakref.WeakKeyDictionary()
+)
 
 
 def create_json_grammar(content_schema: Mapping[str, Any] | None, tool_schemas: Mapping[str, Mapping[str, Any]]) -> str:
     """Return a grammar for a value of `content_schema`, if that is set, or for one call of one of the tools."""
-
-    def create_rule(schema: Mapping[str, Any]) -> str:
-        return f"%json {json.dumps({**schema, **_JSON_OPTIONS})}"
-
-    rules = [] if content_schema is None else [create_rule(content_schema)]
-    for name, schema in tool_schemas.items():
-        prefix = f'{{"name": {json.dumps(name)}, "arguments": '
-        rules.append(f'{json.dumps(prefix)} {create_rule({**schema, "type": "object"})} "}}"')
-    return LLMatcher.grammar_from_lark("start: " + " | ".join(rules))
+    try:
+        return json.dumps([content_schema, tool_schemas])
+    except RecursionError:
+        raise InvalidInputError("the JSON schema is nested too deeply") from None
 
 
-class Constraint:
-    """The tokens that a grammar allows. It is thread-safe."""
+class Constraint(NamedTuple):
+    """The tokens that a grammar allows in one output."""
 
-    def __init__(self, matcher: LLMatcher) -> None:
-        self._matcher = matcher
-        self._consumed_ids: list[int] = []
-        self._lock = threading.Lock()
+    pool: WorkerPool
+    account_id: str
+    grammar: str
+    output_id: bytes = b""
 
     @classmethod
-    def compile_grammar(cls, tokenizer: LLTokenizer, grammar: str) -> "Constraint":
-        constraint = cls(LLMatcher(tokenizer, grammar, log_level=0))
-        constraint.compute_mask([])
-        return constraint
+    async def compile_grammar(
+        cls, vocabulary: Vocabulary, vocabulary_size: int, eos_token_ids: tuple[int, ...], account_id: str, grammar: str
+    ) -> "Constraint":
+        """Raise InvalidInputError if `grammar` is not supported. A model's first call also indexes its vocabulary."""
+        vocabulary.require_vocabulary()
+        pools = _pools.setdefault(vocabulary, {})
+        if (key := (vocabulary_size, eos_token_ids)) not in pools:
+            pools[key] = WorkerPool(INDEX_LIMITS, create_matcher_cache, vocabulary.table, *key)
+        await pools[key].run_function(account_id, COMPILE_LIMITS, MatcherCache.check_grammar, grammar)
+        return cls(pools[key], account_id, grammar)
 
     def copy(self) -> "Constraint":
-        """Return an independent constraint. This one must have been used only with empty outputs."""
-        return Constraint(self._matcher.deep_copy())
+        """Return the constraint of another output."""
+        return self._replace(output_id=secrets.token_bytes(16))
 
-    def compute_mask(self, output_ids: Sequence[int]) -> bytes:
+    async def compute_mask(self, output_ids: Sequence[int]) -> bytes:
         """Return one bit per token that may follow `output_ids`. After a complete value, only EOS may."""
-        with self._lock:
-            if output_ids[: len(self._consumed_ids)] != self._consumed_ids:
-                self._matcher.reset()
-                self._consumed_ids = []
-            self._matcher.consume_tokens(list(output_ids[len(self._consumed_ids) :]))
-            self._consumed_ids = list(output_ids)
-            mask = self._matcher.compute_bitmask()
-            if self._matcher.is_error():
-                message = self._matcher.get_error().partition("\n")[0]
-                raise InvalidInputError(f"the JSON schema is not supported: {message[:500]}")
-            return mask
+        arguments = self.grammar, self.output_id, list(output_ids)
+        return await self.pool.run_function(self.account_id, MASK_LIMITS, MatcherCache.compute_mask, *arguments)

@@ -31,12 +31,13 @@ from shardex.manifest.schema import (
 from shardex.manifest.signing import sign_manifest
 from shardex.model.checkpoint import Checkpoint, open_checkpoint
 from shardex.model.huggingface_config import read_json
+from shardex.model.isolated_tokenizer import check_tokenizer_files
 from shardex.model.kernels.program import GROUP_SIZE
 from shardex.model.layout import get_tensor_shapes, partition_layers
 from shardex.model.packed_file import Extent, PackedFile
 from shardex.model.quantization import select_group_dtype
 from shardex.model.safetensors_format import ITEM_SIZES_BYTES, QUANTIZED_DTYPE_NAME, encode_header
-from shardex.model.tokenizer import TOKENIZER_FILE_PATHS, ModelTokenizer
+from shardex.model.tokenizer import TOKENIZER_FILE_PATHS
 from shardex.trust.identity import Identity
 
 logger = logging.getLogger(__name__)
@@ -184,11 +185,10 @@ def _check_tokenizer(directory: Path, files: dict[str, PackedFile]) -> None:
         if name.endswith(".json"):
             read_json(directory / name, dict[str, msgspec.Raw])
     try:
-        tokenizer = ModelTokenizer({path: file.read(0, file.size_bytes) for path, file in files.items()})
-        tokenizer.check_chat_template()
+        sampling_defaults = check_tokenizer_files({path: file.read(0, file.size_bytes) for path, file in files.items()})
     except InvalidInputError as error:
         raise InvalidInputError(f"{directory}: {error}") from None
-    if tokenizer.sampling_defaults.repetition_penalty not in (None, 1):
+    if sampling_defaults.repetition_penalty not in (None, 1):
         logger.warning(
             "%s: with repetition_penalty in generation_config.json, replicas select the tokens of default requests, "
             "which is slower; remove it unless the model needs it",

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import dataclasses
-import functools
 
 from aiohttp import web
 
@@ -24,7 +23,7 @@ from shardex.gateway.api.parameters import (
     Parameters,
     parse_body,
 )
-from shardex.gateway.api.prompts import PromptEncoder, check_token_ids, resolve_max_tokens
+from shardex.gateway.api.prompts import check_token_ids, encode_prompts, resolve_max_tokens
 from shardex.gateway.api.responses import REQUEST_ID_KEY, ResponseEncoder
 from shardex.gateway.api.selectors import create_selector_factory, needs_selector
 from shardex.gateway.api.sink import ChoiceSink
@@ -33,7 +32,8 @@ from shardex.gateway.api.tokenizer_cache import TokenizerCache
 from shardex.gateway.engine import Engine
 from shardex.gateway.request import GenerationRequest
 from shardex.manifest.schema import VerifiedManifest
-from shardex.model.tokenizer import ContextLengthError, ModelTokenizer
+from shardex.model.isolated_tokenizer import IsolatedTokenizer
+from shardex.model.tokenizer import ContextLengthError
 from shardex.registry.records import ApiKeyRecord
 
 
@@ -43,7 +43,7 @@ class _Completion:
 
     parameters: Parameters
     request: GenerationRequest
-    tokenizer: ModelTokenizer
+    tokenizer: IsolatedTokenizer
     received_at_s: float
     encoder: ResponseEncoder
     choice_index: int
@@ -65,7 +65,6 @@ class CompletionRoutes:
         self._tokenizers = tokenizers
         self._forwarder = forwarder
         self._metrics = metrics
-        self._prompt_encoder = PromptEncoder()
         self._fair_share = FairShare()
 
     async def create_completion(self, request: web.Request, caller: ApiKeyRecord) -> web.StreamResponse:
@@ -73,9 +72,6 @@ class CompletionRoutes:
 
     async def create_chat_completion(self, request: web.Request, caller: ApiKeyRecord) -> web.StreamResponse:
         return await self._serve_request(request, caller, ChatParameters)
-
-    def close(self) -> None:
-        self._prompt_encoder.close()
 
     async def _serve_request(
         self, request: web.Request, caller: ApiKeyRecord, parameters_type: type[ChatParameters | CompletionParameters]
@@ -118,12 +114,7 @@ class CompletionRoutes:
         prompts = await self._encode_prompts(parameters, caller, manifest, tokenizer)
         selectors = None
         if needs_selector(parameters, tokenizer):
-            create_factory = functools.partial(create_selector_factory, parameters, tokenizer, manifest.content)
-            selectors = (
-                await self._prompt_encoder.run_in_thread(caller.account_id, create_factory)
-                if parameters.is_constrained
-                else create_factory()
-            )
+            selectors = await create_selector_factory(parameters, tokenizer, manifest.content, caller.account_id)
         echo_texts = [""] * len(prompts)
         if parameters.echo and isinstance(parameters, CompletionParameters):
             echo_texts = [
@@ -188,16 +179,14 @@ class CompletionRoutes:
         parameters: ChatParameters | CompletionParameters,
         caller: ApiKeyRecord,
         manifest: VerifiedManifest,
-        tokenizer: ModelTokenizer,
+        tokenizer: IsolatedTokenizer,
     ) -> list[tuple[list[int], int]]:
         """Return the token IDs and `max_tokens` of each prompt."""
         if parameters.stop:
             tokenizer.require_vocabulary()
         architecture = manifest.content.architecture
         prompts = []
-        for token_ids in await self._prompt_encoder.encode_prompts(
-            parameters, tokenizer, caller.account_id, architecture.context_length
-        ):
+        for token_ids in await encode_prompts(parameters, tokenizer, caller.account_id, architecture.context_length):
             prompts.append(
                 (
                     token_ids,

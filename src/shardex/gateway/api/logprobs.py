@@ -4,13 +4,13 @@ from collections.abc import Mapping, Sequence
 from typing import Any
 
 from shardex.model.selection import SelectedToken
-from shardex.model.tokenizer import ModelTokenizer
+from shardex.model.vocabulary import Vocabulary
 
 
 class LogprobEncoder:
     """Encodes consecutive ranges of one choice's tokens."""
 
-    def __init__(self, tokenizer: ModelTokenizer, tokens: Mapping[int, SelectedToken], is_chat: bool) -> None:
+    def __init__(self, tokenizer: Vocabulary, tokens: Mapping[int, SelectedToken], is_chat: bool) -> None:
         """`tokens` is by position. The first token of a prompt has no entry."""
         self._tokenizer = tokenizer
         self._tokens = tokens

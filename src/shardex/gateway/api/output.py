@@ -10,7 +10,7 @@ from shardex.gateway.api.tool_calls import ToolCallParser
 from shardex.gateway.request import GenerationRequest
 from shardex.ledger.records import RequestRecord
 from shardex.model.detokenizer import Detokenizer
-from shardex.model.tokenizer import ModelTokenizer
+from shardex.model.vocabulary import Vocabulary
 
 
 class OutputBuffer:
@@ -18,7 +18,7 @@ class OutputBuffer:
         self,
         parameters: Parameters,
         request: GenerationRequest,
-        tokenizer: ModelTokenizer,
+        tokenizer: Vocabulary,
         encoder: ResponseEncoder,
         choice_index: int,
         echo_text: str = "",

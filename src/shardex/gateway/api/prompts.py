@@ -1,11 +1,5 @@
 """Tokenizes prompts and checks them against a model's limits."""
 
-import asyncio
-from collections import defaultdict
-from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
-from typing import TypeVar
-
 from shardex.errors import InvalidInputError
 from shardex.gateway.api.parameters import (
     DEFAULT_CHAT_MAX_TOKENS,
@@ -15,53 +9,25 @@ from shardex.gateway.api.parameters import (
 )
 from shardex.gateway.request import MAX_FULLY_VERIFIED_TOKEN_COUNT
 from shardex.manifest.schema import Architecture
-from shardex.model.tokenizer import ContextLengthError, ModelTokenizer
-
-MAX_INLINE_TEXT_LENGTH = 512  # Tokenizing this much costs about as much as handing it to a thread.
-THREAD_COUNT = 2
-
-ResultT = TypeVar("ResultT")
+from shardex.model.isolated_tokenizer import IsolatedTokenizer
+from shardex.model.tokenizer import ContextLengthError
 
 
-class PromptEncoder:
-    """Runs slow tokenization in threads. An account gets one at a time, so its large prompts delay only itself."""
-
-    def __init__(self) -> None:
-        self._executor = ThreadPoolExecutor(THREAD_COUNT, "tokenizer")
-        self._locks: defaultdict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
-
-    async def encode_prompts(
-        self,
-        parameters: ChatParameters | CompletionParameters,
-        tokenizer: ModelTokenizer,
-        account_id: str,
-        context_length: int,
-    ) -> list[list[int]]:
-        def encode_text(text: str) -> list[int]:
-            tokenizer.check_length(text, context_length)
-            return tokenizer.encode_text(text, add_special_tokens=isinstance(parameters, CompletionParameters))
-
-        if isinstance(parameters, ChatParameters):
-            messages = [message.convert_for_template() for message in parameters.messages]
-            variables = {**(parameters.chat_template_kwargs or {}), "tools": parameters.tools or None}
-            return await self.run_in_thread(
-                account_id, lambda: [encode_text(tokenizer.render_chat(messages, **variables))]
-            )
-        prompts = parameters.get_prompts()
-
-        def encode_all() -> list[list[int]]:
-            return [encode_text(prompt) if isinstance(prompt, str) else prompt for prompt in prompts]
-
-        if sum(len(prompt) for prompt in prompts if isinstance(prompt, str)) <= MAX_INLINE_TEXT_LENGTH:
-            return encode_all()
-        return await self.run_in_thread(account_id, encode_all)
-
-    def close(self) -> None:
-        self._executor.shutdown(wait=False, cancel_futures=True)
-
-    async def run_in_thread(self, account_id: str, function: Callable[[], ResultT]) -> ResultT:
-        async with self._locks[account_id]:
-            return await asyncio.get_running_loop().run_in_executor(self._executor, function)
+async def encode_prompts(
+    parameters: ChatParameters | CompletionParameters,
+    tokenizer: IsolatedTokenizer,
+    account_id: str,
+    context_length: int,
+) -> list[list[int]]:
+    if isinstance(parameters, ChatParameters):
+        messages = [message.convert_for_template() for message in parameters.messages]
+        variables = {**(parameters.chat_template_kwargs or {}), "tools": parameters.tools or None}
+        text = await tokenizer.render_chat(account_id, messages, variables)
+        return await tokenizer.encode_texts(account_id, [text], False, context_length)
+    prompts = parameters.get_prompts()
+    texts = [prompt for prompt in prompts if isinstance(prompt, str)]
+    encoded = iter(await tokenizer.encode_texts(account_id, texts, True, context_length) if texts else ())
+    return [next(encoded) if isinstance(prompt, str) else prompt for prompt in prompts]
 
 
 def check_token_ids(token_ids: list[int], architecture: Architecture) -> None:

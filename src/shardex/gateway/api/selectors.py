@@ -7,9 +7,9 @@ from shardex.gateway.api.parameters import Parameters
 from shardex.gateway.selector import TokenSelector
 from shardex.manifest.schema import Manifest
 from shardex.model.grammar import Constraint
+from shardex.model.isolated_tokenizer import IsolatedTokenizer
 from shardex.model.job import Sampling
 from shardex.model.selection import Adjustments
-from shardex.model.tokenizer import ModelTokenizer
 
 _NO_ADJUSTMENTS = Adjustments()
 
@@ -27,7 +27,7 @@ class SelectorFactory(NamedTuple):
         )
 
 
-def needs_selector(parameters: Parameters, tokenizer: ModelTokenizer) -> bool:
+def needs_selector(parameters: Parameters, tokenizer: IsolatedTokenizer) -> bool:
     return (
         parameters.get_top_logprob_count() is not None
         or parameters.is_constrained
@@ -35,14 +35,16 @@ def needs_selector(parameters: Parameters, tokenizer: ModelTokenizer) -> bool:
     )
 
 
-def create_selector_factory(parameters: Parameters, tokenizer: ModelTokenizer, manifest: Manifest) -> SelectorFactory:
-    """Blocks, because it compiles the grammar and may index the vocabulary."""
+async def create_selector_factory(
+    parameters: Parameters, tokenizer: IsolatedTokenizer, manifest: Manifest, account_id: str
+) -> SelectorFactory:
     vocabulary_size = manifest.architecture.vocabulary_size
     adjustments, constraint = parameters.create_adjustments(tokenizer.sampling_defaults), None
     for token_id in adjustments.biases:
         if not 0 <= token_id < vocabulary_size:
             raise InvalidInputError(f"`logit_bias` holds token ID {token_id}, outside [0, {vocabulary_size})")
     if parameters.is_constrained:
-        grammar_tokenizer = tokenizer.get_grammar_tokenizer(vocabulary_size, manifest.eos_token_ids)
-        constraint = Constraint.compile_grammar(grammar_tokenizer, parameters.create_grammar())
+        constraint = await Constraint.compile_grammar(
+            tokenizer, vocabulary_size, manifest.eos_token_ids, account_id, parameters.create_grammar()
+        )
     return SelectorFactory(parameters, adjustments, constraint)

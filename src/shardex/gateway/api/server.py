@@ -146,7 +146,6 @@ class Api:
 
     async def close(self) -> None:
         self._tokenizers.close()
-        self._completions.close()
         await self._forwarder.close()
 
     def _require_key(self, handler: _KeyedHandler) -> Handler:

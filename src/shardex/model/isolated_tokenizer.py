@@ -1,0 +1,88 @@
+"""A `ModelTokenizer` in a `WorkerPool`. A publisher's files choose how much time and memory it takes."""
+
+import asyncio
+import functools
+from collections.abc import Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+
+from shardex.model.tokenizer import TOKENIZER_FILE_PATHS, ContextLengthError, ModelTokenizer, SamplingDefaults
+from shardex.model.vocabulary import TokenTable, Vocabulary
+from shardex.model.worker import Limits
+from shardex.model.worker_pool import WorkerPool
+
+LOAD_LIMITS = Limits("loading the model's tokenizer", 20.0, 256 << 20)
+LOAD_MEMORY_BYTES_PER_FILE_BYTE = 48  # In addition to `LOAD_LIMITS.memory_bytes`.
+RENDER_LIMITS = Limits("the model's chat template", 1.0, 256 << 20)
+ENCODE_LIMITS = Limits("tokenizing the prompt", 5.0, 512 << 20)
+MAX_REQUEST_TOKEN_COUNT = 1 << 21  # Of all prompts of a request. It exceeds the size of any body in bytes.
+
+
+class IsolatedTokenizer(Vocabulary):
+    """Create it with `load_files`. Its processes end when it is collected."""
+
+    def __init__(self, pool: WorkerPool, table: TokenTable, sampling_defaults: SamplingDefaults) -> None:
+        super().__init__(table)
+        self.sampling_defaults = sampling_defaults
+        self._pool = pool
+
+    @classmethod
+    async def load_files(cls, files: Mapping[str, bytes]) -> "IsolatedTokenizer":
+        """`files` is as for `ModelTokenizer`."""
+        memory_bytes = LOAD_LIMITS.memory_bytes + LOAD_MEMORY_BYTES_PER_FILE_BYTE * sum(map(len, files.values()))
+        pool = WorkerPool(LOAD_LIMITS._replace(memory_bytes=memory_bytes), _create_tokenizer, files)
+        return cls(pool, *await pool.start_server())
+
+    async def render_chat(
+        self, account_id: str, messages: Sequence[Mapping[str, object]], variables: Mapping[str, object]
+    ) -> str:
+        return await self._pool.run_function(account_id, RENDER_LIMITS, _render_chat, messages, variables)
+
+    async def check_chat_template(self) -> None:
+        await self._pool.run_function("", RENDER_LIMITS, ModelTokenizer.check_chat_template)
+
+    async def encode_texts(
+        self, account_id: str, texts: Sequence[str], add_special_tokens: bool, context_length: int
+    ) -> list[list[int]]:
+        """Refuse a text that is far beyond `context_length`."""
+        arguments = texts, add_special_tokens, context_length
+        return await self._pool.run_function(account_id, ENCODE_LIMITS, _encode_texts, *arguments)
+
+
+def check_tokenizer_files(files: Mapping[str, bytes]) -> SamplingDefaults:
+    """Raise InvalidInputError unless a gateway can load `files` and render their chat template. It blocks."""
+    return _check_file_items(tuple(item for item in files.items() if item[0] in TOKENIZER_FILE_PATHS))
+
+
+@functools.lru_cache(maxsize=1)  # Consecutive stand-ins have the same tokenizer.
+def _check_file_items(items: tuple[tuple[str, bytes], ...]) -> SamplingDefaults:
+    async def check_files() -> SamplingDefaults:
+        tokenizer = await IsolatedTokenizer.load_files(dict(items))
+        await tokenizer.check_chat_template()
+        return tokenizer.sampling_defaults
+
+    with ThreadPoolExecutor(1) as executor:  # The calling thread may have a running event loop.
+        return executor.submit(asyncio.run, check_files()).result()
+
+
+def _create_tokenizer(files: Mapping[str, bytes]) -> tuple[ModelTokenizer, tuple[TokenTable, SamplingDefaults]]:
+    tokenizer = ModelTokenizer(files)
+    return tokenizer, (tokenizer.table, tokenizer.sampling_defaults)
+
+
+def _render_chat(
+    tokenizer: ModelTokenizer, messages: Sequence[Mapping[str, object]], variables: Mapping[str, object]
+) -> str:
+    return tokenizer.render_chat(messages, **variables)
+
+
+def _encode_texts(
+    tokenizer: ModelTokenizer, texts: Sequence[str], add_special_tokens: bool, context_length: int
+) -> list[list[int]]:
+    prompts, token_count = [], 0
+    for text in texts:
+        tokenizer.check_length(text, context_length)
+        prompts.append(tokenizer.encode_text(text, add_special_tokens))
+        token_count += len(prompts[-1])
+        if token_count > MAX_REQUEST_TOKEN_COUNT:
+            raise ContextLengthError(f"the prompts of the request exceed {MAX_REQUEST_TOKEN_COUNT} tokens")
+    return prompts
