@@ -4,6 +4,7 @@ llguidance holds numbers as float64, and reads patterns in Rust's dialect. What 
 """
 
 import decimal
+import math
 import re
 import urllib.parse
 from collections.abc import Iterator
@@ -15,10 +16,13 @@ from shardex.model.json_pattern import CONTROL_CHARACTERS, translate_pattern
 
 _SUBSCHEMA_KEYWORDS = ("allOf", "anyOf", "oneOf", "items", "prefixItems", "additionalItems", "additionalProperties")
 _SUBSCHEMA_MAP_KEYWORDS = ("properties", "patternProperties", "$defs", "definitions")
+_BOUND_KEYWORDS = frozenset({"minimum", "maximum", "exclusiveMinimum", "exclusiveMaximum"})
 _MAX_EXACT_INTEGER = 1 << 53
 _MAX_EXACT_EXPONENT = 22  # Higher powers of ten are not float64 values, so llguidance's parser rounds twice.
 _MAX_BOUND = 9e18  # llguidance saturates the bounds of an integer at 2^63.
-_MAX_DIVISOR_COEFFICIENT = 10**8  # llguidance computes remainders in 32 bits.
+_MAX_DIVISOR_SCALE = 10**8  # llguidance computes remainders in 32 bits.
+_MAX_DIVISOR = 10**5
+_MAX_BOUNDED_DIVISOR = 10**4
 _LEAP_YEAR = "(?:[0-9]{2}(?:0[48]|[2468][048]|[13579][26])|(?:0[48]|[2468][048]|[13579][26])00)"
 _YEAR = "(?:[1-9][0-9]{3}|0[1-9][0-9]{2}|00[1-9][0-9]|000[1-9])"
 _DATE = f"(?:{_YEAR}-(?:(?:0[13-9]|1[0-2])-[0-9]{{2}}|02-(?:[01][0-9]|2[0-8]))|{_LEAP_YEAR}-02-29)"
@@ -136,11 +140,28 @@ def _round_inward(bound: Any, sign: int) -> Any:
 
 
 def _check_divisors(schemas: list[dict[str, Any]]) -> None:
-    divisors = [schema["multipleOf"] for schema in schemas if _is_number(schema.get("multipleOf"))]
-    for divisor in divisors:
-        decimal_place_count = max(0, -int(Decimal(repr(divisor)).normalize().as_tuple().exponent))
-        if not 0 < max(divisor, 0) * 10**decimal_place_count <= _MAX_DIVISOR_COEFFICIENT or decimal_place_count > 8:
-            _refuse_schema(f"multipleOf={divisor!r} must be positive, and have at most 8 digits")
+    """llguidance searches all remainders to intersect a divisor with a range, and would fail during the output."""
+    divided = [schema for schema in schemas if _is_number(schema.get("multipleOf"))]
+    has_intersection = any(map(_is_intersection, schemas))
+    for group in [divided] if divided and has_intersection else [[schema] for schema in divided]:
+        divisors = [Decimal(repr(schema["multipleOf"])).normalize() for schema in group]
+        scale = 10 ** max(0, *(-int(divisor.as_tuple().exponent) for divisor in divisors))
+        is_bounded = has_intersection or not _BOUND_KEYWORDS.isdisjoint(group[0])
+        limit = _MAX_BOUNDED_DIVISOR if is_bounded else _MAX_DIVISOR
+        if (
+            min(divisors) <= 0
+            or scale > _MAX_DIVISOR_SCALE
+            or math.lcm(*(int(each * scale) for each in divisors)) > limit
+        ):
+            values = ", ".join(dict.fromkeys(repr(schema["multipleOf"]) for schema in group))
+            _refuse_schema(f"multipleOf={values} needs 1 to {limit} units of its last decimal place, at most the 8th")
+
+
+def _is_intersection(schema: dict[str, Any]) -> bool:
+    """Return whether `schema` may apply two subschemas to one number."""
+    applicators = schema.keys() & {"anyOf", "oneOf", "$ref"}
+    others = schema.keys() & {"multipleOf", *_BOUND_KEYWORDS, "properties", "$ref", *_SUBSCHEMA_KEYWORDS}
+    return "allOf" in schema or "patternProperties" in schema or (bool(applicators) and len(others) > 1)
 
 
 def _rewrite_string_keywords(schema: dict[str, Any]) -> None:

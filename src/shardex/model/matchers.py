@@ -111,9 +111,10 @@ def _create_lark_grammar(content_schema: dict[str, Any] | None, tool_schemas: di
     for name, schema in tool_schemas.items():
         if (types := schema.get("type", "object")) != "object" and not (isinstance(types, list) and "object" in types):
             raise InvalidInputError(f"the JSON schema of the tool with name={name!r} must have type='object'")
+        arguments_schema = schema or {"additionalProperties": False}  # Without `parameters`, a tool takes none.
         # The lexer is greedy, so one long lexeme would exclude a content value that starts in the same way.
         prefix = " ".join(map(json.dumps, ("{", '"name"', ": ", json.dumps(name), ", ", '"arguments"', ": ")))
-        rules.append(f'{prefix} {create_rule({**schema, "type": "object"})} "}}"')
+        rules.append(f'{prefix} {create_rule({**arguments_schema, "type": "object"})} "}}"')
     return LLMatcher.grammar_from_lark(f"{_LARK_OPTIONS}\nstart: " + " | ".join(rules))
 
 
