@@ -3,11 +3,13 @@
 import asyncio
 from unittest import mock
 
+from shardex.audit.policy import ExcuseCause
 from shardex.audit.rates import DISPUTED_MEMBER_RATE
 from shardex.gateway.auditing import auditor
 from shardex.ledger import accounts
 from shardex.registry.suspensions import MIN_WITNESS_DURATION_S, SUSPENSION_DURATION_S, lift_suspension
 from tests.gateway.audit_harness import simulate
+from tests.gateway.test_adopted_checks import get_excuse_counts
 from tests.gateway.test_checks import suspend_pair
 
 
@@ -81,3 +83,28 @@ async def test_lifted_dispute_settles_and_its_member_stays_witnessed(harness, ga
     await asyncio.sleep(65)
     assert await describe_request(harness, request) == (True, ["settled", "pending", "settled", "settled"])
     assert gateway.members[2].is_witnessed and not gateway.members[2].is_disputed
+
+
+@simulate
+async def test_revocation_does_not_pay_a_job_whose_span_has_failed(harness, gateway):
+    """Otherwise a cheater that also publishes the model could end its own dispute."""
+    await suspend_pair(harness, gateway)
+    harness.is_revoked = True
+    await asyncio.sleep(SUSPENSION_DURATION_S + 1)
+    gateway.kill()
+    await harness.start_gateway()
+    await asyncio.sleep(100)
+    assert (await harness.list_ids("suspensions"), await harness.list_ids("disputes")) == ([], ["b", "c"])
+    await harness.registry.convict("b", "another job", b"")
+    await asyncio.sleep(3)
+    assert await harness.list_ids("disputes") == []
+
+
+@simulate
+async def test_revocation_during_a_verdict_excuses_the_job(harness, gateway):
+    harness.verdict_delay_s = 5
+    await gateway.run_request("b")
+    await asyncio.sleep(1)
+    harness.is_revoked = True
+    await asyncio.sleep(6)
+    assert (get_excuse_counts(gateway), await harness.count_held_checks()) == ({ExcuseCause.REVOKED_MODEL: 1}, [0] * 4)

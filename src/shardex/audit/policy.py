@@ -134,12 +134,20 @@ class CheckPolicy:
         self._final_round_counts: collections.Counter[range] = collections.Counter()
         self._is_excuse_due = False  # In this round.
         self._total_delay_s = 0.0
+        self._is_revoked = False
+
+    def stop_judging(self) -> None:
+        """The model is revoked, so no node may run it."""
+        self._is_revoked = True
 
     def run(self) -> Generator[Action, Any, None]:
-        """End once the drawn job is resolved and this check suspends no member."""
+        """End once the drawn job is resolved and this check suspends no member. Call it again after `stop_judging`."""
         while self._pending_indices:
             first_index, self._is_excuse_due = min(self._pending_indices), False
-            yield from self._judge_pending_blocks()
+            if self._is_revoked:  # A job whose span has failed stays disputed.
+                yield from self._excuse_jobs(self._pending_indices - self._suspended_indices, ExcuseCause.REVOKED_MODEL)
+            else:
+                yield from self._judge_pending_blocks()
             yield from self._lift_suspensions()
             if self._drawn_index is not None and self._pending_indices <= self._suspended_indices:
                 outcome, self._drawn_index = self._outcomes.get(self._drawn_index, Outcome.SUSPENDED), None

@@ -138,7 +138,8 @@ class Auditor:
         self._gateways.set_addresses(addresses)
 
     def count_unresolved_checks(self) -> int:
-        return sum(not check.driver.is_resolved for check in self._checks.values()) + len(self._adoption_tasks)
+        checks = list(self._checks.values())  # The metrics' thread calls this too.
+        return sum(not check.driver.is_resolved for check in checks) + len(self._adoption_tasks)
 
     def add_metrics(self) -> None:
         add_metric = self._node.metrics.add

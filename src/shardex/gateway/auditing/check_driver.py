@@ -59,7 +59,7 @@ class CheckDriver:
         self._check_key = create_check_key(self._receipt.ticket_id, self._receipt.block_index)
         self._edges: dict[int, Edge] = {}  # The last two that were loaded.
         self._reservation: contextlib.AsyncExitStack | None = None
-        self._round_snapshot: tuple[policy.RouteStatus, list[bytes | None]] | None = None
+        self._round_snapshot: tuple[policy.RouteStatus, list[bytes | None], bool] | None = None
         self._watch: contextlib.ExitStack | None = None
         self._readmission_tasks: list[asyncio.Task[None]] = []
 
@@ -75,14 +75,6 @@ class CheckDriver:
                 await self._run_policy(None if self.is_resolved else index, status.suspended_indices)
             elif not self.is_resolved:
                 self._checker.excuse_counts[policy.ExcuseCause.CONVICTED_MEMBER] += 1
-        except RevokedError:
-            if not self._trust.is_revoked(self._route.model.manifest):
-                raise asyncio.CancelledError from None
-            indices = (await self._read_status()).suspended_indices
-            self._checker.excuse_counts[policy.ExcuseCause.REVOKED_MODEL] += len(
-                indices if self.is_resolved else {index, *indices}
-            )
-            await self._set_suspensions(indices, False)
         finally:
             while self._readmission_tasks:
                 self._readmission_tasks.pop().cancel()
@@ -108,11 +100,18 @@ class CheckDriver:
             self._set_pause(edge_index, False)
 
     async def _run_policy(self, block_index: int | None, suspended_indices: Set[int]) -> None:
-        actions = policy.CheckPolicy(block_index, self._route.model.layout.block_count, suspended_indices).run()
-        event = None
+        check_policy = policy.CheckPolicy(block_index, self._route.model.layout.block_count, suspended_indices)
+        actions, event = check_policy.run(), None
         with contextlib.suppress(StopIteration):
             while True:
-                event = await self._perform_action(actions.send(event))
+                if self._trust.is_revoked(self._route.model.manifest):
+                    check_policy.stop_judging()
+                try:
+                    event = await self._perform_action(actions.send(event))
+                except RevokedError:
+                    if not self._trust.is_revoked(self._route.model.manifest):
+                        raise asyncio.CancelledError from None
+                    actions, event = check_policy.run(), None
 
     def _resolve_job(self, outcome: Outcome, has_remainder: bool) -> None:
         self.is_resolved = True
@@ -225,15 +224,15 @@ class CheckDriver:
             self._checker.list_inherited_indices(self._job),
         )
 
-    def _get_snapshot(self) -> tuple[policy.RouteStatus, list[bytes | None]]:
-        return self._get_status(), list(map(self._route.relay.get_session_id, self._route.members.values()))
+    def _get_snapshot(self) -> tuple[policy.RouteStatus, list[bytes | None], bool]:
+        session_ids = list(map(self._route.relay.get_session_id, self._route.members.values()))
+        return self._get_status(), session_ids, self._trust.is_revoked(self._route.model.manifest)
 
     async def _wait_for_change(self, timeout_s: float) -> float:
         """Compare with the start of the round, because a member may have reconnected after its fetch failed."""
+        snapshot, self._round_snapshot = self._round_snapshot or self._get_snapshot(), None
         for poll_count in range(1, round(timeout_s / _POLL_INTERVAL_S) + 1):
             await asyncio.sleep(_POLL_INTERVAL_S)
-            if self._trust.is_revoked(self._route.model.manifest):
-                raise RevokedError(f"manifest_id={self._receipt.manifest_id} is revoked")
-            if self._get_snapshot() != self._round_snapshot:
+            if self._get_snapshot() != snapshot:
                 return poll_count * _POLL_INTERVAL_S
         return timeout_s
