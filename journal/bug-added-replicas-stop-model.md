@@ -11,3 +11,4 @@ block on demand, and need not wait for the rest of the disk.
 **Cost.** One store write per change of a replica's files, at most two a second, and one a minute otherwise.
 
 **Test.** `test_added_replicas_hold_a_block_only_once_they_have_it` in `tests/replica/test_storage.py`.
+The script on real processes passes; 400 of 400 requests succeeded.

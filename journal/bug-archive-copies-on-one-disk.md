@@ -17,3 +17,4 @@ answered.
 **Rejected.** A machine ID from the operating system. Cloned virtual machines share it, and containers on one disk do not.
 
 **Test.** `tests/accounting/test_redundancy.py`: the first three tests, and `test_segments_without_a_copy_…`.
+The script on real processes passes.

@@ -18,3 +18,4 @@ coordinators with `GetRedundancy`, which replaces `Ping`.
 
 **Test.** In `tests/replica/test_storage.py`: `test_metric_is_above_zero_until_a_replaced_disk_has_its_models`,
 `test_model_without_a_copy_is_reported_as_lost`, `test_copies_of_a_block_are_on_two_machines` and `test_copies_of_a_silent_replica_are_replaced`.
+The script on real processes passes.

@@ -17,3 +17,4 @@ processes), and the metric is above 0 until then. A host remembers one number pe
 
 **Test.** `test_follower_reports_a_replaced_disk_until_it_is_repaired`, `test_redundancy_is_unknown_while_the_catalog_is_unreadable` and
 `test_restarted_host_hashes_every_copy_before_it_counts` in `tests/accounting/test_redundancy.py`.
+The script on real processes passes; 0 of 48 requests were lost.

@@ -10,3 +10,4 @@ declines a block whose download runs out of space, and not only one that it pred
 **Cost.** `ReplicationStatus` has a new field.
 
 **Test.** `test_two_of_three_replicas_take_a_whole_model[full]` in `tests/replica/test_storage.py`.
+The script on real processes passes.

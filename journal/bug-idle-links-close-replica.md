@@ -12,3 +12,4 @@ been idle for 30 s. A link with an accepted chunk is not idle: behind a low uplo
 **Cost.** A replaced peer dials again. 128 cooperating members that each renew one link every 30 s can still fill an origin.
 
 **Test.** `test_idle_links_give_way_to_a_downloader_and_to_an_outbound_only_source` in `tests/swarm/test_attacks.py`.
+The script on real processes passes; `publish` took 1.0 s and `fetch` 3.0 s.

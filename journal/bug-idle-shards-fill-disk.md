@@ -10,3 +10,4 @@ whichever is less. If even half of that cannot stay free, it refuses, evicts not
 **Cost.** No node fetches into the last 1 GiB, or 5%, of its disk. The spool already refuses jobs there.
 
 **Test.** `test_idle_shards_are_evicted_before_the_disk_is_full` in `tests/cache/test_shard_cache.py`.
+The script on real processes passes.

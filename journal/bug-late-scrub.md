@@ -13,3 +13,4 @@ second restart, a last copy would look like a partial download, and could be evi
 **Cost.** A shard is read once more before its first use after a start. A replica serves a file to members only once it has hashed it.
 
 **Test.** `test_restarted_cache_holds_a_shard_only_once_it_is_verified` in `tests/cache/test_shard_cache.py`.
+The script on real processes passes.

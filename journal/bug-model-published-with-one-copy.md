@@ -11,3 +11,4 @@ names the unreachable replicas in `ReplicateModel`, and the others take their sh
 
 **Test.** `test_model_is_not_published_with_one_of_two_copies` and `test_two_of_three_replicas_take_a_whole_model[unreachable]` in
 `tests/replica/test_storage.py`.
+The script on real processes passes.

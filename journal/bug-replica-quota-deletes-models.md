@@ -11,3 +11,4 @@ same block.
 
 **Test.** `test_restart_without_space_for_the_share_deletes_no_shard[lowered quota]` in `tests/replica/test_storage.py`, and
 `test_protected_shards_stay_usable_above_a_lowered_quota` in `tests/cache/test_shard_cache.py`.
+The script on real processes passes.

@@ -13,3 +13,4 @@ conditional on the row's revision, so a service that has moved meanwhile keeps i
 **Cost.** None.
 
 **Test.** `test_replica_in_a_new_directory_replaces_the_earlier_id_of_its_address` in `tests/replica/test_storage.py`.
+The script on real processes passes; 19 of 19 shards were kept.

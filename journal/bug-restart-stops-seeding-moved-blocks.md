@@ -10,3 +10,4 @@ not be fetched, although every shard was on a disk.
 **Cost.** None.
 
 **Test.** `test_added_replicas_hold_a_block_only_once_they_have_it` in `tests/replica/test_storage.py` restarts both old replicas.
+The script on real processes passes.

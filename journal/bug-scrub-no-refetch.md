@@ -13,3 +13,4 @@ unverified, changed on disk or last hashed a day ago, and fetches what is missin
 
 **Test.** `test_damaged_shard_is_fetched_again` in `tests/replica/test_storage.py`, and `test_bit_rot_in_a_running_cache_…` in
 `tests/cache/test_shard_cache.py`.
+The script on real processes passes.

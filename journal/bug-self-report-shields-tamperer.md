@@ -12,3 +12,4 @@ per node ID. A replica skips only the very report that it is checking.
 is honest with the replicas' addresses still escapes conviction, as `docs/shard-transfer.md` says: none of these is a proof.
 
 **Test.** `test_false_report_does_not_displace_a_true_one` in `tests/swarm/test_attacks.py`.
+The script on real processes passes.

@@ -12,3 +12,4 @@ page's date back, and so expire the older segments of that page.
 machine, the correction cannot be told from a shutdown of that length, and receipts still expire early by that much.
 
 **Test.** `test_receipts_archived_under_a_slow_clock_are_kept_after_its_correction` in `tests/accounting/test_redundancy.py`.
+The script on real processes passes.

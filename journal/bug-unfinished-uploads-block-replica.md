@@ -9,3 +9,4 @@
 **Cost.** An interrupted upload's chunks are idle after 60 s instead of 600 s. A second run still resumes, unless their space was needed.
 
 **Test.** `test_unfinished_uploads_block_only_their_publisher` in `tests/replica/test_storage.py`.
+The script on real processes passes; so does its variant with large manifests.

@@ -15,3 +15,4 @@ missing. The repair then writes a new file over it, or to another host.
 
 **Test.** `test_unreadable_copy_is_rewritten` in `tests/accounting/test_redundancy.py`; `test_last_copy_survives_a_temporary_read_error` guards
 the rejected design.
+The script on real processes passes; the copy was rewritten within 1 s.
