@@ -1,18 +1,21 @@
 """Prompt IDs, output text and stopping, compared with transformers on the same files.
 
-The oracle is PreTrainedTokenizerFast, which follows tokenizer.json. The model-specific classes of transformers 5.27
-rebuild the pre-tokenizer instead, which is a mistake: GPT2Tokenizer drops SmolLM2's digit splitting.
+The oracle is AutoTokenizer, with one exception. Its byte-level classes discard the pre-tokenizer of tokenizer.json,
+with which the model was trained: GPT2Tokenizer drops SmolLM2's digit splitting.
 """
 
+import itertools
 import json
 import random
 
 import pytest
-from tokenizers import Tokenizer, decoders, models, pre_tokenizers, processors
-from transformers import PreTrainedTokenizerFast
+from tokenizers import Tokenizer, decoders, models, normalizers, pre_tokenizers, processors
+from transformers import AutoTokenizer
 
+from shardex.errors import InvalidInputError
 from shardex.model.detokenizer import Detokenizer
-from shardex.model.tokenizer import ModelTokenizer
+from shardex.model.packing import list_metadata_paths
+from shardex.model.tokenizer import ModelTokenizer, select_tokenizer_files
 from tests.api.test_tokenizer import detokenize
 
 TEXT = "a b <|turn|> 123<|end|>\nGrüße <b>& 世界🙂</s> a"
@@ -25,6 +28,11 @@ OPTIONS = {"lstrip": False, "rstrip": False, "normalized": False, "single_word":
 def declare_tokens(*texts, **options):
     tokens = {str(999 + index): {"content": text, **OPTIONS, **options} for index, text in enumerate(texts)}
     return {"added_tokens_decoder": tokens}
+
+
+def load_directory(directory):
+    files = {".".join(path.relative_to(directory).parts): path.read_bytes() for path in list_metadata_paths(directory)}
+    return ModelTokenizer(dict(select_tokenizer_files(files))), AutoTokenizer.from_pretrained(directory)
 
 
 @pytest.fixture(params=["byte_level", "byte_fallback"])
@@ -46,11 +54,11 @@ def load_tokenizers(request, tmp_path):
     base.enable_truncation(5)
     base.save(str(tmp_path / "tokenizer.json"))
 
-    def load_files(config, **other_files):
+    def load_files(config, /, **other_files):
+        other_files.setdefault("config", {"model_type": "llama"})
         for name, content in {"tokenizer_config": {"chat_template": TURNS, **config}, **other_files}.items():
             (tmp_path / f"{name}.json").write_text(json.dumps(content))
-        files = {path.name: path.read_bytes() for path in tmp_path.iterdir()}
-        return ModelTokenizer(files), PreTrainedTokenizerFast.from_pretrained(tmp_path)
+        return load_directory(tmp_path)
 
     return load_files
 
@@ -134,3 +142,63 @@ def test_stop_string_matches_with_and_without_special_tokens(load_tokenizers):
             if detokenizer.is_stopped:
                 break
         assert output + detokenizer.flush_text() == min(text.split(stop)[0].replace("</s>", "") for text in texts)
+
+
+@pytest.mark.parametrize("model_type", ["llama", "mistral", "mixtral", "phi3"])
+@pytest.mark.parametrize("load_tokenizers", ["byte_fallback"], indirect=True)
+@pytest.mark.parametrize("settings", [{}, {"legacy": False}, {"legacy": True}, {"add_prefix_space": False}])
+def test_spacing_of_the_llama_class_matches(load_tokenizers, tmp_path, model_type, settings):
+    base = Tokenizer.from_file(str(tmp_path / "tokenizer.json"))
+    base.normalizer = normalizers.Sequence([normalizers.Prepend("▁"), normalizers.Replace(" ", "▁")])
+    base.pre_tokenizer = None
+    base.model = models.BPE({**base.get_vocab(), "<unk>": base.get_vocab_size()}, [("▁", "a")], byte_fallback=True)
+    base.save(str(tmp_path / "tokenizer.json"))
+    config = {"tokenizer_class": "LlamaTokenizer", "chat_template": "{{ bos_token }}" + TURNS, **settings}
+    tokenizer, oracle = load_tokenizers(config | declare_tokens("<|end|>"), config={"model_type": model_type})
+    assert tokenizer.encode_chat(MESSAGES) == oracle.apply_chat_template(MESSAGES)["input_ids"]
+    for text in (TEXT, " a", "a</s>a</s> a"):
+        assert tokenizer.encode_text(text) == (token_ids := oracle.encode(text))
+        assert detokenize(Detokenizer(tokenizer), token_ids) == oracle.decode(token_ids, skip_special_tokens=True)
+
+
+@pytest.mark.parametrize("load_tokenizers", ["byte_level"], indirect=True)
+@pytest.mark.parametrize("adds_prefix_space", [False, True])
+@pytest.mark.parametrize("name", ["GPT2Tokenizer", "Qwen2TokenizerFast", "LlamaTokenizerFast"])
+def test_prefix_space_of_a_byte_level_class_matches(load_tokenizers, name, adds_prefix_space):
+    tokenizer, oracle = load_tokenizers({"tokenizer_class": name, "add_prefix_space": adds_prefix_space})
+    assert tokenizer.encode_text("a a</s>a") == oracle.encode("a a</s>a")
+
+
+@pytest.mark.parametrize("has_default_file", [False, True])
+def test_template_files_match(load_tokenizers, tmp_path, has_default_file):
+    (directory := tmp_path / "additional_chat_templates").mkdir()
+    (directory / "tool_use.jinja").write_text("{{ tools }}" + TURNS)
+    (directory / "default.jinja" if has_default_file else tmp_path / "chat_template.jinja").write_text("a" + TURNS)
+    tokenizer, oracle = load_tokenizers({})
+    for variables in ({}, {"tools": TOOLS}):
+        expected = oracle.apply_chat_template(MESSAGES, **variables)["input_ids"]
+        assert tokenizer.encode_chat(MESSAGES, **variables) == expected
+
+
+@pytest.mark.parametrize("source", ["You have no tools.", "{% for m in messages %}{{ m['tools'] }}{% endfor %}"])
+def test_template_that_does_not_read_tools_refuses_them(load_tokenizers, source):
+    with pytest.raises(InvalidInputError, match="does not support `tools`"):
+        load_tokenizers({"chat_template": source})[0].encode_chat(MESSAGES, tools=TOOLS)
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_tokens_that_end_inside_characters_decode_as_a_whole(seed):
+    generator, pre_tokenizer = random.Random(seed), pre_tokenizers.ByteLevel(False, use_regex=False)
+    text = "".join(generator.choices("헤🙂é\ufffd"[: 1 + seed], k=400))
+    spelling = "".join(part for part, _ in pre_tokenizer.pre_tokenize_str(text))
+    inner_offsets = [offset for offset, byte in enumerate(text.encode()) if byte >> 6 == 2]
+    offsets = [0, *sorted(generator.sample(inner_offsets, 300))]  # The last character is incomplete.
+    tokens = [spelling[start:stop] for start, stop in itertools.pairwise(offsets)]
+    base = Tokenizer(models.BPE({token: index for index, token in enumerate(sorted(set(tokens)))}, []))
+    base.decoder = decoders.ByteLevel()
+    tokenizer, token_ids = (
+        ModelTokenizer({"tokenizer.json": base.to_str().encode()}),
+        list(map(base.token_to_id, tokens)),
+    )
+    for count in (64, 65, 127, 300):
+        assert detokenize(Detokenizer(tokenizer), token_ids[:count]) == base.decode(token_ids[:count])

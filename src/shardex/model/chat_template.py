@@ -8,6 +8,7 @@ from typing import Any, NoReturn
 
 import jinja2
 from jinja2.ext import Extension, loopcontrols
+from jinja2.meta import find_undeclared_variables
 from jinja2.parser import Parser
 from jinja2.sandbox import ImmutableSandboxedEnvironment
 
@@ -47,6 +48,12 @@ def _compile_template(source: str) -> jinja2.Template:
     environment.globals["raise_exception"] = _raise_template_error
     environment.globals["strftime_now"] = lambda format: datetime.now().strftime(format)
     return environment.from_string(source)
+
+
+@functools.lru_cache(maxsize=32)
+def list_template_variables(source: str) -> set[str]:
+    """Return the variables that a template reads. `render_template` must have accepted it."""
+    return find_undeclared_variables(_compile_template(source).environment.parse(source))
 
 
 def render_template(source: str, variables: Mapping[str, object]) -> str:

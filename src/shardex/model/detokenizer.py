@@ -78,9 +78,17 @@ class Detokenizer:
                 return self._filter_text(text, is_output=True)
         self._pending_token_ids.append(token_id)
         text = self._decode_pending()
-        if text.endswith(_REPLACEMENT_CHARACTER) and len(self._pending_token_ids) < _MAX_PENDING_TOKEN_COUNT:
+        if not text.endswith(_REPLACEMENT_CHARACTER):
+            return self._release_pending(text)
+        if len(self._pending_token_ids) < _MAX_PENDING_TOKEN_COUNT:
             return ""
-        return self._release_pending(text)
+        if not self._tokenizer.is_concatenative:  # Byte fallback has a token boundary after every character.
+            return self._release_pending(text)
+        # Every token may end inside a character. Only the last character can still change, so the rest is context.
+        token_ids = self._pending_token_ids[-_CONTEXT_TOKEN_COUNT:]
+        self._context_token_ids, self._pending_token_ids = token_ids[:-1], token_ids[-1:]
+        self._context_text = self._tokenizer.decode_tokens(token_ids)[:-1]
+        return self._filter_text(text[:-1], is_output=True)
 
     def flush_text(self) -> str:
         """Return the withheld text, after the last token."""

@@ -9,7 +9,7 @@ from huggingface_hub.errors import HFValidationError
 from shardex.errors import NotFoundError
 from shardex.model.checkpoint import INDEX_FILE_NAME, WEIGHTS_FILE_NAME, read_index
 from shardex.model.huggingface_config import read_config
-from shardex.model.packing import METADATA_FILE_NAMES
+from shardex.model.packing import ADAPTER_FILE_NAME, METADATA_FILE_PATTERNS
 
 
 def resolve_model_directory(hub_name_or_path: str, is_offline: bool = False) -> Path:
@@ -20,11 +20,12 @@ def resolve_model_directory(hub_name_or_path: str, is_offline: bool = False) -> 
     if path.exists():
         raise NotFoundError(f"model={hub_name_or_path!r} is a file; expected the directory that holds config.json")
     # An unsupported model is refused before its weights are downloaded.
-    names = [*METADATA_FILE_NAMES, INDEX_FILE_NAME]
-    directory = _download_files(hub_name_or_path, names, is_offline)
-    read_config(directory)
-    names += read_index(directory) if (directory / INDEX_FILE_NAME).exists() else [WEIGHTS_FILE_NAME]
-    return _download_files(hub_name_or_path, list(map(glob.escape, names)), is_offline)
+    patterns = [*METADATA_FILE_PATTERNS, ADAPTER_FILE_NAME, INDEX_FILE_NAME]
+    read_config(_download_files(hub_name_or_path, patterns, is_offline))
+    directory = _download_files(hub_name_or_path, [*patterns, WEIGHTS_FILE_NAME], is_offline)
+    if (directory / WEIGHTS_FILE_NAME).exists() or not (directory / INDEX_FILE_NAME).exists():
+        return directory  # Like transformers, prefer the single file to an index, which may be stale.
+    return _download_files(hub_name_or_path, [*patterns, *map(glob.escape, read_index(directory))], is_offline)
 
 
 def _download_files(hub_name: str, patterns: list[str], is_offline: bool) -> Path:

@@ -21,7 +21,6 @@ _SUPPORTED_VALUES: dict[str, list[object]] = {
     "mlp_bias": [False],
     "rope_interleaved": [False],
     "is_causal": [True],
-    "auto_map": [{}],
     "use_bidirectional_attention": [False],
     "attn_logit_softcapping": [],
     "final_logit_softcapping": [],
@@ -30,6 +29,7 @@ _SUPPORTED_VALUES: dict[str, list[object]] = {
     "mlp_only_layers": [[]],
     "per_layer_config": [],
 }
+_FAMILY_SETTING_NAMES = {name for family in FAMILIES.values() for name in family.setting_names}
 _UNQUANTIZED_ADVICE = "publish the original, unquantized safetensors model, with --quantize q8 or q4 to reduce its size"
 
 
@@ -109,6 +109,9 @@ def read_config(directory: Path) -> ModelConfig:
         text_settings = _extract_text_settings(settings)
         settings = text_settings or settings
         family = _find_family(settings)
+        ignored_names = _FAMILY_SETTING_NAMES.difference(family.setting_names)
+        settings = {name: value for name, value in settings.items() if name not in ignored_names}
+        _check_settings(settings, family)
         config = msgspec.convert({**family.defaults, **settings}, _Config)
         architecture = _create_architecture(config, family)
         check_architecture(architecture)
@@ -159,18 +162,25 @@ def _find_family(settings: dict[str, Any]) -> Family:
         raise InvalidInputError(
             f"model_type={settings.get('model_type')!r:.200} is not supported; expected one of {', '.join(FAMILIES)}"
         )
+    return family
+
+
+def _check_settings(settings: dict[str, Any], family: Family) -> None:
+    # Transformers ignores `auto_map` for a family that it implements. Other code describes another model.
+    for auto_class, reference in msgspec.convert(settings.get("auto_map") or {}, dict[str, Any]).items():
+        is_own_model = str(reference).rpartition(".")[2] in family.class_names
+        if "--" in str(reference) or (auto_class == "AutoModelForCausalLM" and not is_own_model):
+            raise InvalidInputError(f"auto_map={reference!r:.200} is not supported; expected {family.class_names[0]}")
     family_values: dict[str, list[object]] = {
         "architectures": [[name] for name in family.class_names],
         **({"hidden_act": ["silu", "swish"]} if family.activation == "silu" else {}),
         "hidden_activation": [family.activation],
         **({} if family.reads_layer_types else {"layer_types": []}),
-        **({} if "query_pre_attn_scalar" in family.defaults else {"query_pre_attn_scalar": []}),
     }
     for name, supported_values in (family_values | _SUPPORTED_VALUES).items():
         if (value := settings.get(name)) is not None and value not in supported_values:
             expected = " or ".join(map(repr, supported_values)) or "null"
             raise InvalidInputError(f"{name}={value!r:.200} is not supported; expected {expected}")
-    return family
 
 
 def _create_architecture(config: _Config, family: Family) -> Architecture:

@@ -5,7 +5,8 @@ import functools
 from collections.abc import Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
-from shardex.model.tokenizer import TOKENIZER_FILE_PATHS, ContextLengthError, ModelTokenizer, SamplingDefaults
+from shardex.model.generation_config import SamplingDefaults
+from shardex.model.tokenizer import ContextLengthError, ModelTokenizer, select_tokenizer_files
 from shardex.model.vocabulary import TokenTable, Vocabulary
 from shardex.model.worker import Limits
 from shardex.model.worker_pool import WorkerPool
@@ -50,7 +51,7 @@ class IsolatedTokenizer(Vocabulary):
 
 def check_tokenizer_files(files: Mapping[str, bytes]) -> SamplingDefaults:
     """Raise InvalidInputError unless a gateway can load `files` and render their chat template. It blocks."""
-    return _check_file_items(tuple(item for item in files.items() if item[0] in TOKENIZER_FILE_PATHS))
+    return _check_file_items(select_tokenizer_files(files))
 
 
 @functools.lru_cache(maxsize=1)  # Consecutive stand-ins have the same tokenizer.

@@ -30,6 +30,7 @@ from shardex.manifest.schema import (
 )
 from shardex.manifest.signing import sign_manifest
 from shardex.model.checkpoint import Checkpoint, open_checkpoint
+from shardex.model.generation_config import check_generation_settings
 from shardex.model.huggingface_config import read_json
 from shardex.model.isolated_tokenizer import check_tokenizer_files
 from shardex.model.kernels.program import GROUP_SIZE
@@ -38,11 +39,13 @@ from shardex.model.packed_file import Extent, PackedFile
 from shardex.model.quantization import select_group_dtype
 from shardex.model.safetensors_format import ITEM_SIZES_BYTES, QUANTIZED_DTYPE_NAME, encode_header
 from shardex.model.tokenizer import TOKENIZER_FILE_PATHS
+from shardex.model.tokenizer_config import TEMPLATE_DIRECTORY_NAME
 from shardex.trust.identity import Identity
 
 logger = logging.getLogger(__name__)
 
-METADATA_FILE_NAMES = ("config.json", *TOKENIZER_FILE_PATHS)
+METADATA_FILE_PATTERNS = ("config.json", *TOKENIZER_FILE_PATHS, f"{TEMPLATE_DIRECTORY_NAME}/*.jinja")
+ADAPTER_FILE_NAME = "adapter_config.json"  # Transformers applies the adapter that it describes.
 DRAFT_FILE_NAME = "draft-model.weights"  # A safetensors file, under a suffix that `fetch` does not export.
 MIN_BLOCK_COUNT = 4
 # Without an explicit block count, a model gets the fewest blocks whose mean size is at most this.
@@ -87,6 +90,9 @@ def pack_model(
     """
     _check_options(name, options)
     checkpoint = open_checkpoint(directory)
+    if (directory / ADAPTER_FILE_NAME).exists():
+        raise InvalidInputError(f"{directory / ADAPTER_FILE_NAME} is not supported; merge the adapter, and remove it")
+    check_generation_settings(directory)
     metadata_files = _open_metadata_files(directory)
     _check_tokenizer(directory, metadata_files)
     if text_settings := checkpoint.config.text_settings:
@@ -168,13 +174,17 @@ def _select_block_count(checkpoint: Checkpoint, options: PackingOptions, contrac
     return block_count
 
 
+def list_metadata_paths(directory: Path) -> list[Path]:
+    return [path for pattern in METADATA_FILE_PATTERNS for path in sorted(directory.glob(pattern))]
+
+
 def _open_metadata_files(directory: Path) -> dict[str, PackedFile]:
     files = {}
-    for path in (directory / name for name in METADATA_FILE_NAMES):
+    for path in list_metadata_paths(directory):
         if path.is_file():
             size_bytes = path.stat().st_size
             limits.check_range(f"{path}: size_bytes", size_bytes, 1, limits.MAX_METADATA_FILE_SIZE_BYTES)
-            files[path.name] = PackedFile(b"", [Extent(path, 0, size_bytes)])
+            files[".".join(path.relative_to(directory).parts)] = PackedFile(b"", [Extent(path, 0, size_bytes)])
     return files
 
 

@@ -3,14 +3,14 @@
 import codecs
 import logging
 from collections.abc import Mapping, Sequence
-from typing import Annotated
 
 import msgspec
 from tokenizers import Tokenizer, models
 
 from shardex.errors import InvalidInputError
-from shardex.model.chat_template import render_template
-from shardex.model.tokenizer_config import TokenizerConfig
+from shardex.model.chat_template import list_template_variables, render_template
+from shardex.model.generation_config import SamplingDefaults
+from shardex.model.tokenizer_config import TEMPLATE_PATH_PREFIX, TokenizerConfig
 from shardex.model.vocabulary import Vocabulary, extract_token_table, raise_tokenizer_error
 
 TOKENIZER_FILE_PATHS = (
@@ -26,15 +26,25 @@ _CHUNK_LENGTH = 1 << 14
 _MAX_BOUNDARY_TOKEN_COUNT = 256  # The allowance for the tokens that splitting a text at one index adds.
 
 
-class SamplingDefaults(msgspec.Struct, frozen=True):
-    """The settings of generation_config.json that replace an omitted parameter, as in vLLM."""
+class _ModelConfig(msgspec.Struct):
+    """What a tokenizer needs of config.json."""
 
-    temperature: Annotated[float, msgspec.Meta(ge=0, le=100)] | None = None
-    top_p: Annotated[float, msgspec.Meta(ge=0, le=1)] | None = None
-    top_k: Annotated[int, msgspec.Meta(ge=-1, lt=1 << 31)] | None = None
-    min_p: Annotated[float, msgspec.Meta(ge=0, le=1)] | None = None
-    repetition_penalty: Annotated[float, msgspec.Meta(ge=0.01, le=100)] | None = None
-    max_new_tokens: Annotated[int, msgspec.Meta(ge=1)] | None = None
+    model_type: str | None = None
+    tokenizer_class: str | None = None
+
+
+def is_tokenizer_file(path: str) -> bool:
+    return path in ("config.json", *TOKENIZER_FILE_PATHS) or path.startswith(TEMPLATE_PATH_PREFIX)
+
+
+def select_tokenizer_files(files: Mapping[str, bytes]) -> tuple[tuple[str, bytes], ...]:
+    """Return the paths and contents that determine a model's tokenizer, so that models of any size can share it."""
+    try:
+        config = msgspec.json.decode(files.get("config.json", b"{}").removeprefix(codecs.BOM_UTF8), type=_ModelConfig)
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise_tokenizer_error(error, "cannot read config.json")
+    selected = {path: content for path, content in files.items() if is_tokenizer_file(path)}
+    return tuple((selected | {"config.json": msgspec.json.encode(config)}).items())
 
 
 class ContextLengthError(InvalidInputError):
@@ -45,7 +55,7 @@ class ModelTokenizer(Vocabulary):
     """A tokenizer, chat template and sampling defaults. Its work is unbounded; services use `IsolatedTokenizer`."""
 
     def __init__(self, files: Mapping[str, bytes]) -> None:
-        """`files` maps those of TOKENIZER_FILE_PATHS that the model has to their content.
+        """`files` maps the model's paths that pass `is_tokenizer_file` to their content.
 
         A model without tokenizer.json takes only token IDs, and every token decodes to the empty string.
         """
@@ -54,7 +64,7 @@ class ModelTokenizer(Vocabulary):
             self._tokenizer = (
                 Tokenizer.from_buffer(files["tokenizer.json"]) if has_vocabulary else Tokenizer(models.BPE())
             )
-            self._config = TokenizerConfig(files)
+            self._config = TokenizerConfig(files, self._tokenizer)
             if has_vocabulary:
                 self._config.configure_tokenizer(self._tokenizer)
         except BaseException as error:
@@ -100,12 +110,13 @@ class ModelTokenizer(Vocabulary):
         source = templates.get("tool_use" if has_tools and "tool_use" in templates else "default")
         if source is None:
             raise InvalidInputError("the model has no chat template; use /v1/completions")
-        if has_tools and "tools" not in source:
-            raise InvalidInputError("the model's chat template does not support `tools`")
         defaults = {"tools": None, "documents": None, "add_generation_prompt": True}
-        return render_template(
+        text = render_template(
             source, {**self._config.template_variables, **defaults, **variables, "messages": messages}
         )
+        if has_tools and "tools" not in list_template_variables(source):
+            raise InvalidInputError("the model's chat template does not support `tools`")
+        return text
 
     def check_chat_template(self) -> None:
         """Raise InvalidInputError if the model has a chat template that fails on the simplest conversation."""

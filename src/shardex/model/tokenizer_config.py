@@ -4,10 +4,21 @@ import json
 from collections.abc import Mapping
 from typing import Any
 
-from tokenizers import AddedToken, Tokenizer
+from tokenizers import AddedToken, Tokenizer, decoders, pre_tokenizers
 
+TEMPLATE_DIRECTORY_NAME = "additional_chat_templates"
+# A manifest's path is one component, so a file of that directory is published under this prefix.
+TEMPLATE_PATH_PREFIX = f"{TEMPLATE_DIRECTORY_NAME}."
+_SPACE_MARK = "\u2581"
+_LLAMA_TOKENS = {"bos_token": "<s>", "eos_token": "</s>", "unk_token": "<unk>"}
 _STANDARD_TOKEN_NAMES = ("bos_token", "eos_token", "unk_token", "sep_token", "pad_token", "cls_token", "mask_token")
 _TOKEN_OPTIONS = ("single_word", "lstrip", "rstrip", "normalized", "special")
+
+
+def get_source_path(manifest_path: str) -> str:
+    """Return where transformers expects a manifest's file, within a model's directory."""
+    name = manifest_path.removeprefix(TEMPLATE_PATH_PREFIX)
+    return f"{TEMPLATE_DIRECTORY_NAME}/{name}" if name != manifest_path else name
 
 
 def _parse_token(value: str | dict[str, Any], **overrides: bool) -> AddedToken:
@@ -19,11 +30,22 @@ def _parse_token(value: str | dict[str, Any], **overrides: bool) -> AddedToken:
 class TokenizerConfig:
     """Malformed files raise an exception of any type."""
 
-    def __init__(self, files: Mapping[str, bytes]) -> None:
-        config, token_map, added_ids = (
+    def __init__(self, files: Mapping[str, bytes], tokenizer: Tokenizer) -> None:
+        config, token_map, added_ids, model_config = (
             json.loads(files.get(path, b"{}"))
-            for path in ("tokenizer_config.json", "special_tokens_map.json", "added_tokens.json")
+            for path in ("tokenizer_config.json", "special_tokens_map.json", "added_tokens.json", "config.json")
         )
+        class_name = str(config.get("tokenizer_class") or model_config.get("tokenizer_class")).removesuffix("Fast")
+        steps = (tokenizer.pre_tokenizer, tokenizer.decoder)
+        is_byte_level = any(b'"ByteLevel"' in step.__getstate__() for step in steps if step)
+        # AutoTokenizer follows tokenizer.json instead for the other families, and for a byte-level vocabulary.
+        self._is_llama = (
+            class_name == "LlamaTokenizer" and model_config.get("model_type") == "llama" and not is_byte_level
+        )
+        self._is_legacy, self._adds_prefix_space = config.get("legacy"), config.get("add_prefix_space")
+        self._is_byte_level_class = class_name in ("GPT2Tokenizer", "Qwen2Tokenizer")
+        if self._is_llama:
+            config = _LLAMA_TOKENS | config
         if "added_tokens_decoder" in config:  # It supersedes the other two files.
             token_map, added_ids = {}, {}
         extra_tokens = config.get("extra_special_tokens") or config.get("additional_special_tokens")
@@ -50,14 +72,11 @@ class TokenizerConfig:
         self._declared_tokens = [_parse_token(declared[token_id]) for token_id in sorted(declared, key=int)]
         self._splits_special_tokens = bool(config.get("split_special_tokens"))
         self.template_variables: dict[str, str] = {name: token.content for name, token in self._named_tokens.items()}
-        source = (
-            files["chat_template.jinja"].decode() if "chat_template.jinja" in files else config.get("chat_template")
-        )
-        entries = [{"name": "default", "template": source}] if isinstance(source, str) else source or []
-        self.chat_templates = {entry["name"]: str(entry["template"]) for entry in entries}
+        self.chat_templates = _read_templates(files, config)
 
     def configure_tokenizer(self, tokenizer: Tokenizer) -> None:
-        """Add the tokens that tokenizer.json lacks or declares with other options."""
+        """Set the spacing, and add the tokens that tokenizer.json lacks or declares with other options."""
+        self._configure_spaces(tokenizer)
         existing = tokenizer.get_added_tokens_decoder().values()
         existing_reprs = set(map(repr, existing))
         tokens = [token for token in self._declared_tokens if repr(token) not in existing_reprs]
@@ -67,3 +86,29 @@ class TokenizerConfig:
             token.special |= token.content in self.template_variables.values()
         tokenizer.add_tokens(tokens)
         tokenizer.encode_special_tokens = self._splits_special_tokens
+
+    def _configure_spaces(self, tokenizer: Tokenizer) -> None:
+        """Apply `legacy` and `add_prefix_space`, which the tokenizer's class prefers to tokenizer.json."""
+        if self._is_llama:
+            adds_space = self._adds_prefix_space is not False
+            scheme = "never" if not adds_space else "always" if self._is_legacy else "first"
+            tokenizer.normalizer = None
+            tokenizer.pre_tokenizer = pre_tokenizers.Metaspace(_SPACE_MARK, scheme, split=False)
+            steps = [decoders.Replace(_SPACE_MARK, " "), decoders.ByteFallback(), decoders.Fuse()]
+            tokenizer.decoder = decoders.Sequence([*steps, decoders.Strip(" ", 1)] if adds_space else steps)
+        elif self._is_byte_level_class and (step := tokenizer.pre_tokenizer):
+            parts: Any = step if isinstance(step, pre_tokenizers.Sequence) else [step]
+            for each in parts:
+                if isinstance(each, pre_tokenizers.ByteLevel):
+                    each.add_prefix_space = bool(self._adds_prefix_space)
+
+
+def _read_templates(files: Mapping[str, bytes], config: dict[str, Any]) -> dict[str, str]:
+    """Return the chat templates by name. Any template file supersedes all those of `config`."""
+    templates = {"default": files["chat_template.jinja"].decode()} if "chat_template.jinja" in files else {}
+    for path, content in files.items():
+        if path.startswith(TEMPLATE_PATH_PREFIX):
+            templates[path.removeprefix(TEMPLATE_PATH_PREFIX).removesuffix(".jinja")] = content.decode()
+    source = config.get("chat_template")
+    entries = [{"name": "default", "template": source}] if isinstance(source, str) else source or []
+    return templates or {entry["name"]: str(entry["template"]) for entry in entries}

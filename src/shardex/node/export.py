@@ -19,6 +19,7 @@ from shardex.model.layout import get_tensor_shapes
 from shardex.model.matrix import iterate_row_slices
 from shardex.model.quantization import get_value_shape, widen_values
 from shardex.model.safetensors_format import encode_header, read_tensors
+from shardex.model.tokenizer_config import get_source_path
 from shardex.node.directory import hold_lock
 from shardex.node.loading import ProgressCallback
 from shardex.node.runtime import Node
@@ -37,8 +38,9 @@ async def export_model(
     output_directory.parent.mkdir(parents=True, exist_ok=True)
     files = [file for file in manifest.content.files if file.path.endswith(_EXPORTED_SUFFIXES)]
     with _create_staging_directory(output_directory) as directory:
-        output_paths = {file: directory / file.path for file in files}
+        output_paths = {file: directory / get_source_path(file.path) for file in files}
         for path in output_paths.values():
+            path.parent.mkdir(exist_ok=True)
             path.touch()
         await node.swarm.export(manifest, output_paths, on_progress)
         node.trust.require(manifest)

@@ -15,7 +15,7 @@ from typing import Literal
 from shardex.clock import get_monotonic_s
 from shardex.errors import NotFoundError, OverloadedError, RevokedError, UnavailableError, VerificationError
 from shardex.manifest.schema import VerifiedManifest
-from shardex.model.packing import METADATA_FILE_NAMES, PackedModel, PackingOptions, pack_model
+from shardex.model.packing import PackedModel, PackingOptions, list_metadata_paths, pack_model
 from shardex.node.messages import ListReplicas, PublishManifest
 from shardex.node.replication import ReplicateModel, ReplicationStatus
 from shardex.node.runtime import Node
@@ -118,7 +118,7 @@ async def _pack_in_thread(
 
 
 def _read_modification_times(directory: Path) -> dict[Path, int]:
-    paths = [*directory.glob("*.safetensors"), *(directory / name for name in METADATA_FILE_NAMES)]
+    paths = [*directory.glob("*.safetensors"), *list_metadata_paths(directory)]
     return {path: path.stat().st_mtime_ns for path in paths if path.exists()}
 
 

@@ -7,10 +7,10 @@ import msgspec
 from msgspec import Meta, Struct
 
 from shardex.errors import InvalidInputError
+from shardex.model.generation_config import SamplingDefaults
 from shardex.model.grammar import create_json_grammar
 from shardex.model.job import Sampling
 from shardex.model.selection import MAX_TOP_COUNT, Adjustments
-from shardex.model.tokenizer import SamplingDefaults
 
 MAX_BODY_SIZE_BYTES = 1 << 20
 MAX_MESSAGE_COUNT = 1024

@@ -9,7 +9,7 @@ from collections.abc import Sequence
 from shardex.errors import InvalidInputError, ShardexError, UnavailableError
 from shardex.manifest.schema import VerifiedManifest
 from shardex.model.isolated_tokenizer import IsolatedTokenizer
-from shardex.model.tokenizer import TOKENIZER_FILE_PATHS
+from shardex.model.tokenizer import is_tokenizer_file, select_tokenizer_files
 from shardex.node.loading import read_file
 from shardex.node.runtime import Node
 
@@ -63,9 +63,11 @@ class TokenizerCache:
         return load
 
     async def _load_tokenizer(self, manifest: VerifiedManifest) -> IsolatedTokenizer | ShardexError:
-        files = [file for file in manifest.content.metadata_files if file.path in TOKENIZER_FILE_PATHS]
+        files = [file for file in manifest.content.metadata_files if is_tokenizer_file(file.path)]
         try:
-            contents = tuple([(file.path, bytes(await read_file(self._node, manifest, file))) for file in files])
+            contents = select_tokenizer_files(
+                {file.path: bytes(await read_file(self._node, manifest, file)) for file in files}
+            )
             async with self._signer_locks[manifest.content.signer_id]:
                 tokenizer = self._tokenizers.get(contents) or await IsolatedTokenizer.load_files(dict(contents))
             return self._tokenizers.setdefault(contents, tokenizer)

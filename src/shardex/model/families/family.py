@@ -19,6 +19,8 @@ class Family(NamedTuple):
 
     class_names: tuple[str, ...]  # The accepted values of `architectures` in config.json.
     defaults: Mapping[str, Any] = {}  # Of the settings that config.json omits, as in transformers.
+    # Of the settings that only some families have, those that transformers reads for this one. It ignores the others.
+    setting_names: tuple[str, ...] = ()
     # Whether a layer has a sliding window, given its index and the settings; unless `layer_types` lists them.
     has_window: Callable[[int, Mapping[str, Any]], bool] = lambda index, settings: False
     reads_layer_types: bool = False

@@ -2,4 +2,4 @@
 
 from shardex.model.families.family import Family
 
-FAMILY = Family(("LlamaForCausalLM", "LLaMAForCausalLM"))
+FAMILY = Family(("LlamaForCausalLM", "LLaMAForCausalLM"), setting_names=("attention_bias", "mlp_bias"))

@@ -11,6 +11,7 @@ FAMILY = Family(
         "use_sliding_window": False,
         "max_window_layers": 28,
     },
+    setting_names=("use_sliding_window",),
     has_window=lambda index, settings: index >= settings["max_window_layers"],
     reads_layer_types=True,
     has_qkv_biases=True,
