@@ -45,6 +45,10 @@ class OverloadedError(UnavailableError):
     """A bounded queue or quota is full."""
 
 
+class NoRouteError(UnavailableError):
+    """A block of the model has no reachable member."""
+
+
 class LeaseExpiredError(UnavailableError):
     """The node has no trust lease, so it cannot know whether a manifest is revoked."""
 

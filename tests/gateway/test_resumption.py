@@ -94,15 +94,28 @@ async def test_failover_recomputes_every_block_if_caches_cannot_be_reused(model,
     assert failover.resumption.can_resume(failover.source, failover.members) == expected
 
 
+async def hand_over(attempt, members, offering_members):
+    for index, member in enumerate(members):
+        member.connection.call = mock.AsyncMock()
+        member.loaded_blocks = [("manifest", index)] if member in offering_members else []
+    Resumption(mock.Mock(), mock.Mock(select_route=lambda *_: [members])).start_due_handover(attempt)
+    await asyncio.sleep(0)
+
+
+async def test_handover_keeps_the_attempt_if_the_replacement_has_withdrawn_too(model):
+    attempt = Failover(model).source
+    attempt.ticket = Ticket(TICKET_ID, "manifest", 1, 400, Sampling(), list("abcd"), [], [])
+    first, _, third, last = attempt.members
+    await hand_over(attempt, [first, replacement := create_member("r"), third, last], [first, third, last])
+    assert (replacement.connection.call.call_count, attempt.end.call_count) == (1, 0)
+
+
 async def test_handover_prepares_no_member_that_holds_evidence_of_the_ticket(model):
     """A prepared prefix is stored under the same ticket ID, and would replace that member's edges."""
     attempt = Failover(model).source
     attempt.ticket = Ticket(TICKET_ID, "manifest", 1, 400, Sampling(), list("abcd"), [], [])
     first, _, third, last = attempt.members
     members = [first, third, create_member("r"), last]
-    for member in members:
-        member.connection.call = mock.AsyncMock()
-    Resumption(mock.Mock(), mock.Mock(select_route=lambda *_: [members])).start_due_handover(attempt)
-    await asyncio.sleep(0)
+    await hand_over(attempt, members, members)
     attempt.end.assert_called_once()
     assert [member.connection.call.call_count for member in members] == [0, 0, 1, 0]

@@ -17,10 +17,12 @@ from shardex.coordinator.placement.model import BlockCost, estimate_block_costs
 from shardex.coordinator.placement.planner import PlacementInput, Planner
 from shardex.coordinator.placement.presence import find_capable_members
 from shardex.errors import UnavailableError
+from shardex.manifest.schema import VerifiedManifest
 from shardex.node.link import RENEWAL_INTERVAL_S
 from shardex.node.messages import MemberFaults
 from shardex.node.runtime import Node
-from shardex.registry.records import MemberRecord
+from shardex.registry.manifest_use import list_used_ids, open_use_table
+from shardex.registry.records import MemberRecord, ModelRecord
 from shardex.store.table import Table, refresh_tables
 from shardex.tasks import wait_for_event
 from shardex.transport.connection import Connection
@@ -56,6 +58,7 @@ class PlacementService:
         self._leases = leases
         self._get_faults = get_faults
         self._leader = Table(node.store, "placement", str)
+        self._manifest_use = open_use_table(node.store)
         self._leader_revision = 0
         self._leader_changed_at_s = get_monotonic_s()
         self._block_costs: dict[str, tuple[BlockCost, ...]] = {}
@@ -104,7 +107,7 @@ class PlacementService:
         """Return the time spent planning."""
         registry = self._registry
         faults = await self._collect_present_members()
-        await refresh_tables(registry.store, [*registry.mirrored_tables, registry.demand])
+        await refresh_tables(registry.store, [*registry.mirrored_tables, registry.demand, self._manifest_use])
         started_at_s = get_monotonic_s()
         present_ids = find_capable_members(registry.members.rows, faults)
         changes = planner.plan_round(self._create_input(present_ids), started_at_s)
@@ -113,11 +116,23 @@ class PlacementService:
         await self._commit_changes(dict(itertools.islice(changes.items(), MAX_CHANGE_COUNT_PER_ROUND)))
         return planning_s
 
+    def _list_placed_manifests(self) -> list[VerifiedManifest]:
+        """A manifest that no name refers to keeps its members while a gateway has requests for it."""
+        registry = self._registry
+        manifests = registry.list_current_manifests()
+        if retired_ids := list_used_ids(self._manifest_use) - {manifest.manifest_id for manifest in manifests}:
+            retired_ids &= {record.block.manifest_id for record in registry.members.rows.values() if record.block}
+        return manifests + [
+            manifest
+            for manifest in filter(None, map(registry.get_manifest, sorted(retired_ids)))
+            if not registry.is_revoked(ModelRecord(manifest.manifest_id, manifest.content.signer_id, 0.0))
+        ]
+
     def _create_input(self, present_ids: set[str]) -> PlacementInput:
         registry = self._registry
         self._block_costs = {
             manifest.manifest_id: self._block_costs.get(manifest.manifest_id) or estimate_block_costs(manifest)
-            for manifest in registry.list_current_manifests()
+            for manifest in self._list_placed_manifests()
         }
         demand: dict[str, float] = collections.defaultdict(float)
         for report in registry.demand.rows.values():

@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import Awaitable, Callable
 
 from shardex.clock import get_monotonic_s
-from shardex.errors import OverloadedError, ShardexError
+from shardex.errors import NoRouteError, OverloadedError, ShardexError
 from shardex.gateway.api.responses import ResponseEncoder
 from shardex.gateway.api.streaming import EventStream
 
@@ -16,7 +16,7 @@ _GenerateChoice = Callable[[int], Awaitable[bytes]]
 
 
 class Batch:
-    """The first choice decides admission: the others start with its first output, and wait if they are refused.
+    """The first choice decides admission: the others start with its first output, and wait for room or a route.
 
     The failure of a later choice is reported in that choice, and not as an HTTP error.
     """
@@ -27,6 +27,7 @@ class Batch:
         self._semaphore = asyncio.Semaphore(MAX_RUNNING_CHOICE_COUNT)
         self._is_admitted = asyncio.Event()
         self._started_indexes: set[int] = set()
+        self._generating_indexes: set[int] = set()  # Running, with a token that may not have been sent.
         self._ended_indexes: set[int] = set()
         self._body_parts: list[bytes] = []
         self._add_part: Callable[[bytes], None] = stream.send_event if stream else self._body_parts.append
@@ -42,6 +43,9 @@ class Batch:
             for task in tasks:
                 task.cancel()
         return b"".join(self._body_parts)
+
+    def record_token(self, index: int) -> None:
+        self._generating_indexes.add(index)
 
     def record_output(self, index: int) -> None:
         self._started_indexes.add(index)
@@ -70,9 +74,14 @@ class Batch:
             except ShardexError as error:
                 if not self._is_admitted.is_set():
                     raise
-                if self._started_indexes - self._ended_indexes:
+                self._generating_indexes.discard(index)
+                if (self._started_indexes | self._generating_indexes) - self._ended_indexes:
                     self._progressed_at_s = get_monotonic_s()
                 is_expired = get_monotonic_s() > self._progressed_at_s + ADMISSION_TIMEOUT_S
-                if index in self._started_indexes or is_expired or not isinstance(error, OverloadedError):
+                if (
+                    index in self._started_indexes
+                    or is_expired
+                    or not isinstance(error, OverloadedError | NoRouteError)
+                ):
                     return self._encoder.fail_choice(index, error)
             await asyncio.sleep(ADMISSION_RETRY_INTERVAL_S)

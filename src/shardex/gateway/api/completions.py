@@ -88,7 +88,8 @@ class CompletionRoutes:
         ):
             return forwarded
         try:
-            return await self._serve_locally(request, caller, parameters, manifest, received_at_s)
+            with self._models.use_reporter.hold_manifest(manifest_id):
+                return await self._serve_locally(request, caller, parameters, manifest, received_at_s)
         except ContextLengthError as error:
             if isinstance(parameters, ChatParameters):
                 raise ChatContextLengthError(str(error)) from None
@@ -215,6 +216,8 @@ class CompletionRoutes:
 
         def handle_first_token() -> None:
             self._metrics.record_first_token(get_monotonic_s() - completion.received_at_s)
+            if batch:
+                batch.record_token(completion.choice_index)
             if batch and token_stream:
                 batch.record_output(completion.choice_index)
 
@@ -230,7 +233,7 @@ class CompletionRoutes:
         self._fair_share.acquire(request.manifest.manifest_id, request.account_id)
         try:
             record = await self._engine.generate(request, sink)
-            last_bytes = sink.output.finish_output(record)
+            last_bytes = await sink.output.finish_output(record)
         except BaseException as error:
             sink.is_sent.set_result(False)
             # Full verification has a separate cap.

@@ -1,5 +1,6 @@
 """Log probabilities, in the formats of both completion routes."""
 
+import codecs
 from collections.abc import Mapping, Sequence
 from typing import Any
 
@@ -16,15 +17,16 @@ class LogprobEncoder:
         self._tokens = tokens
         self._is_chat = is_chat
         self._text_offset = 0
+        self._decoder = codecs.getincrementaldecoder("utf-8")("replace")
 
     def encode_tokens(self, first_position: int, token_ids: Sequence[int]) -> dict[str, Any]:
         positions = range(first_position, first_position + len(token_ids))
         if self._is_chat:
             return {"content": [self._encode_chat_token(self._tokens[position]) for position in positions]}
         texts, offsets = list(map(self._get_text, token_ids)), []
-        for text in texts:
+        for token_id in token_ids:  # The tokens of one character share its offset.
             offsets.append(self._text_offset)
-            self._text_offset += len(text)
+            self._text_offset += len(self._decoder.decode(self._tokenizer.get_token_bytes(token_id)))
         tokens = list(map(self._tokens.get, positions))
         return {
             "tokens": texts,

@@ -12,6 +12,7 @@ from shardex.gateway.engine import Engine
 from shardex.manifest.schema import VerifiedManifest
 from shardex.node.runtime import Node
 from shardex.registry.coverage import Coverage
+from shardex.registry.manifest_use import ManifestUseReporter
 from shardex.registry.records import ApiKeyRecord
 
 
@@ -19,6 +20,7 @@ class ModelRoutes:
     def __init__(
         self, node: Node, engine: Engine, tokenizers: TokenizerCache, coverage: Coverage, forwarder: Forwarder
     ) -> None:
+        self.use_reporter = ManifestUseReporter(node.registry, node.node_id)
         self._node = node
         self._engine = engine
         self._tokenizers = tokenizers

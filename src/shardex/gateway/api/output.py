@@ -1,7 +1,8 @@
 """Turns the tokens of one generation into response bytes, and decides when it stops."""
 
-import itertools
 from typing import Any
+
+import msgspec
 
 from shardex.gateway.api.logprobs import LogprobEncoder
 from shardex.gateway.api.parameters import ChatParameters, Parameters
@@ -11,6 +12,8 @@ from shardex.gateway.request import GenerationRequest
 from shardex.ledger.records import RequestRecord
 from shardex.model.detokenizer import Detokenizer
 from shardex.model.vocabulary import Vocabulary
+
+MAX_PART_TOKEN_COUNT = 32  # Whose log probabilities are encoded in one iteration of the event loop.
 
 
 class OutputBuffer:
@@ -60,20 +63,7 @@ class OutputBuffer:
     def take_events(self) -> bytes:
         """Return the events of the tokens added since the last call."""
         start, self._taken_count = self._taken_count, len(self.token_ids)
-        encode_event, index = self._encoder.encode_token_event, self._choice_index
-        if self._logprobs or self._echo_text:
-            return b"".join(
-                encode_event(
-                    index,
-                    self._take_echo_text() + self._texts[row],
-                    self.token_ids[row],
-                    self._encode_logprobs(row, row + 1),
-                )
-                for row in range(start, self._taken_count)
-            )
-        if start == self._taken_count - 1:
-            return encode_event(index, self._texts[start], self.token_ids[start])
-        return b"".join(map(encode_event, itertools.repeat(index), self._texts[start:], self.token_ids[start:]))
+        return self._encoder.take_opening() + self._encode_events(start, self._taken_count)
 
     def end_output(self) -> None:
         """Decode the rest of the output. A failure here precedes the record, and so costs nothing."""
@@ -86,31 +76,52 @@ class OutputBuffer:
             reason = "tool_calls"
         if self._parameters.parallel_tool_calls is False:
             calls = calls[:1]
-        events, token_ids, logprobs = b"", self.token_ids, None
-        if not (self._parameters.stream and token_ids):
-            logprobs = self._encode_logprobs(0, len(token_ids))
-        if self._parameters.stream:
-            events, token_ids = self.take_events(), []
-        else:
-            text = "".join(self._texts) + text
-        self._last_events = events
-        self._choice = self._encoder.create_choice(
-            self._choice_index, self._take_echo_text() + text, token_ids, reason, calls, logprobs
-        )
+        self._last_text, self._finish_reason, self._calls = text, reason, calls
 
-    def finish_output(self, record: RequestRecord) -> bytes:
+    async def finish_output(self, record: RequestRecord) -> bytes:
         """Return what is left to send, after `end_output`."""
-        return self._last_events + self._encoder.finish_choice(self._choice, len(self.token_ids), self._request, record)
+        events, text, token_ids, logprobs = [], self._last_text, self.token_ids, None
+        if self._parameters.stream and token_ids:
+            for start in range(self._taken_count, len(token_ids), MAX_PART_TOKEN_COUNT):
+                if self._logprobs:
+                    await self._encoder.wait_for_turn()
+                if not start and self._parameters.echo:  # The first event also holds the prompt.
+                    events.append(self._encode_event(0, await self._encode_first_logprobs(1)))
+                stop = min(start + MAX_PART_TOKEN_COUNT, len(token_ids))
+                events.append(self._encode_events(max(start, bool(self._parameters.echo)), stop))
+            token_ids = []
+        else:
+            text, logprobs = "".join(self._texts) + text, await self._encode_first_logprobs(len(token_ids))
+        choice = self._encoder.create_choice(
+            self._choice_index, self._take_echo_text() + text, token_ids, self._finish_reason, self._calls, logprobs
+        )
+        last_bytes = self._encoder.finish_choice(choice, len(self.token_ids), self._request, record)
+        return b"".join([self._encoder.take_opening(), *events, last_bytes])
 
     def _take_echo_text(self) -> str:
         text, self._echo_text = self._echo_text, ""
         return text
 
-    def _encode_logprobs(self, start: int, stop: int) -> dict[str, Any] | None:
-        """Encode output tokens `start` to `stop`. An echoed prompt precedes the first."""
+    def _encode_events(self, start: int, stop: int) -> bytes:
+        logprobs, offset = self._logprobs, len(self._request.prompt_token_ids)
+        return b"".join(
+            self._encode_event(row, logprobs.encode_tokens(offset + row, [token_id]) if logprobs else None)
+            for row, token_id in enumerate(self.token_ids[start:stop], start)
+        )
+
+    def _encode_event(self, row: int, logprobs: dict[str, Any] | None) -> bytes:
+        text = self._take_echo_text() + self._texts[row]
+        return self._encoder.encode_token_event(self._choice_index, text, self.token_ids[row], logprobs)
+
+    async def _encode_first_logprobs(self, token_count: int) -> dict[str, Any] | None:
+        """Encode the first `token_count` output tokens, after an echoed prompt, in parts."""
         if self._logprobs is None:
             return None
         prompt_ids = self._request.prompt_token_ids
-        if self._parameters.echo and not start:
-            return self._logprobs.encode_tokens(0, prompt_ids + self.token_ids[:stop])
-        return self._logprobs.encode_tokens(len(prompt_ids) + start, self.token_ids[start:stop])
+        token_ids, result = prompt_ids + self.token_ids[:token_count], self._logprobs.encode_tokens(0, [])
+        for start in range(0 if self._parameters.echo else len(prompt_ids), len(token_ids), MAX_PART_TOKEN_COUNT):
+            await self._encoder.wait_for_turn()
+            part = self._logprobs.encode_tokens(start, token_ids[start : start + MAX_PART_TOKEN_COUNT])
+            for name, values in part.items():
+                result[name].append(msgspec.Raw(msgspec.json.encode(values)[1:-1]))  # The elements of the array.
+        return result

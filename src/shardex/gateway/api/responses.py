@@ -1,5 +1,6 @@
 """The JSON bodies and server-sent events of completions."""
 
+import asyncio
 import time
 from collections.abc import Sequence
 from typing import Any
@@ -45,7 +46,9 @@ class ResponseEncoder:
         self._cached_token_count = 0
         self._output_token_count = 0
         self._is_chat = isinstance(parameters, ChatParameters)
-        self._started_indexes: set[int] = set()
+        self._needs_opening = self._is_chat and bool(parameters.stream)
+        self._has_tools = bool(parameters.get_callable_tool_names())
+        self._turn_lock = asyncio.Lock()
         self._ended_choices: dict[int, dict[str, Any]] = {}
         self._provenances: dict[int, dict[str, Any]] = {}  # Of the choices that succeeded.
         chat_object = "chat.completion.chunk" if parameters.stream else "chat.completion"
@@ -58,10 +61,29 @@ class ResponseEncoder:
         if parameters.stream and parameters.stream_options and parameters.stream_options.include_usage:
             self._header["usage"] = None
 
-    def encode_token_event(self, index: int, text: str, token_id: int, logprobs: dict[str, Any] | None = None) -> bytes:
-        return frame_event(
-            _encode_json({**self._header, "choices": [self.create_choice(index, text, [token_id], logprobs=logprobs)]})
+    async def wait_for_turn(self) -> None:
+        """Let the event loop run between the parts of a large response, however many of its choices end together."""
+        async with self._turn_lock:
+            await asyncio.sleep(0)
+
+    def take_opening(self) -> bytes:
+        """Return the events that must precede a chat stream's first token, once.
+
+        OpenAI's SDKs append each new choice to a list, and apply a choice's first log probabilities twice.
+        """
+        if not self._needs_opening:
+            return b""
+        self._needs_opening = False
+        choices = [self.create_choice(index, "", []) for index in range(self.choice_count)]
+        return b"".join(
+            self._encode_event({**choice, "delta": {"role": "assistant", **choice["delta"]}}) for choice in choices
         )
+
+    def _encode_event(self, choice: dict[str, Any]) -> bytes:
+        return frame_event(_encode_json({**self._header, "choices": [choice]}))
+
+    def encode_token_event(self, index: int, text: str, token_id: int, logprobs: dict[str, Any] | None = None) -> bytes:
+        return self._encode_event(self.create_choice(index, text, [token_id], logprobs=logprobs))
 
     def create_choice(
         self,
@@ -75,9 +97,10 @@ class ResponseEncoder:
         choice: dict[str, Any] = {"index": index, "finish_reason": finish_reason, "logprobs": logprobs}
         if self._is_chat:
             message: dict[str, Any] = {"content": text}
-            if index not in self._started_indexes:
-                self._started_indexes.add(index)
+            if not self._parameters.stream:
                 message["role"] = "assistant"
+            if self._has_tools and not (text or finish_reason):
+                message["content"] = None  # A reply that is only calls has none.
             if tool_calls:
                 if self._parameters.stream:
                     tool_calls = [{"index": call_index, **call} for call_index, call in enumerate(tool_calls)]
@@ -105,13 +128,17 @@ class ResponseEncoder:
         """Like `finish_choice`, but raise `error` if every choice has failed."""
         if not self._provenances and len(self._ended_choices) + 1 == self.choice_count:
             raise error
-        return self._end_choice({**self.create_choice(index, "", [], "error"), "error": describe_error(error)})
+        choice = {**self.create_choice(index, "", [], "error"), "error": describe_error(error)}
+        return self.take_opening() + self._end_choice(choice)
 
     def _end_choice(self, choice: dict[str, Any]) -> bytes:
         self._ended_choices[choice["index"]] = choice
-        events: list[dict[str, Any]] = [{**self._header, "choices": [choice]}]
+        parts = [choice]
+        if "tool_calls" in choice.get("delta", ()):  # The SDKs handle `finish_reason` before the calls of its event.
+            parts = [{**choice, "finish_reason": None}, {**choice, "delta": {"content": None}}]
+        events: list[dict[str, Any]] = [{**self._header, "choices": [part]} for part in parts]
         if len(self._ended_choices) < self.choice_count:
-            return frame_event(_encode_json(events[0])) if self._parameters.stream else b""
+            return b"".join(map(self._encode_event, parts)) if self._parameters.stream else b""
         usage = {
             "prompt_tokens": self._prompt_token_count,
             "completion_tokens": self._output_token_count,

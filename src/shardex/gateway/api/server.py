@@ -30,6 +30,7 @@ from shardex.gateway.api.tokenizer_cache import TokenizerCache
 from shardex.gateway.engine import Engine
 from shardex.gateway.health import HealthMonitor
 from shardex.node.runtime import Node
+from shardex.registry import manifest_use
 from shardex.registry.coverage import Coverage
 from shardex.registry.records import ApiKeyRecord
 from shardex.tasks import run_periodically, run_together
@@ -81,6 +82,7 @@ class Api:
         self._coverage = Coverage(node.registry)
         self._forwarder = forwarder = Forwarder(node, self._coverage, self.certificate.client_context)
         self._models = ModelRoutes(node, engine, tokenizers, self._coverage, forwarder)
+        self.use_reporter = self._models.use_reporter
         self._completions = CompletionRoutes(self._models, engine, tokenizers, forwarder, metrics)
         self._ledger = LedgerRoutes(node, ledger_reader)
         self.health = HealthMonitor(node, engine, self._models.describe_models)
@@ -273,4 +275,5 @@ async def _drain_requests(runner: web.AppRunner, engine: Engine) -> None:
 async def run_api(node: Node, engine: Engine, ledger_reader: LedgerReader) -> None:
     """Serve until cancelled. The engine and the ledger writer must outlive this call, which drains open requests."""
     async with serve_api(node, engine, ledger_reader) as api:
-        await run_together(run_periodically(api.refresh, REFRESH_INTERVAL_S), api.health.run())
+        reporting = run_periodically(api.use_reporter.report_changes, manifest_use.POLL_INTERVAL_S)
+        await run_together(run_periodically(api.refresh, REFRESH_INTERVAL_S), api.health.run(), reporting)

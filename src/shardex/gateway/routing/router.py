@@ -16,7 +16,7 @@ from typing import NamedTuple
 from shardex.chain.layout import BlockKey, ChainLayout
 from shardex.chain.messages import MAX_LINK_COUNT, OpenLink
 from shardex.clock import compute_phase, get_monotonic_s
-from shardex.errors import OverloadedError, UnavailableError
+from shardex.errors import NoRouteError, OverloadedError
 from shardex.gateway.routing.directory import Directory, MemberState
 from shardex.gateway.routing.speed import CANDIDATE_COUNT, MIN_TIMED_PARAMETER_COUNT, draw_candidate_index
 
@@ -77,7 +77,7 @@ class Router:
         """Return a route that keeps the healthy `previous_members`. `is_relayed` forces every edge to be relayed.
 
         Without `turn_duration_s`, start at a random fraction of the rings, as suits a gateway with nothing to batch.
-        Raise OverloadedError if a block's members are all at their lag bound, and UnavailableError if it has none.
+        Raise OverloadedError if a block's members are all at their lag bound, and NoRouteError if it has none.
         """
         self._now_s = get_monotonic_s()
         batch_job_count = min(MAX_BATCH_JOB_COUNT, MAX_BATCH_MULTIPLICATION_COUNT // max(layout.parameter_counts) or 1)
@@ -165,7 +165,7 @@ class Router:
         if not available:
             if any(not member.is_unresponsive for member in loaders):
                 raise OverloadedError(f"every member with block_index={key[1]} is busy or waiting for its checks")
-            raise UnavailableError(f"no reachable member has block_index={key[1]} of manifest_id={key[0]}")
+            raise NoRouteError(f"no reachable member has block_index={key[1]} of manifest_id={key[0]}")
         return [member for member in available if self._is_preferred(member)] or available
 
     def _is_available(self, member: MemberState) -> bool:

@@ -64,10 +64,7 @@ class Resumption:
 
     def start_due_handover(self, attempt: Attempt) -> None:
         """If a member has withdrawn its block, prepare a replacement, and then end `attempt`."""
-        manifest_id = attempt.ticket.manifest_id
-        if attempt in self._handovers or all(
-            (manifest_id, index) in member.loaded_blocks for index, member in enumerate(attempt.members)
-        ):
+        if attempt in self._handovers or _are_blocks_offered(attempt.ticket.manifest_id, attempt.members):
             return
         self._handovers[attempt] = attempt.members
         task = start_task(self._hand_over(attempt))
@@ -90,6 +87,8 @@ class Resumption:
                         await member.call(PreparePrefix(prefix_ticket, index), HANDOVER_TIMEOUT_S)
         except ShardexError as error:  # The member serves the request until its drain times out.
             logger.debug("ticket_id=%s is not handed over: %s", ticket.ticket_id.hex(), error)
+            return
+        if not _are_blocks_offered(ticket.manifest_id, members):  # They were withdrawn during the preparation.
             return
         self._handovers[attempt] = members
         attempt.end(UnavailableError("a member is leaving, and has handed its job over"))
@@ -129,6 +128,10 @@ class Resumption:
                 grant.read_counts[key] = stop_position
                 return grant
         raise NotFoundError(f"member_id={member_id} may not read these rows of edge_index={request.edge_index}")
+
+
+def _are_blocks_offered(manifest_id: str, members: Sequence[MemberState]) -> bool:
+    return all((manifest_id, index) in member.loaded_blocks for index, member in enumerate(members))
 
 
 def _list_holders(source: Attempt, edge_index: int, members: Sequence[MemberState]) -> list[MemberState]:
