@@ -1,6 +1,8 @@
 import asyncio
+import contextlib
 import io
 import json
+import socket
 
 import aiohttp
 import pytest
@@ -10,7 +12,7 @@ from shardex.audit.draw import AuditEpoch
 from shardex.audit.rates import REPLICA_MODE_RATES
 from shardex.cluster.api_client import ApiClient, ApiError
 from shardex.errors import OverloadedError
-from shardex.gateway.api import access, ledger_routes
+from shardex.gateway.api import access, large_bodies, ledger_routes
 from shardex.gateway.api.access import FairShare
 from shardex.gateway.api.shared_query import SharedQuery
 from shardex.registry.records import Settings
@@ -83,6 +85,49 @@ async def test_body_size_limit(gateway, is_chunked, padding_bytes, expected_stat
     options = {"headers": {"Authorization": "Bearer bob-key"}, "data": body, "chunked": is_chunked or None}
     async with aiohttp.request("POST", gateway.url + "/v1/completions", **options) as response:
         assert response.status == expected_status
+
+
+async def test_chunked_body_counts_with_its_own_size(monkeypatch, gateway):
+    async def send_request():
+        options = {"headers": {"Authorization": "Bearer bob-key"}, "data": io.BytesIO(body), "chunked": True}
+        async with aiohttp.request("POST", gateway.url + "/v1/completions", **options) as response:
+            return response.status
+
+    body = json.dumps(COMPLETION_BODY).encode()
+    monkeypatch.setattr(access, "MAX_OPEN_BODY_BYTES_PER_ACCOUNT", 2 * len(body))
+    gateway.engine.scripts = [[BLOCK, 400], [BLOCK, 400]]
+    blocked = asyncio.gather(send_request(), send_request())
+    await wait_until(lambda: blocked.done() or len(gateway.engine.requests) == 2)
+    assert await send_request() == 429
+    gateway.engine.unblocked.set()
+    assert await blocked == [200, 200]
+
+
+@pytest.mark.parametrize("is_read", [False, True])
+async def test_unread_response_counts_until_it_is_read_or_times_out(monkeypatch, gateway, client, is_read):
+    size_bytes, loop = 4 << 20, asyncio.get_running_loop()
+    monkeypatch.setattr(access, "MAX_OPEN_BODY_BYTES_PER_ACCOUNT", size_bytes)
+    monkeypatch.setattr(large_bodies, "SEND_TIMEOUT_S", 60 if is_read else 0.1)
+    monkeypatch.setattr(
+        "shardex.gateway.api.output.OutputBuffer.finish_output", lambda *_: asyncio.sleep(0, b"x" * size_bytes)
+    )
+    body = json.dumps(COMPLETION_BODY)
+    headers = f"Host: a\r\nAuthorization: Bearer alice-key\r\nConnection: close\r\nContent-Length: {len(body)}"
+    with socket.create_connection(("127.0.0.1", gateway.node.config.api_port)) as connection:
+        connection.setblocking(False)
+        await loop.sock_sendall(connection, f"POST /v1/completions HTTP/1.1\r\n{headers}\r\n\r\n{body}".encode())
+        received = await loop.sock_recv(connection, 1)
+        if is_read:
+            with pytest.raises(ApiError, match=r"unread responses.*429"):
+                await client.get_json("/v1/models")
+        else:
+            await wait_until(lambda: not gateway.api._limiter.open_count)
+        with contextlib.suppress(ConnectionResetError):
+            while part := await loop.sock_recv(connection, 1 << 20):
+                received += part
+    assert received.startswith(b"HTTP/1.1 200")
+    assert received.endswith(b"\r\n\r\n" + b"x" * size_bytes) == is_read
+    await client.get_json("/v1/models")
 
 
 async def test_open_bodies_of_an_account_are_bounded(monkeypatch, gateway, client):

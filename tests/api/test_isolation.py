@@ -12,6 +12,7 @@ from shardex.errors import InvalidInputError
 from shardex.gateway.api import tokenizer_cache
 from shardex.manifest.schema import FileEntry
 from shardex.model import grammar, isolated_tokenizer
+from shardex.model.chat_template import render_template
 from shardex.model.isolated_tokenizer import IsolatedTokenizer, check_tokenizer_files
 from shardex.model.tokenizer import ModelTokenizer
 from tests.api.harness import MODEL_NAME
@@ -98,3 +99,17 @@ async def test_unavailable_files_of_one_manifest_do_not_block_another(monkeypatc
     cache.retain_models(manifests)
     assert await cache.get_tokenizer(manifests[1]) is await cache.get_tokenizer(manifests[2])
     cache.close()
+
+
+@pytest.mark.parametrize(
+    "source",
+    [
+        "{{ namespace(__html__=lipsum) | escape }}",
+        "{% set state = namespace() %}{% set state.__html__ = lipsum %}",
+        "{{ dict.clear(messages[0]) }}",
+    ],
+)
+def test_template_cannot_leave_the_sandbox_through_its_globals(source):
+    with pytest.raises(InvalidInputError, match=r"unsafe|no attribute"):
+        render_template(source, {"messages": [{}]})
+    assert render_template("{% set n = namespace(self=dict(a=1)) %}{% set n.b = 2 %}{{ n.self.a + n.b }}", {}) == "3"

@@ -72,3 +72,15 @@ def test_reply_that_is_not_valid_calls_is_content(reply):
 )
 def test_result_does_not_depend_on_the_token_boundaries(parts, part_length):
     assert parse_reply("".join(parts), part_length) == parse_reply("".join(parts), 1000)
+
+
+@pytest.mark.parametrize(
+    ("content", "call"),
+    [
+        ("<think>I will use <tool_call> tags.</think>", '\n<tool_call>{"name": "f", "arguments": {}}</tool_call>'),
+        ("Let me look.", '[TOOL_CALLS] [{"name": "f", "arguments": {}}]'),
+        ("Let me look.", '<|tool_call|>[{"name": "f", "arguments": {}}]<|/tool_call|>'),
+    ],
+)
+def test_call_follows_any_text(content, call):
+    assert parse_reply(content + call) == (content, ["{}"])

@@ -140,10 +140,12 @@ def test_benchmark_checks_every_answer(shared_cluster, tmp_path):
     assert "'long' is not one of" in run_shardex(*arguments, "--rate", 1, "--workload", "long", expected_status=1)
 
 
-def test_chat_keeps_history_and_is_charged(shared_cluster):
+@pytest.mark.parametrize("verification", ["sampled", "full"])
+def test_chat_keeps_history_and_is_charged(shared_cluster, verification):
     cluster_option = ("--cluster", shared_cluster.cluster_path)
     spent_before = json.loads(run_shardex("balance", "--json", *cluster_option))["spent_credit"]
     command = [*COMMAND, "chat", "--max-tokens", "4", "--temperature", "0", *cluster_option]
+    command += ["--verification", verification]
     result = subprocess.run(command, input="hi\nhi\n", capture_output=True, text=True, check=True)
     first_credit, second_credit = map(int, re.findall(r"(\d+) credit", result.stderr))
     assert second_credit > first_credit

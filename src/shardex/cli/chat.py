@@ -68,15 +68,16 @@ async def _find_default_model(client: ApiClient) -> str:
 async def _stream_reply(client: ApiClient, parameters: dict[str, Any]) -> str:
     """Print the reply as it arrives, and its cost on standard error. Return its text."""
     texts = []
-    jobs = None
+    provenance = None
     async for event in client.stream_events("/v1/chat/completions", parameters):
         texts.append(event["choices"][0]["delta"]["content"])
         typer.echo(remove_control_characters(texts[-1]), nl=False)
-        jobs = event.get("shardex", {}).get("jobs")
+        provenance = event.get("shardex")
     typer.echo()
-    if jobs is None:
+    if provenance is None:
         raise UnavailableError("the stream ended before its last event")
-    credit = sum(job["credit"] for job in jobs)
+    jobs = provenance["jobs"]
+    credit = sum(job["credit"] for job in jobs) + provenance.get("fee", 0)
     typer.secho(f"[{parameters['model']}: {len(jobs)} jobs, {credit:,} credit]", dim=True, err=True)
     return "".join(texts)
 

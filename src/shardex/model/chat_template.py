@@ -28,6 +28,29 @@ class _GenerationBlock(Extension):
         return jinja2.nodes.Scope(parser.parse_statements(("name:endgeneration",), drop_needle=True))
 
 
+class _Namespace(jinja2.utils.Namespace):
+    """The interpreter reads a namespace's attributes, such as `__html__`, and calls them outside the sandbox."""
+
+    def __init__(self, /, *arguments: Any, **keywords: Any) -> None:
+        super().__init__()
+        for name, value in dict(*arguments, **keywords).items():
+            self[name] = value
+
+    def __setitem__(self, name: str, value: Any) -> None:
+        if str(name).startswith("_"):
+            raise jinja2.exceptions.SecurityError(f"the namespace attribute name={name!r} is unsafe")
+        super().__setitem__(name, value)
+
+
+class _DictFactory:
+    """Replaces `dict`, whose unbound methods, such as `dict.update`, the sandbox does not recognize."""
+
+    fromkeys = staticmethod(dict.fromkeys)
+
+    def __call__(self, /, *arguments: Any, **keywords: Any) -> dict[Any, Any]:
+        return dict(*arguments, **keywords)
+
+
 def _raise_template_error(message: str) -> NoReturn:
     raise jinja2.TemplateError(message)
 
@@ -45,6 +68,8 @@ def _compile_template(source: str) -> jinja2.Template:
         trim_blocks=True, lstrip_blocks=True, extensions=[_GenerationBlock, loopcontrols]
     )
     environment.filters["tojson"] = _encode_json
+    environment.globals["namespace"] = _Namespace
+    environment.globals["dict"] = _DictFactory()
     environment.globals["raise_exception"] = _raise_template_error
     environment.globals["strftime_now"] = lambda format: datetime.now().strftime(format)
     return environment.from_string(source)

@@ -2,9 +2,11 @@
 
 import asyncio
 import functools
+import re
 from collections.abc import Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
+from shardex.errors import InvalidInputError
 from shardex.model.generation_config import SamplingDefaults
 from shardex.model.tokenizer import ContextLengthError, ModelTokenizer, select_tokenizer_files
 from shardex.model.vocabulary import TokenTable, Vocabulary
@@ -25,6 +27,7 @@ class IsolatedTokenizer(Vocabulary):
         super().__init__(table)
         self.sampling_defaults = sampling_defaults
         self._pool = pool
+        self._has_json_tool_calls: bool | None = None
 
     @classmethod
     async def load_files(cls, files: Mapping[str, bytes]) -> "IsolatedTokenizer":
@@ -40,6 +43,16 @@ class IsolatedTokenizer(Vocabulary):
 
     async def check_chat_template(self) -> None:
         await self._pool.run_function("", RENDER_LIMITS, ModelTokenizer.check_chat_template)
+
+    async def require_json_tool_calls(self, account_id: str) -> None:
+        """Raise InvalidInputError if the chat template teaches the model another format for its calls."""
+        if self._has_json_tool_calls is None:
+            self._has_json_tool_calls = await self._pool.run_function(account_id, RENDER_LIMITS, _has_json_tool_calls)
+        if not self._has_json_tool_calls:
+            raise InvalidInputError(
+                "the model's chat template does not write tool calls as JSON, so `tool_choice` cannot be 'auto'; "
+                "use 'required', a function's name or 'none'"
+            )
 
     async def encode_texts(
         self, account_id: str, texts: Sequence[str], add_special_tokens: bool, context_length: int
@@ -74,6 +87,22 @@ def _render_chat(
     tokenizer: ModelTokenizer, messages: Sequence[Mapping[str, object]], variables: Mapping[str, object]
 ) -> str:
     return tokenizer.render_chat(messages, **variables)
+
+
+def _has_json_tool_calls(tokenizer: ModelTokenizer) -> bool:
+    """Render a call. A template that omits or refuses it shows no format, and gets True."""
+    call = {"id": "a12345678", "type": "function", "function": {"name": "called_tool", "arguments": {"x": 1}}}
+    messages: list[dict[str, object]] = [
+        {"role": "user", "content": "Hello"},
+        {"role": "assistant", "content": "", "tool_calls": [call]},
+        {"role": "tool", "content": "1", "tool_call_id": call["id"]},
+    ]
+    function = {"name": "listed_tool", "description": "", "parameters": {"type": "object", "properties": {}}}
+    try:
+        text = tokenizer.render_chat(messages, tools=[{"type": "function", "function": function}])
+    except InvalidInputError:
+        return True
+    return "called_tool" not in text or re.search(r"""name["']:\s*["']called_tool""", text) is not None
 
 
 def _encode_texts(

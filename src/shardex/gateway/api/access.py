@@ -41,6 +41,8 @@ async def read_body(request: web.Request) -> bytes:
     if "Content-Encoding" in request.headers:
         raise InvalidInputError("Content-Encoding is not supported")
     _check_body_size(request.content_length or 0)
+    open_request = request[OPEN_REQUEST_KEY]
+    open_request.reserve_bytes(request.content_length or 0)
     try:
         if request.content_length and request.content.is_eof():  # The usual case, which needs no timer.
             return request.content.read_nowait()
@@ -49,6 +51,8 @@ async def read_body(request: web.Request) -> bytes:
             async for chunk in request.content.iter_any():
                 body += chunk
                 _check_body_size(len(body))
+                if request.content_length is None:
+                    open_request.reserve_bytes(len(chunk))
         return bytes(body)
     except web.RequestPayloadError as error:
         raise InvalidInputError(f"the request body is malformed: {error}") from None
@@ -56,15 +60,34 @@ async def read_body(request: web.Request) -> bytes:
         raise BodyTimeoutError(f"the request body did not arrive within {BODY_TIMEOUT_S:g} s") from None
 
 
-def get_max_body_size_bytes(request: web.Request) -> int:
-    if not request.body_exists:
-        return 0
-    return min(request.content_length or MAX_BODY_SIZE_BYTES, MAX_BODY_SIZE_BYTES)
-
-
 def _check_body_size(size_bytes: int) -> None:
     if size_bytes > MAX_BODY_SIZE_BYTES:
         raise TooLargeError(f"the request body exceeds {MAX_BODY_SIZE_BYTES} bytes")
+
+
+class OpenRequest:
+    """Counts the body of a request, and then that of its response, against its account."""
+
+    def __init__(self, account_id: str, sizes_bytes: Counter[str]) -> None:
+        self.account_id = account_id
+        self.size_bytes = 0
+        self._sizes_bytes = sizes_bytes  # By account ID.
+
+    def reserve_bytes(self, size_bytes: int) -> None:
+        if self._sizes_bytes[self.account_id] + size_bytes > MAX_OPEN_BODY_BYTES_PER_ACCOUNT:
+            raise OverloadedError(
+                f"the open requests and unread responses of account_id={self.account_id} would exceed "
+                f"{MAX_OPEN_BODY_BYTES_PER_ACCOUNT} bytes"
+            )
+        self.add_bytes(size_bytes)
+
+    def add_bytes(self, size_bytes: int) -> None:
+        """Count bytes that cannot be refused, such as a response that was paid for."""
+        self.size_bytes += size_bytes
+        self._sizes_bytes[self.account_id] += size_bytes
+
+
+OPEN_REQUEST_KEY = web.RequestKey("open_request", OpenRequest)
 
 
 class AccountLimiter:
@@ -80,20 +103,18 @@ class AccountLimiter:
             lambda: asyncio.Semaphore(MAX_RUNNING_QUERY_COUNT)
         )
 
-    def acquire(self, account_id: str, body_size_bytes: int) -> None:
+    def acquire(self, account_id: str) -> OpenRequest:
         if self._open_counts[account_id] >= self._max_open_count:
             raise OverloadedError(f"account_id={account_id} has {self._max_open_count} open requests at this gateway")
-        if self._body_sizes_bytes[account_id] + body_size_bytes > MAX_OPEN_BODY_BYTES_PER_ACCOUNT:
-            raise OverloadedError(
-                f"the open requests of account_id={account_id} would exceed {MAX_OPEN_BODY_BYTES_PER_ACCOUNT} bytes"
-            )
-        self._body_sizes_bytes[account_id] += body_size_bytes
+        open_request = OpenRequest(account_id, self._body_sizes_bytes)
+        open_request.reserve_bytes(0)
         self._open_counts[account_id] += 1
         self.open_count += 1
+        return open_request
 
-    def release(self, account_id: str, body_size_bytes: int) -> None:
-        _decrement_count(self._body_sizes_bytes, account_id, body_size_bytes)
-        _decrement_count(self._open_counts, account_id)
+    def release(self, open_request: OpenRequest) -> None:
+        _decrement_count(self._body_sizes_bytes, open_request.account_id, open_request.size_bytes)
+        _decrement_count(self._open_counts, open_request.account_id)
         self.open_count -= 1
 
 

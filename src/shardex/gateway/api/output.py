@@ -7,7 +7,7 @@ import msgspec
 from shardex.gateway.api.logprobs import LogprobEncoder
 from shardex.gateway.api.parameters import ChatParameters, Parameters
 from shardex.gateway.api.responses import ResponseEncoder
-from shardex.gateway.api.tool_calls import ToolCallParser
+from shardex.gateway.api.tool_calls import START_TAGS, ToolCallParser
 from shardex.gateway.request import GenerationRequest
 from shardex.ledger.records import RequestRecord
 from shardex.model.detokenizer import Detokenizer
@@ -38,6 +38,7 @@ class OutputBuffer:
         self._detokenizer = Detokenizer(tokenizer, parameters.get_stop_strings(), context_token_ids)
         tool_names = parameters.get_callable_tool_names()
         self._tool_call_parser = ToolCallParser(tool_names) if tool_names else None
+        self._special_texts = tokenizer.special_texts
         self._texts: list[str] = []  # One per token.
         self._taken_count = 0
         self._has_stop_token = False
@@ -57,6 +58,8 @@ class OutputBuffer:
             self.error = error
             return False
         self._texts.append(self._tool_call_parser.filter_text(text) if self._tool_call_parser else text)
+        if self._tool_call_parser and self._special_texts.get(token_id) in START_TAGS:
+            self._tool_call_parser.begin_call()
         self.token_ids.append(token_id)
         return not (self._has_stop_token or self._detokenizer.is_stopped)
 

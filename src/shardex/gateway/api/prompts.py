@@ -12,6 +12,18 @@ from shardex.manifest.schema import Architecture
 from shardex.model.isolated_tokenizer import IsolatedTokenizer
 from shardex.model.tokenizer import ContextLengthError
 
+# transformers takes these as options, and not as variables of the template.
+_UNSUPPORTED_TEMPLATE_OPTIONS = (
+    "chat_template",
+    "continue_final_message",
+    "messages",
+    "padding",
+    "sanitize_control_tokens",
+    "tokenizer_kwargs",
+    "tools",
+    "truncation",
+)
+
 
 async def encode_prompts(
     parameters: ChatParameters | CompletionParameters,
@@ -20,6 +32,11 @@ async def encode_prompts(
     context_length: int,
 ) -> list[list[int]]:
     if isinstance(parameters, ChatParameters):
+        for name in _UNSUPPORTED_TEMPLATE_OPTIONS:
+            if (parameters.chat_template_kwargs or {}).get(name):
+                raise InvalidInputError(f"`chat_template_kwargs.{name}` is not supported")
+        if parameters.get_callable_tool_names() and not parameters.is_constrained:
+            await tokenizer.require_json_tool_calls(account_id)
         messages = [message.convert_for_template() for message in parameters.messages]
         variables = {**(parameters.chat_template_kwargs or {}), "tools": parameters.tools or None}
         text = await tokenizer.render_chat(account_id, messages, variables)

@@ -15,12 +15,13 @@ from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 
 from shardex.accounting.reader import LedgerReader
 from shardex.errors import NotFoundError, UnauthorizedError, UnavailableError
-from shardex.gateway.api.access import AccountLimiter, authenticate_request, get_max_body_size_bytes
+from shardex.gateway.api.access import OPEN_REQUEST_KEY, AccountLimiter, authenticate_request
 from shardex.gateway.api.certificate import load_api_certificate
 from shardex.gateway.api.completions import CompletionRoutes
 from shardex.gateway.api.connections import ConnectionLimiter, LimitedListener
 from shardex.gateway.api.errors import create_error_response
 from shardex.gateway.api.forwarding import Forwarder
+from shardex.gateway.api.large_bodies import PART_SIZE_BYTES, send_large_response
 from shardex.gateway.api.ledger_routes import LedgerRoutes
 from shardex.gateway.api.metrics import ApiMetrics
 from shardex.gateway.api.model_routes import ModelRoutes
@@ -168,15 +169,20 @@ class Api:
     async def _serve_account(
         self, handler: _KeyedHandler, request: web.Request, caller: ApiKeyRecord
     ) -> web.StreamResponse:
-        body_size_bytes = get_max_body_size_bytes(request)
-        self._limiter.acquire(caller.account_id, body_size_bytes)
+        open_request = request[OPEN_REQUEST_KEY] = self._limiter.acquire(caller.account_id)
         try:
             if request.method == "POST":
-                return await handler(request, caller)
-            async with self._limiter.query_semaphores[caller.account_id]:
-                return await handler(request, caller)
+                response = await handler(request, caller)
+            else:
+                async with self._limiter.query_semaphores[caller.account_id]:
+                    response = await handler(request, caller)
+            body = response.body if isinstance(response, web.Response) else None
+            if not isinstance(body, bytes) or len(body) <= PART_SIZE_BYTES:
+                return response
+            open_request.add_bytes(len(body))
+            return await send_large_response(request, response, body)
         finally:
-            self._limiter.release(caller.account_id, body_size_bytes)
+            self._limiter.release(open_request)
 
     def _pace_requests(self, handler: Handler) -> Handler:
         async def handle_request(request: web.Request) -> web.StreamResponse:

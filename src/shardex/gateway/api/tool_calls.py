@@ -1,7 +1,7 @@
 """Extracts tool calls from a reply's text.
 
-Two formats cover the templates that write calls as JSON: objects between `<tool_call>` tags after any text (Qwen,
-Hermes), and a reply that is only objects or an array of them (Llama, and Mistral and Phi after a special token).
+Two formats cover the templates that write calls as JSON: objects after a start tag, which may follow any text (Qwen,
+Hermes, Mistral, Phi), and a reply that is only objects or an array of them (Llama).
 """
 
 import json
@@ -15,8 +15,11 @@ import msgspec
 from shardex.model.detokenizer import find_partial_match
 
 _START_TAG = "<tool_call>"
+START_TAGS = (_START_TAG, "<|tool_call|>", "[TOOL_CALLS]", "<|python_tag|>")
+# A tag that no JSON follows is only mentioned, as in a model's reasoning.
+_START_PATTERN = re.compile(rf"(?:{'|'.join(map(re.escape, START_TAGS))})\s*(?:(?P<bracket>[{{\[])|\Z)")
 _END_TAG = "</tool_call>"
-_SEPARATOR_PATTERN = re.compile(r"(?:[\s;]|</?tool_call>|<\|/?tool_call\|>|\[TOOL_CALLS\])*")
+_SEPARATOR_PATTERN = re.compile(r"(?:[\s;]|</?tool_call>|<\|/?tool_call\|>|\[TOOL_CALLS\]|<\|python_tag\|>)*")
 _CALL_ID_LENGTH = 9  # Mistral's templates refuse any other length.
 _scanner = json.JSONDecoder(parse_int=str, parse_float=str)  # It only finds the end of a value.
 
@@ -36,14 +39,19 @@ class ToolCallParser:
         self._has_content = False
         self._is_in_call = False
 
+    def begin_call(self) -> None:
+        """Report one of START_TAGS that is a special token, and so is missing from the text."""
+        self._is_in_call = True
+
     def filter_text(self, new_text: str) -> str:
         """Return the text that is certainly content."""
         text = self._withheld_text = self._withheld_text + new_text
         self._is_in_call |= not self._has_content and text.lstrip().startswith(("{", "[", "<|"))
         if self._is_in_call:
             return ""
-        self._is_in_call = _START_TAG in text
-        index = text.index(_START_TAG) if self._is_in_call else find_partial_match(text, [_START_TAG])
+        start = _START_PATTERN.search(text)
+        self._is_in_call = bool(start and start["bracket"])
+        index = start.start() if start else find_partial_match(text, START_TAGS)
         content = text[:index].rstrip()
         self._withheld_text = text[len(content) :]
         self._has_content |= bool(content)
