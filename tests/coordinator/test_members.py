@@ -18,7 +18,14 @@ from shardex.manifest.schema import BlockEntry, FileEntry, Shard
 from shardex.manifest.signing import sign_manifest
 from shardex.model.reference import open_model
 from shardex.model.standin import write_standin
-from shardex.node.messages import AssignmentChanged, MemberFaults, PublishManifest, ReportMember, UnpublishModel
+from shardex.node.messages import (
+    AnnounceMember,
+    AssignmentChanged,
+    MemberFaults,
+    PublishManifest,
+    ReportMember,
+    UnpublishModel,
+)
 from shardex.registry.coverage import Coverage
 from shardex.registry.records import BlockId, Capacity, MemberRecord, PublisherRecord, SuspensionRecord
 from shardex.trust.identity import Identity, Role
@@ -118,7 +125,7 @@ async def test_deposed_placement_leader_cannot_write(plane, monkeypatch):
     first_node, second_node = await plane.start_node("a", Role.GATEWAY), await plane.start_node("b", Role.GATEWAY)
     await plane.stop_node("coordinator-0")
     first, second = (
-        placement.PlacementService(node, leases.LeaseService(node.endpoint, node.registry, node.identity), print)
+        placement.PlacementService(node, leases.LeaseService(node.endpoint, node.registry, node.identity), None)
         for node in (first_node, second_node)
     )
     members = first_node.registry.members
@@ -173,6 +180,20 @@ async def test_member_is_offline_while_it_reports_a_fault(plane, monkeypatch):
 
     await wait_until(lambda: is_state_recorded(True), 30)
     await wait_until(lambda: is_state_recorded(False), 30)
+
+
+async def test_only_a_process_that_runs_jobs_makes_its_member_present(plane):
+    """`shardex fetch` asks for leases with the identity of the volunteer's member."""
+    member, coordinator = await plane.start_node("member"), plane.coordinators[0]
+
+    async def is_present():
+        return member.node_id in (await coordinator.call_coordinator(placement.GetPresentMembers())).member_ids
+
+    await coordinator.link.wait_for_lease()
+    assert not await is_present()
+    for connection in member.endpoint.connections:
+        connection.send(AnnounceMember())
+    await wait_until(is_present, 20)
 
 
 async def test_coverage_omits_suspended_members(plane, create_manifest):

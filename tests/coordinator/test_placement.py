@@ -1,6 +1,7 @@
 """The planner, driven by a simulated clock and simulated members."""
 
 import collections
+import itertools
 import random
 
 import pytest
@@ -106,6 +107,18 @@ def test_member_gets_only_a_block_that_fits():
     simulation.run_for(10)
     assert simulation.records[small_id].block == BlockId("model-0", 3)
     assert simulation.records[too_small_id].block is None
+
+
+@pytest.mark.parametrize("sizes_bytes", sorted(set(itertools.permutations([20, 20, 1000, 1000]))))
+def test_feasible_model_is_covered_in_any_order_of_joining(sizes_bytes):
+    simulation = Simulation([4], 0)
+    large_cost = COST._replace(memory_bytes=500)
+    simulation.block_costs["model-0"] = (large_cost, COST, COST, large_cost)
+    for memory_bytes in sizes_bytes:
+        simulation.add_members(1, memory_bytes)
+        simulation.run_for(10)
+    assert simulation.run_for(20).get_min_holder_count() == 1
+    assert simulation.move_count == simulation.run_for(300).move_count <= 4
 
 
 def test_brief_absence_or_a_new_leader_moves_nobody():

@@ -1,17 +1,23 @@
-"""When a manifest loses its members."""
+"""When a manifest loses its name and its members."""
 
 import time
+from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
-from shardex.coordinator import leases
+from shardex.coordinator import catalog, leases
 from shardex.coordinator.placement.service import PlacementService
+from shardex.errors import UnauthorizedError
+from shardex.gateway.api.model_routes import ModelRoutes
+from shardex.manifest.signing import sign_manifest
 from shardex.node.runtime import create_service_record
 from shardex.registry.manifest_use import MAX_AGE_S, ManifestUseRecord, open_use_table
 from shardex.registry.records import BlockId, MemberRecord
 from shardex.trust.identity import Identity, Role
 from shardex.trust.revocation import Revocation, RevocationKind
 from tests.coordinator.test_members import CAPACITY, create_manifest, publish_manifest  # noqa: F401
+from tests.support import wait_until
 
 
 @pytest.mark.parametrize("cause", ["last_request", "stopped_gateway", "revocation"])
@@ -20,7 +26,7 @@ async def test_unpublished_manifest_keeps_its_members_while_a_gateway_uses_it(pl
     node = await plane.start_node("gateway", Role.GATEWAY)
     await plane.stop_node("coordinator-0")
     registry, uses, block = node.registry, open_use_table(node.store), BlockId(manifest.manifest_id, 0)
-    placement = PlacementService(node, leases.LeaseService(node.endpoint, registry, node.identity), print)
+    placement = PlacementService(node, leases.LeaseService(node.endpoint, registry, node.identity), None)
     await placement._leader.delete("leader")
 
     async def run_round():
@@ -39,3 +45,50 @@ async def test_unpublished_manifest_keeps_its_members_while_a_gateway_uses_it(pl
     else:
         await registry.revoke(Revocation(RevocationKind.SIGNER, manifest.content.signer_id))
     assert await run_round() is None
+
+
+@pytest.fixture
+async def republished(plane, create_manifest):  # noqa: F811
+    """Return a gateway's node, and three versions of one name, of which the first two are published."""
+    identity = Identity.generate()
+    content = create_manifest(identity).content
+    versions = [sign_manifest(replace(content, credit_per_token=price), identity) for price in (1, 2, 3)]
+    for manifest in versions[:2]:
+        await publish_manifest(plane, manifest)
+    return await plane.start_node("gateway", Role.GATEWAY), versions
+
+
+async def test_revoking_the_new_version_keeps_the_previous_one(plane, republished):
+    node, (first, second, third) = republished
+    await plane.revoke(revocation := Revocation(RevocationKind.MANIFEST, second.manifest_id))
+    await wait_until(lambda: revocation in node.trust.revocations)
+    await node.registry.refresh()
+    assert node.registry.list_current_manifests() == [first]
+    assert await node.resolve_model(first.content.name) == first
+    assert ModelRoutes(node, *[mock.Mock()] * 4).resolve_model(first.content.name) == first
+    assert await node.registry.publish(third) == first.manifest_id
+
+
+@pytest.mark.parametrize("revoked_count", [1, 2])
+async def test_revoking_a_version_does_not_free_the_name(plane, republished, create_manifest, revoked_count):  # noqa: F811
+    for manifest in republished[1][2 - revoked_count : 2]:
+        await plane.revoke(Revocation(RevocationKind.MANIFEST, manifest.manifest_id))
+    with pytest.raises(UnauthorizedError, match="belongs to"):
+        await publish_manifest(plane, create_manifest(Identity.generate()))
+
+
+@pytest.mark.parametrize(
+    ("holder_count", "expected_s"), [(4, catalog.ABSENCE_TIMEOUT_S), (3, catalog.RETIREMENT_DELAY_S)]
+)
+async def test_previous_version_waits_for_an_absent_holder(plane, republished, monkeypatch, holder_count, expected_s):
+    node, (first, *_) = republished
+    await plane.stop_node("coordinator-0")
+    for index in range(holder_count):
+        block = BlockId(first.manifest_id, index)
+        await node.registry.members.put(str(index), MemberRecord(CAPACITY, 0, block, (), (block,), is_online=index > 0))
+    service = catalog.CatalogService(mock.Mock(), node.registry)
+    for time_s in (0, expected_s - 1, expected_s):
+        monkeypatch.setattr(catalog, "get_monotonic_s", mock.Mock(return_value=time_s))
+        await node.registry.refresh()
+        await service._retire_previous_manifests()
+        assert bool((await node.registry.models.get(first.content.name)).previous_manifest_id) == (time_s < expected_s)

@@ -15,7 +15,7 @@ from shardex.member.status import describe_member
 from shardex.member.worker import Worker
 from shardex.model.reference import open_model
 from shardex.model.standin import write_standin
-from shardex.node.config import NodeConfig
+from shardex.node.config import WEIGHT_SHARE_OF_MEMORY, NodeConfig
 from shardex.node.messages import Assignment, MemberFaults
 from shardex.registry.records import BlockId
 from shardex.transport.messages import NodeAddress
@@ -74,6 +74,20 @@ async def test_unreachable_gateways_are_reported_and_named(member):
     open_session(member, GATEWAYS[1])
     assert await get_reported_faults(member) == MemberFaults()
     assert describe_member(member).list_lines() == {"State": "active"}
+
+
+@pytest.mark.parametrize(("block_count", "must_wait"), [(1.5, True), (2.5, False)])
+async def test_block_is_loaded_only_if_it_fits_beside_a_removed_one_in_use(member, monkeypatch, block_count, must_wait):
+    worker, (loaded,) = member.worker, member.worker._blocks.values()
+    monkeypatch.setattr("shardex.member.worker.compute_loaded_size_bytes", lambda *_: 1 << 30)
+    member.node.config = mock.Mock(get_usable_memory_bytes=lambda: block_count * 2**30 / WEIGHT_SHARE_OF_MEMORY)
+    worker._runner.jobs[b"ticket"] = mock.Mock(loaded=loaded)
+    worker.remove_block(BLOCK.manifest_id, BLOCK.block_index)
+    task = asyncio.create_task(worker.wait_for_memory(loaded.manifest, 2))
+    await asyncio.sleep(0.01)
+    assert task.done() != must_wait
+    worker._runner.jobs.clear()
+    await asyncio.wait_for(task, 20)
 
 
 async def test_admitted_block_that_is_not_loaded_is_a_fault(member):

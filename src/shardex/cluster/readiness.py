@@ -25,7 +25,7 @@ async def find_unmet_condition(registry: Registry, description: ClusterDescripti
     await registry.refresh()
     manifests = registry.list_current_manifests()
     manifest_ids = {manifest.manifest_id for manifest in manifests}
-    model_names = {name for name, model in registry.models.rows.items() if model.manifest_id in manifest_ids}
+    model_names = {manifest.content.name for manifest in manifests}
     member_ids = {node.id for node in description.nodes if node.role == Role.MEMBER} - registry.convictions.rows.keys()
     if not model_names:
         member_ids = set()  # Without a model, no member can become active.

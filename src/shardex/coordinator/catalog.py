@@ -10,7 +10,7 @@ from shardex.manifest.schema import SignedManifest
 from shardex.manifest.signing import verify_manifest
 from shardex.node.messages import GetManifest, ListReplicas, PublishManifest, ResolveModel, UnpublishModel
 from shardex.registry.coverage import Coverage
-from shardex.registry.records import ModelRecord
+from shardex.registry.records import BlockId, ModelRecord
 from shardex.registry.registry import Registry
 from shardex.tasks import run_periodically
 from shardex.transport.connection import Connection
@@ -20,13 +20,15 @@ from shardex.trust.identity import ENROLLED_ROLES, Role, expand_id
 
 RETIREMENT_POLL_INTERVAL_S = 1.0
 RETIREMENT_DELAY_S = 10.0  # For every gateway to learn of the new chain, and to load its tokenizer.
+# For a holder to return. Without a limit, a small co-op's members would wait for ever on a chain that lacks one.
+ABSENCE_TIMEOUT_S = 600.0
 
 
 class CatalogService:
     def __init__(self, endpoint: Endpoint, registry: Registry) -> None:
         self._registry = registry
         self._coverage = Coverage(registry)
-        self._replaceable_since_s: dict[ModelRecord, float] = {}
+        self._replaceable_since_s: dict[tuple[ModelRecord, float], float] = {}  # By row and delay.
         endpoint.on_request(GetManifest, self._get_manifest, *ENROLLED_ROLES)
         endpoint.on_request(ResolveModel, self._resolve_model, *ENROLLED_ROLES)
         endpoint.on_request(ListReplicas, self._list_replicas, Role.PUBLISHER)
@@ -38,22 +40,31 @@ class CatalogService:
 
     async def _retire_previous_manifests(self) -> None:
         models, now_s = self._registry.models, get_monotonic_s()
-        replaceable = {name: model for name, model in models.rows.items() if self._is_previous_replaceable(model)}
-        since_s = {model: self._replaceable_since_s.get(model, now_s) for model in replaceable.values()}
+        replaceable = {
+            name: (model, delay_s) for name, model in models.rows.items() if (delay_s := self._select_delay_s(model))
+        }
+        since_s = {key: self._replaceable_since_s.get(key, now_s) for key in replaceable.values()}
         self._replaceable_since_s = since_s
         revisions = dict(models.revisions)
-        for name, model in replaceable.items():
-            if now_s - since_s[model] >= RETIREMENT_DELAY_S:
+        for name, (model, delay_s) in replaceable.items():
+            if now_s - since_s[model, delay_s] >= delay_s:
                 await models.compare_and_swap(name, revisions[name], replace(model, previous_manifest_id=""))
 
-    def _is_previous_replaceable(self, model: ModelRecord) -> bool:
-        """Return whether the new manifest has a whole chain, or the previous one has none."""
-        if not model.previous_manifest_id:
-            return False
+    def _select_delay_s(self, model: ModelRecord) -> float | None:
+        """Return how long the present state must last before the previous manifest is retired; None to keep it."""
+        registry = self._registry
+        if not model.previous_manifest_id or not (manifest := registry.get_unrevoked_manifest(model.manifest_id)):
+            return None
         self._coverage.refresh()
-        previous, manifest = self._registry.get_previous_manifest(model), self._registry.get_manifest(model.manifest_id)
-        find_cells = self._coverage.find_cells
-        return bool(manifest and find_cells(manifest)) or not (previous and find_cells(previous))
+        if not (previous := registry.get_previous_manifest(model)) or self._coverage.find_cells(manifest):
+            return RETIREMENT_DELAY_S
+        if self._coverage.find_cells(previous):
+            return None
+        blocks = {member.block for member in registry.members.rows.values() if member.is_admitted}
+        has_holders = all(
+            BlockId(previous.manifest_id, index) in blocks for index in range(len(previous.content.blocks))
+        )
+        return ABSENCE_TIMEOUT_S if has_holders else RETIREMENT_DELAY_S
 
     async def _get_manifest(self, connection: Connection, request: GetManifest) -> SignedManifest:
         manifests = self._registry.manifests
@@ -64,12 +75,14 @@ class CatalogService:
         return manifests.rows[request.manifest_id]
 
     async def _resolve_model(self, connection: Connection, request: ResolveModel) -> str:
-        await asyncio.gather(self._registry.models.refresh(), self._registry.manifests.refresh())
+        tables = self._registry.models, self._registry.manifests, self._registry.revocations
+        await asyncio.gather(*(table.refresh() for table in tables))
         # An ID comes first, so that a model's name cannot impersonate it.
         if (manifest_id := expand_id(request.name, self._registry.manifests.rows)) in self._registry.manifests.rows:
             return manifest_id
         if model := self._registry.models.rows.get(request.name):
-            return model.manifest_id
+            previous = self._registry.get_previous_manifest(model)
+            return previous.manifest_id if previous and self._registry.is_revoked(model) else model.manifest_id
         raise NotFoundError(f"model={request.name!r} is not published")
 
     async def _list_replicas(self, connection: Connection, request: ListReplicas) -> list[NodeAddress]:

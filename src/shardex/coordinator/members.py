@@ -5,6 +5,7 @@ import functools
 import logging
 import math
 import secrets
+import weakref
 
 from msgspec.structs import replace
 
@@ -14,7 +15,7 @@ from shardex.coordinator.member_rows import MemberRowWriter
 from shardex.coordinator.placement.model import BlockCost, estimate_block_costs
 from shardex.coordinator.placement.presence import OFFLINE_AFTER_S
 from shardex.node.config import RUNTIME_MEMORY_BYTES
-from shardex.node.messages import Assignment, AssignmentChanged, MemberFaults, ReportMember
+from shardex.node.messages import AnnounceMember, Assignment, AssignmentChanged, MemberFaults, ReportMember
 from shardex.registry.records import Capacity, MemberRecord, ServiceRecord
 from shardex.registry.registry import Registry
 from shardex.transport.connection import Connection
@@ -32,6 +33,7 @@ class MemberService:
     def __init__(
         self, endpoint: Endpoint, registry: Registry, writer: MemberRowWriter, admission: AdmissionService
     ) -> None:
+        self.member_connections = weakref.WeakSet[Connection]()  # Those of processes that run jobs.
         self._connections: dict[str, list[Connection]] = {}  # Those on which each member has reported, oldest first.
         self._duplicated_ids: set[str] = set()
         self._registry = registry
@@ -41,6 +43,7 @@ class MemberService:
         self._faults: dict[str, tuple[MemberFaults, float]] = {}  # With the time of their report.
         self._minimal_costs: list[BlockCost] | None = None  # None after the published models have changed.
         self._gateways_by_cell = self._group_gateways()
+        endpoint.on_message(AnnounceMember, lambda connection, _: self.member_connections.add(connection), Role.MEMBER)
         endpoint.on_request(ReportMember, self._handle_report, Role.MEMBER)
         registry.members.add_listener(self._notify_member)
         registry.convictions.add_listener(self._notify_member)
@@ -49,16 +52,17 @@ class MemberService:
         for table in (registry.models, registry.manifests, registry.revocations):
             table.add_listener(self._discard_costs)
 
-    def get_faults(self, member_id: str) -> MemberFaults:
+    def list_faults(self) -> dict[str, MemberFaults]:
         """A member repeats its faults, so an old report is from before it moved to another coordinator."""
-        faults, reported_at_s = self._faults.get(member_id, (MemberFaults(), 0.0))
-        return faults if get_monotonic_s() - reported_at_s < OFFLINE_AFTER_S else MemberFaults()
+        oldest_s = get_monotonic_s() - OFFLINE_AFTER_S
+        return {each: faults for each, (faults, time_s) in self._faults.items() if faults and time_s > oldest_s}
 
     def _record_report(self, connection: Connection) -> None:
         """A second connection may replace a dead one. If the older one reports again, two processes have the key."""
         member_id = connection.peer_id
         if connection.is_closed:
             return
+        self.member_connections.add(connection)
         connections = self._connections.setdefault(member_id, [])
         if connection not in connections:
             self._notify_member(member_id)

@@ -39,7 +39,7 @@ async def run_coordinator(node: Node) -> None:
     writer = MemberRowWriter(registry.members)
     admission = AdmissionService(registry, writer, replicas)
     members = MemberService(endpoint, registry, writer, admission)
-    placement = PlacementService(node, leases, members.get_faults)
+    placement = PlacementService(node, leases, members)
     serve_archive(endpoint, node.data_directory)
     settler = SettlerProcess(node.config, node.data_directory, node.node_id, node.metrics)
     redundancy = RedundancyMonitor(node, replicas.connections, settler.get_metrics)

@@ -8,8 +8,15 @@ from typing import NoReturn
 from shardex.errors import ShardexError, UnavailableError
 from shardex.manifest.schema import VerifiedManifest
 from shardex.member.worker import Worker
-from shardex.node.loading import load_block
-from shardex.node.messages import MAX_REPORTED_GATEWAY_COUNT, Assignment, AssignmentChanged, MemberFaults, ReportMember
+from shardex.node.loading import get_block_file, load_block
+from shardex.node.messages import (
+    MAX_REPORTED_GATEWAY_COUNT,
+    AnnounceMember,
+    Assignment,
+    AssignmentChanged,
+    MemberFaults,
+    ReportMember,
+)
 from shardex.node.runtime import Node
 from shardex.registry.records import BlockId, Capacity
 from shardex.swarm.progress import Progress
@@ -51,6 +58,8 @@ class AssignmentFollower:
         node.trust.add_listener(self._remove_revoked_blocks)
 
     async def run(self) -> NoReturn:
+        for connection in self._node.endpoint.connections:
+            self._handle_connect(connection)
         try:
             while True:
                 self._must_report.clear()
@@ -75,6 +84,7 @@ class AssignmentFollower:
 
     def _handle_connect(self, connection: Connection) -> None:
         if connection.peer_role == Role.COORDINATOR:
+            connection.send(AnnounceMember())
             # Only the coordinator that received the last report pushes changes, and this may be it.
             connection.on_close(lambda _: self._must_report.set())
             self._must_report.set()
@@ -153,6 +163,8 @@ class AssignmentFollower:
         await node.link.wait_for_lease()
         self.manifests[block] = manifest = await node.get_manifest(block.manifest_id)
         try:
+            await node.swarm.fetch(manifest, [get_block_file(manifest, block.block_index)], self._record_progress)
+            await self._worker.wait_for_memory(manifest, block.block_index)
             loaded = await load_block(node, manifest, block.block_index, node.config.drift, self._record_progress)
         finally:
             self.progress = None

@@ -18,6 +18,8 @@ from shardex.member.links import Links
 from shardex.member.recomputation import Recomputer
 from shardex.member.runner import GatewaySession, JobRunner
 from shardex.model.block import Block
+from shardex.model.layout import compute_loaded_size_bytes
+from shardex.node.config import WEIGHT_SHARE_OF_MEMORY
 from shardex.node.runtime import Node
 from shardex.transport.connection import Connection
 from shardex.transport.messages import NodeAddress
@@ -98,6 +100,22 @@ class Worker:
         self._blocks.pop((manifest_id, block_index), None)
         self._runner.prefixes.discard_unusable(list(self._blocks.values()))
         self._send_status()
+
+    async def wait_for_memory(self, manifest: VerifiedManifest, block_index: int) -> None:
+        """Wait until a block fits beside the removed ones that running jobs still use, or there are none."""
+        limit_bytes = WEIGHT_SHARE_OF_MEMORY * self._node.config.get_usable_memory_bytes()
+        while True:
+            offered = {id(loaded): loaded for loaded in self._blocks.values()}
+            held = offered | {id(job.loaded): job.loaded for job in self._runner.jobs.values()}
+            blocks = [(manifest, block_index), *((loaded.manifest, loaded.block_index) for loaded in held.values())]
+            size_bytes = sum(
+                compute_loaded_size_bytes(each.content.architecture, each.content.blocks[index])
+                for each, index in blocks
+            )
+            if len(held) == len(offered) or size_bytes <= limit_bytes:
+                break
+            await asyncio.sleep(_DRAIN_POLL_INTERVAL_S)
+        await self.release_spare_memory()
 
     def set_gateways(self, addresses: Iterable[NodeAddress]) -> None:
         self._gateways.set_addresses(addresses)

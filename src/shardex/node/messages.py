@@ -116,6 +116,10 @@ class ReportMember(Request[Assignment]):
     faults: MemberFaults = MemberFaults()
 
 
+class AnnounceMember(Message):
+    """Member to coordinator: this process runs jobs, unlike a command such as `fetch` that has the same identity."""
+
+
 class AssignmentChanged(Message):
     """Coordinator to member: send a ReportMember."""
 

@@ -127,10 +127,15 @@ class Registry:
 
     def get_previous_manifest(self, model: ModelRecord) -> VerifiedManifest | None:
         """Return the unrevoked manifest that still answers for the name of `model`, if any."""
-        manifest_id = model.previous_manifest_id
-        if not manifest_id or self.has_revocation(Revocation(RevocationKind.MANIFEST, manifest_id)):
-            return None
-        return self.get_manifest(manifest_id)
+        return self.get_unrevoked_manifest(model.previous_manifest_id)
+
+    def get_unrevoked_manifest(self, manifest_id: str) -> VerifiedManifest | None:
+        manifest = self.get_manifest(manifest_id)
+        return (
+            None
+            if not manifest or self.is_revoked(ModelRecord(manifest_id, manifest.content.signer_id, 0))
+            else manifest
+        )
 
     def list_current_manifests(self) -> list[VerifiedManifest]:
         """Return the unrevoked manifests that a name refers to, oldest name first. A moving name has two."""
@@ -138,8 +143,7 @@ class Registry:
         return [
             manifest
             for model in models
-            if not self.is_revoked(model)
-            for manifest in (self.get_previous_manifest(model), self.get_manifest(model.manifest_id))
+            for manifest in (self.get_previous_manifest(model), self.get_unrevoked_manifest(model.manifest_id))
             if manifest
         ]
 
@@ -149,7 +153,7 @@ class Registry:
         )
 
     async def publish(self, manifest: VerifiedManifest, is_immediate: bool = False) -> str:
-        """Store `manifest` and make its name refer to it. A name belongs to its signer until it is revoked.
+        """Store `manifest` and make its name refer to it. A name belongs to its signer until that is revoked.
 
         Return the ID of the manifest that answers until this one is servable, or "". `is_immediate` keeps none.
         """
@@ -162,15 +166,16 @@ class Registry:
             raise RevokedError(f"manifest_id={model.manifest_id} or signer_id={model.signer_id} is revoked")
 
         def replace_model(current: ModelRecord | None) -> ModelRecord | None:
-            if current and current.signer_id != model.signer_id and not self.is_revoked(current):
-                raise UnauthorizedError(f"model name={name!r} belongs to signer_id={current.signer_id}")
-            if current and current.manifest_id == model.manifest_id:
-                return replace(current, previous_manifest_id="") if is_immediate else None
-            if current is None or is_immediate or self.is_revoked(current):
+            if current is None or self.has_revocation(Revocation(RevocationKind.SIGNER, current.signer_id)):
                 return model
-            previous = self.get_previous_manifest(current)
-            previous_id = previous.manifest_id if previous else current.manifest_id
-            return model if previous_id == model.manifest_id else replace(model, previous_manifest_id=previous_id)
+            if current.signer_id != model.signer_id:
+                raise UnauthorizedError(f"model name={name!r} belongs to signer_id={current.signer_id}")
+            if current.manifest_id == model.manifest_id:
+                return replace(current, previous_manifest_id="") if is_immediate else None
+            previous = self.get_previous_manifest(current) or self.get_unrevoked_manifest(current.manifest_id)
+            if is_immediate or previous is None or previous.manifest_id == model.manifest_id:
+                return model
+            return replace(model, previous_manifest_id=previous.manifest_id)
 
         replace_model(await self.models.get(name))  # Refuses before the manifest is stored.
         await self.manifests.insert(manifest.manifest_id, manifest.signed)

@@ -109,6 +109,25 @@ def _cover_unservable_models(slots: list[Slot]) -> None:
                 covered_ids.add(manifest_id)
                 for slot in empty_slots:
                     _move_spare_member(slots, slot, 1)
+            else:
+                _relieve_large_members(slots, largest_cost, len(empty_slots))
+
+
+def _relieve_large_members(slots: list[Slot], cost: BlockCost, needed_count: int) -> None:
+    """Give a small spare member the block of a sole holder that can hold `cost`, and which then becomes spare."""
+    sole_slots, small_slots = [], []
+    for slot in slots:
+        holders = [holder for holder in slot.holders if holder.record.is_online]
+        if not any(holder.can_hold(cost) for holder in holders):
+            small_slots.append(slot)
+        elif len(holders) == 1:
+            sole_slots.append(slot)
+        else:
+            needed_count -= 1
+    donors = [slot for slot in small_slots if len(slot.holders) > 1]
+    for slot in sole_slots:
+        if needed_count > 0:
+            needed_count -= _move_spare_member(donors, slot, 1)
 
 
 def follow_demand(slots: list[Slot], members: list[Member]) -> None:

@@ -6,13 +6,15 @@ import itertools
 import logging
 import random
 import time
-from collections.abc import Callable
 from typing import NoReturn
+
+from msgspec import Struct
 
 from shardex.audit.rates import derive_rates
 from shardex.clock import get_monotonic_s
 from shardex.coordinator.leases import LeaseService
 from shardex.coordinator.member_rows import commit_member_rows
+from shardex.coordinator.members import MemberService
 from shardex.coordinator.placement.model import BlockCost, estimate_block_costs
 from shardex.coordinator.placement.planner import PlacementInput, Planner
 from shardex.coordinator.placement.presence import find_capable_members
@@ -22,7 +24,7 @@ from shardex.node.link import RENEWAL_INTERVAL_S
 from shardex.node.messages import MemberFaults
 from shardex.node.runtime import Node
 from shardex.registry.manifest_use import list_used_ids, open_use_table
-from shardex.registry.records import MemberRecord, ModelRecord
+from shardex.registry.records import MemberRecord
 from shardex.store.table import Table, refresh_tables
 from shardex.tasks import wait_for_event
 from shardex.transport.connection import Connection
@@ -44,19 +46,24 @@ MAX_CHANGE_COUNT_PER_ROUND = 2000
 _LEADER_KEY = "leader"
 
 
-class GetPresentMembers(Request[dict[str, MemberFaults]]):
-    """Coordinator to coordinator: the members that are connected and have recently requested a lease."""
+class PresentMembers(Struct, array_like=True):
+    member_ids: list[str]  # Those that are connected and have recently requested a lease.
+    faults: dict[str, MemberFaults]  # A member may report to one coordinator, and ask another for leases.
+
+
+class GetPresentMembers(Request[PresentMembers]):
+    """Coordinator to coordinator."""
 
 
 class PlacementService:
     """Every write is conditional on the revision of the leader's row, which fences a paused leader."""
 
-    def __init__(self, node: Node, leases: LeaseService, get_faults: Callable[[str], MemberFaults]) -> None:
+    def __init__(self, node: Node, leases: LeaseService, members: MemberService) -> None:
         self.planner: Planner | None = None  # None unless this coordinator is the leader.
         self._node = node
         self._registry = node.registry
         self._leases = leases
-        self._get_faults = get_faults
+        self._members = members
         self._leader = Table(node.store, "placement", str)
         self._manifest_use = open_use_table(node.store)
         self._leader_revision = 0
@@ -122,11 +129,7 @@ class PlacementService:
         manifests = registry.list_current_manifests()
         if retired_ids := list_used_ids(self._manifest_use) - {manifest.manifest_id for manifest in manifests}:
             retired_ids &= {record.block.manifest_id for record in registry.members.rows.values() if record.block}
-        return manifests + [
-            manifest
-            for manifest in filter(None, map(registry.get_manifest, sorted(retired_ids)))
-            if not registry.is_revoked(ModelRecord(manifest.manifest_id, manifest.content.signer_id, 0.0))
-        ]
+        return [*manifests, *filter(None, map(registry.get_unrevoked_manifest, sorted(retired_ids)))]
 
     def _create_input(self, present_ids: set[str]) -> PlacementInput:
         registry = self._registry
@@ -159,12 +162,15 @@ class PlacementService:
         connections = list(self._node.link.pool.connections.values())
         calls = (connection.call(GetPresentMembers(), PRESENCE_TIMEOUT_S) for connection in connections)
         results = await asyncio.gather(*calls, return_exceptions=True)
-        return dict(item for result in results if isinstance(result, dict) for item in result.items())
+        answers = [result for result in results if isinstance(result, PresentMembers)]
+        faults = dict(item for answer in answers for item in answer.faults.items())
+        return {each: faults.get(each) or MemberFaults() for answer in answers for each in answer.member_ids}
 
-    async def _get_present_members(self, connection: Connection, request: GetPresentMembers) -> dict[str, MemberFaults]:
+    async def _get_present_members(self, connection: Connection, request: GetPresentMembers) -> PresentMembers:
         oldest_s = get_monotonic_s() - 1.5 * RENEWAL_INTERVAL_S
-        return {
-            peer.peer_id: self._get_faults(peer.peer_id)
+        member_ids = [
+            peer.peer_id
             for peer, requested_at_s in self._leases.requested_at_s.items()
-            if requested_at_s >= oldest_s and peer.peer_role == Role.MEMBER
-        }
+            if requested_at_s >= oldest_s and peer in self._members.member_connections
+        ]
+        return PresentMembers(member_ids, self._members.list_faults())

@@ -51,8 +51,10 @@ class ModelRoutes:
         registry, trust = self._node.registry, self._node.trust
         manifest = registry.get_model(name)
         previous = manifest and registry.get_previous_manifest(registry.models.rows[name])
-        if not manifest or not previous or trust.is_revoked(manifest) or trust.is_revoked(previous):
+        if not manifest or not previous or trust.is_revoked(previous):
             return manifest
+        if trust.is_revoked(manifest):
+            return previous
         return max(
             (manifest, previous),
             key=lambda candidate: (self._is_servable(candidate), self._engine.is_servable(candidate.manifest_id)),

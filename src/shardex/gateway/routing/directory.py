@@ -172,6 +172,8 @@ class Directory:
         member = self.members[connection.peer_id]
         if member.connection is connection:
             member.connection = None
+            if member.lag.running_count:  # It may be back before its jobs fail over.
+                member.back_off()
             self._apply_status(member, MemberStatus(None, [], []))
             self.handle_loss(member)
 
