@@ -34,6 +34,9 @@ def create_schema(rng, depth=2):
     def create_children():
         return [create_child() for _ in range(rng.randint(1, 3))]
 
+    if depth and rng.random() < 0.2:  # Keywords of two kinds, in any order.
+        items = [*create_child().items(), *create_schema(rng, depth).items()]
+        return dict(rng.sample(items, len(items)))
     bounds = ("minimum", "maximum", "exclusiveMinimum", "exclusiveMaximum")
     number_keywords = {name: lambda: rng.choice(NUMBERS) for name in bounds}
     number_keywords["multipleOf"] = lambda: rng.choice([2, 3, 0.5, 0.01, 0.07, 1e-8, 1000, 9973, 86400, 99999989])

@@ -94,7 +94,7 @@ def check_random_schema(sampler, rng):
 
 
 def test_random_schema_is_refused_or_gives_valid_outputs(sampler):
-    assert sum(check_random_schema(sampler, random.Random(seed)) for seed in range(600)) > 1000
+    assert sum(check_random_schema(sampler, random.Random(seed)) for seed in range(1000)) > 1000
 
 
 @pytest.mark.parametrize(
@@ -121,6 +121,7 @@ def test_random_schema_is_refused_or_gives_valid_outputs(sampler):
         ({"type": "string", "format": "date-time"}, '"2023-12-31T23:59:59Z"', '"2023-12-31T12:00:60Z"'),
         ({"properties": {"a": {"type": "null"}}}, '{"b": 1}', r'{"\u0061": 1}'),
         ({"patternProperties": {"^[^/]$": {"type": "null"}}}, '{"/": 1}', r'{"\n": 1}'),
+        ({"type": "array", "items": {"$ref": "#"}}, "[[], [[]]]", "[1]"),
         ({"prefixItems": [{"type": "null"}], "additionalItems": True}, "[null]", "[1]"),
         ({"items": [{}], "allOf": [{}], "additionalItems": False}, "[1]", "[1, 2]"),
         ({"$ref": "#/components/a~1b", "components": {"a/b": {"pattern": '^[^"]$'}}}, '"a"', r'"\""'),
@@ -141,6 +142,7 @@ def test_schema_is_enforced(sampler, schema, valid_text, invalid_text):
         ({"minProperties": 2}, "minProperties"),
         ({"multipleOf": 86400, "minimum": 0}, "multipleOf"),
         ({"allOf": [{"multipleOf": 65537}, {"multipleOf": 65539}]}, "multipleOf"),
+        ({"items": {"anyOf": [{"$ref": "#/items"}]}}, "refers to itself"),
         ({"pattern": "[a&&b]"}, "ambiguous"),
         ({"pattern": "[a"}, "malformed"),
     ],

@@ -4,6 +4,7 @@ llguidance holds numbers as float64, and reads patterns in Rust's dialect. What 
 """
 
 import decimal
+import graphlib
 import math
 import re
 import urllib.parse
@@ -52,6 +53,7 @@ def _refuse_schema(reason: str) -> NoReturn:
 def _list_subschemas(root: dict[str, Any]) -> list[dict[str, Any]]:
     schemas: dict[int, dict[str, Any]] = {}  # By identity.
     pending: list[tuple[Any, dict[str, Any]]] = [(root, root)]  # With the resource that a `$ref` is relative to.
+    sorter = graphlib.TopologicalSorter[int]()  # Of the schemas that apply to the same value.
     while pending:
         schema, resource = pending.pop()
         if not isinstance(schema, dict) or id(schema) in schemas:
@@ -60,8 +62,17 @@ def _list_subschemas(root: dict[str, Any]) -> list[dict[str, Any]]:
         if isinstance(schema_id := schema.get("$id"), str) and not schema_id.startswith("#"):
             resource = schema
         pending += [(child, resource) for child in _iterate_children(schema)]
-        if isinstance(reference := schema.get("$ref"), str) and "#/" in reference:
-            pending.append((_resolve_pointer(resource, reference), resource))
+        if isinstance(reference := schema.get("$ref"), str) and (reference == "#" or "#/" in reference):
+            target = resource if reference == "#" else _resolve_pointer(resource, reference)
+            pending.append((target, resource))
+            sorter.add(id(schema), id(target))
+        for keyword in ("allOf", "anyOf", "oneOf"):
+            if isinstance(children := schema.get(keyword), list):
+                sorter.add(id(schema), *map(id, children))
+    try:
+        sorter.prepare()
+    except graphlib.CycleError:
+        _refuse_schema("a `$ref` refers to itself without an array or object in between")
     return list(schemas.values())
 
 
@@ -95,7 +106,7 @@ def _is_number(value: object) -> bool:
 def _is_exact(number: float) -> bool:
     """Return whether llguidance parses `number`, and prints it again, without changing its value."""
     _, digits, exponent = Decimal(repr(number)).as_tuple()
-    coefficient = int("".join(map(str, digits))) // (10 if repr(number).endswith(".0") else 1)
+    coefficient = int("".join(map(str, digits)))
     return max(abs(number), coefficient) <= _MAX_EXACT_INTEGER and int(exponent) >= -_MAX_EXACT_EXPONENT
 
 
