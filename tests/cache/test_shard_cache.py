@@ -1,6 +1,8 @@
+import errno
 import json
 import os
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 
@@ -246,3 +248,20 @@ def test_late_scrub_of_an_evicted_shard_leaves_its_new_download(tmp_path, cache)
     evicted_shard.scrub()
     assert restarted.read_file(SAMPLE.manifest, SAMPLE.file) == SAMPLE.content
     assert not evicted_shard.is_complete
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize("is_fetched_again", [False, True])
+def test_unreadable_shard_is_kept_until_a_download_replaces_it(tmp_path, cache, is_restarted, is_fetched_again):
+    cache, error = ShardCache(tmp_path) if is_restarted else cache, OSError(errno.EIO, os.strerror(errno.EIO))
+    with (
+        mock.patch.object(os, "preadv", side_effect=error),
+        mock.patch.object(stored_shard, "hash_file", side_effect=error),
+        pytest.raises(VerificationError),
+    ):
+        cache.read_file(SAMPLE.manifest, SAMPLE.file)
+    assert not cache.is_stored(get_keys(SAMPLE)[0])
+    if is_fetched_again:
+        fill_cache(cache, SAMPLE)
+        assert not os.listdir(tmp_path / "unverified")
+    assert ShardCache(tmp_path).read_file(SAMPLE.manifest, SAMPLE.file) == SAMPLE.content

@@ -123,8 +123,7 @@ class StoredShard:
     def mark_unverified(self) -> None:
         """Move a shard that an earlier process completed out of cache/, until `load` has hashed it."""
         self.is_unverified = True
-        with contextlib.suppress(OSError):  # It has been moved before, or the disk is full, which `load` reports.
-            os.replace(self.cache_path, self._unverified_path)
+        self._set_aside_content()
 
     def load(self) -> None:
         """Recover the state from disk, once. Chunks count only if they hash correctly again."""
@@ -138,6 +137,8 @@ class StoredShard:
                 os.replace(self.cache_path, self._unverified_path)
             if self._unverified_path.exists():
                 self._load_unverified()
+            if self.is_complete:
+                self._staging_path.unlink(missing_ok=True)
             elif self.leaves and self._staging_path.exists():
                 self._load_staged()
             else:
@@ -222,6 +223,7 @@ class StoredShard:
                 return leaf
             if self.chunk_mask >> chunk_index & 1:
                 logger.warning("evicting root=%s: chunk_index=%d is corrupt on disk", self.key.root, chunk_index)
+                self._set_aside_content()
                 self._delete_content()
         raise VerificationError(f"chunk_index={chunk_index} of root={self.key.root} is missing or corrupt on disk")
 
@@ -229,6 +231,7 @@ class StoredShard:
         """Remove the shard's files for good. Writes that are still queued then fail, and leave no file behind."""
         with self._lock, translate_disk_errors(self.cache_path):
             self._delete_content()
+            self._unverified_path.unlink(missing_ok=True)
             self._leaves_path.unlink(missing_ok=True)
             self._is_deleted, self.is_unverified = True, False
 
@@ -263,9 +266,6 @@ class StoredShard:
         logger.warning("evicting root=%s: it is corrupt on disk", self.key.root)
         if self.leaves and actual_leaves:  # No other node may have the intact chunks.
             os.replace(self._unverified_path, self._staging_path)
-            self._load_staged()
-        else:
-            self._delete_content()
 
     def _load_staged(self) -> None:
         if not (actual_leaves := self._hash_content(self._staging_path)):
@@ -323,6 +323,15 @@ class StoredShard:
     def _move_to_cache(self) -> None:
         os.replace(self._staging_path, self.cache_path)
         sync_directory(self._layout.cache_directory)
+        self._unverified_path.unlink(missing_ok=True)
+
+    def _set_aside_content(self) -> None:
+        """Move a complete shard to unverified/, where it stays until it is verified, replaced or evicted.
+
+        A read error may be temporary, and this copy the last one.
+        """
+        with contextlib.suppress(OSError):  # It is not in cache/, or the disk is full, which `load` reports.
+            os.replace(self.cache_path, self._unverified_path)
 
     def _mark_complete(self) -> None:
         self.chunk_mask, self.is_complete = (1 << self.key.chunk_count) - 1, True
@@ -330,5 +339,4 @@ class StoredShard:
     def _delete_content(self) -> None:
         self.chunk_mask, self.is_complete = 0, False
         self.cache_path.unlink(missing_ok=True)
-        self._unverified_path.unlink(missing_ok=True)
         self._staging_path.unlink(missing_ok=True)
