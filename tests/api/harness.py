@@ -6,6 +6,7 @@ import datetime
 import ipaddress
 import itertools
 import socket
+import tempfile
 import time
 from collections.abc import AsyncIterator
 from dataclasses import dataclass
@@ -27,17 +28,22 @@ from shardex.ledger.records import Disposition, JobRecord, RequestRecord
 from shardex.model.packing import PackedModel, pack_model
 from shardex.model.standin import write_standin
 from shardex.node.config import NodeConfig
+from shardex.node.directory import NodeDirectory
 from shardex.node.metrics import NodeMetrics
 from shardex.registry.access import add_api_key
-from shardex.registry.records import PublisherRecord
+from shardex.registry.records import BlockId, Capacity, MemberRecord, PublisherRecord, ServiceRecord
 from shardex.registry.registry import Registry
 from shardex.store.connect import open_store
+from shardex.transport.endpoint import Credentials, Endpoint
+from shardex.transport.messages import NodeAddress
+from shardex.trust.certificates import Authority
 from shardex.trust.identity import Identity, Role
 from shardex.trust.state import TrustState
 
 MODEL_NAME = "standin-0"
 MEMBER_ID = "ab" * 32
 API_KEYS = {"alice": "alice-key", "bob": "bob-key", "admin": "admin-key"}
+AUTHORITY = Authority.generate()
 BLOCK = object()  # A script step that waits until the engine's `unblocked` is set.
 DISCARD = object()  # A script step that discards the tokens so far.
 
@@ -59,6 +65,9 @@ class ScriptedEngine:
 
     def is_servable(self, manifest_id: str) -> bool:
         return self.has_chain
+
+    def abort_requests(self, error: Exception) -> None:
+        """Only the requests that it forwards outlast a test's drain."""
 
     def create_request_id(self) -> str:
         return f"request-{next(self._request_numbers)}"
@@ -136,12 +145,41 @@ def find_free_port() -> int:
         return listener.getsockname()[1]
 
 
+async def register_cell(registry, manifest, cell, api_urls):
+    for index in range(len(manifest.content.blocks)):
+        block = BlockId(manifest.manifest_id, index)
+        await registry.members.put(f"{cell}-{index}", MemberRecord(Capacity(1, 1), cell, block, (), (block,)))
+    for url in api_urls:
+        address = NodeAddress(url, "127.0.0.1", find_free_port())
+        await registry.services.put(url, ServiceRecord(Role.GATEWAY, address, cell, url))
+    await registry.refresh()
+
+
+async def register_gateway(gateway: Gateway) -> None:
+    """Let other gateways connect to its endpoint."""
+    node = gateway.node
+    address = NodeAddress(node.node_id, "127.0.0.1", await node.endpoint.listen("127.0.0.1", 0))
+    await node.registry.services.put(node.node_id, ServiceRecord(Role.GATEWAY, address, node.config.cell, gateway.url))
+    await node.registry.refresh()
+
+
+@contextlib.contextmanager
+def open_endpoint(identity: Identity):
+    with tempfile.TemporaryDirectory() as path:
+        directory = NodeDirectory(Path(path))
+        directory.save_certificate(identity, *AUTHORITY.issue_certificate(identity.node_id, Role.GATEWAY))
+        with contextlib.closing(Endpoint(Credentials(AUTHORITY.create_root_pem(), directory.certificate_path))) as each:
+            yield each
+
+
 @contextlib.asynccontextmanager
 async def start_gateway(
     registry: Registry, model: PackedModel, create_engine=lambda _: ScriptedEngine(), **settings: object
 ) -> AsyncIterator[Gateway]:
+    identity = Identity.generate()
     node = SimpleNamespace(
-        node_id=Identity.generate().node_id,
+        identity=identity,
+        node_id=identity.node_id,
         config=NodeConfig(role=Role.GATEWAY, api_port=find_free_port(), **settings),
         registry=registry,
         trust=TrustState(),
@@ -151,7 +189,8 @@ async def start_gateway(
         cache=SimpleNamespace(read_file=lambda _, file: model.files[file.path].read(0, file.size_bytes)),
     )
     node.trust.extend_lease(get_monotonic_s() + 3600)
-    engine = create_engine(node)
-    async with serve_api(node, engine, create_reader(registry.store, registry, endpoint=None)) as api:
-        await api.refresh()
-        yield Gateway(node.config.get_api_url(), engine, node, api)
+    with open_endpoint(identity) as node.endpoint:
+        engine = create_engine(node)
+        async with serve_api(node, engine, create_reader(registry.store, registry, endpoint=None)) as api:
+            await api.refresh()
+            yield Gateway(node.config.get_api_url(), engine, node, api)

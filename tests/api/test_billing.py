@@ -13,13 +13,15 @@ import pytest
 from shardex.accounting.service import create_reader
 from shardex.chain.ticket import Ticket
 from shardex.cluster.api_client import ApiClient
-from shardex.errors import InvalidInputError, RevokedError, UnavailableError
-from shardex.gateway.api import server
+from shardex.errors import InsufficientCreditError, InvalidInputError, RevokedError, UnavailableError
+from shardex.gateway.api import delivery_reports, server
 from shardex.gateway.api.batch import MAX_RUNNING_CHOICE_COUNT
 from shardex.gateway.committed import CommittedAttempt
 from shardex.gateway.engine import LEDGER_TIMEOUT_S, MAX_FULLY_VERIFIED_REQUEST_COUNT, Engine
+from shardex.gateway.running.policy import INTERIM_RECORD_INTERVAL_S
 from shardex.ledger.records import Disposition
-from tests.api.harness import API_KEYS, MEMBER_ID, MODEL_NAME, start_gateway
+from shardex.trust.identity import Identity
+from tests.api.harness import API_KEYS, MEMBER_ID, MODEL_NAME, register_cell, register_gateway, start_gateway
 from tests.support import wait_until
 
 TOKEN_ID = 500
@@ -71,20 +73,21 @@ class Exchange:
         self.server_resources = contextlib.AsyncExitStack()
 
     def create_engine(self, node):
-        self.config = node.config
-        node = SimpleNamespace(**vars(node), endpoint=mock.Mock(), store=node.registry.store)
+        self.config = node.config  # Of the gateway that the client connects to.
+        node = SimpleNamespace(**vars(node), store=node.registry.store)
         with mock.patch("shardex.gateway.engine.Chains"), mock.patch("shardex.gateway.engine.Auditor"):
             self.engine = engine = Engine(node)
         engine.chains.prefixes.find_prefix.return_value = None
         engine.chains.start_attempt = self._start_attempt
         engine.chains.admission.get_reservation = engine.admission.get_reservation
+        engine.chains.admission.running_count = 0
         engine.chains.auditor.judges.replay_tokens = mock.AsyncMock(side_effect=lambda *arguments: arguments[2])
         engine.auditor.charges_screens = False
         engine.auditor.draw_jobs = lambda *_: [Disposition.UNDRAWN]
         self._commit, engine.writer.commit = engine.writer.commit, self._commit_record
         return engine
 
-    async def send_request(self, **fields):
+    async def send_request(self, extra_headers="", **fields):
         """Return the attempt of the first choice."""
         self.connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 16384)
         self.connection.settimeout(60)
@@ -93,7 +96,7 @@ class Exchange:
             context = ssl.create_default_context(cafile=self.config.api_certificate_file)
             self.connection = await asyncio.to_thread(context.wrap_socket, self.connection, server_hostname="127.0.0.1")
         body = json.dumps(BODY | fields)
-        headers = f"Authorization: Bearer {API_KEYS['alice']}\r\nContent-Length: {len(body)}"
+        headers = f"{extra_headers}Authorization: Bearer {API_KEYS['alice']}\r\nContent-Length: {len(body)}"
         self.connection.sendall(f"POST /v1/completions HTTP/1.0\r\n{headers}\r\n\r\n{body}".encode())
         return await self.wait_for_attempt(0)
 
@@ -136,12 +139,28 @@ def uses_tls():
 
 
 @pytest.fixture
-async def exchange(registry, packed_model, certificate_file, uses_tls):
+def is_forwarded():
+    return False
+
+
+@pytest.fixture
+async def exchange(registry, packed_model, certificate_file, uses_tls, is_forwarded):
     exchange, settings = Exchange(), {"api_certificate_file": certificate_file} if uses_tls else {}
     async with start_gateway(registry, packed_model) as gateway, ApiClient([gateway.url], API_KEYS["admin"]) as admin:
         await admin.post_json("/v1/grants", {"account_id": "alice", "credit": 10**9, "grant_id": "grant"})
     async with exchange.server_resources as resources:
-        await resources.enter_async_context(start_gateway(registry, packed_model, exchange.create_engine, **settings))
+        gateway = await resources.enter_async_context(
+            start_gateway(registry, packed_model, exchange.create_engine, **settings)
+        )
+        if is_forwarded:
+            await register_cell(registry, packed_model.manifest, 0, [])
+            await register_gateway(gateway)
+            forwarder = await resources.enter_async_context(start_gateway(registry, packed_model, cell=1, **settings))
+            await register_gateway(forwarder)
+            await wait_until(
+                lambda: gateway.node.endpoint.connections and forwarder.api._forwarder._reporter._gateways.connections
+            )
+            exchange.forwarder, exchange.config, forwarder.engine.has_chain = forwarder, forwarder.node.config, False
         await exchange.engine.writer.start()
         exchange.writing = asyncio.create_task(exchange.engine.writer.run())
         yield exchange
@@ -154,6 +173,7 @@ def count_tokens(response):
     return response.count(b'"token_ids":[%d]}]}\n\n' % TOKEN_ID)
 
 
+@pytest.mark.parametrize("is_forwarded", [False, True])
 @pytest.mark.parametrize("uses_tls", [False, True])
 @pytest.mark.parametrize("error", [None, RevokedError("revoked")])
 async def test_slow_client_gets_and_pays_for_every_token_and_holds_no_capacity(exchange, error):
@@ -167,10 +187,12 @@ async def test_slow_client_gets_and_pays_for_every_token_and_holds_no_capacity(e
     assert (b"revoked" if error else b"[DONE]") in response.split(b"\n\n")[-2]
 
 
+@pytest.mark.parametrize("is_forwarded", [False, True])
 @pytest.mark.parametrize("is_complete", [False, True])
 async def test_client_that_disconnects_does_not_pay_for_queued_tokens(exchange, is_complete):
     attempt = await exchange.start_stream()
     attempt.emit_tokens(TOKEN_COUNT - 2 + is_complete)
+    await asyncio.sleep(0.2)  # A forwarding gateway takes what it can.
     exchange.connection.close()
     assert 0 < await exchange.wait_for_paid_count() < TOKEN_COUNT / 2
 
@@ -293,11 +315,52 @@ async def test_disconnect_between_the_commits_of_two_choices_costs_nothing(excha
     assert await read_net_credits(exchange, registry) == (0, 0)
 
 
-async def test_sent_answer_is_confirmed(exchange, registry):
+async def read_provisional_charges(exchange, registry):
+    await wait_until(lambda: not exchange.engine.writer._provisional_requests, timeout_s=10)
+    state = (await create_reader(registry.store, registry, endpoint=None)._get_state()).state
+    return [charge for charges in state.provisional_charges.values() for charge in charges.values()]
+
+
+@pytest.mark.parametrize("is_forwarded", [False, True])
+@pytest.mark.parametrize("fields", [{}, {"stream": True, "verification": "full"}])
+async def test_sent_answer_is_confirmed(exchange, registry, fields):
+    (await exchange.send_request(max_tokens=5, **fields)).emit_tokens(5)
+    assert b'"finish_reason":"length"' in await exchange.read_response()
+    assert await read_provisional_charges(exchange, registry) == []
+    assert await read_net_credits(exchange, registry) == (exchange.final_records[0].added_credit, 5)
+
+
+@pytest.mark.parametrize("is_forwarded", [True])
+@pytest.mark.parametrize("fields", [{}, {"stream": True, "verification": "full"}])
+async def test_answer_that_is_lost_between_the_gateways_costs_nothing(monkeypatch, exchange, registry, fields):
+    monkeypatch.setattr("aiohttp.ClientResponse.read", mock.AsyncMock(side_effect=TimeoutError))
+    monkeypatch.setattr("shardex.gateway.api.forwarding._iterate_events", mock.Mock(side_effect=TimeoutError))
+    (await exchange.send_request(max_tokens=5, **fields)).emit_tokens(5)
+    assert b"lost the gateway" in await exchange.read_response()
+    assert await read_provisional_charges(exchange, registry) == []
+    assert await read_net_credits(exchange, registry) == (0, 0)
+
+
+@pytest.mark.parametrize("is_forwarded", [True])
+async def test_answer_whose_forwarder_never_reports_is_orphaned(monkeypatch, exchange, registry):
+    monkeypatch.setattr("shardex.gateway.api.delivery_reports.MAX_SILENT_SWEEP_COUNT", 1)
+    monkeypatch.setattr(exchange.forwarder.api._forwarder._reporter, "_add_change", mock.Mock())
     (await exchange.send_request(max_tokens=5)).emit_tokens(5)
-    assert (await exchange.read_response()).startswith(b"HTTP/1.0 200")
+    await exchange.read_response()
+    assert [charge.is_orphaned for charge in await read_provisional_charges(exchange, registry)] == [True]
+
+
+@pytest.mark.parametrize("is_forwarded", [True])
+@pytest.mark.parametrize("is_own_key", [False, True])
+async def test_client_that_imitates_a_forwarder_pays(exchange, registry, is_own_key):
+    identity = Identity.generate()
+    node_id = identity.node_id if is_own_key else exchange.forwarder.node.node_id
+    signature = identity.sign(delivery_reports._SIGNATURE_DOMAIN, b"id").hex()
+    exchange.config = exchange.engine._node.config
+    (await exchange.send_request(f"Shardex-Forwarded: {node_id} id {signature}\r\n", max_tokens=5)).emit_tokens(5)
+    await exchange.read_response()
+    assert await read_provisional_charges(exchange, registry) == []
     assert await read_net_credits(exchange, registry) == (5, 5)
-    assert not exchange.engine.writer._provisional_requests
 
 
 async def test_edges_of_a_record_with_an_unknown_outcome_are_not_released(monkeypatch, exchange, registry):
@@ -308,6 +371,31 @@ async def test_edges_of_a_record_with_an_unknown_outcome_are_not_released(monkey
         await engine.writer.close()
         await wait_until(lambda: not engine.unrecorded_count)
     assert not (engine.auditor.discard_attempt.called or engine.auditor.start_checks.called)
+
+
+async def test_stream_is_recorded_soon_after_its_first_and_later_tokens(monkeypatch, exchange, registry):
+    for module in ("policy", "generation"):
+        monkeypatch.setattr(f"shardex.gateway.running.{module}.MIN_INTERIM_RECORD_INTERVAL_S", 0.05)
+    reader, attempt = create_reader(registry.store, registry, endpoint=None), await exchange.start_stream()
+
+    async def is_recorded():
+        return (await reader.get_balance(MEMBER_ID)).pending_credit == attempt.committed_count
+
+    await wait_until(is_recorded, INTERIM_RECORD_INTERVAL_S / 2)
+    attempt.emit_tokens(9)
+    await wait_until(is_recorded, INTERIM_RECORD_INTERVAL_S / 2)
+
+
+async def test_stream_whose_credit_was_spent_elsewhere_ends_at_its_next_record(monkeypatch, exchange):
+    monkeypatch.setattr("shardex.gateway.running.generation.MIN_INTERIM_RECORD_INTERVAL_S", 0.05)
+    attempt = await exchange.send_request(stream=True)
+    allowances = exchange.engine.writer._allowances
+    allowances.reservations.clear()  # As a fence does.
+    allowances._allowances["alice"].free_credit = 0
+    monkeypatch.setattr(allowances, "reserve", mock.AsyncMock(side_effect=InsufficientCreditError("")))
+    monkeypatch.setattr(allowances, "plan_withdrawals", mock.AsyncMock(return_value=({}, {})))
+    attempt.emit_tokens(1)
+    assert b"has spent this request's reservation" in await exchange.read_response()
 
 
 async def test_finished_choice_of_an_unsent_body_costs_nothing(exchange):

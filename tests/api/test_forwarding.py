@@ -3,6 +3,7 @@ import socket
 import ssl
 from pathlib import Path
 from types import SimpleNamespace
+from unittest import mock
 
 import aiohttp
 import pytest
@@ -10,25 +11,24 @@ import pytest
 from shardex.cluster.api_client import ApiClient, ApiError
 from shardex.errors import InsufficientCreditError, InvalidInputError, UnavailableError
 from shardex.gateway.api.certificate import load_api_certificate
+from shardex.gateway.api.target_health import TargetHealth
 from shardex.node.config import NodeConfig
 from shardex.node.directory import NodeDirectory
-from shardex.registry.records import BlockId, Capacity, MemberRecord, ServiceRecord
-from shardex.transport.messages import NodeAddress
 from shardex.trust.identity import Role
-from tests.api.harness import API_KEYS, BLOCK, MODEL_NAME, create_certificate_pem, find_free_port, start_gateway
+from tests.api.harness import (
+    API_KEYS,
+    BLOCK,
+    MODEL_NAME,
+    create_certificate_pem,
+    find_free_port,
+    register_cell,
+    start_gateway,
+)
 from tests.support import wait_until
+from tests.virtual_time import run_in_virtual_time
 
 PATH = "/v1/completions"
 BODY = {"model": MODEL_NAME, "prompt": [5], "max_tokens": 2, "return_token_ids": True}
-
-
-async def register_cell(registry, manifest, cell, api_urls):
-    for index in range(len(manifest.content.blocks)):
-        block = BlockId(manifest.manifest_id, index)
-        await registry.members.put(f"{cell}-{index}", MemberRecord(Capacity(1, 1), cell, block, (), (block,)))
-    for url in api_urls:
-        await registry.services.put(url, ServiceRecord(Role.GATEWAY, NodeAddress(url, "127.0.0.1", 1), cell, url))
-    await registry.refresh()
 
 
 @pytest.fixture
@@ -75,6 +75,37 @@ async def test_paused_gateway_fails_its_open_request_and_gets_no_more(registry, 
             await client.post_json(PATH, BODY)
         with pytest.raises(ApiError, match="not forwarded"):
             await client.post_json(PATH, BODY)
+
+
+@run_in_virtual_time
+async def test_target_that_recovers_long_after_its_last_request_is_healthy():
+    health = TargetHealth(None, "")
+    health._probe_target = mock.AsyncMock(return_value=False)
+    health.check_health()
+    await asyncio.sleep(60)
+    health._probe_target.return_value = True
+    await asyncio.sleep(1)
+    assert health.check_health()
+    health.close()
+
+
+@pytest.mark.parametrize("is_streamed", [False, True])
+async def test_stopping_forwarder_ends_its_requests_with_an_error(
+    monkeypatch, registry, packed_model, remote, is_streamed
+):
+    monkeypatch.setattr("shardex.gateway.api.server.DRAIN_TIMEOUT_S", 0)
+    remote.engine.scripts = [[400, BLOCK]]
+    body, headers = {**BODY, "stream": is_streamed}, {"Authorization": f"Bearer {API_KEYS['alice']}"}
+
+    async def read_response(url):
+        async with aiohttp.request("POST", url + PATH, json=body, headers=headers) as response:
+            return await response.read()
+
+    async with start_gateway(registry, packed_model) as forwarder:
+        forwarder.engine.has_chain = False
+        response = asyncio.create_task(read_response(forwarder.url))
+        await wait_until(lambda: remote.engine.requests)
+    assert b"the gateway is stopping" in await response
 
 
 async def test_request_is_forwarded_at_most_once(registry, packed_model, gateway, remote, client):

@@ -16,6 +16,10 @@ from shardex.model.job import Sampling
 from tests.virtual_time import run_in_virtual_time
 
 
+def create_billing():
+    return mock.Mock(commit_record=mock.AsyncMock(return_value=mock.Mock(subsidized_job_count=0)))
+
+
 @pytest.mark.parametrize("is_replaying", [False, True])
 @run_in_virtual_time
 async def test_abort_stops_the_work_of_full_verification(model, is_replaying):
@@ -30,7 +34,7 @@ async def test_abort_stops_the_work_of_full_verification(model, is_replaying):
     chains = mock.Mock(start_attempt=mock.AsyncMock(return_value=attempt))
     chains.admission.get_reservation().prompt_cost = 0
     chains.auditor.judges.replay_tokens = replay_tokens
-    billing = mock.Mock(commit_record=mock.AsyncMock())
+    billing = create_billing()
     request = GenerationRequest("request", "account", model.manifest, [1], 5, Sampling(), is_fully_verified=True)
     generation = Generation(request, model, chains, mock.Mock(is_buffered=True, sent_count=0))
     task = asyncio.create_task(generation.run(billing, mock.AsyncMock()))
@@ -55,8 +59,10 @@ class FullChain:
         self.admission = AdmissionControl(Deadlines())
         self.admission.admit_request(self.request, model, 1)
         chains = mock.Mock(start_attempt=self.start_attempt, admission=self.admission, failover_count=0)
-        generation = Generation(self.request, model, chains, mock.Mock(is_buffered=False, is_ready=None))
-        self.task = asyncio.create_task(generation.run(mock.Mock(commit_record=mock.AsyncMock()), mock.AsyncMock()))
+        generation = Generation(
+            self.request, model, chains, mock.Mock(is_buffered=False, is_ready=None, watch_sent_count=lambda: None)
+        )
+        self.task = asyncio.create_task(generation.run(create_billing(), mock.AsyncMock()))
 
     async def start_attempt(self, _model, _request, token_ids, _members, _failure_count, handle_token, *_):
         attempt = mock.Mock(ended=self.loop.create_future(), committed_count=0, issued_at_s=self.loop.time())
@@ -112,9 +118,11 @@ async def test_mass_failover_is_spread_over_the_time_that_streams_can_spare(mode
             request_id, "", model.manifest, [1], 4 if request_id == "urgent" else 200, Sampling()
         )
         admission.admit_request(request, model, 1)
-        generations[request_id] = Generation(request, model, chains, mock.Mock(is_buffered=False, is_ready=None))
+        generations[request_id] = Generation(
+            request, model, chains, mock.Mock(is_buffered=False, is_ready=None, watch_sent_count=lambda: None)
+        )
     loop.call_later(0.5, generations["aborted"].abort, UnavailableError("aborted"))
-    billing = mock.Mock(commit_record=mock.AsyncMock())
+    billing = create_billing()
     await asyncio.gather(
         *(each.run(billing, mock.AsyncMock()) for each in generations.values()), return_exceptions=True
     )

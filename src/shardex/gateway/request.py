@@ -43,10 +43,13 @@ class OutputSink(Protocol):
     is_buffered: bool  # The output is sent whole, after its record is durable, so `sent_count` stays 0.
     sent_count: int
     is_ready: asyncio.Event | None  # While it is clear, output waits for the client or for other choices.
-    is_sent: asyncio.Future[bool | None]  # Whether a buffered output reached the client's connection.
+    is_sent: asyncio.Future[bool | None]  # Whether a buffered output reached the client's connection; None if unknown.
 
     def add_token(self, token_id: int) -> bool:
         """Return whether generation continues."""
+
+    def watch_sent_count(self) -> asyncio.Future[bool | None] | None:
+        """Return a future that is done once `sent_count` covers the written tokens, or None if it does already."""
 
     def discard_tokens(self) -> None:
         """Forget all tokens of a buffered output."""

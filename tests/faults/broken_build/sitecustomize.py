@@ -95,11 +95,11 @@ def acknowledge_before_commit():
         await asyncio.sleep(2)
         await commit(writer, record, None)
 
-    async def return_at_once(writer, record, reservation):
+    async def return_at_once(writer, record, reservation, is_sent=None):
         if any(job.disposition.opens_check for job in record.jobs):  # A resolution must follow its commit.
-            await commit(writer, record, reservation)
-        else:
-            start_task(commit_later(writer, record))
+            return await commit(writer, record, reservation, is_sent)
+        start_task(commit_later(writer, record))
+        return 0
 
     mock.patch.object(LedgerWriter, "commit", return_at_once).start()
 
@@ -109,9 +109,9 @@ def commit_twice():
 
     commit = LedgerWriter.commit
 
-    async def repeat_commit(writer, record, reservation):
-        await commit(writer, record, reservation)
-        await commit(writer, record, None)
+    async def repeat_commit(writer, record, reservation, is_sent=None):
+        await commit(writer, record, reservation, is_sent)
+        return await commit(writer, record, None, is_sent)
 
     mock.patch.object(LedgerWriter, "commit", repeat_commit).start()
 

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import dataclasses
+import functools
 
 from aiohttp import web
 
@@ -81,11 +82,11 @@ class CompletionRoutes:
         parameters = parse_body(body, parameters_type)
         manifest = self._models.resolve_model(parameters.model)
         manifest_id = manifest.manifest_id
+        forward_request = functools.partial(
+            self._forwarder.forward_request, request, body, manifest, _is_buffered(parameters)
+        )
         was_servable = self._engine.is_servable(manifest_id)
-        if (
-            not was_servable
-            and (forwarded := await self._forwarder.forward_request(request, body, manifest)) is not None
-        ):
+        if not was_servable and (forwarded := await forward_request()) is not None:
             return forwarded
         try:
             with self._models.use_reporter.hold_manifest(manifest_id):
@@ -98,7 +99,7 @@ class CompletionRoutes:
             if not was_servable or (isinstance(error, OverloadedError) and self._engine.is_servable(manifest_id)):
                 raise
             # The cell lost its chain during the request, and no output was sent.
-            if (forwarded := await self._forwarder.forward_request(request, body, manifest)) is None:
+            if (forwarded := await forward_request()) is None:
                 raise
             return forwarded
 
@@ -205,7 +206,7 @@ class CompletionRoutes:
     async def _generate_choice(self, completion: _Completion, stream: EventStream | None, batch: Batch | None) -> bytes:
         """Run one generation. Once its receipts are durable, return what is left to send."""
         request = completion.request
-        token_stream = None if request.is_fully_verified or completion.parameters.max_tokens == 0 else stream
+        token_stream = None if _is_buffered(completion.parameters) else stream
         has_share, is_refused = True, False
 
         def release_share() -> None:
@@ -245,5 +246,9 @@ class CompletionRoutes:
         self._metrics.record_completion(len(request.prompt_token_ids), len(sink.output.token_ids), duration_s)
         completion.delivery.add_choice(sink.is_sent)
         if stream:
-            completion.delivery.confirm_choices()
+            completion.delivery.confirm_choices(stream.get_size_bytes())
         return last_bytes
+
+
+def _is_buffered(parameters: Parameters) -> bool:
+    return not parameters.stream or parameters.verification == "full" or parameters.max_tokens == 0

@@ -4,6 +4,8 @@ import asyncio
 
 from aiohttp import web
 
+from shardex.gateway.api.delivery_reports import REMOTE_DELIVERY_KEY
+
 
 class Delivery:
     """The buffered choices of one response.
@@ -19,14 +21,19 @@ class Delivery:
     def add_choice(self, is_sent: asyncio.Future[bool | None]) -> None:
         self._results.append(is_sent)
 
-    def confirm_choices(self) -> None:
-        """Call just before the output of the added choices is written."""
-        transport = self._request.transport
-        self._end_choices(transport is not None and not transport.is_closing())
+    def confirm_choices(self, offset_bytes: int = 0) -> None:
+        """Call just before the output of the added choices is written at `offset_bytes` of the body."""
+        is_open, remote = is_connection_open(self._request), self._request.get(REMOTE_DELIVERY_KEY)
+        while self._results:
+            if is_open and remote:
+                remote.call_when_sent(offset_bytes, self._results.pop().set_result)
+            else:
+                self._results.pop().set_result(is_open)
 
     def close(self) -> None:
-        self._end_choices(False)
-
-    def _end_choices(self, is_sent: bool) -> None:
         while self._results:
-            self._results.pop().set_result(is_sent)
+            self._results.pop().set_result(False)
+
+
+def is_connection_open(request: web.Request) -> bool:
+    return request.transport is not None and not request.transport.is_closing()

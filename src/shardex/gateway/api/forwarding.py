@@ -1,30 +1,30 @@
 """Forwards a completion request to a gateway of a cell that has the model."""
 
+import asyncio
+import contextlib
+import functools
 import logging
 import random
 import ssl
+from collections.abc import AsyncIterator
 
 import aiohttp
 from aiohttp import web
 
 from shardex.errors import UnavailableError
-from shardex.gateway.api.errors import encode_error
-from shardex.gateway.api.responses import (
-    REQUEST_ID_HEADER,
-    REQUEST_ID_KEY,
-    STREAM_HEADERS,
-    EventStreamResponse,
-    frame_event,
-)
+from shardex.gateway.api.delivery import is_connection_open
+from shardex.gateway.api.delivery_reports import FORWARDED_HEADER, DeliveryReporter, ReportedDelivery
+from shardex.gateway.api.responses import REQUEST_ID_HEADER, REQUEST_ID_KEY, STREAM_HEADERS
+from shardex.gateway.api.streaming import POLL_INTERVAL_BYTES, EventStream
 from shardex.gateway.api.target_health import TargetHealth
 from shardex.manifest.schema import VerifiedManifest
 from shardex.node.runtime import Node
 from shardex.registry.coverage import Coverage
+from shardex.registry.records import ServiceRecord
 from shardex.trust.identity import Role
 
 logger = logging.getLogger(__name__)
 
-FORWARDED_HEADER = "Shardex-Forwarded"  # A request is forwarded at most once.
 MAX_ATTEMPT_COUNT = 3
 CONNECT_TIMEOUT_S = 1.0
 
@@ -41,62 +41,118 @@ class Forwarder:
             # A response may take any time. TargetHealth ends the requests to a lost gateway.
             timeout=aiohttp.ClientTimeout(connect=CONNECT_TIMEOUT_S),
         )
+        self._stop_error: UnavailableError | None = None
+        self._reporter = DeliveryReporter(node)
+        node.registry.services.add_listener(lambda *_: self._update_targets())
+        self._update_targets()
 
     def list_target_urls(self, manifest: VerifiedManifest) -> list[str]:
-        cells = self._coverage.find_cells(manifest) - {self._node.config.cell}
-        return [gateway.api_url for gateway in self._node.registry.list_services(Role.GATEWAY) if gateway.cell in cells]
+        return [gateway.api_url for gateway in self._list_targets(manifest)]
 
     async def forward_request(
-        self, request: web.Request, body: bytes, manifest: VerifiedManifest
+        self, request: web.Request, body: bytes, manifest: VerifiedManifest, is_buffered: bool
     ) -> web.StreamResponse | None:
-        """Return the other gateway's response, or None if none could be reached."""
-        if FORWARDED_HEADER in request.headers:
+        """Return the other gateway's response, or None if none could be reached. `is_buffered` is as in OutputSink."""
+        if FORWARDED_HEADER in request.headers or self._stop_error:  # A request is forwarded at most once.
             return None
-        if not self.list_target_urls(manifest):
+        if not self._list_targets(manifest):
             self._coverage.refresh()
-        urls = [url for url in self.list_target_urls(manifest) if self._get_health(url).check_health()]
-        headers = {"Authorization": request.headers["Authorization"], FORWARDED_HEADER: self._node.node_id}
-        for url in random.sample(urls, min(len(urls), MAX_ATTEMPT_COUNT)):
-            stream = EventStreamResponse()
-            try:
-                async with (
-                    self._get_health(url).guard_request(),
-                    self._session.post(url + request.path, data=body, headers=headers) as upstream,
-                ):
-                    self.forwarded_count += 1
-                    return await _relay_response(request, upstream, stream)
-            except (aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError) as error:
-                logger.debug("cannot forward to %s: %s", url, error)  # Nothing was sent, so a retry cannot pay twice.
-            except (aiohttp.ClientError, TimeoutError) as cause:
-                failure = UnavailableError(f"lost the gateway that serves the model: {type(cause).__name__}")
-                if not stream.prepared:
-                    raise failure from None
-                await stream.write(frame_event(encode_error(failure, request[REQUEST_ID_KEY])))
-                return stream
+        targets = [each for each in self._list_targets(manifest) if self._get_health(each.api_url).check_health()]
+        for target in random.sample(targets, min(len(targets), MAX_ATTEMPT_COUNT)):
+            url = target.api_url
+            with self._reporter.open_delivery(target.address.node_id) as delivery:
+                headers = {"Authorization": request.headers["Authorization"], FORWARDED_HEADER: delivery.header}
+                async with self._guard_request(url):
+                    try:
+                        upstream = await self._session.post(url + request.path, data=body, headers=headers)
+                    except (aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError) as error:
+                        logger.debug("cannot forward to %s: %s", url, error)  # Nothing was sent, or can be charged.
+                        continue
+                self.forwarded_count += 1
+                async with upstream:
+                    return await self._relay_response(request, url, upstream, delivery, is_buffered)
         return None
+
+    def abort_requests(self, error: UnavailableError) -> None:
+        self._stop_error = error
+        for health in self._healths.values():
+            health.abort_requests()
 
     async def close(self) -> None:
         for health in self._healths.values():
             health.close()
         await self._session.close()
+        await self._reporter.close()
+
+    def _list_targets(self, manifest: VerifiedManifest) -> list[ServiceRecord]:
+        cells = self._coverage.find_cells(manifest) - {self._node.config.cell}
+        return [gateway for gateway in self._node.registry.list_services(Role.GATEWAY) if gateway.cell in cells]
+
+    def _update_targets(self) -> None:
+        gateways = self._node.registry.list_services(Role.GATEWAY)
+        self._reporter.set_gateways([each.address for each in gateways if each.cell != self._node.config.cell])
+        for url in self._healths.keys() - {gateway.api_url for gateway in gateways}:
+            health = self._healths.pop(url)
+            health.abort_requests()
+            health.close()
 
     def _get_health(self, url: str) -> TargetHealth:
         if url not in self._healths:
             self._healths[url] = TargetHealth(self._session, url)
         return self._healths[url]
 
+    @contextlib.asynccontextmanager
+    async def _guard_request(self, url: str) -> AsyncIterator[None]:
+        """Raise UnavailableError if the gateway at `url` is lost, or this one stops."""
+        if self._stop_error:
+            raise self._stop_error
+        try:
+            async with self._get_health(url).guard_request():
+                yield
+        except (aiohttp.ClientError, TimeoutError) as cause:
+            failure = UnavailableError(f"lost the gateway that serves the model: {type(cause).__name__}")
+            raise self._stop_error or failure from None
 
-async def _relay_response(
-    request: web.Request, upstream: aiohttp.ClientResponse, stream: web.StreamResponse
-) -> web.StreamResponse:
-    request[REQUEST_ID_KEY] = upstream.headers.get(REQUEST_ID_HEADER, request[REQUEST_ID_KEY])
-    if upstream.content_type != STREAM_HEADERS["Content-Type"]:
-        headers = {name: upstream.headers[name] for name in ("Content-Type", "Retry-After") if name in upstream.headers}
-        return web.Response(status=upstream.status, body=await upstream.read(), headers=headers)
-    await stream.prepare(request)
-    remainder = b""
-    async for received in upstream.content.iter_any():
-        # Only whole events are relayed, so that an error event can follow at any time.
-        events, separator, remainder = (remainder + received).rpartition(b"\n\n")
-        await stream.write(events + separator)
-    return stream
+    async def _relay_response(
+        self,
+        request: web.Request,
+        url: str,
+        upstream: aiohttp.ClientResponse,
+        delivery: ReportedDelivery,
+        is_buffered: bool,
+    ) -> web.StreamResponse:
+        request[REQUEST_ID_KEY] = upstream.headers.get(REQUEST_ID_HEADER, request[REQUEST_ID_KEY])
+        if upstream.content_type != STREAM_HEADERS["Content-Type"]:
+            async with self._guard_request(url):
+                body = await upstream.read()
+            delivery.add_sent_bytes(len(body) * is_connection_open(request))
+            headers = {key: upstream.headers[key] for key in ("Content-Type", "Retry-After") if key in upstream.headers}
+            return web.Response(status=upstream.status, body=body, headers=headers)
+        stream = EventStream(request)
+
+        async def relay_events() -> bytes:
+            try:
+                async with self._guard_request(url):
+                    async for events in _iterate_events(upstream):
+                        if is_buffered:  # As in `Delivery`, a client that does not read must not delay the report.
+                            delivery.add_sent_bytes(len(events) * is_connection_open(request))
+                            stream.send_event(events)
+                        else:
+                            stream.send_event(events, functools.partial(delivery.add_sent_bytes, len(events)))
+                            await stream.is_flushed.wait()
+            except UnavailableError as error:
+                stream.abort(error)
+            return b""
+
+        return await stream.send_response(relay_events(), asyncio.get_running_loop().create_future())
+
+
+async def _iterate_events(upstream: aiohttp.ClientResponse) -> AsyncIterator[bytes]:
+    """Yield only whole events, so that an error event can follow at any time."""
+    pending = bytearray()
+    async for received in upstream.content.iter_chunked(POLL_INTERVAL_BYTES):
+        pending += received
+        if (index := pending.rfind(b"\n\n", max(0, len(pending) - len(received) - 1))) >= 0:
+            events = bytes(pending[: index + 2])
+            del pending[: index + 2]
+            yield events

@@ -19,6 +19,7 @@ from shardex.gateway.api.access import OPEN_REQUEST_KEY, AccountLimiter, authent
 from shardex.gateway.api.certificate import load_api_certificate
 from shardex.gateway.api.completions import CompletionRoutes
 from shardex.gateway.api.connections import ConnectionLimiter, LimitedListener
+from shardex.gateway.api.delivery_reports import DeliveryReceiver
 from shardex.gateway.api.errors import create_error_response
 from shardex.gateway.api.forwarding import Forwarder
 from shardex.gateway.api.large_bodies import PART_SIZE_BYTES, send_large_response
@@ -82,6 +83,7 @@ class Api:
         self._tokenizers = tokenizers = TokenizerCache(node)
         self._coverage = Coverage(node.registry)
         self._forwarder = forwarder = Forwarder(node, self._coverage, self.certificate.client_context)
+        self._deliveries = DeliveryReceiver(node)
         self._models = ModelRoutes(node, engine, tokenizers, self._coverage, forwarder)
         self.use_reporter = self._models.use_reporter
         self._completions = CompletionRoutes(self._models, engine, tokenizers, forwarder, metrics)
@@ -150,6 +152,11 @@ class Api:
     async def close(self) -> None:
         self._tokenizers.close()
         await self._forwarder.close()
+        await self._deliveries.close()
+
+    def abort_requests(self, error: UnavailableError) -> None:
+        self._engine.abort_requests(error)
+        self._forwarder.abort_requests(error)
 
     def _require_key(self, handler: _KeyedHandler) -> Handler:
         async def handle_request(request: web.Request) -> web.StreamResponse:
@@ -172,7 +179,8 @@ class Api:
         open_request = request[OPEN_REQUEST_KEY] = self._limiter.acquire(caller.account_id)
         try:
             if request.method == "POST":
-                response = await handler(request, caller)
+                with self._deliveries.open_delivery(request):
+                    response = await handler(request, caller)
             else:
                 async with self._limiter.query_semaphores[caller.account_id]:
                     response = await handler(request, caller)
@@ -259,7 +267,7 @@ async def serve_api(node: Node, engine: Engine, ledger_reader: LedgerReader) -> 
     async with contextlib.AsyncExitStack() as resources:
         resources.push_async_callback(api.close)
         await runner.setup()
-        resources.push_async_callback(_drain_requests, runner, engine)
+        resources.push_async_callback(_drain_requests, runner, api)
         try:
             listener = LimitedListener(config, cast(web.Server, runner.server), api.certificate, api.connections)
         except OSError as error:
@@ -269,9 +277,9 @@ async def serve_api(node: Node, engine: Engine, ledger_reader: LedgerReader) -> 
         yield api
 
 
-async def _drain_requests(runner: web.AppRunner, engine: Engine) -> None:
+async def _drain_requests(runner: web.AppRunner, api: Api) -> None:
     error = UnavailableError("the gateway is stopping")
-    timer = asyncio.get_running_loop().call_later(DRAIN_TIMEOUT_S, lambda: engine.abort_requests(error))
+    timer = asyncio.get_running_loop().call_later(DRAIN_TIMEOUT_S, api.abort_requests, error)
     try:
         await runner.cleanup()
     finally:

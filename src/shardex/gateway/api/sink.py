@@ -39,11 +39,17 @@ class ChoiceSink:
         if (token_count := len(output.token_ids)) <= 1:
             self._on_first_token()
         if stream := self._stream:
-            stream.send_event(output.take_events(), self)
+            stream.send_event(output.take_events(), self._count_sent_token)
             if token_count - self.sent_count >= MAX_UNSENT_TOKEN_COUNT:
                 stream.abort(UnavailableError(f"the client has not read the last {MAX_UNSENT_TOKEN_COUNT} tokens"))
                 return False
         return is_continued
+
+    def watch_sent_count(self) -> asyncio.Future[bool | None] | None:
+        return self._stream.watch_reports() if self._stream else None
+
+    def _count_sent_token(self) -> None:
+        self.sent_count += 1
 
     def discard_tokens(self) -> None:
         self.output = self._create_output()

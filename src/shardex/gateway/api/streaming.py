@@ -13,9 +13,9 @@ from aiohttp.http import StreamWriter
 
 from shardex.errors import ShardexError, UnavailableError
 from shardex.gateway.api.connections import get_descriptor
+from shardex.gateway.api.delivery_reports import REMOTE_DELIVERY_KEY
 from shardex.gateway.api.errors import encode_error
 from shardex.gateway.api.responses import REQUEST_ID_KEY, EventStreamResponse, frame_event
-from shardex.gateway.request import OutputSink
 
 SEND_TIMEOUT_S = 120.0
 # A writable socket accepts more than this, so no event stays in a transport's buffer, which TLS would hide.
@@ -47,7 +47,10 @@ class _KeepaliveTimer:
 
 
 class EventStream:
-    """One streamed response. A token counts as sent, and so is charged, when its event is written to the socket."""
+    """One streamed response. A token counts as sent, and so is charged, when its event is written to the socket.
+
+    That of a forwarded request is the socket of the forwarding gateway's client.
+    """
 
     def __init__(self, request: web.Request) -> None:
         self.is_flushed = asyncio.Event()  # Set while no event is queued.
@@ -56,7 +59,9 @@ class EventStream:
         self._transport = request.transport
         self._response = EventStreamResponse()
         self._is_chunked = request.version >= HttpVersion11
-        self._queue: collections.deque[tuple[bytes, OutputSink | None]] = collections.deque()
+        self._queue: collections.deque[tuple[bytes, Callable[[], None] | None]] = collections.deque()
+        self._remote = request.get(REMOTE_DELIVERY_KEY)
+        self._written_size_bytes = 0
         self._is_direct = False  # The headers were sent, and the queue is empty.
         self._unpolled_size_bytes = 0
         self._wakeup = asyncio.Event()
@@ -96,27 +101,46 @@ class EventStream:
             task.cancel()
         return response
 
-    def send_event(self, event: bytes, sink: OutputSink | None = None) -> None:
-        """Write or queue `event`. If it is a token of `sink`, increment `sink.sent_count` when it is written."""
+    def get_size_bytes(self) -> int:
+        """Return the size of the written and queued events."""
+        return self._written_size_bytes + sum(len(event) for event, _ in self._queue)
+
+    def watch_reports(self) -> asyncio.Future[bool | None] | None:
+        """Return a future that is done once no written event awaits a forwarding gateway's report, if any does."""
+        if not (self._remote and self._remote.callbacks):
+            return None
+        future: asyncio.Future[bool | None] = asyncio.get_running_loop().create_future()
+        self._remote.call_when_sent(self._remote.callbacks[-1][0], future.set_result)
+        return future
+
+    def send_event(self, event: bytes, on_sent: Callable[[], None] | None = None) -> None:
+        """Write or queue `event`. `on_sent` marks output that is charged, and that an abort drops."""
         # Writing to the transport saves waking the handler for every token; see journal/http-layer.md.
         if self._is_direct and (self._unpolled_size_bytes < POLL_INTERVAL_BYTES or self._poll_socket()):
             self._unpolled_size_bytes += len(event)
             if (transport := self._transport) and not transport.is_closing():
                 transport.write(b"%x\r\n%b\r\n" % (len(event), event) if self._is_chunked else event)
-                if sink and not transport.is_closing():  # A failed write closes it.
-                    sink.sent_count += 1
+                if not transport.is_closing():  # A failed write closes it.
+                    self._record_write(event, on_sent)
         elif not self._error:
             if not self._queue:
                 self._is_direct = False
                 self.is_flushed.clear()
                 self._wakeup.set()
-            self._queue.append((event, sink))
+            self._queue.append((event, on_sent))
 
     def abort(self, error: ShardexError) -> None:
         """Drop the queued tokens, and end the stream with `error`."""
         self._error, self._is_direct = self._error or error, False
-        self._queue = collections.deque((event, sink) for event, sink in self._queue if not sink)
+        self._queue = collections.deque((event, None) for event, on_sent in self._queue if not on_sent)
         self._wakeup.set()
+
+    def _record_write(self, event: bytes, on_sent: Callable[[], None] | None) -> None:
+        if on_sent and self._remote:  # Without a report, the forwarding gateway counts as the client.
+            self._remote.call_when_sent(self._written_size_bytes, lambda result: None if result is False else on_sent())
+        elif on_sent:
+            on_sent()
+        self._written_size_bytes += len(event)
 
     async def _send_next_event(self) -> None:
         """Write one queued event, or wait until the queue, the socket or the generation changes."""
@@ -128,10 +152,9 @@ class EventStream:
             self.is_flushed.set()
             await self._wakeup.wait()
         elif self._unpolled_size_bytes < POLL_INTERVAL_BYTES or self._poll_socket():
-            event, sink = self._queue.popleft()
+            event, on_sent = self._queue.popleft()
             self._unpolled_size_bytes += len(event)
-            if sink:
-                sink.sent_count += 1
+            self._record_write(event, on_sent)
             await cast(StreamWriter, self._request.writer).write(event, drain=False)
         else:
             await self._wait_for_socket()

@@ -2,11 +2,12 @@
 
 import asyncio
 import contextlib
+import functools
 import logging
 from collections.abc import Awaitable, Callable
 
 from shardex.clock import get_monotonic_s
-from shardex.errors import OverloadedError, ShardexError, UnavailableError, VerificationError
+from shardex.errors import InsufficientCreditError, OverloadedError, ShardexError, UnavailableError, VerificationError
 from shardex.gateway.committed import Model
 from shardex.gateway.request import GenerationRequest, OutputSink
 from shardex.gateway.running.attempt import Attempt
@@ -15,8 +16,10 @@ from shardex.gateway.running.chains import Chains
 from shardex.gateway.running.policy import (
     FAILOVER_RECORD_DELAY_S,
     INTERIM_RECORD_INTERVAL_S,
+    MIN_INTERIM_RECORD_INTERVAL_S,
     RequestPolicy,
     RequestState,
+    compute_stream_record_interval_s,
 )
 from shardex.ledger.records import RequestRecord
 from shardex.model.job_layout import BlockLayout
@@ -50,6 +53,7 @@ class Generation:
         self._reservation_due_at_s = get_monotonic_s() + RESERVATION_DELAY_S
         self._record_timer: asyncio.TimerHandle | None = None
         self._record_task: asyncio.Task[None] | None = None
+        self._on_token: Callable[[], None] | None = None  # Schedules a stream's next record.
 
     def abort(self, error: ShardexError) -> None:
         self._policy.abort(error)
@@ -65,6 +69,8 @@ class Generation:
         """Return or raise once the committed jobs are durable. Call `release_capacity` before waiting for a client."""
         sink = self._sink
         self._schedule_record(billing, INTERIM_RECORD_INTERVAL_S)
+        if not sink.is_buffered:
+            self._on_token = functools.partial(self._schedule_stream_record, billing, MIN_INTERIM_RECORD_INTERVAL_S)
         try:
             try:
                 await self._run_attempts(billing)
@@ -75,9 +81,11 @@ class Generation:
                 raise
             await self._wait_for_sink(billing, release_capacity)
         except BaseException:
+            await self._wait_for_sent_count(billing, release_capacity)
             await self._stop_interim_records()
             await billing.commit_record(sink.sent_count, is_interim=False)
             raise
+        await self._wait_for_sent_count(billing, release_capacity)
         await self._stop_interim_records()
         if sink.is_buffered:
             return await self._charge_buffered_output(billing)
@@ -96,10 +104,16 @@ class Generation:
         finally:
             self._wait_timeout = None
 
+    async def _wait_for_sent_count(self, billing: Billing, release_capacity: Callable[[], Awaitable[None]]) -> None:
+        if self.token_ids and (is_counted := self._sink.watch_sent_count()):
+            self._schedule_record(billing, FAILOVER_RECORD_DELAY_S)
+            await release_capacity()
+            await asyncio.shield(is_counted)
+
     async def _stop_interim_records(self) -> None:
         assert self._record_timer
         self._record_timer.cancel()
-        self._attempt = self._record_timer = None
+        self._attempt = self._record_timer = self._on_token = None
         if self._record_task:
             await self._record_task
 
@@ -109,6 +123,8 @@ class Generation:
             self._withdraw_record = billing.withdraw_record
             try:
                 return await billing.commit_record(len(self.token_ids), is_interim=False, is_sent=self._sink.is_sent)
+            except InsufficientCreditError as error:
+                self._policy.abort(error)
             except ShardexError as error:
                 if error is not self._policy.abort_error:
                     raise
@@ -213,6 +229,8 @@ class Generation:
             self._chains.recomputations.release_slot(self.request.request_id)
         self._report_start()
         self.token_ids.append(token_id)
+        if self._on_token:
+            self._on_token()
         if attempt.ticket.is_retained and not self.request.is_fully_verified:
             self._chains.resumption.start_due_handover(attempt)
         return self._sink.add_token(token_id)
@@ -280,9 +298,16 @@ class Generation:
             self._record_timer.cancel()
         self._record_timer = loop.call_later(delay_s, self._start_record, billing)
 
+    def _schedule_stream_record(self, billing: Billing, delay_s: float) -> None:
+        self._on_token = None
+        self._schedule_record(billing, delay_s)
+
     def _start_record(self, billing: Billing) -> None:
         self._record_timer = None
         self._schedule_record(billing, INTERIM_RECORD_INTERVAL_S)
+        if self.token_ids and not self._sink.is_buffered:
+            interval_s = compute_stream_record_interval_s(self._chains.admission.running_count)
+            self._on_token = functools.partial(self._schedule_stream_record, billing, interval_s)
         if (attempt := self._attempt) and attempt.committed_count and not attempt.ended.done():
             billing.update_attempt(attempt.get_committed(), True, self.request.is_fully_verified)
         if self._record_task is None or self._record_task.done():
@@ -290,6 +315,9 @@ class Generation:
 
     async def _commit_interim_record(self, billing: Billing, delivered_count: int) -> None:
         try:
-            await billing.commit_record(delivered_count, is_interim=True)
+            record = await billing.commit_record(delivered_count, is_interim=True)
         except ShardexError as error:
             self.abort(error)  # Further work could not be paid.
+            return
+        if record.subsidized_job_count:
+            self.abort(InsufficientCreditError(f"account_id={record.account_id} has spent this request's reservation"))
