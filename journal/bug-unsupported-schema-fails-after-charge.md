@@ -7,10 +7,10 @@ and then an error event.
 
 **Fix.** Those limits are lifted, since the worker limits time and memory, and a mask has three times the CPU time of
 the compilation. The property test found one more such failure, a large `multipleOf`, which is now refused before the
-request starts.
+request starts, as is a `$ref` cycle with no value.
 
 **Cost.** `multipleOf` is limited to 100,000 units of its last decimal place, and to 10,000 with bounds. A schema that
-is built to exceed 6 s in one mask, or whose `$ref`s form a cycle with no value, still fails during the output.
+is built to exceed 6 s in one mask still fails during the output.
 
 **Tried.** With the limits lifted and no refusal, `multipleOf: 99999989` with a bound ran for minutes and then failed.
 

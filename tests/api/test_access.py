@@ -103,15 +103,15 @@ async def test_chunked_body_counts_with_its_own_size(monkeypatch, gateway):
     assert await blocked == [200, 200]
 
 
-@pytest.mark.parametrize("is_read", [False, True])
-async def test_unread_response_counts_until_it_is_read_or_times_out(monkeypatch, gateway, client, is_read):
+@pytest.mark.parametrize(("is_read", "is_streamed"), [(False, False), (True, False), (False, True)])
+async def test_unread_response_counts_until_it_is_read_or_times_out(monkeypatch, gateway, client, is_read, is_streamed):
     size_bytes, loop = 4 << 20, asyncio.get_running_loop()
     monkeypatch.setattr(access, "MAX_OPEN_BODY_BYTES_PER_ACCOUNT", size_bytes)
     monkeypatch.setattr(large_bodies, "SEND_TIMEOUT_S", 60 if is_read else 0.1)
     monkeypatch.setattr(
         "shardex.gateway.api.output.OutputBuffer.finish_output", lambda *_: asyncio.sleep(0, b"x" * size_bytes)
     )
-    body = json.dumps(COMPLETION_BODY)
+    body = json.dumps(COMPLETION_BODY | {"stream": is_streamed})
     headers = f"Host: a\r\nAuthorization: Bearer alice-key\r\nConnection: close\r\nContent-Length: {len(body)}"
     with socket.create_connection(("127.0.0.1", gateway.node.config.api_port)) as connection:
         connection.setblocking(False)

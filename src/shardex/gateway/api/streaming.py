@@ -15,9 +15,9 @@ from shardex.errors import ShardexError, UnavailableError
 from shardex.gateway.api.connections import get_descriptor
 from shardex.gateway.api.delivery_reports import REMOTE_DELIVERY_KEY
 from shardex.gateway.api.errors import encode_error
+from shardex.gateway.api.large_bodies import SEND_TIMEOUT_S, write_last_bytes
 from shardex.gateway.api.responses import REQUEST_ID_KEY, EventStreamResponse, frame_event
 
-SEND_TIMEOUT_S = 120.0
 # A writable socket accepts more than this, so no event stays in a transport's buffer, which TLS would hide.
 POLL_INTERVAL_BYTES = 8192
 KEEPALIVE_INTERVAL_S = 10.0
@@ -92,7 +92,7 @@ class EventStream:
             timer.cancel()
             last_events = self._get_last_events(task)
             task.cancel()
-            await response.write_eof(b"".join(event for event, _ in self._queue) + last_events)
+            await write_last_bytes(self._request, response, b"".join(event for event, _ in self._queue) + last_events)
         except ConnectionError:
             pass  # The client has disconnected.
         finally:
