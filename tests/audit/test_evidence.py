@@ -1,6 +1,7 @@
 """Evidence binds tensors to a signer, and survives storage."""
 
 import contextlib
+from types import SimpleNamespace
 
 import msgspec
 import pytest
@@ -8,9 +9,10 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from shardex.audit.evidence import Evidence, decode_evidence_file, encode_evidence_file, verify_evidence
+from shardex.audit.evidence import Evidence, decode_evidence_file, encode_evidence_file, verify_digests, verify_evidence
+from shardex.chain.checks import SCREEN_SALT, RunScreen
 from shardex.errors import InvalidInputError, VerificationError
-from shardex.ledger.receipt import Receipt, compute_digest, sign_receipt
+from shardex.ledger.receipt import Receipt, SignedReceipt, compute_digest, sign_receipt
 from shardex.manifest.schema import SignedManifest
 from shardex.model.job import JobInput, Sampling
 from shardex.trust.identity import Identity
@@ -60,3 +62,11 @@ def test_damaged_file_never_verifies_as_other_evidence(offset, replacement):
         evidence = decode_evidence_file(CONTENT[:offset] + replacement + CONTENT[offset + 1 :]).evidence
         verify_evidence(evidence)
         assert evidence == EVIDENCE
+
+
+def test_receipt_of_a_screen_has_a_salt_so_that_it_is_not_judged_as_format_version_1():
+    request = RunScreen(bytes(16), "0" * 64, 0, JobInput(b"rows", 1, Sampling()))
+    layout, input_digest = SimpleNamespace(row_sizes_bytes=[4]), compute_digest(b"rows", SCREEN_SALT)
+    receipt = request.create_receipt("screener", layout, input_digest, b"output")
+    verify_digests(Evidence(SignedReceipt(receipt, b""), b"rows", b"output"))
+    assert receipt.salt

@@ -131,10 +131,16 @@ class Request:
         self.ticket = ticket
         self.request_id = None
         self._gateway = gateway
-        self._billing = billing
+        self.billing = billing
 
     async def commit_record(
-        self, token_count, drawn_ids, is_running=False, disposition=Disposition.REPLICA, is_delivered=True
+        self,
+        token_count,
+        drawn_ids,
+        is_running=False,
+        disposition=Disposition.REPLICA,
+        is_delivered=True,
+        is_interim=False,
     ):
         async def read_edge(index, offset_bytes=0):
             return harness.create_edge(index, token_count)[offset_bytes:] if index in (0, len(MEMBER_IDS)) else None
@@ -146,11 +152,13 @@ class Request:
         attempt = CommittedAttempt(harness.model, self.ticket, token_count, digests, read_edge)
         dispositions = [disposition if each in drawn_ids else Disposition.UNDRAWN for each in MEMBER_IDS]
         with mock.patch.object(auditor, "select_check", side_effect=dispositions) as select_check:
-            self._billing.update_attempt(attempt, is_running)
+            self.billing.update_attempt(attempt, is_running)
         self.min_rates = [call.args[2] for call in select_check.call_args_list]
         if not is_running:
             self._gateway.auditor.end_attempt(ticket_id)
-        record = await self._billing.commit_record(token_count if is_delivered else 0, is_interim=is_running)
+        record = await self.billing.commit_record(
+            token_count if is_delivered else 0, is_interim=is_running or is_interim
+        )
         self.request_id = record.request_id
         return record
 
@@ -210,7 +218,9 @@ class Harness:
         finally:
             member.running_fetch_count -= 1
         is_lost = request.edge_index in member.withheld_indices or request.ticket_id in member.released_ids
-        if is_lost or member.reply_delay_s > timeout_s:
+        if member.reply_delay_s > timeout_s:
+            raise UnavailableError("no reply")
+        if is_lost:
             raise NotFoundError("no edge")
         token_count = next(
             count

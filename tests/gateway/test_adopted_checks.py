@@ -1,6 +1,7 @@
 """Checks whose gateway crashes, is fenced or is replaced by one of another cell."""
 
 import asyncio
+import os
 import shutil
 from unittest import mock
 
@@ -10,7 +11,7 @@ from shardex.accounting.adoption import FOREIGN_ADOPTION_TIMEOUT_S
 from shardex.audit.evidence import Evidence
 from shardex.audit.lag import MIN_WINDOW_JOB_COUNT
 from shardex.audit.policy import OUTER_EDGE_TIMEOUT_S, WINDOW_TIMEOUT_S, ExcuseCause
-from shardex.chain.checks import RunScreen
+from shardex.chain.checks import SCREEN_SALT, RunScreen
 from shardex.gateway.auditing import auditor, checker
 from shardex.gateway.auditing.evidence import RouteEvidence
 from shardex.gateway.auditing.screens import Screen
@@ -149,6 +150,31 @@ async def test_checks_without_edges_pause_no_online_member_while_another_is_abse
 
 
 @simulate
+async def test_paused_holder_of_the_last_copy_counts_as_absent(harness, gateway):
+    harness.members[2].is_wrong, harness.members[2].withheld_indices = True, {2, 3}
+    await crash_before_verdict(harness, gateway, "c")
+    shutil.rmtree(harness.directory / "gateway")
+    harness.members[3].reply_delay_s = 1000
+    gateway = await harness.start_gateway()
+    await asyncio.sleep(40)
+    harness.members[3].reply_delay_s = 0.01
+    await asyncio.sleep(60)
+    assert (get_excuse_counts(gateway), await harness.list_ids("convictions")) == ({}, ["c"])
+
+
+@simulate
+async def test_suspended_member_that_moves_to_another_cell_is_judged(harness, gateway):
+    other = await harness.start_gateway("other", cell=1)
+    await harness.register_gateways()
+    await suspend_pair(harness, gateway)
+    connection, gateway.members[2].connection = gateway.members[2].connection, None
+    await asyncio.sleep(300)
+    harness.members[2].withheld_indices, other.members[2].connection = set(), connection
+    await asyncio.sleep(4)
+    assert (await harness.list_unresolved_ids(), await harness.list_ids("convictions")) == ([], ["b"])
+
+
+@simulate
 async def test_conviction_of_a_member_whose_suspension_was_lifted_clears_the_others(harness, gateway):
     await suspend_pair(harness, gateway)
     await lift_suspension(harness.registry, "b")
@@ -217,15 +243,17 @@ async def test_check_of_format_version_1_is_excused_and_pauses_nobody(harness, g
     assert get_excuse_counts(gateway) == {ExcuseCause.LOST_EDGE: 1}
 
 
-def patch_screener(harness, handle_screen=lambda: None):
-    """Make the member "screener" answer a screen, which is drawn."""
+def patch_screener(harness, handle_screen=lambda: None, is_drawn=True):
+    """Make the member "screener" answer each screen."""
 
     async def run_screen(directory, epochs, model, screened, route_ids):
         receipt = screened.signed_receipt.receipt
-        request = RunScreen(bytes(16), receipt.manifest_id, receipt.block_index, screened.create_job_input())
-        receipt = request.create_receipt("screener", model.layout, compute_digest(screened.input), screened.output)
+        request = RunScreen(os.urandom(16), receipt.manifest_id, receipt.block_index, screened.create_job_input())
+        receipt = request.create_receipt(
+            "screener", model.layout, compute_digest(screened.input, SCREEN_SALT), screened.output
+        )
         handle_screen()
-        return Screen(Evidence(SignedReceipt(receipt, b""), screened.input, screened.output), is_drawn=True)
+        return Screen(Evidence(SignedReceipt(receipt, b""), screened.input, screened.output), is_drawn)
 
     agree = mock.Mock(return_value=True)
     return mock.patch.multiple(checker, run_screen=run_screen, is_admissible=agree, do_outputs_agree=agree)

@@ -108,3 +108,13 @@ async def test_revocation_during_a_verdict_excuses_the_job(harness, gateway):
     harness.is_revoked = True
     await asyncio.sleep(6)
     assert (get_excuse_counts(gateway), await harness.count_held_checks()) == ({ExcuseCause.REVOKED_MODEL: 1}, [0] * 4)
+
+
+def test_disputed_job_whose_credit_moved_to_a_later_batch_is_held_in_full():
+    member, jobs = accounts.Member(settled_revision=5), {"ticket": accounts.DisputedJob(10, "requester", 5)}
+    assert [member.hold_disputed_jobs(jobs, credit, revision) for credit, revision in ((3, 4), (20, 5), (20, 5))] == [
+        0,
+        13,
+        20,
+    ]
+    assert (member.pending_credit, member.hold_disputed_jobs({}, 0, 5), member.pending_credit) == (10, 10, 0)

@@ -108,7 +108,7 @@ Action = (
 class RouteStatus(NamedTuple):
     convicted_indices: Set[int]
     suspended_indices: Set[int]  # By this check, including those that the driver has readmitted with a dispute.
-    connected_indices: Set[int]  # To any gateway.
+    connected_indices: Set[int]  # To any gateway, and not paused.
     has_absent_gateway: bool = False
     inherited_indices: Set[int] = frozenset()  # Blocks whose output begins with rows of a convicted predecessor.
 

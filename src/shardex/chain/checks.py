@@ -11,6 +11,8 @@ from shardex.model.job import JobInput
 from shardex.model.selection import SelectedToken, Selection
 from shardex.transport.messages import Message, Request
 
+SCREEN_SALT = b"screen"  # A receipt without a salt has format version 1, whose rule for tokens is more lenient.
+
 
 class FetchEdge(Request[bytes]):
     """Gateway to the member at either end of an edge: `size_bytes` of it. NotFoundError if they are not held."""
@@ -41,7 +43,7 @@ class RunScreen(Request[ScreenResult]):
     job: JobInput
 
     def create_receipt(self, member_id: str, layout: ChainLayout, input_digest: bytes, output: bytes) -> Receipt:
-        """`input_digest` is that of `job.payload`, which the gateway has already hashed."""
+        """`input_digest` is that of `job.payload` with SCREEN_SALT. A gateway hashes it in parts."""
         return Receipt(
             self.ticket_id,
             self.manifest_id,
@@ -51,7 +53,8 @@ class RunScreen(Request[ScreenResult]):
             self.job.prompt_token_count,
             self.job.sampling,
             input_digest,
-            compute_digest(output),
+            compute_digest(output, SCREEN_SALT),
+            SCREEN_SALT,
         )
 
 

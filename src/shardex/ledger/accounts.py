@@ -141,9 +141,11 @@ class Member(Struct, array_like=True):
             return credit
         for ticket_id, job in jobs.items():
             is_mature = previous_revision < (job.revision or self.settled_revision) <= self.settled_revision
-            if is_mature and ticket_id not in self.held_jobs:
-                self.held_jobs[ticket_id] = held_job = replace(job, credit=min(job.credit, credit))
-                credit -= held_job.credit
+            if is_mature or ticket_id in self.held_jobs:  # A later record may have moved the job to a later batch.
+                held_credit = self.held_jobs[ticket_id].credit if ticket_id in self.held_jobs else 0
+                added_credit = max(0, min(job.credit - held_credit, credit))
+                self.held_jobs[ticket_id] = replace(job, credit=held_credit + added_credit)
+                credit -= added_credit
         return credit + sum(self.held_jobs.pop(ticket_id).credit for ticket_id in self.held_jobs.keys() - jobs.keys())
 
     def _count_mature_batches(self, now_s: float) -> int:

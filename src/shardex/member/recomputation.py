@@ -3,7 +3,7 @@
 import asyncio
 
 from shardex.audit.probe import create_probe_input
-from shardex.chain.checks import RunProbe, RunScreen, ScreenResult
+from shardex.chain.checks import SCREEN_SALT, RunProbe, RunScreen, ScreenResult
 from shardex.chain.layout import BlockKey
 from shardex.errors import InvalidInputError, NotFoundError, UnavailableError
 from shardex.ledger.receipt import compute_digest, sign_receipt
@@ -36,7 +36,7 @@ class Recomputer:
         output = self._behavior.alter_screen(loaded, request, await self._replay_job(loaded, request.job))
         if output is None:
             raise UnavailableError("the screen was withheld")
-        input_digest = compute_digest(request.job.payload)
+        input_digest = compute_digest(request.job.payload, SCREEN_SALT)
         receipt = request.create_receipt(self._node.identity.node_id, loaded.layout, input_digest, output)
         return ScreenResult(output, sign_receipt(receipt, self._node.identity).signature)
 

@@ -15,7 +15,7 @@ from shardex.gateway.api.access import read_body, require_admin
 from shardex.gateway.api.parameters import parse_body
 from shardex.gateway.api.responses import create_json_response
 from shardex.gateway.api.shared_query import SharedQuery
-from shardex.gateway.auditing.epochs import list_epochs
+from shardex.gateway.auditing.epochs import list_public_epochs
 from shardex.ledger.views import MemberView
 from shardex.node.evidence import stream_evidence
 from shardex.node.runtime import Node
@@ -90,7 +90,7 @@ class LedgerRoutes:
         gateway_id = request.query.get("gateway_id", self._gateway_id)
         if gateway_id not in (*gateway_ids, self._gateway_id):
             raise NotFoundError(f"gateway_id={gateway_id!r} is not a gateway of this co-op")
-        epochs = await list_epochs(self._registry.store, gateway_id, MAX_EPOCH_COUNT)
+        epochs = await list_public_epochs(self._registry, gateway_id, MAX_EPOCH_COUNT)
         return create_json_response(
             {"gateway_id": gateway_id, "gateway_ids": gateway_ids, "data": list(map(_describe_epoch, epochs))}
         )

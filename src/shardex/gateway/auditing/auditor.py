@@ -14,6 +14,7 @@ from shardex.audit.draw import AuditEpoch, compute_draw, select_check
 from shardex.audit.policy import ExcuseCause
 from shardex.audit.probation import compute_probation_rate
 from shardex.audit.rates import DISPUTED_MEMBER_RATE
+from shardex.chain.checks import SCREEN_SALT
 from shardex.chain.layout import ChainLayout
 from shardex.clock import get_monotonic_s
 from shardex.gateway.auditing.byte_budget import EvidenceBudgets
@@ -29,7 +30,7 @@ from shardex.gateway.auditing.releases import Releases
 from shardex.gateway.auditing.saved_edges import SavedEdges
 from shardex.gateway.auditing.screens import load_screen
 from shardex.gateway.auditing.stakes import Stakes
-from shardex.gateway.committed import CommittedAttempt, Model
+from shardex.gateway.committed import CommittedAttempt, ExpectedPayment, Model
 from shardex.gateway.routing.directory import Directory, MemberState
 from shardex.gateway.running.pricing import compute_screen_credit
 from shardex.ledger.batch import CheckId, OpenCheck, get_job_check_id
@@ -200,7 +201,9 @@ class Auditor:
         for index, member in enumerate(state.members):
             member.lag.end_job(state.check_ids.get(index), state.computed_credit)
 
-    def start_checks(self, attempt: CommittedAttempt, jobs: list[JobRecord]) -> None:
+    def start_checks(
+        self, attempt: CommittedAttempt, jobs: list[JobRecord], payment: ExpectedPayment | None = None
+    ) -> None:
         """Check the drawn ones of the attempt's durable `jobs`, then release its edges."""
         state, now_s = self._attempts.pop(attempt.ticket.ticket_id), get_monotonic_s()
         for member, job in zip(state.members, jobs, strict=True):
@@ -210,7 +213,7 @@ class Auditor:
         receipts = [job.signed_receipt.receipt for job in jobs]
         has_reused_prefix = attempt.ticket.cached_token_count > 0 and not attempt.ticket.is_resumed
         route = RouteEvidence(
-            self._directory, self._relay, attempt.model, receipts, attempt.read_edge, has_reused_prefix
+            self._directory, self._relay, attempt.model, receipts, attempt.read_edge, has_reused_prefix, payment
         )
         tasks = [self._start_check(route, job, is_adopted=False) for job in jobs if job.disposition.opens_check]
         # Only a gateway that has owned every check of a ticket knows when none needs its edges. Otherwise they expire.
@@ -281,7 +284,7 @@ class Auditor:
                 self._checker.excuse_job(check.job.signed_receipt.receipt, ExcuseCause.REVOKED_MODEL)
             return
         model = Model(manifest, ChainLayout(manifest.content))
-        if signed.receipt.salt:
+        if signed.receipt.salt not in (SCREEN_SALT, b""):
             route = RouteEvidence(self._directory, self._relay, model, checks[0].route)
             for check in checks:
                 self._start_check(route, check.job, is_adopted=True)
@@ -289,7 +292,7 @@ class Auditor:
             await asyncio.gather(*(self._check_adopted_screen(model, check.job) for check in checks))
 
     async def _check_adopted_screen(self, model: Model, job: JobRecord) -> None:
-        """A job of format version 1 has no salt either. No gateway has its edges."""
+        """`job` may also have format version 1, and no salt. No gateway has its edges."""
         if evidence := await load_screen(self._relay, model, job.signed_receipt):
             await self._checker.judge_screen(model, evidence, job.disposition == Disposition.REPLICA)
         else:

@@ -7,6 +7,8 @@ import logging
 import math
 from collections.abc import Iterable, Set
 
+from msgspec.structs import replace
+
 from shardex.audit import policy
 from shardex.clock import get_monotonic_s
 from shardex.errors import RevokedError
@@ -53,8 +55,8 @@ class CheckDriver:
         self._checker = checker
         self._budgets = budgets
         self._route = route
-        self._disposition = _select_disposition(job, route.model.manifest.content.credit_per_token)
         self._job = job
+        self._disposition = _select_disposition(self._get_priced_job(), route.model.manifest.content.credit_per_token)
         self._receipt = job.signed_receipt.receipt
         self._check_key = create_check_key(self._receipt.ticket_id, self._receipt.block_index)
         self._edges: dict[int, Edge] = {}  # The last two that were loaded.
@@ -178,6 +180,10 @@ class CheckDriver:
             else:
                 window.resolve_check((self, edge_index))
 
+    def _get_priced_job(self) -> JobRecord:
+        payment = self._route.payment
+        return replace(self._job, credit=payment.credit) if payment and payment.is_made is not False else self._job
+
     def _watch_members(self) -> None:
         if self._watch is None:
             self._watch = contextlib.ExitStack()
@@ -203,12 +209,16 @@ class CheckDriver:
 
     async def _readmit_member(self, block_index: int) -> None:
         await asyncio.sleep(SUSPENSION_DURATION_S)
-        member_id, job = self._route.members[block_index].member_id, self._checker.create_disputed_job(self._job)
+        member_id, job = (
+            self._route.members[block_index].member_id,
+            self._checker.create_disputed_job(self._get_priced_job()),
+        )
         await retry_until_available(functools.partial(readmit_member, self._registry, member_id, self._check_key, job))
 
     async def _read_status(self) -> policy.RouteStatus:
         await retry_until_available(functools.partial(refresh_suspensions, self._registry))
-        return self._get_status()
+        status = self._get_status()
+        return status._replace(connected_indices=status.connected_indices - self._route.unresponsive_indices)
 
     def _get_status(self) -> policy.RouteStatus:
         members, relay = self._route.members.items(), self._route.relay

@@ -6,6 +6,8 @@ import contextlib
 import logging
 import time
 
+from msgspec.structs import replace
+
 from shardex.accounting.writer import LedgerWriter
 from shardex.audit.evidence import Evidence
 from shardex.audit.policy import ExcuseCause
@@ -17,7 +19,7 @@ from shardex.gateway.auditing.evidence import RouteEvidence, request_signature
 from shardex.gateway.auditing.judges import Judges
 from shardex.gateway.auditing.saved_edges import SavedEdges
 from shardex.gateway.auditing.screens import Screen, run_screen
-from shardex.gateway.committed import CommittedAttempt, Model
+from shardex.gateway.committed import CommittedAttempt, ExpectedPayment, Model
 from shardex.gateway.edges import Edge, compute_edge_digest
 from shardex.gateway.routing.directory import Directory
 from shardex.ledger.accounts import DisputedJob
@@ -73,7 +75,7 @@ class Checker:
         if disposition == Disposition.SCREEN and is_admissible(model.manifest.content, index, input_edge):
             route_ids = {member.member_id for member in route.members.values()}
             screen = await run_screen(self._directory, self._epochs, model, evidence, route_ids)
-            if screen and await self._is_confirmed(model, evidence, screen):
+            if screen and await self._is_confirmed(model, evidence, screen, route.payment):
                 return _CONFIRMED_BY_SCREEN
         return await self._judge_job(model, evidence, disposition == Disposition.REPLICA, route.has_reused_prefix)
 
@@ -126,8 +128,13 @@ class Checker:
         """The writer lacks the check if it was fenced during the job's commit."""
         return self._writer.get_open_check(get_check_id(job.signed_receipt.receipt)) or OpenCheck(job, 0.0, 0, [])
 
-    async def _is_confirmed(self, model: Model, evidence: Evidence, screen: Screen) -> bool:
-        """Pay for `screen`, check it if needed, and return whether it stands and agrees with `evidence`."""
+    async def _is_confirmed(
+        self, model: Model, evidence: Evidence, screen: Screen, payment: ExpectedPayment | None
+    ) -> bool:
+        """Pay for `screen`, check it if needed, and return whether it stands and agrees with `evidence`.
+
+        A screen of a job that awaits `payment` is paid with that job, because only then is its fee charged.
+        """
         signed = screen.evidence.signed_receipt
         content, receipt, job_input = model.manifest.content, signed.receipt, evidence.create_job_input()
         does_agree = do_outputs_agree(content, receipt.block_index, job_input, evidence.output, screen.evidence.output)
@@ -136,10 +143,17 @@ class Checker:
             disposition = Disposition.ESCALATION
         job = JobRecord(signed, receipt.token_count * content.credit_per_token, disposition)
         record = RequestRecord(self._writer.create_request_id(), TREASURY_ACCOUNT_ID, time.time(), [job], True)
-        if not disposition.opens_check:
+        if payment and not payment.is_made:
+            paid_record = replace(record, jobs=[replace(job, disposition=Disposition.UNDRAWN)])
+            payment.add_callback(lambda: self._writer.defer_screen(paid_record))
+            if not disposition.opens_check:
+                return True
+            record = replace(record, request_id=self._writer.create_request_id(), jobs=[replace(job, credit=0)])
+        elif not disposition.opens_check:
             self._writer.defer_screen(record)
             return True
-        self._writer.count_checks(screen_count=1)
+        else:
+            self._writer.count_checks(screen_count=1)
         # A fence cancels this task but not the record, whose check would then stay open without an owner.
         return await asyncio.shield(start_task(self._record_and_judge_screen(model, record, screen))) and does_agree
 

@@ -9,12 +9,15 @@ from msgspec.structs import replace
 from shardex.audit.draw import SEED_SIZE_BYTES, AuditEpoch
 from shardex.audit.rates import MIN_SCREENER_COUNT, derive_rates
 from shardex.clock import get_monotonic_s
+from shardex.errors import UnavailableError
 from shardex.gateway.routing.directory import Directory
 from shardex.registry.registry import Registry
 from shardex.store.interface import Selector, Store
 from shardex.store.table import Table
 
 EPOCH_DURATION_S = 600.0
+MAX_EPOCH_OVERRUN_S = 30.0  # If the store does not take the next epoch.
+LOST_GATEWAY_TIMEOUT_S = 60.0  # By then, a gateway without the store has ended its jobs.
 EPOCH_RETENTION_S = 86400.0
 _TABLE_NAME = "audit_epochs"
 
@@ -32,6 +35,17 @@ async def list_epochs(store: Store, gateway_id: str, limit: int) -> list[AuditEp
     table = _open_table(store)
     epochs = [await table.get(key) for key in (await _list_keys(table, gateway_id))[-limit:]]
     return [epoch for epoch in epochs if epoch]
+
+
+async def list_public_epochs(registry: Registry, gateway_id: str, limit: int) -> list[AuditEpoch]:
+    """Like `list_epochs`, but the expired epochs of a lost gateway, which cannot close them, count as closed."""
+    epochs, demand = await list_epochs(registry.store, gateway_id, limit), await registry.demand.get(gateway_id)
+    lost_at_s = time.time() - LOST_GATEWAY_TIMEOUT_S
+    if demand and demand.reported_at_s > lost_at_s:
+        return epochs
+    return [
+        replace(each, is_closed=True) if each.started_at_s + EPOCH_DURATION_S < lost_at_s else each for each in epochs
+    ]
 
 
 async def _list_keys(table: Table[AuditEpoch], gateway_id: str) -> list[str]:
@@ -59,6 +73,8 @@ class Epochs:
 
     def open_ticket(self) -> tuple[bytes, AuditEpoch]:
         """Return a new ticket ID and its epoch, whose seed stays secret until `close_ticket`."""
+        if get_monotonic_s() >= self._expiry_s + MAX_EPOCH_OVERRUN_S:  # Other gateways may publish the seed.
+            raise UnavailableError("this gateway's audit epoch has expired, and the store has not taken the next one")
         self._ticket_counts[self.current.seed] += 1
         return self.current.epoch_id + os.urandom(8), self.current
 

@@ -6,9 +6,9 @@ from collections.abc import Iterable
 from pathlib import Path
 
 from shardex.chain.checks import FetchEdge, SignReceipt
-from shardex.errors import ShardexError
+from shardex.errors import ShardexError, UnavailableError
 from shardex.gateway.auditing.relay import FETCH_TIMEOUT_S, HEDGE_BYTES_PER_S, Relay
-from shardex.gateway.committed import EdgeReader, Model
+from shardex.gateway.committed import EdgeReader, ExpectedPayment, Model
 from shardex.gateway.edges import Edge, collect_edge, compute_edge_digest
 from shardex.gateway.routing.directory import Directory, MemberState
 from shardex.ledger.receipt import Receipt, SignedReceipt, sign_receipt, verify_receipt
@@ -38,13 +38,16 @@ class RouteEvidence:
         receipts: Iterable[Receipt],
         read_edge: EdgeReader | None = None,
         has_reused_prefix: bool = False,
+        payment: ExpectedPayment | None = None,
     ) -> None:
         """`read_edge` returns the gateway's own copies; an adopter asks for the saved ones instead."""
         self.relay = relay
+        self.payment = payment
         self.model = model
         self.has_reused_prefix = has_reused_prefix
         self.receipts = {receipt.block_index: receipt for receipt in receipts}
         self.members = {index: directory.get_member(receipt.member_id) for index, receipt in self.receipts.items()}
+        self.unresponsive_indices: set[int] = set()  # Their latest fetch got no answer, so they may hold the edge.
         self._read_edge = read_edge
 
     def get_edge_size_bytes(self, edge_index: int) -> int:
@@ -87,10 +90,15 @@ class RouteEvidence:
             request = FetchEdge(self.receipts[block_index].ticket_id, edge_index, size_bytes, offset_bytes)
             return await self.relay.fetch_from_member(self.members[block_index], request)
 
+        edge = None
         try:
             edge = await collect_edge(fetch_part, self.get_edge_size_bytes(edge_index), temporary_directory)
-        except ShardexError:
+        except UnavailableError:
+            self.unresponsive_indices.add(block_index)
             return None
+        except ShardexError:
+            pass
+        self.unresponsive_indices.discard(block_index)
         return await self._verify_edge(edge_index, edge)
 
     async def _verify_edge(self, edge_index: int, edge: Edge | None) -> Edge | None:

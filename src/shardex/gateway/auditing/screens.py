@@ -9,9 +9,9 @@ from shardex.audit.draw import compute_draw
 from shardex.audit.evidence import Evidence
 from shardex.audit.policy import MIN_RETRY_DELAY_S, OUTER_EDGE_ROUND_COUNT
 from shardex.audit.rates import MIN_SCREENER_COUNT
-from shardex.chain.checks import RunScreen
+from shardex.chain.checks import SCREEN_SALT, RunScreen
 from shardex.chain.layout import MIN_MULTIPLICATIONS_PER_S
-from shardex.errors import ProtocolError, ShardexError
+from shardex.errors import ProtocolError, ShardexError, UnavailableError
 from shardex.gateway.auditing.epochs import Epochs
 from shardex.gateway.auditing.relay import Relay
 from shardex.gateway.committed import Model
@@ -47,7 +47,10 @@ async def run_screen(
     screeners = [member for member in screeners if member.member_id not in route_ids and not member.is_unresponsive]
     for _ in range(min(len(screeners), MAX_SCREENER_ATTEMPT_COUNT)):
         screener = screeners.pop(_random.randrange(len(screeners)))
-        ticket_id, epoch = epochs.open_ticket()
+        try:
+            ticket_id, epoch = epochs.open_ticket()
+        except UnavailableError:
+            break
         try:
             request = RunScreen(ticket_id, receipt.manifest_id, receipt.block_index, job)
             evidence = await _call_screener(screener, model, request, receipt)
@@ -79,7 +82,7 @@ async def _fetch_screen(relay: Relay, model: Model, signed: SignedReceipt) -> Ev
 
     async def fetch_edge(edge_index: int, row_count: int, digest: bytes) -> bytes:
         edge = await relay.fetch_saved_edge(receipt.ticket_id, edge_index, row_count * row_sizes_bytes[edge_index])
-        return cast_to_field(edge) if edge and await compute_edge_digest(edge, b"") == digest else b""
+        return cast_to_field(edge) if edge and await compute_edge_digest(edge, receipt.salt) == digest else b""
 
     if not (input_edge := await fetch_edge(receipt.block_index, receipt.token_count, receipt.input_digest)):
         return None
@@ -99,7 +102,7 @@ async def _call_screener(screener: MemberState, model: Model, request: RunScreen
     if len(result.output) != size_bytes:
         raise ProtocolError(f"the screen has {len(result.output)} bytes; expected {size_bytes}")
     screen_receipt = request.create_receipt(
-        screener.member_id, layout, await compute_edge_digest(request.job.payload, b""), result.output
+        screener.member_id, layout, await compute_edge_digest(request.job.payload, SCREEN_SALT), result.output
     )
     signed = SignedReceipt(screen_receipt, result.signature)
     verify_receipt(signed)

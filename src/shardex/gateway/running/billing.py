@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from shardex.accounting.writer import CommitUnknownError, LedgerWriter, Reservation
 from shardex.errors import ShardexError
 from shardex.gateway.auditing.auditor import Auditor
-from shardex.gateway.committed import CommittedAttempt
+from shardex.gateway.committed import CommittedAttempt, ExpectedPayment
 from shardex.gateway.request import GenerationRequest
 from shardex.gateway.running.pricing import compute_fee, compute_max_credit, price_attempts
 from shardex.ledger.receipt import SignedReceipt
@@ -28,6 +28,7 @@ class _Entry:
     subsidies: collections.Counter[int] = dataclasses.field(default_factory=collections.Counter)  # By block index.
     has_started_checks: bool = False
     screen_fee: int = 0
+    payment: ExpectedPayment | None = None  # If its checks start before any output is delivered.
 
     def create_jobs(self, attempt: CommittedAttempt, credit: int) -> list[JobRecord]:
         previous = self.recorded_jobs[0] if self.recorded_jobs else None
@@ -81,11 +82,16 @@ class Billing:
             ]
             jobs = [job for job_list in job_lists for job in job_list]
             fee = compute_fee(request, sum(credits))
+            if is_interim and not delivered_count:
+                expected_credits = price_attempts(request, [attempt for _, attempt, _ in snapshots], request.max_tokens)
+                for (entry, _, is_running), credit in zip(snapshots, expected_credits, strict=True):
+                    if not (is_running or entry.has_started_checks):
+                        entry.payment = ExpectedPayment(credit)
             if self._auditor.charges_screens:
                 for (entry, attempt, _), job_list in zip(snapshots, job_lists, strict=True):
                     if not entry.has_started_checks:
                         self._price_screens(entry, attempt, job_list)
-                    fee += 0 if is_interim else entry.screen_fee
+                    fee += 0 if is_interim or not delivered_count else entry.screen_fee
             record = RequestRecord(
                 request.request_id, request.account_id, time.time(), jobs, fee=fee, is_interim=is_interim
             )
@@ -102,14 +108,20 @@ class Billing:
                 if not (is_running or entry.has_started_checks):
                     entry.has_started_checks = True
                     if is_sent is None:
-                        self._auditor.start_checks(attempt, job_list)
+                        self._auditor.start_checks(attempt, job_list, entry.payment)
                     else:
                         is_sent.add_done_callback(functools.partial(self._start_deferred_checks, attempt, job_list))
+                if entry.payment and not is_interim:
+                    if is_sent is None:
+                        entry.payment.resolve_payment(delivered_count > 0)
+                    else:
+                        is_sent.add_done_callback(functools.partial(_resolve_payment, entry.payment))
             return record
 
     def _price_screens(self, entry: _Entry, attempt: CommittedAttempt, jobs: list[JobRecord]) -> None:
         """Repeated failovers can exceed the reserved fee. Replicas then judge the jobs, and no screen is paid."""
-        entry.screen_fee = self._auditor.compute_screen_fee(attempt, jobs)
+        priced_jobs = [replace(job, credit=entry.payment.credit) for job in jobs] if entry.payment else jobs
+        entry.screen_fee = self._auditor.compute_screen_fee(attempt, priced_jobs)
         max_fee = compute_max_credit(self._request, has_screen_fee=True) - compute_max_credit(self._request)
         if sum(each.screen_fee for each in self._entries.values()) > max_fee:
             entry.screen_fee = 0
@@ -149,3 +161,7 @@ class Billing:
             else:
                 self._auditor.discard_attempt(ticket_id)
         self._entries.clear()
+
+
+def _resolve_payment(payment: ExpectedPayment, is_sent: asyncio.Future[bool | None]) -> None:
+    payment.resolve_payment(is_sent.result() is not False)

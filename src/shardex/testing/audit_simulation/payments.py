@@ -136,7 +136,7 @@ class Request:
         """The simulator makes a running job's provisional draw only if its gateway crashes."""
         return [Disposition.UNDRAWN] * len(attempt.ticket.member_ids) if is_running else self.attempts[-1].dispositions
 
-    def start_checks(self, attempt: CommittedAttempt, jobs: list[JobRecord]) -> None:
+    def start_checks(self, attempt: CommittedAttempt, jobs: list[JobRecord], payment: object) -> None:
         """The simulator has already scheduled them."""
 
     async def commit(self, record: RequestRecord, reservation: None, is_sent: None) -> int:
