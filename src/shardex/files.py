@@ -1,12 +1,14 @@
 """Durable file operations, and files that a user has saved."""
 
 import codecs
+import contextlib
 import errno
 import fcntl
 import os
 import tempfile
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
+from typing import BinaryIO
 
 from shardex.errors import InvalidInputError
 
@@ -59,11 +61,18 @@ def sync_directory(directory: Path | str) -> None:
 
 def write_atomically(path: Path | str, content: bytes) -> None:
     """Durably replace `path` with `content`. Only the owner can read the file."""
+    with open_atomically(path) as file:
+        file.write(content)
+
+
+@contextlib.contextmanager
+def open_atomically(path: Path | str) -> Iterator[BinaryIO]:
+    """Yield a new file, which durably replaces `path` unless the block raises. Only the owner can read it."""
     directory, name = os.path.split(os.path.join(os.curdir, path))
     descriptor, temporary_path = tempfile.mkstemp(dir=directory, prefix=f".{name}.")
     try:
-        with open(descriptor, "wb") as file:
-            file.write(content)
+        with open(descriptor, "w+b") as file:
+            yield file
             file.flush()
             sync_descriptor(descriptor)
         os.replace(temporary_path, path)

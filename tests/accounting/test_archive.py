@@ -17,7 +17,7 @@ from shardex.accounting.revisions import pin_revisions
 from shardex.errors import NotFoundError, UnavailableError
 from shardex.ledger.accounts import SETTLEMENT_JOB_COUNT
 from shardex.ledger.records import Disposition, Outcome
-from shardex.store.interface import Selector
+from shardex.store.interface import Export, Selector
 from tests.accounting.simulation import MemoryStore, simulate
 from tests.ledger.builders import create_job, create_resolution
 
@@ -250,7 +250,8 @@ async def restore_store(cooperative):
     """Stop every node, and copy a backup into a new store, whose revisions start again."""
     for node in cooperative.nodes:
         node.task.cancel()
-    values = pin_revisions(await cooperative.store.read(Selector("", is_prefix=True)))
+    snapshot = await cooperative.store.read(Selector("", is_prefix=True))
+    values = dict(pin_revisions(Export(snapshot.revision, iter(snapshot.entries.items()))))
     cooperative.memory = MemoryStore()
     cooperative.memory.apply_transaction({}, values, ())
     cooperative.connect_operator()

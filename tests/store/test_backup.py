@@ -1,7 +1,14 @@
-import pytest
+import os
+import threading
+import tracemalloc
 
+import msgspec
+import pytest
+from blake3 import blake3
+
+from shardex.accounting.revisions import decode_revision_offset, pin_revisions
 from shardex.errors import InvalidInputError, UnavailableError, VerificationError
-from shardex.store.backup import create_backup, restore_backup
+from shardex.store.backup import MAGIC, create_backup, restore_backup
 from shardex.store.connect import open_store
 from shardex.store.interface import Selector
 from shardex.store.table import Table
@@ -9,15 +16,19 @@ from shardex.store.table import Table
 ROWS = {str(index): index for index in range(1500)}
 
 
-def get_values(snapshot):
-    return {key: entry.value for key, entry in snapshot.entries.items()}
+def get_values(export):
+    return ((key, entry.value) for key, entry in export.entries)
+
+
+def get_revision(values):
+    return 0
 
 
 @pytest.fixture
 async def backup_path(tmp_path):
     source = open_store(f"sqlite://{tmp_path}/source.db")
     await Table(source, "table", int).write(ROWS)
-    await create_backup(source, tmp_path / "backup", get_values)
+    await create_backup(source, tmp_path / "backup", get_values, get_revision)
     await source.close()
     return tmp_path / "backup"
 
@@ -27,7 +38,7 @@ async def test_backup_restores_into_either_store(store, backup_path, tmp_path):
     table = Table(store, "table", int)
     await table.refresh()
     assert table.rows == ROWS
-    await create_backup(store, tmp_path / "second", get_values)
+    await create_backup(store, tmp_path / "second", get_values, get_revision)
     assert (tmp_path / "second").read_bytes() == backup_path.read_bytes()
 
 
@@ -57,7 +68,50 @@ async def test_interrupted_restore_is_detected_and_repeatable(sqlite_store, back
         await restore_backup(sqlite_store, backup_path)
     monkeypatch.undo()
     with pytest.raises(InvalidInputError, match="interrupted restore"):
-        await create_backup(sqlite_store, tmp_path / "second", get_values)
+        await create_backup(sqlite_store, tmp_path / "second", get_values, get_revision)
     await restore_backup(sqlite_store, backup_path)
-    await create_backup(sqlite_store, tmp_path / "second", get_values)
+    await create_backup(sqlite_store, tmp_path / "second", get_values, get_revision)
     assert (tmp_path / "second").read_bytes() == backup_path.read_bytes()
+
+
+async def back_up_ledger(store, path):
+    await create_backup(store, path, pin_revisions, decode_revision_offset)
+
+
+async def test_emptied_store_does_not_replace_its_backup(store, backup_path):
+    content = backup_path.read_bytes()
+    with pytest.raises(InvalidInputError, match="is empty"):
+        await back_up_ledger(store, backup_path)
+    await store.transact({}, {"services/written": b""})  # A service that kept running registers again.
+    with pytest.raises(InvalidInputError, match="another store"):
+        await back_up_ledger(store, backup_path)
+    assert backup_path.read_bytes() == content
+
+
+async def test_backup_replaces_only_an_earlier_one(sqlite_store, tmp_path):
+    await sqlite_store.transact({}, {"key": b""})
+    await back_up_ledger(sqlite_store, tmp_path / "old")
+    for _ in range(10):
+        await sqlite_store.transact({}, {"key": b""})
+        await back_up_ledger(sqlite_store, tmp_path / "new")
+    restored_store = open_store(f"sqlite://{tmp_path}/restored.db")
+    await restore_backup(restored_store, tmp_path / "old")
+    with pytest.raises(InvalidInputError, match="later state"):
+        await back_up_ledger(restored_store, tmp_path / "new")
+    await back_up_ledger(restored_store, tmp_path / "old")
+    await restored_store.close()
+
+
+async def test_backup_and_restore_hold_few_values_in_memory(store, tmp_path):
+    body = msgspec.msgpack.encode({f"blobs/{index}": bytes(1 << 20) for index in range(40)})
+    content = MAGIC + blake3(body).digest() + body
+    os.mkfifo(tmp_path / "pipe")
+    threading.Thread(target=(tmp_path / "pipe").write_bytes, args=(content,), daemon=True).start()
+    tracemalloc.start()
+    try:
+        await restore_backup(store, tmp_path / "pipe")
+        summary = await create_backup(store, tmp_path / "backup", get_values, get_revision)
+        _, peak_bytes = tracemalloc.get_traced_memory()
+    finally:
+        tracemalloc.stop()
+    assert peak_bytes < len(body) / 2 < len(body) < summary.size_bytes

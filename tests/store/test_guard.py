@@ -2,7 +2,7 @@ import itertools
 
 import pytest
 
-from shardex.store.server.guard import Action, NodeReport, choose_action
+from shardex.store.server.guard import Action, DiskSummary, NodeReport, choose_action
 from shardex.store.server.wal import EMPTY_LOG, LogPosition
 
 OLD_LOG, NEW_LOG = LogPosition(2, 10), LogPosition(3, 9)
@@ -52,3 +52,41 @@ def test_two_empty_disks_do_not_bootstrap_over_a_survivor():
     reports = {0: NodeReport(EMPTY_LOG), 1: NodeReport(EMPTY_LOG), 2: NodeReport(OLD_LOG)}
     assert [choose_action(index, reports) for index in (0, 1)] == [Action.WAIT] * 2
     assert choose_action(0, reports | {2: NodeReport(LogPosition(1, 3), True)}) == Action.BOOTSTRAP
+
+
+INTACT_DISK = DiskSummary("store", 9, b"digest")
+
+
+def choose_actions(*disks):
+    """Node 2 has the newest log."""
+    reports = {index: NodeReport(NEW_LOG if index == 2 else OLD_LOG, disk=disk) for index, disk in enumerate(disks)}
+    return [choose_action(index, reports) for index in reports]
+
+
+@pytest.mark.parametrize(
+    "disk",
+    [
+        DiskSummary(damage="checksum"),
+        DiskSummary("other store", 50, b"other"),
+        DiskSummary("", 50, b"from before the upgrade"),
+        DiskSummary("store", 9, b"other"),
+    ],
+)
+def test_damaged_or_foreign_disk_does_not_resume(disk):
+    assert choose_actions(INTACT_DISK, INTACT_DISK, disk) == [Action.RESUME, Action.RESUME, Action.WAIT]
+
+
+@pytest.mark.parametrize("disk", [DiskSummary("other store", 50, b"other"), DiskSummary("store", 9, b"other")])
+def test_two_disks_that_contradict_each_other_wait_without_a_majority(disk):
+    assert choose_actions(DiskSummary(), INTACT_DISK, disk) == [Action.WAIT] * 3
+
+
+def test_damaged_disk_is_not_bootstrapped_over():
+    reports = {index: NodeReport(EMPTY_LOG, disk=DiskSummary(damage="checksum" * (index == 2))) for index in range(3)}
+    assert [choose_action(index, reports) for index in reports] == [Action.WAIT] * 3
+
+
+def test_sole_voter_replaces_only_an_empty_disk():
+    sole_voter = NodeReport(OLD_LOG, is_running=True, voter_indexes=frozenset({1}))
+    assert choose_action(0, {0: NodeReport(NEW_LOG), 1: sole_voter}) == Action.WAIT
+    assert choose_action(0, {0: NodeReport(EMPTY_LOG), 1: sole_voter}) == Action.REJOIN

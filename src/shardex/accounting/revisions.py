@@ -4,11 +4,13 @@ A ledger revision is the store revision plus an offset. A backup pins the ledger
 and raises the offset above them all.
 """
 
+from collections.abc import Iterator, Mapping
+
 from msgspec import Struct
 
 from shardex.accounting import layout
 from shardex.ledger.encoding import decode_value, encode_value, set_current_version
-from shardex.store.interface import Entry, Snapshot
+from shardex.store.interface import Entry, Export
 
 
 class _StampedValue(Struct, array_like=True, gc=False):
@@ -27,12 +29,19 @@ def unstamp_entry(entry: Entry) -> Entry:
     return Entry(stamped.content, stamped.revision_offset + (0 if stamped.is_pinned else entry.revision))
 
 
-def pin_revisions(snapshot: Snapshot) -> dict[str, bytes]:
-    """Return the values to back up from a snapshot of the whole store."""
-    values = {key: entry.value for key, entry in snapshot.entries.items()}
-    for key, entry in snapshot.entries.items():
-        if key.startswith((layout.BATCH_PREFIX, layout.UNVERIFIABLE_PREFIX)):
-            values[key] = encode_value(_StampedValue(*unstamp_entry(entry), is_pinned=True))
-    revision_offset = decode_value(set_current_version(values.get(layout.REVISION_OFFSET_KEY, encode_value(0))), int)
-    values[layout.REVISION_OFFSET_KEY] = encode_value(revision_offset + snapshot.revision)
-    return values
+def pin_revisions(export: Export) -> Iterator[tuple[str, bytes]]:
+    """Yield the keys and values to back up."""
+    offset_values = {}
+    for key, entry in export.entries:
+        if key == layout.REVISION_OFFSET_KEY:
+            offset_values[key] = entry.value
+        elif key.startswith((layout.BATCH_PREFIX, layout.UNVERIFIABLE_PREFIX)):
+            yield key, encode_value(_StampedValue(*unstamp_entry(entry), is_pinned=True))
+        else:
+            yield key, entry.value
+    yield layout.REVISION_OFFSET_KEY, encode_value(decode_revision_offset(offset_values) + export.revision)
+
+
+def decode_revision_offset(values: Mapping[str, bytes | memoryview]) -> int:
+    """In a backup, the offset is the ledger revision at which it was taken."""
+    return decode_value(set_current_version(bytes(values.get(layout.REVISION_OFFSET_KEY, encode_value(0)))), int)

@@ -8,7 +8,7 @@ from typing import Annotated
 
 import typer
 
-from shardex.accounting.revisions import pin_revisions
+from shardex.accounting.revisions import decode_revision_offset, pin_revisions
 from shardex.cli.node_main import run_until_signal
 from shardex.cli.options import DataDirectoryOption, run_async
 from shardex.errors import InvalidInputError, NotFoundError
@@ -83,7 +83,7 @@ def back_up_store(file: Path, data_directory: TrustedDirectoryOption) -> None:
     url = _get_store_url(data_directory)
     if url.startswith("sqlite://") and not Path(url.removeprefix("sqlite://")).exists():
         raise NotFoundError(f"store url={url} does not exist")
-    function = functools.partial(create_backup, get_values=pin_revisions)
+    function = functools.partial(create_backup, get_values=pin_revisions, get_revision=decode_revision_offset)
     summary = run_async(_transfer_backup(function, url, data_directory, file))
     print(f"Wrote {summary.key_count} keys ({summary.size_bytes} bytes) to {file}")
 
@@ -98,7 +98,7 @@ def restore_store(file: Path, data_directory: TrustedDirectoryOption) -> None:
 async def _transfer_backup(
     function: Callable[[Store, Path], Awaitable[BackupSummary]], url: str, data_directory: Path, file: Path
 ) -> BackupSummary:
-    store = open_store(url, load_store_credentials(data_directory), BACKUP_TIMEOUT_S)
+    store = open_store(url, load_store_credentials(data_directory), BACKUP_TIMEOUT_S, is_quota_exempt=True)
     try:
         return await function(store, file)
     finally:

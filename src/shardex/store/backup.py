@@ -1,20 +1,29 @@
 """Backup files: every key of a store at one revision. A backup of either kind of store restores into either kind."""
 
-from collections.abc import Callable
+import contextlib
+import mmap
+import secrets
+import shutil
+import tempfile
+from collections.abc import Callable, Iterable, Iterator, Mapping
 from pathlib import Path
-from typing import NamedTuple
+from typing import IO, NamedTuple
 
 import msgspec
 from blake3 import blake3
 
 from shardex.errors import InvalidInputError, VerificationError
-from shardex.files import write_atomically
-from shardex.store.interface import Selector, Snapshot, Store, split_into_batches
+from shardex.files import open_atomically
+from shardex.store.interface import Export, Selector, Snapshot, Store, split_into_batches
 
 MAGIC = b"shardex backup 1\n"
 _DIGEST_SIZE_BYTES = 32
+_BODY_OFFSET = len(MAGIC) + _DIGEST_SIZE_BYTES
+_MAP_32 = b"\xdf"  # MessagePack's header of a map, followed by a 32-bit count.
 # Holds the digest of the backup from the first write of a restore until its last.
 RESTORE_MARKER_KEY = "restore-in-progress"
+# A random value that the first backup writes. It tells a store, and every restore of it, from an emptied one.
+LINEAGE_KEY = "backup-lineage"
 
 
 class BackupSummary(NamedTuple):
@@ -22,31 +31,55 @@ class BackupSummary(NamedTuple):
     size_bytes: int
 
 
-async def create_backup(store: Store, path: Path, get_values: Callable[[Snapshot], dict[str, bytes]]) -> BackupSummary:
+class _Backup(NamedTuple):
+    digest: bytes
+    values: dict[str, memoryview]  # Views of `mapping`.
+    mapping: mmap.mmap
+
+
+async def create_backup(
+    store: Store,
+    path: Path,
+    get_values: Callable[[Export], Iterable[tuple[str, bytes]]],
+    get_revision: Callable[[Mapping[str, memoryview]], int],
+) -> BackupSummary:
     """Durably write a consistent copy of `store`, which may be in use, to `path`.
 
-    A restore renumbers the revisions, so `get_values` must move any that have a meaning into the values.
+    A restore renumbers the revisions, so `get_values` must move any that have a meaning into the values, where
+    `get_revision` finds the latest. A backup at `path` is replaced only by a later one of the same store.
     """
-    snapshot = await store.read(Selector("", is_prefix=True))
+    snapshot = await _read_first_key(store)
     _refuse_interrupted_restore(snapshot)
-    values = get_values(snapshot)
-    body = msgspec.msgpack.encode(values)
-    write_atomically(path, MAGIC + blake3(body).digest() + body)
+    if not snapshot.entries:
+        raise InvalidInputError(f"the store is empty, so {path} was not written; `shardex store restore` fills it")
+    await store.transact({LINEAGE_KEY: 0}, {LINEAGE_KEY: secrets.token_bytes(16)})
+    async with store.export_entries(path.parent) as export:
+        with open_atomically(path) as file:
+            _write_backup(file, get_values(export))
+            values = _map_backup(file, path).values
+            previous = _read_previous_values(path)
+            is_same_store = previous.get(LINEAGE_KEY, values[LINEAGE_KEY]) == values[LINEAGE_KEY]
+            if previous and not (is_same_store and get_revision(previous) <= get_revision(values)):
+                raise InvalidInputError(
+                    f"{path} holds a backup of another store, or of a later state of this one, and was not replaced; "
+                    "restore it, move it, or choose another file"
+                )
     return BackupSummary(len(values), path.stat().st_size)
 
 
 async def restore_backup(store: Store, path: Path) -> BackupSummary:
     """Copy the backup at `path` into `store`, which must be empty or hold an interrupted restore of this backup."""
-    digest, values = _read_backup(path)
-    snapshot = await store.read(Selector("", is_prefix=True, limit=1, keys_only=True), Selector(RESTORE_MARKER_KEY))
+    digest, values, mapping = _read_backup(path)
+    snapshot = await _read_first_key(store)
     marker = snapshot.entries.get(RESTORE_MARKER_KEY)
     if snapshot.entries and not (marker and marker.value == digest):
         raise InvalidInputError(f"cannot restore {path}: the store is not empty (key={min(snapshot.entries)})")
     await store.transact({}, {RESTORE_MARKER_KEY: digest})
     for batch in split_into_batches(values):
-        await store.transact({}, batch)
+        await store.transact({}, {key: bytes(value) for key, value in batch.items()})
+        mapping.madvise(mmap.MADV_DONTNEED)
     await store.transact({}, {}, [RESTORE_MARKER_KEY])
-    return BackupSummary(len(values), path.stat().st_size)
+    return BackupSummary(len(values), len(mapping))
 
 
 async def require_complete_restore(store: Store) -> None:
@@ -59,14 +92,69 @@ def _refuse_interrupted_restore(snapshot: Snapshot) -> None:
         raise InvalidInputError("the store holds an interrupted restore; run the restore again")
 
 
-def _read_backup(path: Path) -> tuple[bytes, dict[str, bytes]]:
+async def _read_first_key(store: Store) -> Snapshot:
+    """Also read the restore marker."""
+    return await store.read(Selector("", is_prefix=True, limit=1, keys_only=True), Selector(RESTORE_MARKER_KEY))
+
+
+def _write_backup(file: IO[bytes], items: Iterable[tuple[str, bytes]]) -> None:
+    file.write(MAGIC + bytes(_DIGEST_SIZE_BYTES) + _MAP_32 + bytes(4))
+    key_count = 0
+    for item in items:
+        file.writelines(map(msgspec.msgpack.encode, item))
+        key_count += 1
+    file.seek(_BODY_OFFSET)
+    file.write(_MAP_32 + key_count.to_bytes(4))
+    digest = _compute_body_digest(file)
+    file.seek(len(MAGIC))
+    file.write(digest)
+    file.flush()
+
+
+def _read_previous_values(path: Path) -> dict[str, memoryview]:
+    """Return no values unless `path` is a backup that could be restored."""
+    with contextlib.suppress(InvalidInputError, VerificationError):
+        if path.is_file():
+            return _read_backup(path).values
+    return {}
+
+
+def _read_backup(path: Path) -> _Backup:
+    with _open_regular_file(path) as file:
+        return _map_backup(file, path)
+
+
+@contextlib.contextmanager
+def _open_regular_file(path: Path) -> Iterator[IO[bytes]]:
+    """A pipe is copied, because a backup is verified whole before any of it is restored."""
     with path.open("rb") as file:
-        if file.read(len(MAGIC)) != MAGIC:
-            raise InvalidInputError(f"{path} is not a backup file of version 1")
-        digest, body = file.read(_DIGEST_SIZE_BYTES), file.read()
-    if blake3(body).digest() != digest:
+        if file.seekable():
+            yield file
+            return
+        with tempfile.TemporaryFile() as copy:
+            shutil.copyfileobj(file, copy)
+            yield copy
+
+
+def _map_backup(file: IO[bytes], path: Path) -> _Backup:
+    file.seek(0)
+    if file.read(len(MAGIC)) != MAGIC:
+        raise InvalidInputError(f"{path} is not a backup file of version 1")
+    digest = file.read(_DIGEST_SIZE_BYTES)
+    if _compute_body_digest(file) != digest:
         raise VerificationError(f"{path} is truncated or damaged: its content does not match its digest")
+    mapping = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
     try:
-        return digest, msgspec.msgpack.decode(body, type=dict[str, bytes])
+        values = msgspec.msgpack.decode(memoryview(mapping)[_BODY_OFFSET:], type=dict[str, memoryview])
     except msgspec.DecodeError as error:
         raise InvalidInputError(f"{path} is malformed: {error}") from None
+    mapping.madvise(mmap.MADV_DONTNEED)
+    return _Backup(digest, values, mapping)
+
+
+def _compute_body_digest(file: IO[bytes]) -> bytes:
+    file.seek(_BODY_OFFSET)
+    hasher = blake3()
+    while chunk := file.read(1 << 20):
+        hasher.update(chunk)
+    return hasher.digest()

@@ -3,23 +3,38 @@
 A request that is not answered soon is also sent to the next node, and the first answer wins. A transaction may
 therefore reach etcd several times, late and in any order. To apply it at most once, each copy is conditional on the
 revision of a sequence key that only this client writes, and the copy that runs records its outcome in that key.
+An answer with a value that fails its checksum counts as that node's failure.
 """
 
 import asyncio
 import contextlib
 import itertools
+import logging
 import os
 import random
 from collections.abc import AsyncIterator, Awaitable, Mapping, Sequence
 from dataclasses import dataclass
+from pathlib import Path
 from typing import Any, TypeVar
 
 import grpc
 from aetcd import rpc
 
-from shardex.errors import UnavailableError
+from shardex.errors import UnavailableError, VerificationError
+from shardex.store import checksums
+from shardex.store.checksums import (
+    LegacyChecksums,
+    add_checksum,
+    has_marker,
+    is_pair_intact,
+    remove_checksum,
+    verify_pair,
+)
 from shardex.store.credentials import StoreCredentials
-from shardex.store.interface import Entry, Selector, Snapshot, Write, get_key_range, validate_transaction
+from shardex.store.etcd_database import download_database
+from shardex.store.interface import Entry, Export, Selector, Snapshot, Write, get_key_range, validate_transaction
+
+logger = logging.getLogger(__name__)
 
 # Further calls queue. Without a limit, the resends of slow calls slow the others, until all time out.
 MAX_CONCURRENT_READ_COUNT = 16
@@ -52,6 +67,14 @@ def open_channel(address: str, credentials: StoreCredentials) -> Any:
     return grpc.aio.secure_channel(address, channel_credentials, list(options.items()))
 
 
+async def read_store_id(channel: Any, timeout_s: float) -> tuple[str, int]:
+    """Return the store's ID, or "", and its revision, by a linearizable read on one node. May raise AioRpcError."""
+    request = rpc.RangeRequest(key=checksums.STORE_ID_KEY)
+    response = await rpc.KVStub(channel).Range(request, timeout=timeout_s, metadata=REQUIRE_LEADER)
+    store_id = remove_checksum(response.kvs[0].value) if response.kvs else b""
+    return store_id.decode(errors="replace"), response.header.revision
+
+
 @dataclass
 class _Sequence:
     """Orders the transactions of one of a client's concurrent callers."""
@@ -66,12 +89,13 @@ class EtcdStore:
     def __init__(
         self, addresses: Sequence[str], credentials: StoreCredentials, timeout_s: float, is_quota_exempt: bool = False
     ) -> None:
-        self._quota_operations = [] if is_quota_exempt else [_create_put_operation(QUOTA_KEY, b"")]
+        self._quota_operations = [] if is_quota_exempt else [create_put_operation(QUOTA_KEY, b"")]
         self._addresses = addresses
         self._timeout_s = timeout_s
         self._channels = [open_channel(address, credentials) for address in addresses]
         self._stubs = [rpc.KVStub(channel) for channel in self._channels]
         self._preferred_index = random.randrange(len(addresses))
+        self._legacy = LegacyChecksums()  # Read at the first legacy value.
         self._read_slots = asyncio.Semaphore(MAX_CONCURRENT_READ_COUNT)
         self._idle_sequences: asyncio.LifoQueue[_Sequence] = asyncio.LifoQueue()
         for _ in range(MAX_CONCURRENT_TRANSACTION_COUNT):
@@ -86,7 +110,7 @@ class EtcdStore:
         finally:
             self._read_slots.release()
         entries = {
-            pair.key.decode(): Entry(pair.value, pair.mod_revision)
+            pair.key.decode(errors="replace"): _decode_entry(pair)
             for result in response.responses
             for pair in result.response_range.kvs
         }
@@ -96,8 +120,8 @@ class EtcdStore:
         self, conditions: Mapping[str, int], puts: Mapping[str, bytes], deletes: Sequence[str] = ()
     ) -> int | None:
         validate_transaction(conditions, puts, deletes)
-        comparisons = [_create_comparison(key.encode(), revision) for key, revision in conditions.items()]
-        operations = [_create_put_operation(key.encode(), value) for key, value in puts.items()]
+        comparisons = [create_comparison(key.encode(), revision) for key, revision in conditions.items()]
+        operations = [create_put_operation(key.encode(), value) for key, value in puts.items()]
         operations += [rpc.RequestOp(request_delete_range={"key": key.encode()}) for key in deletes]
         sequence = await self._wait_for_turn(self._idle_sequences.get())
         try:
@@ -122,6 +146,27 @@ class EtcdStore:
             yield None  # The caller's read then selects a node that works.
             await asyncio.sleep(_WATCH_RETRY_DELAY_S)
 
+    @contextlib.asynccontextmanager
+    async def export_entries(self, scratch_directory: Path) -> AsyncIterator[Export]:
+        # Compaction ends a revision after 5 s, and a response is limited to 2 GiB, so ranges cannot read a large store.
+        await self.read()  # Selects a node that answers.
+        failures = []
+        for offset in range(len(self._channels)):
+            index = (self._preferred_index + offset) % len(self._channels)
+            async with contextlib.AsyncExitStack() as resources:
+                try:
+                    await read_store_id(self._channels[index], self._timeout_s)
+                    download = download_database(self._channels[index], scratch_directory)
+                    database = await resources.enter_async_context(download)
+                except (grpc.aio.AioRpcError, VerificationError) as error:
+                    reason = error if isinstance(error, VerificationError) else error.details()
+                    failures.append(f"{self._addresses[index]}: {reason}")
+                    continue
+                pairs = (pair for pair in database.iterate_pairs() if pair.key >= b" ")
+                yield Export(database.revision, ((pair.key.decode(), _decode_entry(pair)) for pair in pairs))
+                return
+        raise UnavailableError(f"no store node supplied an intact copy: {'; '.join(failures)}")
+
     async def close(self) -> None:
         for channel in self._channels:
             await channel.close()
@@ -140,12 +185,12 @@ class EtcdStore:
         call_id = os.urandom(8)
         transaction = rpc.TxnRequest(
             compare=comparisons,
-            success=[*operations, _create_put_operation(sequence.key, call_id + _APPLIED)],
-            failure=[_create_put_operation(sequence.key, call_id + _REFUSED)],
+            success=[*operations, create_put_operation(sequence.key, call_id + _APPLIED)],
+            failure=[create_put_operation(sequence.key, call_id + _REFUSED)],
         )
         while True:
             request = rpc.TxnRequest(
-                compare=[_create_comparison(sequence.key, sequence.revision)],
+                compare=[create_comparison(sequence.key, sequence.revision)],
                 success=[rpc.RequestOp(request_txn=transaction), *self._quota_operations],
                 failure=[rpc.RequestOp(request_range={"key": sequence.key})],
             )
@@ -157,8 +202,8 @@ class EtcdStore:
             # Another copy of this call ran first, or an abandoned call did. No key: the store was restored.
             pair = next(iter(result.response_range.kvs), rpc.KeyValue())
             sequence.revision = pair.mod_revision
-            if pair.value.startswith(call_id):
-                return sequence.revision if pair.value == call_id + _APPLIED else None
+            if (outcome := remove_checksum(pair.value)).startswith(call_id):
+                return sequence.revision if outcome == call_id + _APPLIED else None
 
     async def _send(self, request: Any, deadline_s: float) -> Any:
         """Return the first response of any node."""
@@ -187,11 +232,34 @@ class EtcdStore:
     async def _call_node(self, index: int, request: Any, timeout_s: float) -> Any:
         """Return the response, or the text of the error."""
         try:
-            return await self._stubs[index].Txn(request, timeout=timeout_s, metadata=REQUIRE_LEADER)
+            response = await self._stubs[index].Txn(request, timeout=timeout_s, metadata=REQUIRE_LEADER)
+            await self._verify_response(index, request, response, timeout_s)
+            return response
+        except VerificationError as error:
+            logger.warning("store node %s is damaged: %s", self._addresses[index], error)
+            return f"{self._addresses[index]} is damaged: {error}"
         except grpc.aio.AioRpcError as error:
             return str(error.details())
         except grpc.aio.UsageError:
             return "the client is closed"
+
+    async def _verify_response(self, index: int, request: Any, response: Any, timeout_s: float) -> None:
+        operations = request.success if response.succeeded else request.failure
+        pairs = [
+            pair
+            for operation, result in zip(operations, response.responses, strict=True)
+            if not operation.request_range.keys_only
+            for pair in result.response_range.kvs
+        ]
+        if not self._legacy.revision and not all(has_marker(pair.value) for pair in pairs):
+            prefix = checksums.IDENTITY_PREFIX
+            identity_request = rpc.RangeRequest(key=prefix, range_end=prefix + b"\xff")
+            identity = await self._stubs[index].Range(identity_request, timeout=timeout_s, metadata=REQUIRE_LEADER)
+            for pair in identity.kvs:
+                verify_pair(pair, self._legacy)
+            self._legacy = checksums.decode_legacy_checksums(identity.kvs)
+        for pair in pairs:
+            verify_pair(pair, self._legacy)
 
     def _get_deadline_s(self) -> float:
         return asyncio.get_running_loop().time() + self._timeout_s
@@ -217,14 +285,26 @@ def _create_watch_request(prefix: str) -> Any:
     return rpc.WatchRequest(create_request=request)
 
 
-def _decode_write(revision: int, events: list[Any]) -> Write:
-    entries = {event.kv.key.decode(): Entry(event.kv.value, revision) for event in events}
+def _decode_entry(pair: Any) -> Entry:
+    return Entry(remove_checksum(pair.value), pair.mod_revision)
+
+
+def _decode_write(revision: int, events: list[Any]) -> Write | None:
+    """Return None, which makes the caller read, unless every value has a correct checksum."""
+    if not all(has_marker(event.kv.value) and is_pair_intact(event.kv, LegacyChecksums()) for event in events):
+        return None
+    entries = {event.kv.key.decode(): _decode_entry(event.kv) for event in events}
     return Write(Snapshot(revision, entries), {event.kv.key.decode(): event.prev_kv.mod_revision for event in events})
 
 
-def _create_put_operation(key: bytes, value: bytes) -> Any:
-    return rpc.RequestOp(request_put={"key": key, "value": value})
+def create_put_operation(key: bytes, value: bytes) -> Any:
+    return rpc.RequestOp(request_put={"key": key, "value": add_checksum(key, value)})
 
 
-def _create_comparison(key: bytes, revision: int) -> Any:
+def create_exempt_transaction(transaction: Any) -> Any:
+    """Nest `transaction`, so that etcd's quota ignores its puts."""
+    return rpc.TxnRequest(success=[rpc.RequestOp(request_txn=transaction)])
+
+
+def create_comparison(key: bytes, revision: int) -> Any:
     return rpc.Compare(key=key, target=rpc.Compare.MOD, result=rpc.Compare.EQUAL, mod_revision=revision)

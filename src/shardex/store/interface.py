@@ -1,7 +1,9 @@
 """The contract that every store implements."""
 
 from collections.abc import AsyncIterator, Iterator, Mapping, Sequence
-from typing import NamedTuple, Protocol
+from contextlib import AbstractAsyncContextManager
+from pathlib import Path
+from typing import NamedTuple, Protocol, TypeVar
 
 from shardex.errors import InvalidInputError, TooLargeError
 
@@ -10,6 +12,7 @@ MAX_TRANSACTION_OPERATION_COUNT = 1024  # Puts plus deletes; conditions have the
 MAX_KEY_LENGTH = 1024
 BATCH_KEY_COUNT = 1000
 BATCH_SIZE_BYTES = 1 << 20
+ValueT = TypeVar("ValueT", bytes, memoryview)
 
 
 class Entry(NamedTuple):
@@ -32,6 +35,13 @@ class Snapshot(NamedTuple):
     entries: dict[str, Entry]  # In key order within each selector.
 
 
+class Export(NamedTuple):
+    """Every entry of a store at one revision."""
+
+    revision: int
+    entries: Iterator[tuple[str, Entry]]  # In key order. It blocks, and holds one value at a time.
+
+
 class Write(NamedTuple):
     """The puts of one transaction under one prefix."""
 
@@ -40,7 +50,7 @@ class Write(NamedTuple):
 
 
 class Store(Protocol):
-    """A linearizable, durable key-value store. A timeout or a lost quorum raises UnavailableError."""
+    """A linearizable, durable key-value store. A timeout, a lost quorum or damage raises UnavailableError."""
 
     async def read(self, *selectors: Selector) -> Snapshot:
         """Read all `selectors` at one revision that includes every write acknowledged before the call."""
@@ -59,6 +69,9 @@ class Store(Protocol):
 
         While a store node fails, writes may also be late or omitted without notice.
         """
+
+    def export_entries(self, scratch_directory: Path) -> AbstractAsyncContextManager[Export]:
+        """Like `read` of every key, in bounded memory. It may keep a copy of the store in `scratch_directory`."""
 
     async def close(self) -> None: ...
 
@@ -88,9 +101,9 @@ def get_key_range(selector: Selector) -> tuple[str, str]:
     return selector.key, selector.key + "\x01"
 
 
-def split_into_batches(values: Mapping[str, bytes]) -> Iterator[dict[str, bytes]]:
+def split_into_batches(values: Mapping[str, ValueT]) -> Iterator[dict[str, ValueT]]:
     """Yield parts of `values` that each fit a small transaction. A larger value is a part by itself."""
-    batch: dict[str, bytes] = {}
+    batch: dict[str, ValueT] = {}
     size_bytes = 0
     for key, value in values.items():
         if batch and (len(batch) == BATCH_KEY_COUNT or size_bytes + len(value) > BATCH_SIZE_BYTES):

@@ -5,7 +5,7 @@ from typing import Any
 
 from aetcd import rpc
 
-from shardex.store.etcd import QUOTA_KEY
+from shardex.store.etcd import QUOTA_KEY, create_exempt_transaction, create_put_operation
 
 logger = logging.getLogger(__name__)
 
@@ -23,9 +23,9 @@ async def recover_from_quota_alarm(channel: Any, quota_bytes: int) -> None:
     if not any("NOSPACE" in error for error in status.errors):
         return
     if status.dbSizeInUse > max_size_bytes:
-        # Only a later write frees the pages of compacted keys. A nested one is exempt from the quota.
-        write = rpc.RequestOp(request_txn={"success": [{"request_put": {"key": QUOTA_KEY}}]})
-        await rpc.KVStub(channel).Txn(rpc.TxnRequest(success=[write]), timeout=_CALL_TIMEOUT_S)
+        # Only a later write frees the pages of compacted keys.
+        write = rpc.TxnRequest(success=[create_put_operation(QUOTA_KEY, b"")])
+        await rpc.KVStub(channel).Txn(create_exempt_transaction(write), timeout=_CALL_TIMEOUT_S)
         return
     if status.dbSize > max_size_bytes:  # The quota counts free pages too.
         logger.warning("defragmenting: size_bytes=%d, used_bytes=%d", status.dbSize, status.dbSizeInUse)

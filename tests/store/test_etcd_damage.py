@@ -1,0 +1,152 @@
+"""Real store nodes with a disk that is corrupt, or from another store."""
+
+import re
+
+import pytest
+from aetcd import rpc
+
+from shardex.errors import UnavailableError, VerificationError
+from shardex.store import checksums
+from shardex.store.etcd import create_put_operation, open_channel
+from shardex.store.etcd_database import EtcdDatabase
+from shardex.store.interface import Selector
+from tests.store.test_etcd_faults import cluster, copy_disk, damage_disk, read_keys, wait_for_log, write_key
+
+__all__ = ["cluster"]
+
+VALUE, FLIPPED_VALUE = b"credit=1000000", b"credit=1000001"
+
+
+def get_database_path(cluster, index):
+    return cluster.get_data_directory(index) / "etcd/member/snap/db"
+
+
+def flip_bit(path):
+    with path.open("r+b") as file:
+        offsets = [match.start() for match in re.finditer(VALUE, file.read(8 << 20))]
+        assert offsets
+        for offset in offsets:  # One is live; any other is in a free page.
+            file.seek(offset)
+            file.write(FLIPPED_VALUE)
+
+
+async def flip_bit_of_running_node(cluster, index):
+    await commit_operations(cluster, create_put_operation(b"later", b""))  # etcd reads its last write from memory.
+    flip_bit(get_database_path(cluster, index))
+
+
+async def read_value(cluster, *indexes, timeout_s=60):
+    store = cluster.open_store(*indexes, timeout_s=timeout_s)
+    try:
+        return (await store.read(Selector("balance"))).entries["balance"].value
+    finally:
+        await store.close()
+
+
+async def commit_operations(cluster, *operations):
+    """Return once every node's database file has the writes."""
+    for index in range(3):
+        await wait_for_log(cluster, index, "store node is serving")
+    for index, address in enumerate(cluster.addresses):
+        async with open_channel(address.client_address, cluster.cluster.credentials) as channel:
+            await rpc.KVStub(channel).Txn(rpc.TxnRequest(success=operations if index == 0 else ()), timeout=60)
+            await read_keys(cluster, index)
+            await rpc.MaintenanceStub(channel).Hash(rpc.HashRequest(), timeout=60)
+
+
+async def write_value(cluster):
+    await commit_operations(cluster, create_put_operation(b"balance", VALUE))
+
+
+async def assert_value_is_intact_everywhere(cluster):
+    for index in range(3):
+        assert await read_value(cluster, index) == VALUE
+        assert FLIPPED_VALUE not in get_database_path(cluster, index).read_bytes()
+
+
+async def test_disk_from_before_a_restore_is_set_aside(cluster):
+    for index in range(20):  # Its log is the longest.
+        await write_key(cluster, f"old-{index}")
+    await commit_operations(cluster)
+    cluster.kill_nodes(0, 1, 2)
+    copy_disk(cluster, 0)
+    for index in range(3):
+        damage_disk(cluster, index, "empty")
+    cluster.start_nodes(0, 1, 2)
+    await write_value(cluster)
+    cluster.kill_nodes(0, 1, 2)
+    damage_disk(cluster, 0, "old")
+    cluster.start_nodes(0, 1, 2)
+    for index in range(3):
+        assert await read_keys(cluster, index) == {"balance"}
+    assert "RESUME" not in cluster.read_log(0)
+    assert len(list(cluster.get_data_directory(0).glob("foreign-*"))) == 1
+
+
+@pytest.mark.parametrize("damage", ["database", "log", "other-node"])
+async def test_damaged_disk_never_starts_and_is_replaced(cluster, damage):
+    await write_value(cluster)
+    cluster.kill_nodes(0, 1, 2)
+    if damage == "other-node":
+        copy_disk(cluster, 1)
+        damage_disk(cluster, 2, "old")  # Of equal logs, this node's ranks first.
+    else:
+        (log_path,) = cluster.get_data_directory(2).glob("etcd/member/wal/*.wal")
+        flip_bit(log_path if damage == "log" else get_database_path(cluster, 2))
+    cluster.start_nodes(2, arguments=["--override-guard", "reset-membership"])
+    assert cluster.processes[2].wait(60) == 1 and "the disk is damaged" in cluster.read_log(2)
+    cluster.start_nodes(0, 1, 2)
+    await assert_value_is_intact_everywhere(cluster)
+    assert "RESUME" not in cluster.read_log(2)
+
+
+async def test_running_node_with_a_flipped_bit_neither_answers_nor_is_copied(cluster):
+    await write_value(cluster)
+    leader = await cluster.find_leader()
+    await flip_bit_of_running_node(cluster, leader)
+    with pytest.raises(UnavailableError, match="damaged"):
+        await read_value(cluster, leader, timeout_s=2)
+    for _ in range(6):
+        assert await read_value(cluster) == VALUE
+    restarted = (leader + 1) % 3
+    cluster.kill_nodes(restarted)
+    cluster.start_nodes(restarted)
+    await wait_for_log(cluster, leader, "disk is damaged")
+    await assert_value_is_intact_everywhere(cluster)
+
+
+async def test_value_of_an_earlier_release_is_verified_too(cluster):
+    prefix = checksums.IDENTITY_PREFIX
+    await commit_operations(
+        cluster,
+        rpc.RequestOp(request_delete_range={"key": prefix, "range_end": prefix + b"\xff"}),
+        rpc.RequestOp(request_put={"key": b"balance", "value": VALUE}),
+    )
+    cluster.kill_nodes(0, 1, 2)
+    flip_bit(get_database_path(cluster, 2))  # Before the upgrade, only the two other disks can show it.
+    cluster.start_nodes(0, 1, 2)
+    await commit_operations(cluster)
+    await assert_value_is_intact_everywhere(cluster)
+    await flip_bit_of_running_node(cluster, 0)
+    with pytest.raises(UnavailableError, match="damaged"):
+        await read_value(cluster, 0, timeout_s=2)
+    cluster.kill_nodes(0)
+    with get_database_path(cluster, 0).open("rb") as file, pytest.raises(VerificationError, match="balance"):
+        EtcdDatabase(file)
+
+
+async def test_reset_membership_is_ignored_beside_intact_disks(cluster):
+    cluster.kill_nodes(0)
+    await write_key(cluster, "acknowledged", 1, 2)
+    cluster.start_nodes(0, arguments=["--override-guard", "reset-membership"])
+    assert await read_keys(cluster, 0) == {"acknowledged"}
+
+
+async def test_reset_membership_gives_every_node_the_survivors_last_write(cluster):
+    await write_value(cluster)
+    cluster.kill_nodes(0, 1, 2)
+    damage_disk(cluster, 1, "empty")
+    damage_disk(cluster, 2, "empty")
+    cluster.start_nodes(0, arguments=["--override-guard", "reset-membership"])
+    cluster.start_nodes(1, 2)
+    await assert_value_is_intact_everywhere(cluster)
