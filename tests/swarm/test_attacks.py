@@ -377,3 +377,15 @@ async def test_false_report_does_not_displace_a_true_one(network, sample, is_sel
     is_released.set()
     await wait_until(lambda: 1 in chunk_indices, timeout_s=5)
     assert chunk_indices == ([1] if is_self_report else [0, 1])
+
+
+@pytest.mark.parametrize(
+    ("role", "kind"), [(Role.REPLICA, RevocationKind.SERVICE), (Role.PUBLISHER, RevocationKind.SIGNER)]
+)
+async def test_revoked_origin_loses_its_link_and_gets_no_other(network, sample, role, kind):
+    source, peer = await network.add_source(sample), network.create_peer(role)
+    connector = Connector(peer.node_id, peer.endpoint, BufferPool(), lambda *_: None)
+    stream, _ = await open_link(connector, source.address, sample)
+    source.revoke(kind, peer.node_id)
+    await wait_until(lambda: stream.is_closed, timeout_s=5)
+    assert not (await open_link(connector, source.address, sample))[1]

@@ -21,6 +21,7 @@ from shardex.transport.connection import Connection
 from shardex.transport.endpoint import Endpoint
 from shardex.transport.messages import NodeAddress
 from shardex.trust.identity import Role
+from shardex.trust.revocation import Revocation, RevocationKind
 from shardex.trust.state import TrustState
 
 logger = logging.getLogger(__name__)
@@ -74,7 +75,7 @@ class PeerManager:
 
     def close_refused_links(self) -> None:
         for link in [link for link in self.links if self._is_refused(link.peer_id)]:
-            link.stream.close("the peer is banned or convicted")
+            link.stream.close("the peer is banned, convicted or revoked")
 
     async def search_peers(self, transfer: Transfer) -> None:
         """Keep `transfer` linked to enough sources, until cancelled."""
@@ -132,7 +133,8 @@ class PeerManager:
         return frozenset(itertools.islice(ids, MAX_EXCLUDED_COUNT))
 
     def _is_refused(self, peer_id: str) -> bool:
-        return peer_id in self.banned_ids or self._trust.is_convicted(peer_id)
+        kinds = RevocationKind.MEMBER, RevocationKind.SERVICE, RevocationKind.SIGNER
+        return peer_id in self.banned_ids or any(Revocation(kind, peer_id) in self._trust.revocations for kind in kinds)
 
     def _is_full(self) -> bool:
         return len(self.links) + sum(map(len, self._dialled_ids.values())) >= self._max_link_count
@@ -194,7 +196,7 @@ class PeerManager:
     def _add_link(self, link: Link, bitmap: Bitmap | None) -> None:
         self._trust.require(link.transfer.manifest)
         if self._is_refused(link.peer_id):
-            raise UnauthorizedError(f"peer_id={link.peer_id} is banned or convicted")
+            raise UnauthorizedError(f"peer_id={link.peer_id} is banned, convicted or revoked")
         if link.transfer.is_closed or link.transfer.disk_error or link.stream.is_closed:
             raise NotFoundError(f"path={link.transfer.file_id.path} is not served")
         self.links.add(link)
