@@ -24,7 +24,7 @@ class Simulation:
         self.block_costs = {f"model-{index}": (COST,) * count for index, count in enumerate(block_counts)}
         self.records, self.demand = {}, {}
         self.absent_ids, self.convicted_ids, self.failing_ids = set(), set(), set()
-        self.suspended_ids = set()
+        self.suspended_ids, self.unobtainable_names = set(), set()
         self.cells, self.uses_screens = list(range(cell_count)), uses_screens
         self.now_s = 0.0
         self.move_count = 0
@@ -45,7 +45,10 @@ class Simulation:
             present_ids = self.records.keys() - self.absent_ids
             for member_id in present_ids - self.failing_ids:
                 record = self.records[member_id]
-                self.records[member_id] = replace(record, admitted_blocks=record.assigned_blocks)
+                blocks = tuple(
+                    each for each in record.assigned_blocks if each.manifest_id not in self.unobtainable_names
+                )
+                self.records[member_id] = replace(record, admitted_blocks=blocks)
             state = PlacementInput(
                 self.records,
                 present_ids,
@@ -146,6 +149,15 @@ def test_lost_member_is_replaced_and_keeps_its_block():
     simulation.absent_ids = {lost_id}
     assert simulation.run_for(LOST_AFTER_S + 4).get_min_holder_count() == 2
     assert simulation.records[lost_id].block == BlockId("model-0", 3)
+
+
+@pytest.mark.parametrize("elapsed_s", [STALLED_AFTER_S + 20, 2 * STALLED_AFTER_S + 40])
+def test_unobtainable_model_does_not_keep_the_spare_members_of_another(elapsed_s):
+    simulation = Simulation([4, 4], 0)
+    simulation.unobtainable_names = {"model-1"}
+    simulation.add_members(16, memory_bytes=COST.memory_bytes)
+    counts = simulation.run_for(elapsed_s).count_holders()
+    assert [counts[BlockId("model-0", index)] for index in range(4)] == [2] * 4
 
 
 def test_suspended_holders_are_replaced_and_keep_their_cell():

@@ -77,6 +77,28 @@ def assign_free_members(slots: list[Slot], members: list[Member]) -> None:
             heapq.heappush(heap, (slot.compute_priority(), slot))
 
 
+def assign_stalled_members(slots: list[Slot], members: list[Member]) -> None:
+    """Give members that could not load their block the slots of other models that no spare member could fill.
+
+    One stays on each block, because its download may only be slow.
+    """
+    stalled_slots = {(member.record.cell, member.record.block): member for member in members}
+    members = [member for member in members if stalled_slots[member.record.cell, member.record.block] is not member]
+    needy_slots = [
+        slot for slot in slots if slot.coverage < MIN_HOLDER_COUNT and (slot.cell, slot.block) not in stalled_slots
+    ]
+    for member in members[:MAX_MOVE_COUNT_PER_ROUND]:
+        assert member.record.block
+        candidates = [
+            slot
+            for slot in needy_slots
+            if slot.block.manifest_id != member.record.block.manifest_id and member.can_hold(slot.cost)
+        ]
+        if candidates:
+            needy_slots.remove(slot := min(candidates, key=Slot.compute_priority))
+            slot.add_holder(member)
+
+
 def repair_coverage(slots: list[Slot]) -> None:
     """Move spare members to the slots that have too few holders."""
     missing_holders = [(count, slot) for slot in slots for count in range(slot.coverage, slot.required_holder_count)]

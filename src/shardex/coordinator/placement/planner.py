@@ -7,7 +7,13 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from shardex.coordinator.placement.holders import assign_free_members, create_slots, follow_demand, repair_coverage
+from shardex.coordinator.placement.holders import (
+    assign_free_members,
+    assign_stalled_members,
+    create_slots,
+    follow_demand,
+    repair_coverage,
+)
 from shardex.coordinator.placement.model import BlockCost, Member, ModelLoad
 from shardex.coordinator.placement.presence import MIN_DOWNLOAD_BYTES_PER_S, PresenceTracker
 from shardex.coordinator.placement.screeners import assign_screeners
@@ -49,7 +55,9 @@ class Planner:
         members = [self._create_member(member_id, record, now_s) for member_id, record in state.records.items()]
         holders = [member for member in members if self._prepare_member(member, state, now_s)]
         if state.cells:
-            self._place_members(holders, models, state, now_s)
+            others = set(members).difference(holders)
+            stalled = [each for each in members if each in others and each.record.is_online and each.record.block]
+            self._place_members(holders, stalled, models, state, now_s)
         return {
             member.member_id: member.record for member in members if member.record != state.records[member.member_id]
         }
@@ -92,13 +100,14 @@ class Planner:
         return not self._presence.is_stalled(member.member_id, size_bytes, now_s)
 
     def _place_members(
-        self, members: list[Member], models: list[ModelLoad], state: PlacementInput, now_s: float
+        self, members: list[Member], stalled: list[Member], models: list[ModelLoad], state: PlacementInput, now_s: float
     ) -> None:
         slots = create_slots(models, state.cells, members)
         assign_free_members(slots, members)
         if now_s - self._presence.changed_at_s >= ARRIVAL_PAUSE_S or now_s - self._repaired_at_s >= MAX_DEFERRAL_S:
             self._repaired_at_s = now_s
             repair_coverage(slots)
+            assign_stalled_members(slots, stalled)
             follow_demand(slots, members)
             if state.uses_screens:
                 assign_screeners(slots, self._generator)
