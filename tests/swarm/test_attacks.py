@@ -7,7 +7,7 @@ from unittest import mock
 import pytest
 
 from shardex.cache.verification import verify_cache
-from shardex.errors import OverloadedError, ProtocolError, UnavailableError, VerificationError
+from shardex.errors import OverloadedError, ProtocolError, UnauthorizedError, UnavailableError, VerificationError
 from shardex.manifest.merkle import hash_leaf
 from shardex.swarm import peers, tracker
 from shardex.swarm.buffers import BufferPool
@@ -19,6 +19,7 @@ from shardex.swarm.messages import (
     AuditSource,
     Bitmap,
     Chunk,
+    FileId,
     FindPeers,
     GetLinkTicket,
     LinkTicket,
@@ -389,3 +390,29 @@ async def test_revoked_origin_loses_its_link_and_gets_no_other(network, sample, 
     source.revoke(kind, peer.node_id)
     await wait_until(lambda: stream.is_closed, timeout_s=5)
     assert not (await open_link(connector, source.address, sample))[1]
+
+
+@pytest.mark.parametrize("is_convicted", [False, True])
+async def test_one_member_cannot_use_up_the_referrals_to_an_origin(network, sample, is_convicted):
+    origin = await network.add_source(sample, Role.REPLICA)
+    greedy, honest = await network.add_source(sample), await network.add_source(sample)
+    if is_convicted:
+        network.coordinator.revoke(RevocationKind.MEMBER, greedy.node_id)
+    request = FindPeers(sample.file_id, 1, frozenset(), True)
+    await origin.tracker_connection.call(FindPeers(sample.file_id, 1, frozenset(), False), 10)  # It has announced.
+    calls = [greedy.tracker_connection.call(request, 10) for _ in range(20)]
+    results = await asyncio.gather(*calls, return_exceptions=True)
+    assert origin.address in (await honest.tracker_connection.call(request, 10)).addresses
+    assert all(isinstance(result, UnauthorizedError) == is_convicted for result in results)
+
+
+async def test_publisher_may_announce_a_limited_number_of_files(network, sample, monkeypatch):
+    monkeypatch.setattr(tracker, "MAX_FILES_PER_PUBLISHER", 2)
+    connection = (await network.add_peer(Role.PUBLISHER)).tracker_connection
+    file_ids = [FileId(sample.manifest.manifest_id, f"{index}.json") for index in range(3)]
+    for file_id in file_ids[:2]:
+        connection.send(AnnounceFile(file_id, None, True))
+    await connection.call(FindPeers(file_ids[1], 1, frozenset(), False), 10)
+    connection.send(AnnounceFile(file_ids[2], None, True))
+    with pytest.raises(UnavailableError):  # The tracker closes the connection.
+        await connection.call(FindPeers(file_ids[2], 1, frozenset(), False), 10)

@@ -9,7 +9,8 @@ import dataclasses
 import logging
 import random
 
-from shardex.errors import InvalidInputError, NotFoundError, OverloadedError, ShardexError
+from shardex.clock import get_monotonic_s
+from shardex.errors import InvalidInputError, NotFoundError, OverloadedError, ShardexError, UnauthorizedError
 from shardex.swarm.limits import RateLimiter
 from shardex.swarm.messages import (
     AnnounceFile,
@@ -33,10 +34,13 @@ from shardex.trust.state import TrustState
 logger = logging.getLogger(__name__)
 
 MAX_FILES_PER_MEMBER = 1024
+MAX_FILES_PER_PUBLISHER = 4096  # A replica takes 128 models at once, each of up to 25 files.
 MAX_HOST_LENGTH = 255
 MEMBER_SEARCHES_PER_S = 20
 REPORTS_PER_S = 1 / 60  # Each may cost a replica a download of 256 chunks.
-ORIGIN_REFERRALS_PER_S = 4
+ORIGIN_REFERRALS_PER_S = 4  # Per file.
+REFERRAL_WINDOW_S = 2.0
+MAX_REFERRALS_PER_PEER = 2  # Per file and window.
 MAX_CONCURRENT_AUDIT_COUNT = 16
 AUDIT_TIMEOUT_S = 120.0
 AUDIT_ATTEMPT_COUNT = 4
@@ -81,7 +85,19 @@ class _FileHolders:
     def __init__(self) -> None:
         self.members = _HolderList()
         self.origins = _HolderList()
-        self.origin_limiter = RateLimiter(ORIGIN_REFERRALS_PER_S, burst_duration_s=2)
+        self._origin_limiter = RateLimiter(ORIGIN_REFERRALS_PER_S, burst_duration_s=REFERRAL_WINDOW_S)
+        self._referrals: list[tuple[str, float]] = []  # The peer ID and time of those in the window.
+
+    def may_refer(self, peer_id: str) -> bool:
+        """Return whether `peer_id` may be referred to an origin now."""
+        start_s = get_monotonic_s() - REFERRAL_WINDOW_S
+        self._referrals = [referral for referral in self._referrals if referral[1] > start_s]
+        referral_count = sum(each == peer_id for each, _ in self._referrals)
+        return referral_count < MAX_REFERRALS_PER_PEER and not self._origin_limiter.get_delay_s()
+
+    def record_referral(self, peer_id: str) -> None:
+        self._origin_limiter.charge(1)
+        self._referrals.append((peer_id, get_monotonic_s()))
 
     def get_list(self, connection: Connection) -> _HolderList:
         return self.origins if connection.peer_role in ORIGIN_ROLES else self.members
@@ -133,8 +149,9 @@ class Tracker:
         if address and (address.node_id != connection.peer_id or len(address.host) > MAX_HOST_LENGTH):
             raise InvalidInputError(f"the announced address is not a valid address of node_id={connection.peer_id}")
         if message.file_id not in client.holders:
-            if connection.peer_role == Role.MEMBER and len(client.holders) >= MAX_FILES_PER_MEMBER:
-                raise OverloadedError(f"a member may announce at most {MAX_FILES_PER_MEMBER} files")
+            max_counts = {Role.MEMBER: MAX_FILES_PER_MEMBER, Role.PUBLISHER: MAX_FILES_PER_PUBLISHER}
+            if len(client.holders) == (max_count := max_counts.get(connection.peer_role)):
+                raise OverloadedError(f"a {connection.peer_role} may announce at most {max_count} files")
             client.holders[message.file_id] = holder = _Holder(connection)
             self._files.setdefault(message.file_id, _FileHolders()).get_list(connection).add(holder)
         holder = client.holders[message.file_id]
@@ -154,6 +171,8 @@ class Tracker:
         client = self._clients.get(connection)
         if not client or not (caller := client.holders.get(request.file_id)):
             raise NotFoundError(f"path={request.file_id.path} was not announced on this connection")
+        if self._trust.is_convicted(connection.peer_id):
+            raise UnauthorizedError(f"member_id={connection.peer_id} is convicted")
         if client.search_limiter.get_delay_s():
             raise OverloadedError(f"more than {MEMBER_SEARCHES_PER_S} peer searches per second")
         client.search_limiter.charge(1)
@@ -175,10 +194,11 @@ class Tracker:
         file = self._files[request.file_id]
         members = list(filter(is_usable, file.members.sample()))[: request.peer_count]
         is_origin_useful = request.needs_origin or not any(holder.is_complete for holder in members)
-        if not is_origin_useful or file.origin_limiter.get_delay_s():
+        if not is_origin_useful or not file.may_refer(caller.connection.peer_id):
             return members
         origins = sorted(filter(is_usable, file.origins.sample()), key=lambda holder: not holder.is_complete)[:1]
-        file.origin_limiter.charge(len(origins))
+        if origins:
+            file.record_referral(caller.connection.peer_id)
         return origins + members
 
     def _get_member_holder(self, member_id: str, file_id: FileId) -> _Holder | None:
