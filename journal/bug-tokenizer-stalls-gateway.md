@@ -14,6 +14,10 @@ refused. A gateway loads one tokenizer per publisher at a time.
 Loading took 0.45 s for SmolLM2 and 1.8 s for XLM-R's 250,000 tokens. A short prompt takes about 1 ms, and 2,000
 concurrent ones of one account took 0.06 s, because calls are batched. A prompt of 1 MiB took at most 2.8 s of its 5 s.
 
+With the tests' scripted engine and 100 concurrent one-token requests of one account, client and server on one event
+loop, three runs gave 1,795 to 2,174 text completions/s, against 2,251 to 2,765 at e11171c. Chats rose from 814 to 1,018
+per second to 1,581 to 1,713.
+
 **Tried.** Deriving the skipped tokens from their `special` flag differed from transformers: the library keeps skipping
 a token that is declared again as not special. The table now asks the library.
 
