@@ -63,7 +63,9 @@ async def test_only_the_first_request_of_an_overload_waits_for_a_route(model, tm
     for _ in range(20):
         started_at_s = loop.time()
         with pytest.raises(OverloadedError):
-            await chains.start_attempt(model, mock.Mock(prompt_token_ids=[1], max_tokens=1), [], (), 0, None)
+            await chains.start_attempt(
+                model, mock.Mock(prompt_token_ids=[1], max_tokens=1, max_position_count=1), [], (), 0, None
+            )
         durations_s.append(loop.time() - started_at_s)
         await asyncio.sleep(0.1)
     assert durations_s == pytest.approx([NEW_REQUEST_ROUTE_TIMEOUT_S] + [0] * 19, abs=0.01)

@@ -2,6 +2,7 @@ from unittest import mock
 
 from msgspec.structs import replace
 
+from shardex.chain.layout import JobSize
 from shardex.chain.messages import MemberStatus
 from shardex.coordinator.members import _set_capacity
 from shardex.gateway.routing.directory import Directory, MemberState
@@ -38,7 +39,7 @@ def test_member_cannot_choose_its_ring_position_by_its_id():
     def list_ring(connected_ids):
         directory = Directory(mock.Mock(), registry, mock.Mock(is_convicted=lambda _: False), cell=0)
         for member_id in connected_ids:
-            directory._apply_status(directory.get_member(member_id), MemberStatus(None, [key], []))
+            directory._apply_status(directory.get_member(member_id), MemberStatus(None, [key], [], JobSize(1, 1)))
         return [member.member_id for member in directory.holders[key]]
 
     assert list_ring(member_ids) == list_ring(member_ids[::-1]) != member_ids

@@ -1,10 +1,11 @@
-"""A request whose client leaves during full verification, or whose members are full."""
+"""A request whose client leaves during full verification, whose members are full, or whose replica is slow."""
 
 import asyncio
 from unittest import mock
 
 import pytest
 
+from shardex.chain.spool import Spool
 from shardex.errors import OverloadedError, UnavailableError
 from shardex.gateway.admission.control import AdmissionControl
 from shardex.gateway.admission.schedule import Deadlines
@@ -13,6 +14,7 @@ from shardex.gateway.routing.directory import MemberState
 from shardex.gateway.running.generation import Generation
 from shardex.gateway.running.recomputation_queue import MAX_RECOMPUTATION_COUNT, RecomputationQueue
 from shardex.model.job import Sampling
+from tests.gateway.test_attempt import Chain
 from tests.virtual_time import run_in_virtual_time
 
 
@@ -128,3 +130,30 @@ async def test_mass_failover_is_spread_over_the_time_that_streams_can_spare(mode
     )
     assert waits_s == pytest.approx(dict.fromkeys(first_ids, 0) | {"ahead": 1, "urgent": 0.3}, abs=0.01)
     assert chains.recomputations.count_free_slots() == MAX_RECOMPUTATION_COUNT
+
+
+@run_in_virtual_time
+async def test_requests_that_wait_for_a_replica_do_not_close_their_model(model, tmp_path):
+    admission, spool = AdmissionControl(Deadlines()), Spool(tmp_path, 1 << 20)
+
+    async def start_attempt(_model, _request, _token_ids, _members, _failure_count, _handle_token, _source, select):
+        chain = Chain(model, spool, False, select_token=select)
+        asyncio.get_running_loop().call_later(0.01, chain.run_step)
+        return chain.attempt
+
+    chains = mock.Mock(start_attempt=start_attempt, admission=admission)
+    selector = mock.Mock(select_token=mock.Mock(side_effect=lambda *_: asyncio.Event().wait()))
+    generations = []
+    for request_id in ("first", "second"):
+        request = GenerationRequest(request_id, "alice", model.manifest, [1], 2, Sampling(), selector=selector)
+        admission.admit_request(request, model, 1)
+        generations.append(Generation(request, model, chains, mock.Mock(is_buffered=True, sent_count=0)))
+    results = asyncio.gather(
+        *(each.run(create_billing(), mock.AsyncMock()) for each in generations), return_exceptions=True
+    )
+    await asyncio.sleep(10)
+    assert selector.select_token.call_count == 2
+    admission.admit_request(GenerationRequest("plain", "bob", model.manifest, [1], 2, Sampling()), model, 1)
+    for generation in generations:
+        generation.abort(UnavailableError("disconnected"))
+    assert [str(result) for result in await results] == ["disconnected"] * 2

@@ -6,6 +6,7 @@ import types
 import pytest
 
 from shardex.audit.lag import compute_lag_share
+from shardex.chain.layout import JobSize
 from shardex.chain.messages import MAX_LINK_COUNT
 from shardex.errors import OverloadedError, UnavailableError
 from shardex.gateway.routing.directory import MemberState, get_ring_position
@@ -164,3 +165,21 @@ def test_link_that_does_not_open_is_awaited_once(monkeypatch):
     router, directory = create_router(1)
     directory.members["1-0"].round_trip_s = 0.02
     assert [select_route(router).linked_by_s for _ in range(3)] == pytest.approx([100.2, 100.2, 200.2])
+
+
+@pytest.mark.parametrize("parameter_count", [200_000, 10**9])
+@pytest.mark.parametrize("small_size", [JobSize(99, 100), JobSize(100, 99)])
+def test_job_is_routed_to_the_only_member_that_can_hold_it(parameter_count, small_size):
+    router, directory = create_router(20)
+    layout = types.SimpleNamespace(block_count=BLOCK_COUNT, parameter_counts=[parameter_count] * BLOCK_COUNT)
+    job_size, key = JobSize(100, 100), ("model", 2)
+    for member in directory.members.values():
+        member.max_job_size = small_size if member.chain_block == key else job_size
+    assert router.is_oversized(key, job_size)
+    previous_members = select_route(router).members
+    large_member = next(member for member in directory.holders[key] if member not in previous_members)
+    large_member.max_job_size = job_size
+    assert not router.is_oversized(key, job_size)
+    for members in [previous_members, *[()] * 20]:
+        route = router.select_route("model", layout, members, False, None, job_sizes=[job_size] * BLOCK_COUNT)
+        assert route.members[2] is large_member

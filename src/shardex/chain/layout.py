@@ -1,5 +1,7 @@
 """Sizes and costs of the tensors on a chain's edges. Edge `i` is the input of block `i`."""
 
+from typing import NamedTuple
+
 from shardex.manifest.schema import Manifest
 from shardex.model.job import VALUE_SIZE_BYTES, get_trace_size_bytes, list_row_sizes_bytes
 from shardex.model.kernels.program import PAGE_LENGTH
@@ -11,7 +13,18 @@ BlockKey = tuple[str, int]  # Manifest ID and block index.
 
 MAX_PREFILL_STEP_TOKEN_COUNT = 128
 _MAX_STEP_SIZE_BYTES = 1 << 20
+_JOB_OVERHEAD_BYTES = 8192
 ROWS_PER_MEMORY_READ = 8  # Reading weights or keys takes about as long as multiplying this many rows by them.
+
+
+class JobSize(NamedTuple):
+    """What a member reserves for one job, or the most that it can reserve."""
+
+    memory_bytes: int
+    spool_bytes: int
+
+    def is_within(self, limit: "JobSize") -> bool:
+        return self.memory_bytes <= limit.memory_bytes and self.spool_bytes <= limit.spool_bytes
 
 
 class ChainLayout:
@@ -48,6 +61,18 @@ class ChainLayout:
         """Return the size of a job's full KV cache, and of its prompt, which may arrive before any of it has run."""
         kv_size_bytes = -(-token_count // PAGE_LENGTH) * PAGE_LENGTH * self._kv_sizes_bytes[block_index]
         return kv_size_bytes + prompt_token_count * self.row_sizes_bytes[block_index]
+
+    def compute_job_size(
+        self, block_index: int, token_count: int, prompt_token_count: int, max_rejected_count: int = 0
+    ) -> JobSize:
+        counts = token_count + max_rejected_count, prompt_token_count
+        return JobSize(
+            _JOB_OVERHEAD_BYTES + self.compute_job_memory_bytes(block_index, token_count, prompt_token_count),
+            self.get_edge_size_bytes(block_index, *counts) + self.get_edge_size_bytes(block_index + 1, *counts),
+        )
+
+    def list_job_sizes(self, token_count: int, prompt_token_count: int) -> list[JobSize]:
+        return [self.compute_job_size(index, token_count, prompt_token_count) for index in range(self.block_count)]
 
     def get_edge_size_bytes(self, edge_index: int, token_count: int, prompt_token_count: int) -> int:
         """Return the size of the first `token_count` positions on an edge. The last edge has sampled rows only."""

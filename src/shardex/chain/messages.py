@@ -6,6 +6,7 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from shardex.chain.commitments import DIGEST_SIZE_BYTES
+from shardex.chain.layout import JobSize
 from shardex.chain.ticket import SealedTicket, Ticket, TicketId
 from shardex.manifest.limits import MAX_BLOCK_COUNT
 from shardex.transport.messages import Message, NodeAddress, Request
@@ -138,6 +139,7 @@ class MemberStatus(Message):
     address: NodeAddress | None  # None if the member accepts no inbound connection.
     loaded_blocks: Annotated[list[tuple[HexId, int]], Meta(max_length=MAX_LOADED_BLOCK_COUNT)]
     linked_member_ids: Annotated[list[HexId], Meta(max_length=MAX_LINK_COUNT)]
+    max_job_size: JobSize
 
 
 class OpenLink(Message):

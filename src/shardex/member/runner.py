@@ -4,7 +4,7 @@ import collections
 import logging
 from typing import NamedTuple
 
-from shardex.chain.layout import BlockKey
+from shardex.chain.layout import BlockKey, JobSize
 from shardex.chain.messages import (
     EndJob,
     FailureCause,
@@ -37,7 +37,6 @@ from shardex.trust.identity import Role
 
 logger = logging.getLogger(__name__)
 
-_JOB_OVERHEAD_BYTES = 8192
 _MAX_CANCELLED_COUNT = 4096
 
 
@@ -210,15 +209,13 @@ class JobRunner:
 
     def _reserve_resources(self, job: Job) -> None:
         """Reserve all that the job can need, so that it never fails for lack of it after its first token."""
-        ticket, (_, block_index, _, layout) = job.ticket, job.loaded
-        size_bytes, limit_bytes = _compute_memory_bytes(job), self._node.config.get_job_memory_limit_bytes()
+        ticket, limit_bytes = job.ticket, self._node.config.get_job_memory_limit_bytes()
+        size_bytes, spool_size_bytes = _compute_job_size(job)
         if self.reserved_bytes + size_bytes > limit_bytes:
             raise OverloadedError(
                 f"the job needs {size_bytes} bytes for {ticket.max_token_count} positions, "
                 f"and {self.reserved_bytes} of max_job_memory_bytes={limit_bytes} are reserved"
             )
-        counts = ticket.max_token_count + ticket.max_rejected_count, ticket.prompt_token_count
-        spool_size_bytes = sum(layout.get_edge_size_bytes(block_index + offset, *counts) for offset in (0, 1))
         if self.prefixes.size_bytes:
             free_bytes = limit_bytes - self.reserved_bytes - size_bytes
             self.prefixes.make_room(free_bytes, spool_size_bytes, ticket.prefix_ticket_id)
@@ -229,7 +226,7 @@ class JobRunner:
         ticket_id = job.ticket.ticket_id
         del self.jobs[ticket_id]
         self._batcher.remove_job(job)
-        self.reserved_bytes -= _compute_memory_bytes(job)
+        self.reserved_bytes -= _compute_job_size(job).memory_bytes
         self._spool.end_ticket(ticket_id)
         if job.ticket.is_retained and job.computed_count >= job.ticket.prompt_token_count:
             self.prefixes.retain_job(job, cache)
@@ -310,8 +307,8 @@ class JobRunner:
         return JobProgress(has_ended=has_ended, activity_count=self._batcher.activity_count)
 
 
-def _compute_memory_bytes(job: Job) -> int:
-    _, block_index, _, layout = job.loaded
-    return _JOB_OVERHEAD_BYTES + layout.compute_job_memory_bytes(
-        block_index, job.ticket.max_token_count, job.ticket.prompt_token_count
+def _compute_job_size(job: Job) -> JobSize:
+    ticket, (_, block_index, _, layout) = job.ticket, job.loaded
+    return layout.compute_job_size(
+        block_index, ticket.max_token_count, ticket.prompt_token_count, ticket.max_rejected_count
     )

@@ -5,7 +5,7 @@ import logging
 from collections.abc import Container, Iterable
 from typing import NamedTuple, NoReturn
 
-from shardex.chain.layout import BlockKey, ChainLayout
+from shardex.chain.layout import BlockKey, ChainLayout, JobSize
 from shardex.chain.messages import ExpireJobs, MemberStatus, OpenSession, Ping, RequestSession
 from shardex.chain.spool import Spool
 from shardex.chain.ticket import TicketVerifier
@@ -192,7 +192,8 @@ class Worker:
 
     def _create_status(self) -> MemberStatus:
         loaded_blocks = [] if self._is_draining or self._is_spool_full else list(self._blocks)
-        return MemberStatus(self._node.address, loaded_blocks, list(self._links.connections))
+        max_job_size = JobSize(self._node.config.get_job_memory_limit_bytes(), self._node.config.max_spool_bytes)
+        return MemberStatus(self._node.address, loaded_blocks, list(self._links.connections), max_job_size)
 
     def _send_status(self) -> None:
         status = self._create_status()

@@ -8,7 +8,7 @@ from collections.abc import Callable
 
 from shardex.audit.lag import LagWindow
 from shardex.audit.probation import StakeWindow
-from shardex.chain.layout import BlockKey
+from shardex.chain.layout import BlockKey, JobSize
 from shardex.chain.messages import MemberStatus, OpenSession, RequestSession
 from shardex.chain.ticket import SESSION_KEY_SIZE_BYTES
 from shardex.clock import get_monotonic_s
@@ -40,6 +40,7 @@ class MemberState:
         self.last_sequence = 0
         self.address: NodeAddress | None = None
         self.loaded_blocks: list[BlockKey] = []  # As the member reports them.
+        self.max_job_size = JobSize(0, 0)  # Likewise.
         self.usable_blocks: set[BlockKey] = set()  # Loaded and admitted.
         self.chain_block: BlockKey | None = None  # The usable block that placement gave it for chains.
         self.ring_position = 0
@@ -174,7 +175,7 @@ class Directory:
             member.connection = None
             if member.lag.running_count:  # It may be back before its jobs fail over.
                 member.back_off()
-            self._apply_status(member, MemberStatus(None, [], []))
+            self._apply_status(member, MemberStatus(None, [], [], JobSize(0, 0)))
             self.handle_loss(member)
 
     def _handle_status(self, connection: Connection, status: MemberStatus) -> None:
@@ -185,6 +186,7 @@ class Directory:
     def _apply_status(self, member: MemberState, status: MemberStatus) -> None:
         member.address = restrict_address(status.address, member.connection) if member.connection else None
         member.linked_ids = frozenset(status.linked_member_ids)
+        member.max_job_size = status.max_job_size
         if member.loaded_blocks != status.loaded_blocks:
             member.loaded_blocks = status.loaded_blocks
             self._index_member(member)

@@ -6,14 +6,15 @@ share of the work, while the requests of one moment meet at the same members and
 the member is instead drawn by its speed from a few holders at a random fraction.
 """
 
+import functools
 import itertools
 import math
 import random
 import time
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
-from shardex.chain.layout import BlockKey, ChainLayout
+from shardex.chain.layout import BlockKey, ChainLayout, JobSize
 from shardex.chain.messages import MAX_LINK_COUNT, OpenLink
 from shardex.clock import compute_phase, get_monotonic_s
 from shardex.errors import NoRouteError, OverloadedError
@@ -34,6 +35,8 @@ MAX_LINK_WAIT_S = 0.4
 _LINK_ROUND_TRIP_COUNT = 10  # Opening a link takes five, and a first member's batch interval.
 _LINK_REQUEST_INTERVAL_S = 0.2
 _LINK_MEMORY_S = 60.0  # A link that does not open is awaited once in this time.
+
+_MemberFilter = Callable[[MemberState], bool]
 
 
 class Route(NamedTuple):
@@ -57,6 +60,11 @@ class Router:
     def is_servable(self, manifest_id: str, block_count: int) -> bool:
         return all(self._directory.loaders.get((manifest_id, index)) for index in range(block_count))
 
+    def is_oversized(self, key: BlockKey, job_size: JobSize) -> bool:
+        """Return whether the block has members, and none of them could hold the job even without other jobs."""
+        loaders = self._directory.loaders[key]
+        return bool(loaders) and not any(job_size.is_within(member.max_job_size) for member in loaders)
+
     def has_alternative(self, key: BlockKey, route_members: Sequence[MemberState]) -> bool:
         loaders = self._directory.loaders[key]
         return any(self._is_available(member) and member not in route_members for member in loaders)
@@ -73,10 +81,12 @@ class Router:
         is_relayed: bool,
         turn_duration_s: float | None,
         has_decode_steps: bool = True,
+        job_sizes: Sequence[JobSize] = (),
     ) -> Route:
         """Return a route that keeps the healthy `previous_members`. `is_relayed` forces every edge to be relayed.
 
         Without `turn_duration_s`, start at a random fraction of the rings, as suits a gateway with nothing to batch.
+        Skip the members whose limits are below their block's entry in `job_sizes`.
         Raise OverloadedError if a block's members are all at their lag bound, and NoRouteError if it has none.
         """
         self._now_s = get_monotonic_s()
@@ -90,12 +100,13 @@ class Router:
         for block_index in range(layout.block_count):
             key = (manifest_id, block_index)
             previous = previous_members[block_index] if previous_members else None
-            if previous and previous.chain_block == key and self._is_preferred(previous) and previous not in members:
+            is_eligible = functools.partial(_is_eligible, members, job_sizes[block_index] if job_sizes else None)
+            if previous and previous.chain_block == key and self._is_preferred(previous) and is_eligible(previous):
                 members.append(previous)
             elif is_timed:
-                members.append(self._draw_member(key, ring_fraction, members))
+                members.append(self._draw_member(key, ring_fraction, is_eligible))
             else:
-                members.append(self._select_member(key, ring_fraction, job_limit, context_limit, members))
+                members.append(self._select_member(key, ring_fraction, job_limit, context_limit, is_eligible))
             if block_index == 0 and turn_duration_s == PACED_TURN_DURATION_S and members[0].chain_block == key:
                 # Batches form at the first member, and never merge once divided. So its jobs continue from its
                 # fraction of the rings, and a later member has room for a failed neighbour's jobs too.
@@ -122,25 +133,25 @@ class Router:
         return (holders.index(holder) + ring_fraction * len(holders) % 1) / len(holders) % 1
 
     def _select_member(
-        self, key: BlockKey, ring_fraction: float, job_limit: int, context_limit: int, earlier: list[MemberState]
+        self, key: BlockKey, ring_fraction: float, job_limit: int, context_limit: int, is_eligible: _MemberFilter
     ) -> MemberState:
         holders = self._directory.holders[key]
         start_index = int(ring_fraction * len(holders))
         full_holders = []
-        prompt_limit = MAX_WAITING_PROMPT_COUNT * (2 if earlier else 1)  # A later member would divide a batch.
+        prompt_limit = MAX_WAITING_PROMPT_COUNT * (2 if key[1] else 1)  # A later member would divide a batch.
 
         def get_load(member: MemberState) -> tuple[int, int]:
             return self._count_backlog_tokens(member, prompt_limit), member.lag.running_count
 
         for offset in range(len(holders)):
             member = holders[start_index + offset - len(holders)]
-            if self._is_preferred(member) and member not in earlier:
+            if self._is_preferred(member) and is_eligible(member):
                 has_room = member.lag.running_count < job_limit and member.context_token_count < context_limit
                 if has_room and not self._count_backlog_tokens(member, prompt_limit):
                     return member
                 full_holders.append(member)
         if all(self._count_backlog_tokens(member, prompt_limit) for member in full_holders):
-            return min(self._list_fallbacks(key, earlier), key=get_load)
+            return min(self._list_fallbacks(key, is_eligible), key=get_load)
         return min(full_holders, key=get_load)
 
     def _count_backlog_tokens(self, member: MemberState, prompt_limit: int) -> int:
@@ -150,17 +161,17 @@ class Router:
         token_count = sum(member.waiting_prompts.values())
         return token_count if token_count * self._gateway_count >= MIN_BACKLOG_TOKEN_COUNT else 0
 
-    def _draw_member(self, key: BlockKey, ring_fraction: float, earlier: list[MemberState]) -> MemberState:
+    def _draw_member(self, key: BlockKey, ring_fraction: float, is_eligible: _MemberFilter) -> MemberState:
         holders = self._directory.holders[key]
         start_index = int(ring_fraction * len(holders))
         ring = holders[start_index:] + holders[:start_index]
-        preferred = (member for member in ring if self._is_preferred(member) and member not in earlier)
-        members = list(itertools.islice(preferred, CANDIDATE_COUNT)) or self._list_fallbacks(key, earlier)
+        preferred = (member for member in ring if self._is_preferred(member) and is_eligible(member))
+        members = list(itertools.islice(preferred, CANDIDATE_COUNT)) or self._list_fallbacks(key, is_eligible)
         return members[draw_candidate_index([(each.step_times[key], each.lag.running_count) for each in members])]
 
-    def _list_fallbacks(self, key: BlockKey, earlier: list[MemberState]) -> list[MemberState]:
+    def _list_fallbacks(self, key: BlockKey, is_eligible: _MemberFilter) -> list[MemberState]:
         """Return the block's healthy screeners or standbys or, failing that, its members that are in backoff."""
-        loaders = [member for member in self._directory.loaders[key] if member not in earlier]
+        loaders = list(filter(is_eligible, self._directory.loaders[key]))
         available = [member for member in loaders if self._is_available(member)]
         if not available:
             if any(not member.is_unresponsive for member in loaders):
@@ -200,3 +211,7 @@ class Router:
             del times_s[oldest_link]
         wait_s = min(MAX_LINK_WAIT_S, _LINK_ROUND_TRIP_COUNT * max(sender.round_trip_s, receiver.round_trip_s))
         return times_s.setdefault((sender, receiver), self._now_s + wait_s)
+
+
+def _is_eligible(earlier_members: list[MemberState], job_size: JobSize | None, member: MemberState) -> bool:
+    return member not in earlier_members and (job_size is None or job_size.is_within(member.max_job_size))

@@ -5,6 +5,7 @@ import math
 import shutil
 from collections.abc import Callable, Sequence
 
+from shardex.chain.layout import JobSize
 from shardex.chain.messages import EndJob, JobFailed, Steps
 from shardex.chain.outbox import StepOutbox
 from shardex.chain.spool import Spool
@@ -106,6 +107,8 @@ class Chains:
             deadline_s += FAILOVER_ROUTE_TIMEOUT_S
         elif deadline_s > self._route_timed_out_at_s.get(manifest_id, -math.inf) + ROUTE_TIMEOUT_MEMORY_S:
             deadline_s += NEW_REQUEST_ROUTE_TIMEOUT_S
+        prompt_token_count = len(request.prompt_token_ids) + len(generated_ids)
+        job_sizes = model.layout.list_job_sizes(request.max_position_count, prompt_token_count)
 
         def start_if_routed() -> Attempt | None:
             self._node.trust.require(model.manifest)
@@ -113,7 +116,7 @@ class Chains:
             prefix = self.prefixes.find_prefix(model, request) if can_reuse else None
             try:
                 route = self._select_route(
-                    model, request, prefix.members if prefix else previous_members, failure_count
+                    model, request, prefix.members if prefix else previous_members, failure_count, job_sizes
                 )
             except UnavailableError as error:
                 if isinstance(error, OverloadedError):
@@ -163,7 +166,12 @@ class Chains:
             self.auditor.discard_attempt(ticket.ticket_id)
 
     def _select_route(
-        self, model: Model, request: GenerationRequest, previous_members: Sequence[MemberState], failure_count: int
+        self,
+        model: Model,
+        request: GenerationRequest,
+        previous_members: Sequence[MemberState],
+        failure_count: int,
+        job_sizes: list[JobSize],
     ) -> Route:
         # Repeated failures may come from a member that answers pings, so no previous member is then kept.
         should_reroute = failure_count >= _MAX_FAILURE_COUNT_PER_ROUTE
@@ -174,6 +182,7 @@ class Chains:
             request.is_fully_verified or self._node.config.relay_all_edges,
             None if should_reroute else self._select_turn_duration_s(model),
             has_decode_steps=request.max_tokens > 1,
+            job_sizes=job_sizes,
         )
 
     def _start_attempt(

@@ -223,10 +223,8 @@ class Generation:
 
     def _handle_token(self, attempt: Attempt, token_id: int) -> bool:
         self._chains.trust.require(self.request.manifest)
-        latency_s, interval_s = get_monotonic_s() - attempt.issued_at_s, attempt.ticket.batch_interval_s
-        self._chains.admission.record_token(self.request, attempt.is_first_token, latency_s, interval_s)
-        if attempt.is_first_token:
-            self._chains.recomputations.release_slot(self.request.request_id)
+        if not self.request.selector:
+            self._record_latency(attempt, get_monotonic_s() - attempt.issued_at_s)
         self._report_start()
         self.token_ids.append(token_id)
         if self._on_token:
@@ -235,7 +233,14 @@ class Generation:
             self._chains.resumption.start_due_handover(attempt)
         return self._sink.add_token(token_id)
 
-    async def _select_token(self, row: bytes) -> int:
+    def _record_latency(self, attempt: Attempt, latency_s: float) -> None:
+        interval_s = attempt.ticket.batch_interval_s
+        self._chains.admission.record_token(self.request, attempt.is_first_token, latency_s, interval_s)
+        if attempt.is_first_token:
+            self._chains.recomputations.release_slot(self.request.request_id)
+
+    async def _select_token(self, attempt: Attempt, row: bytes, latency_s: float) -> int:
+        self._record_latency(attempt, latency_s)  # Admission must not count the wait for a replica or a mask.
         selector = self.request.selector
         assert selector
         layout = BlockLayout(self.request.manifest.content, self._model.layout.block_count - 1)

@@ -74,10 +74,12 @@ class Resumption:
         ticket, count = attempt.ticket, attempt.committed_count
         prefix_ticket = replace(ticket, prompt_token_count=count, max_token_count=count, cached_token_count=count)
         prefix_ticket = replace(prefix_ticket, prefix_ticket_id=ticket.ticket_id)
+        layout = attempt.model.layout
+        job_sizes = layout.list_job_sizes(ticket.max_token_count, count + 1)
         try:
-            members = self._router.select_route(ticket.manifest_id, attempt.model.layout, attempt.members, False, None)[
-                0
-            ]
+            members, *_ = self._router.select_route(
+                ticket.manifest_id, layout, attempt.members, False, None, job_sizes=job_sizes
+            )
             if not self.can_resume(attempt, members):
                 return
             with contextlib.ExitStack() as stack:

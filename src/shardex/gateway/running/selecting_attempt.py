@@ -14,7 +14,8 @@ from shardex.gateway.running.attempt import Attempt, TokenHandler
 from shardex.model.job import TOKEN_SIZE_BYTES
 from shardex.tasks import start_task
 
-SelectToken = Callable[[bytes], Awaitable[int]]  # Takes a committed output row of the last block.
+# Takes a committed output row of the last block, and the time that the members took for it.
+SelectToken = Callable[[Attempt, bytes, float], Awaitable[int]]
 
 
 class SelectingAttempt(Attempt):
@@ -43,9 +44,8 @@ class SelectingAttempt(Attempt):
 
     async def _release_selected_token(self, row: bytes, latency_s: float) -> None:
         try:
-            token_id = await self._select_token(row)
+            token_id = await self._select_token(self, row, latency_s)
             if not self.ended.done():
-                self.issued_at_s = get_monotonic_s() - latency_s
                 super()._release_token(token_id, token_id.to_bytes(TOKEN_SIZE_BYTES, "little"))
         except ShardexError as error:
             self.end(error)
