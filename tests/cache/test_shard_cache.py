@@ -265,3 +265,32 @@ def test_unreadable_shard_is_kept_until_a_download_replaces_it(tmp_path, cache, 
         fill_cache(cache, SAMPLE)
         assert not os.listdir(tmp_path / "unverified")
     assert ShardCache(tmp_path).read_file(SAMPLE.manifest, SAMPLE.file) == SAMPLE.content
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize(
+    ("error_number", "is_kept"), [(errno.EACCES, False), (errno.EBADMSG, False), (errno.EMFILE, True)]
+)
+def test_read_error_withdraws_a_shard_unless_the_process_lacks_resources(
+    tmp_path, cache, is_restarted, error_number, is_kept
+):
+    cache, error = ShardCache(tmp_path) if is_restarted else cache, OSError(error_number, os.strerror(error_number))
+    with (
+        mock.patch.object(os, "preadv", side_effect=error),
+        mock.patch.object(stored_shard, "hash_file", side_effect=error),
+        pytest.raises(UnavailableError if is_kept else VerificationError),
+    ):
+        cache.read_file(SAMPLE.manifest, SAMPLE.file)
+    assert cache.is_stored(get_keys(SAMPLE)[0]) == is_kept
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_corrupt_shard_is_repaired_in_place_on_a_full_disk(tmp_path, cache, shard_path, monkeypatch, is_restarted):
+    monkeypatch.setattr("shutil.disk_usage", lambda _: SimpleNamespace(total=1 << 30, free=0))
+    inode = shard_path.stat().st_ino
+    corrupt_file(shard_path)
+    with pytest.raises(VerificationError):
+        cache.read_file(SAMPLE.manifest, SAMPLE.file)
+    assert not os.listdir(tmp_path / "unverified")
+    fill_cache(ShardCache(tmp_path) if is_restarted else cache, SAMPLE)
+    assert (shard_path.stat().st_ino, shard_path.read_bytes()) == (inode, SAMPLE.content[:SHARD_SIZE_BYTES])

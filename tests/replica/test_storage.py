@@ -19,8 +19,11 @@ from shardex.manifest.signing import sign_manifest
 from shardex.node import evidence, publishing
 from shardex.node.loading import read_file
 from shardex.node.replication import GetRedundancy, Redundancy, ReplicateModel
-from shardex.registry.replicas import list_holders, select_replicas
+from shardex.registry.holdings import Holdings
+from shardex.registry.records import ServiceRecord
+from shardex.registry.replicas import list_holders, rank_replicas, select_replicas
 from shardex.replica import heartbeats, seeding
+from shardex.transport.messages import NodeAddress
 from shardex.trust.identity import Role
 from shardex.trust.revocation import Revocation, RevocationKind
 from tests.coordinator.test_settler_process import find_settler
@@ -241,3 +244,19 @@ async def test_large_evidence_survives_the_loss_of_each_disk_in_turn(plane, monk
     assert has_copy("a")
     corrupt_file(plane.directory / "b/evidence" / blob_id)
     await wait_until(lambda: has_copy("b"), timeout_s=10)
+
+
+async def test_restarted_replica_is_not_relieved_by_the_rows_of_stopped_ones(plane):
+    await plane.start_replica("a")
+    manifest = await plane.publish()
+    holder_id = plane.replicas["a"].node_id
+    await plane.stop_node("a")
+    # Of these, two rank above the holder for the first block. They had it, and are lost.
+    ranked_ids = rank_replicas(manifest.manifest_id, 0, [holder_id, *(f"{index:064x}" for index in range(100_000))])
+    file = manifest.content.blocks[0].file
+    for port, node_id in enumerate([each for each in ranked_ids[:3] if each != holder_id][:2], 1):
+        await plane.registry.services.put(node_id, ServiceRecord(Role.REPLICA, NodeAddress(node_id, "127.0.0.1", port)))
+        await plane.registry.holdings.put(node_id, Holdings({manifest.manifest_id: frozenset([file.path])}))
+    replica = await plane.start_replica("a")
+    assert replica.cache.protected_keys >= set(get_shard_keys(manifest, file))
+    assert await asyncio.wait_for(read_file(plane.publisher, manifest, file), 20)

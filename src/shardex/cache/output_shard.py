@@ -32,8 +32,8 @@ class OutputShard(StoredShard):
     def _move_to_cache(self) -> None:
         pass
 
-    def _set_aside_content(self) -> None:
-        pass
+    def _withdraw_content(self) -> None:
+        self._delete_content()
 
     def _delete_content(self) -> None:
         self.chunk_mask, self.is_complete = 0, False

@@ -57,7 +57,7 @@ class ShardCache:
         try:
             for shard in shards:
                 shard.load()
-            if any(not shard.has_all_chunks for shard in shards):
+            if self._count_unwritten_bytes(keys):
                 with self._lock:
                     self._free_disk_space()
         except BaseException:
@@ -191,7 +191,7 @@ class ShardCache:
     def _count_written_bytes(self, key: ShardKey) -> int:
         if (shard := self._shards.get(key)) is None:
             return 0
-        return key.size_bytes if shard.is_unverified else shard.verified_bytes
+        return key.size_bytes if shard.is_unverified or shard.is_allocated else shard.verified_bytes
 
     def _count_unwritten_bytes(self, keys: Iterable[ShardKey]) -> int:
         return sum(key.size_bytes - self._count_written_bytes(key) for key in keys)

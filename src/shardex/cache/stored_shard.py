@@ -23,6 +23,7 @@ logger = logging.getLogger(__name__)
 
 MIN_DIRECT_SHARD_SIZE_BYTES = 256 << 20
 MAX_VERIFICATION_AGE_S = 24 * 3600.0  # Bounds how long bit rot in a file that nobody reads goes unnoticed.
+_RESOURCE_ERRORS = (errno.EMFILE, errno.ENFILE, errno.ENOMEM)  # Any other error of a read may be damage to the file.
 
 
 @contextlib.contextmanager
@@ -84,6 +85,7 @@ class StoredShard:
         self.chunk_mask = 0  # Bit i is set if chunk i is on disk.
         self.is_complete = False  # Durable in cache/.
         self.is_unverified = False  # Complete before this process started, and not hashed since.
+        self.is_allocated = False  # Its staged file needs no more disk space.
         self._layout = layout
         self._file_offset = 0  # Of the shard's first byte, in the file that holds it.
         self._is_loaded = False
@@ -130,19 +132,18 @@ class StoredShard:
         with self._lock, translate_disk_errors(self.cache_path):
             if self._is_loaded or self._is_deleted:  # A deleted shard's paths may belong to a new download.
                 return
-            with contextlib.suppress(FileNotFoundError):
+            try:
                 if do_leaves_match(self.key, leaves := self._leaves_path.read_bytes()):
                     self.leaves = leaves
+            except FileNotFoundError:
+                pass
+            except OSError as error:
+                if error.errno in _RESOURCE_ERRORS:
+                    raise
+                self._leaves_path.unlink()
             if self.cache_path.exists():
                 os.replace(self.cache_path, self._unverified_path)
-            if self._unverified_path.exists():
-                self._load_unverified()
-            if self.is_complete:
-                self._staging_path.unlink(missing_ok=True)
-            elif self.leaves and self._staging_path.exists():
-                self._load_staged()
-            else:
-                self._delete_content()
+            self._load_content()
             self._is_loaded, self.is_unverified = True, False
 
     def is_scrub_due(self) -> bool:
@@ -223,8 +224,7 @@ class StoredShard:
                 return leaf
             if self.chunk_mask >> chunk_index & 1:
                 logger.warning("evicting root=%s: chunk_index=%d is corrupt on disk", self.key.root, chunk_index)
-                self._set_aside_content()
-                self._delete_content()
+                self._withdraw_content()
         raise VerificationError(f"chunk_index={chunk_index} of root={self.key.root} is missing or corrupt on disk")
 
     def delete(self) -> None:
@@ -247,11 +247,27 @@ class StoredShard:
             finally:
                 os.close(descriptor)
         except OSError as error:
-            if error.errno in (errno.ENOENT, errno.EIO):
+            if error.errno not in _RESOURCE_ERRORS:
                 return None
             raise UnavailableError(f"cannot read {self.cache_path}: {error.strerror}") from error
         leaf = hash_leaf(destination)
         return leaf if size_bytes == len(destination) and leaf == get_leaf(self.leaves, chunk_index) else None
+
+    def _withdraw_content(self) -> None:
+        """Stop using a shard that failed a read. A complete one keeps whatever is still intact."""
+        self._set_aside_content()
+        self._delete_content()
+        self._load_content()
+
+    def _load_content(self) -> None:
+        if self._unverified_path.exists():
+            self._load_unverified()
+        if self.is_complete:
+            self._staging_path.unlink(missing_ok=True)
+        elif self.leaves and self._staging_path.exists():
+            self._load_staged()
+        else:
+            self._delete_content()
 
     def _load_unverified(self) -> None:
         actual_leaves = self._hash_content(self._unverified_path)
@@ -272,16 +288,17 @@ class StoredShard:
             self._delete_content()
             return
         os.truncate(self._staging_path, self.key.size_bytes)
+        self.is_allocated = 512 * self._staging_path.stat().st_blocks >= self.key.size_bytes
         for index in range(self.key.chunk_count):
             if get_leaf(actual_leaves, index) == get_leaf(self.leaves, index):
                 self.chunk_mask |= 1 << index
 
     def _hash_content(self, path: Path) -> bytes:
-        """Return the leaves of `path`, or none if it has a bad sector."""
+        """Return the leaves of `path`, or none if it is unreadable."""
         try:
             return hash_file(path, self.key)
         except OSError as error:
-            if error.errno != errno.EIO:
+            if error.errno in _RESOURCE_ERRORS:
                 raise
             return b""
 
@@ -337,6 +354,6 @@ class StoredShard:
         self.chunk_mask, self.is_complete = (1 << self.key.chunk_count) - 1, True
 
     def _delete_content(self) -> None:
-        self.chunk_mask, self.is_complete = 0, False
+        self.chunk_mask, self.is_complete, self.is_allocated = 0, False, False
         self.cache_path.unlink(missing_ok=True)
         self._staging_path.unlink(missing_ok=True)

@@ -22,6 +22,7 @@ class Heartbeats:
         self._node_id = node_id
         self._revisions: collections.deque[int] = collections.deque(maxlen=MAX_MISSED_HEARTBEAT_COUNT + 1)
         self._due_at_s = 0.0
+        self._start_revision = registry.holdings.revision
 
     async def write_holdings(self, holdings: Holdings) -> None:
         """Write `holdings` if they have changed, or a heartbeat is due."""
@@ -32,6 +33,11 @@ class Heartbeats:
         if is_due:
             self._revisions.append(table.revision)
             self._due_at_s = get_monotonic_s() + HEARTBEAT_INTERVAL_S
+
+    def is_row_current(self, replica_id: str) -> bool:
+        """Return whether a replica has written its row since this one started, and within about two intervals."""
+        min_revision = self._revisions[-3] if len(self._revisions) >= 3 else self._start_revision
+        return self._registry.holdings.revisions.get(replica_id, 0) > min_revision
 
     def map_live_replicas(self) -> dict[str, str]:
         """Return the machine of each registered replica that has not missed MAX_MISSED_HEARTBEAT_COUNT heartbeats."""

@@ -16,6 +16,7 @@ from shardex.node.replication import ReplicateModel, ReplicationStatus
 from shardex.node.runtime import Node
 from shardex.registry.machines import Machines
 from shardex.registry.replicas import REPLICAS_PER_BLOCK, has_declined, has_file, select_replicas
+from shardex.replica.heartbeats import Heartbeats
 from shardex.replica.seeded_file import SeededFile
 from shardex.tasks import run_periodically
 from shardex.transport.connection import Connection
@@ -46,12 +47,12 @@ class _SeededModel:
 class Seeder:
     """A block outside this replica's share stays seeded until the replicas that should hold it do.
 
-    The cache evicts no shard of a seeded file. `map_live_replicas` returns the replicas that blocks are assigned to.
+    The cache evicts no shard of a seeded file.
     """
 
-    def __init__(self, node: Node, map_live_replicas: Callable[[], Machines]) -> None:
+    def __init__(self, node: Node, heartbeats: Heartbeats) -> None:
         self._node = node
-        self._map_live_replicas = map_live_replicas
+        self._heartbeats = heartbeats
         self._models: dict[str, _SeededModel] = {}
         self._scrub_lock = asyncio.Lock()
         self._spare_bytes: int | None = None  # Measured once per reconciliation, and again after a file is added.
@@ -80,7 +81,7 @@ class Seeder:
         await self._authorize_upload(connection, manifest)
         model = self._get_or_add_model(manifest)
         model.polled_at_s, model.unreachable_ids = get_monotonic_s(), request.unreachable_ids
-        self._seed_model(model, self._map_live_replicas())
+        self._seed_model(model, self._heartbeats.map_live_replicas())
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(_REPLY_DELAY_S):
                 for file in [file for file in model.files.values() if not file.overload_error]:
@@ -129,7 +130,7 @@ class Seeder:
             await asyncio.to_thread(self._node.cache.delete_unpinned, revoked_keys)
 
     def _seed_models(self) -> None:
-        registry, machines = self._node.registry, self._map_live_replicas()
+        registry, machines = self._node.registry, self._heartbeats.map_live_replicas()
         self._spare_bytes = None
         for manifest_id in registry.manifests.rows:
             if (manifest := registry.get_manifest(manifest_id)) and not self._node.trust.is_revoked(manifest):
@@ -174,7 +175,8 @@ class Seeder:
             return False
         # Only preferred replicas relieve this one, so two holders never both give up a block for each other.
         successor_ids = select_replicas(manifest_id, block_index, other_ids, machines)
-        return not all(has_file(node.registry, each, manifest_id, path) for each in successor_ids)
+        is_current = self._heartbeats.is_row_current  # A lost replica's row still lists its files.
+        return not all(is_current(each) and has_file(node.registry, each, manifest_id, path) for each in successor_ids)
 
     def _can_store(self, model: _SeededModel, path: str) -> bool:
         cache, keys = self._node.cache, model.keys[path]

@@ -18,7 +18,7 @@ class ReplicaStorage:
     def __init__(self, node: Node) -> None:
         self._node = node
         self._heartbeats = Heartbeats(node.registry, node.node_id)
-        self._seeder = Seeder(node, self._heartbeats.map_live_replicas)
+        self._seeder = Seeder(node, self._heartbeats)
         self._evidence = EvidenceCopies(node, self._heartbeats.map_live_replicas)
         node.endpoint.on_request(ReplicateModel, self._seeder.answer_publisher, Role.PUBLISHER)
         node.endpoint.on_request(GetHoldings, self._answer_holdings, Role.COORDINATOR)
