@@ -10,8 +10,9 @@ route. `Head.replay_sequence` could not point inside a batch, which may open 4,0
 `replay_sequence` that is not adopted yet, so a batch can be split and every check has one owner. With 4,000 jobs and 700 remainders of
 at most 8 blocks, a batch stays below the limit.
 
-Two related mistakes are fixed with it. A corrupt log ended every gateway that tried to adopt it; it is now logged and retried. An adopter that
+Three related mistakes are fixed with it. A corrupt log ended every gateway that tried to adopt it; it is now logged and retried. An adopter that
 already had a job's final check wrote the provisional one after it, so a later replay could lose the final check and hold the credit for ever.
+And an outcome of a provisional check that arrived while the final one was being adopted closed the final one.
 
 **Rejected.** Counting the adopted checks instead of naming the next one: the count changes as a restarted writer resolves checks.
 

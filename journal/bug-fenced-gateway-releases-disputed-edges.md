@@ -10,7 +10,8 @@ ticket of a suspension.
 expire instead. `Spool.release_ticket` is now the only deletion, and it spares the tickets of suspensions and disputes.
 
 Expiry had a similar hole: a provisional check did not hold it back, so a gateway that was down for over 15 minutes deleted the edges of the checks
-that it was about to repeat. Expiry now counts from a stopped writer's last write, and its provisional checks are due from then.
+that it was about to repeat. Expiry now counts from a stopped writer's last write, and its provisional checks are due from then. A check whose record waited
+through a store outage counts from its draw (`RequestRecord.draw_age_s`).
 
 **Cost.** Those tickets stay on disk for 15 minutes. A member that is stopped meanwhile may wait for them until its drain times out.
 

@@ -99,3 +99,22 @@ async def test_corrupt_log_does_not_end_its_adopter(cooperative):
     cooperative.memory.entries[key] = entry
     await asyncio.sleep(3)
     assert adopter.open_jobs == dead.open_jobs
+
+
+@simulate
+async def test_outcome_of_a_provisional_check_does_not_close_the_final_one(cooperative):
+    first, second, adopter = await start_gateways(cooperative, 3)
+    job, append_batch = create_drawn_job(), adopter.writer._appender.append_batch
+
+    async def resolve_during_adoption(batch, updates):
+        if batch.closed_writer_id == second.writer.writer_id:
+            adopter.writer.resolve(create_resolution(job, Outcome.PASSED))
+        return await append_batch(batch, updates)
+
+    adopter.writer._appender.append_batch = resolve_during_adoption
+    second.writer._detector.find_suspects = lambda *_: []
+    for gateway, is_running in ((first, True), (second, False)):
+        await gateway.commit_request([replace(job, is_running=is_running)], is_interim=is_running)
+        gateway.task.cancel()
+        await asyncio.sleep(ADOPTION_TIMEOUT_S + 3)
+    assert adopter.writer.get_open_check(get_job_check_id(job)).job == job

@@ -3,8 +3,10 @@
 import asyncio
 import os
 import shutil
+import time
 from unittest import mock
 
+import pytest
 from msgspec.structs import replace
 
 from shardex.accounting.adoption import FOREIGN_ADOPTION_TIMEOUT_S
@@ -285,3 +287,14 @@ async def test_screen_whose_record_is_written_after_a_fence_is_judged(harness, g
     await asyncio.sleep(5)
     assert sorted(harness.judged_jobs) == [("b", 10), ("screener", 10)]
     assert not (gateway.writer._appender.open_checks.entries or adopter.writer._appender.open_checks.entries)
+
+
+@simulate
+async def test_check_whose_record_waited_for_the_store_holds_expiry_from_the_end_of_its_job(harness, gateway):
+    harness.verdict_delay_s = 1000
+    request, ended_at_s = await gateway.open_request(), time.time()
+    with mock.patch.object(request.billing, "commit_record"):
+        await request.commit_record(10, "b")
+    await asyncio.sleep(100)  # The request's interim record is stalled meanwhile.
+    await request.billing.commit_record(10, is_interim=False)
+    assert await gateway.writer.read_oldest_check_time_s() == pytest.approx(ended_at_s, abs=1)

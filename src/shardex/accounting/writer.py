@@ -34,7 +34,7 @@ from shardex.errors import (
     UnavailableError,
     VerificationError,
 )
-from shardex.ledger.batch import Batch, CheckCounts, CheckId, OpenCheck, get_check_id
+from shardex.ledger.batch import Batch, CheckCounts, CheckId, OpenCheck, get_check_id, get_job_check_id
 from shardex.ledger.records import RequestRecord, Resolution
 from shardex.ledger.request_id import create_request_id, parse_request_id
 from shardex.ledger.views import Standing
@@ -459,11 +459,18 @@ class LedgerWriter:
     async def _adopt_suspects(self) -> None:
         suspects, self._suspects = self._suspects, []
         for suspect in suspects:
+            entries = self._appender.open_checks.entries
+            provisional_ids = {check_id for check_id, (_, check) in entries.items() if check.job.is_running}
             try:
                 checks = await adopt_writer(self._store, self._appender, suspect)
             except VerificationError as error:  # Otherwise one corrupt log would end every gateway in turn.
                 logger.error("cannot adopt writer_id=%s: %s", suspect.writer_id, error)
                 continue
+            for check_id in provisional_ids & {
+                get_job_check_id(each.job) for each in checks if not each.job.is_running
+            }:
+                self._resolutions.pop(check_id, None)  # The outcome of the provisional check, which is now replaced.
+                self._retained_ids.discard(check_id)
             logger.info("adopted %d open checks of writer_id=%s", len(checks), suspect.writer_id)
             self._report_adopted(checks)
 

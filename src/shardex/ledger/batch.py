@@ -104,7 +104,9 @@ def _create_open_check(request: RequestRecord, job: JobRecord, job_revision: int
     predecessors = _list_predecessors(request, route) if route[0].prefix_commitment else []
     if job.is_running:
         return OpenCheck(job, math.inf, 0, route, payer_id, job_revision, predecessors)
-    return OpenCheck(job, request.ended_at_s, job_revision, route, payer_id, job_revision, predecessors)
+    return OpenCheck(
+        job, request.ended_at_s - request.draw_age_s, job_revision, route, payer_id, job_revision, predecessors
+    )
 
 
 def _list_predecessors(request: RequestRecord, route: list[Receipt]) -> list[tuple[int, str]]:

@@ -75,6 +75,7 @@ class RequestRecord(Struct, array_like=True):
     prior_revision: int = 0  # The ledger revision of the request's previous record; 0 if it has none, or is unknown.
     is_provisional: bool = False  # The output is not sent yet. A later batch confirms or reverses the charge.
     is_reversal: bool = False  # The output of the previous, provisional record was not sent.
+    draw_age_s: int = 0  # How long before `ended_at_s` the oldest of its new draws was made.
 
     @property
     def added_credit(self) -> int:

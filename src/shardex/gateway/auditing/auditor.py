@@ -6,8 +6,8 @@ import dataclasses
 import functools
 import logging
 import math
-from collections.abc import Sequence
-from typing import NamedTuple
+from collections.abc import Coroutine, Sequence
+from typing import Any, NamedTuple
 
 from shardex.accounting.writer import LedgerWriter
 from shardex.audit.draw import AuditEpoch, compute_draw, select_check
@@ -245,9 +245,10 @@ class Auditor:
             if ticket_id not in self._attempts:
                 checks_by_ticket[ticket_id].append(check)
         for ticket_checks in checks_by_ticket.values():
-            task = start_task(self._adopt_ticket(ticket_checks))
-            self._adoption_tasks.add(task)
-            task.add_done_callback(self._adoption_tasks.discard)
+            if manifest := self._node.registry.get_manifest(ticket_checks[0].job.signed_receipt.receipt.manifest_id):
+                self._adopt_ticket(Model(manifest, ChainLayout(manifest.content)), ticket_checks)
+            else:
+                self._start_adoption_task(self._adopt_after_refresh(ticket_checks))
 
     def drop_checks(self) -> None:
         """Forget every check, because this gateway was fenced and they belong to their adopter."""
@@ -275,21 +276,25 @@ class Auditor:
         finally:
             self._rejected_member_ids.remove(attempt.ticket.member_ids[block_index])
 
-    async def _adopt_ticket(self, checks: list[OpenCheck]) -> None:
-        registry, signed = self._node.registry, checks[0].job.signed_receipt
-        if not registry.get_manifest(signed.receipt.manifest_id):
-            await retry_until_available(registry.manifests.refresh)
-        if not (manifest := registry.get_manifest(signed.receipt.manifest_id)):
+    def _start_adoption_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
+        self._adoption_tasks.add(task := start_task(coroutine))
+        task.add_done_callback(self._adoption_tasks.discard)
+
+    async def _adopt_after_refresh(self, checks: list[OpenCheck]) -> None:
+        await retry_until_available(self._node.registry.manifests.refresh)
+        if self._node.registry.get_manifest(checks[0].job.signed_receipt.receipt.manifest_id):
+            self.adopt_checks(checks)
+        else:
             for check in checks:
                 self._checker.excuse_job(check.job.signed_receipt.receipt, ExcuseCause.REVOKED_MODEL)
-            return
-        model = Model(manifest, ChainLayout(manifest.content))
-        if signed.receipt.salt not in (SCREEN_SALT, b""):
-            route = RouteEvidence(self._directory, self._relay, model, checks[0].route)
-            for check in checks:
+
+    def _adopt_ticket(self, model: Model, checks: list[OpenCheck]) -> None:
+        route = RouteEvidence(self._directory, self._relay, model, checks[0].route)
+        for check in checks:
+            if check.job.signed_receipt.receipt.salt in (SCREEN_SALT, b""):
+                self._start_adoption_task(self._check_adopted_screen(model, check.job))
+            else:
                 self._start_check(route, check.job, is_adopted=True)
-        else:
-            await asyncio.gather(*(self._check_adopted_screen(model, check.job) for check in checks))
 
     async def _check_adopted_screen(self, model: Model, job: JobRecord) -> None:
         """`job` may also have format version 1, and no salt. No gateway has its edges."""

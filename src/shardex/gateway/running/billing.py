@@ -23,6 +23,7 @@ class _Entry:
     attempt: CommittedAttempt
     dispositions: list[Disposition]
     is_running: bool = True
+    drawn_at_s: float = 0.0  # Unix time.
     recorded_jobs: list[JobRecord] = dataclasses.field(default_factory=list)
     recorded_attempt: CommittedAttempt | None = None
     subsidies: collections.Counter[int] = dataclasses.field(default_factory=collections.Counter)  # By block index.
@@ -63,6 +64,7 @@ class Billing:
         dispositions = self._auditor.draw_jobs(attempt, is_running, is_check_forced)
         entry = self._entries.setdefault(attempt.ticket.ticket_id, _Entry(attempt, dispositions))
         entry.attempt, entry.dispositions, entry.is_running = attempt, dispositions, is_running
+        entry.drawn_at_s = time.time()
 
     async def commit_record(
         self, delivered_count: int, is_interim: bool, is_sent: asyncio.Future[bool | None] | None = None
@@ -98,6 +100,9 @@ class Billing:
             if jobs:
                 record.cached_token_count = snapshots[0][1].ticket.cached_token_count
                 record.prior_revision = self._revision
+                # After a store outage, edges must not expire by the time of the record.
+                draw_times_s = [entry.drawn_at_s for entry, _, _ in snapshots if not entry.has_started_checks]
+                record.draw_age_s = int(record.ended_at_s - min([record.ended_at_s, *draw_times_s]))
                 await self._write_record(record, is_sent)
             payer_ids = map(record.get_payer_id, range(len(jobs)))
             for (entry, attempt, is_running), job_list in zip(snapshots, job_lists, strict=True):
