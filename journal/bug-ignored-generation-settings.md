@@ -7,7 +7,7 @@ and the output differed from `generate()`.
 
 **Fix.** `publish` refuses by name each of the 29 other settings that can change the output, unless it has a neutral value. It also refuses a
 quantized cache, and a sampling default outside its range, which used to disable all the defaults. Without the file, transformers reads these keys
-from `config.json`, so they are checked there. `do_sample: false` is applied, as a default temperature of 0.
+from `config.json`, so they are checked there. So is `sanitize_control_tokens` in `tokenizer_config.json`. `do_sample: false` is applied, as a default temperature of 0.
 
 **Not applied.** `max_length`, since every request has `max_tokens`. The defaults that transformers itself supplies, greedy decoding and `top_k` 50,
 are not the publisher's settings, and the API keeps OpenAI's.

@@ -112,6 +112,12 @@ def test_do_sample_is_applied(do_sample, expected_temperature):
     assert ModelTokenizer(files).sampling_defaults.temperature == expected_temperature
 
 
+def test_sanitized_control_tokens_are_refused(directory):
+    update_json(directory / "tokenizer_config.json", sanitize_control_tokens=True)
+    with pytest.raises(InvalidInputError, match="sanitize_control_tokens"):
+        pack_directory(directory)
+
+
 def test_adapter_is_refused(directory):
     update_json(directory / "adapter_config.json", peft_type="LORA")
     with pytest.raises(InvalidInputError, match="adapter_config"):

@@ -192,8 +192,9 @@ def _check_tokenizer(directory: Path, files: dict[str, PackedFile]) -> None:
     if "tokenizer.json" not in files:
         logger.warning("%s has no tokenizer.json, so the model will take only token IDs", directory)
     for name in files:
-        if name.endswith(".json"):
-            read_json(directory / name, dict[str, msgspec.Raw])
+        settings = read_json(directory / name, dict[str, msgspec.Raw]) if name.endswith(".json") else {}
+        if name == "tokenizer_config.json" and bytes(settings.get("sanitize_control_tokens", b"")) == b"true":
+            raise InvalidInputError(f"{directory / name}: sanitize_control_tokens=true is not supported; remove it")
     try:
         sampling_defaults = check_tokenizer_files({path: file.read(0, file.size_bytes) for path, file in files.items()})
     except InvalidInputError as error:
