@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import inspect
+import os
 import subprocess
 import sys
 import time
@@ -10,6 +11,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 import aiohttp
+import pytest
 
 from shardex.cluster.description import CLUSTER_FILE_NAME, ClusterDescription, read_cluster_file
 
@@ -72,3 +74,8 @@ def run_up_command(data_directory, *arguments):
             assert process.poll() is None, f"shardex up exited with status {process.returncode}"
             time.sleep(0.05)
         yield RunningCluster(process, cluster_path, read_cluster_file(cluster_path))
+
+
+def skip_missing_dependency(reason):
+    """CI installs every dependency, so there a missing one is a failure."""
+    (pytest.fail if os.environ.get("REQUIRE_TEST_DEPENDENCIES") else pytest.skip)(reason)

@@ -7,7 +7,7 @@ import transformers
 
 from shardex.errors import ShardexError
 from shardex.model.hub import resolve_model_directory
-from tests.support import run_up_command
+from tests.support import run_up_command, skip_missing_dependency
 
 # The client marks /v1/completions as deprecated.
 pytestmark = pytest.mark.filterwarnings("ignore:deprecated:DeprecationWarning")
@@ -21,7 +21,7 @@ def model_directory():
     try:
         return resolve_model_directory(MODEL_NAME)
     except ShardexError as error:
-        pytest.skip(f"cannot download {MODEL_NAME}: {error}")
+        skip_missing_dependency(f"cannot download {MODEL_NAME}: {error}")
 
 
 @pytest.fixture(scope="module")

@@ -41,8 +41,9 @@ def model_directory(tmp_path):
 def test_fetched_model_equals_the_published_one_in_transformers(
     shared_cluster, model_directory, tmp_path, dtype, is_tied
 ):
-    torch = pytest.importorskip("torch")
-    transformers = pytest.importorskip("transformers")
+    import torch
+    import transformers
+
     config = transformers.AutoConfig.from_pretrained(
         model_directory, tie_word_embeddings=is_tied, num_key_value_heads=2
     )

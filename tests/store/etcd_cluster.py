@@ -6,7 +6,6 @@ import subprocess
 from pathlib import Path
 
 import psutil
-import pytest
 from aetcd import rpc
 
 from shardex.cluster.processes import PortAllocator
@@ -16,7 +15,7 @@ from shardex.store.etcd import open_channel
 from shardex.store.server.config import StoreNodeAddress
 from shardex.store.server.process import find_etcd
 from shardex.store.server.provisioning import create_store_cluster
-from tests.support import COMMAND
+from tests.support import COMMAND, skip_missing_dependency
 
 START_TIMEOUT_S = 90
 
@@ -31,7 +30,7 @@ def require_etcd():
     try:
         find_etcd()
     except NotFoundError as error:
-        pytest.skip(str(error))
+        skip_missing_dependency(str(error))
 
 
 class EtcdCluster:
