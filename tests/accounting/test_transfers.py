@@ -67,6 +67,9 @@ def test_earned_credit_of_a_lost_key_moves_once_it_has_settled(tmp_path, monkeyp
         gateway = await cooperative.start_gateway("gateway")
         await gateway.commit_request([create_job("lost")])
         assert await transfer_credit(cooperative.store, "lost", "new", None) == 0
+        coordinator = cooperative.start_coordinator()  # A job ages once a settler has applied it.
+        await asyncio.sleep(2)
+        coordinator.task.cancel()
         gateway.task.cancel()
         await asyncio.sleep(SETTLEMENT_AGE_S + 10)
         gateway = await cooperative.start_gateway("gateway")

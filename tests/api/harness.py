@@ -29,6 +29,7 @@ from shardex.model.packing import PackedModel, pack_model
 from shardex.model.standin import write_standin
 from shardex.node.config import NodeConfig
 from shardex.node.directory import NodeDirectory
+from shardex.node.messages import GetApiAuthority
 from shardex.node.metrics import NodeMetrics
 from shardex.registry.access import add_api_key
 from shardex.registry.records import BlockId, Capacity, MemberRecord, PublisherRecord, ServiceRecord
@@ -36,6 +37,7 @@ from shardex.registry.registry import Registry
 from shardex.store.connect import open_store
 from shardex.transport.endpoint import Credentials, Endpoint
 from shardex.transport.messages import NodeAddress
+from shardex.trust.api_certificates import ApiAuthority
 from shardex.trust.certificates import Authority
 from shardex.trust.identity import Identity, Role
 from shardex.trust.state import TrustState
@@ -44,6 +46,7 @@ MODEL_NAME = "standin-0"
 MEMBER_ID = "ab" * 32
 API_KEYS = {"alice": "alice-key", "bob": "bob-key", "admin": "admin-key"}
 AUTHORITY = Authority.generate()
+API_AUTHORITY = ApiAuthority(AUTHORITY.identity)
 BLOCK = object()  # A script step that waits until the engine's `unblocked` is set.
 DISCARD = object()  # A script step that discards the tokens so far.
 
@@ -57,6 +60,7 @@ class ScriptedEngine:
         self.unblocked = asyncio.Event()
         self.cancelled = asyncio.Event()
         self.has_chain = True
+        self.is_starting = False
         self.admission = AdmissionControl(Deadlines())
         self.step_duration_s = 0.0
         self.writer = SimpleNamespace(get_failure_duration_s=lambda: 0.0)
@@ -163,6 +167,10 @@ async def register_gateway(gateway: Gateway) -> None:
     await node.registry.refresh()
 
 
+async def call_coordinator(request: GetApiAuthority) -> str:
+    return API_AUTHORITY.create_root_pem()
+
+
 @contextlib.contextmanager
 def open_endpoint(identity: Identity):
     with tempfile.TemporaryDirectory() as path:
@@ -184,7 +192,7 @@ async def start_gateway(
         registry=registry,
         trust=TrustState(),
         metrics=NodeMetrics(),
-        link=SimpleNamespace(pool=SimpleNamespace(connections={})),
+        link=SimpleNamespace(pool=SimpleNamespace(connections={}), call=call_coordinator),
         swarm=SimpleNamespace(fetch=lambda *_: asyncio.sleep(0), release=lambda *_: None),
         cache=SimpleNamespace(read_file=lambda _, file: model.files[file.path].read(0, file.size_bytes)),
     )

@@ -16,6 +16,7 @@ from shardex.node.config import NodeConfig
 from shardex.node.directory import NodeDirectory
 from shardex.trust.identity import Role
 from tests.api.harness import (
+    API_AUTHORITY,
     API_KEYS,
     BLOCK,
     MODEL_NAME,
@@ -137,6 +138,17 @@ async def test_https_serves_and_forwards(registry, packed_model, certificate_fil
                 UnavailableError, match=r"is not trusted: self.signed.*api_authority_pem.*api-key claim"
             ):
                 await untrusting_client.get_json("/healthz")
+
+
+async def test_gateway_without_a_certificate_forwards_to_one_with_the_co_ops(
+    registry, packed_model, gateway, client, tmp_path
+):
+    (path := tmp_path / "issued.pem").write_text(API_AUTHORITY.issue_certificate(["127.0.0.1"]))
+    async with start_gateway(registry, packed_model, api_certificate_file=str(path), cell=1) as remote:
+        await register_cell(registry, packed_model.manifest, 1, [remote.url])
+        gateway.engine.has_chain = False
+        await client.post_json(PATH, BODY)
+        assert len(remote.engine.requests) == 1
 
 
 async def test_renewed_certificate_is_served_without_a_restart(registry, packed_model, certificate_file):

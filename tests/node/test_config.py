@@ -38,7 +38,14 @@ def test_misspelt_key_is_named_in_every_source(tmp_path, monkeypatch):
 
 @pytest.mark.parametrize(
     ("key", "value"),
-    [("listen_port", "70000"), ("max_cores", 0), ("max_disk_bytes", "many"), ("coordinators", "a"), ("drift", "nan")],
+    [
+        ("listen_port", "70000"),
+        ("max_cores", 0),
+        ("max_disk_bytes", "many"),
+        ("coordinators", "a"),
+        ("drift", "nan"),
+        ("receipt_retention_days", "inf"),
+    ],
 )
 def test_invalid_value_is_refused_with_its_key(key, value):
     with pytest.raises(InvalidInputError, match=key):

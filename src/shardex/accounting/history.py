@@ -1,7 +1,7 @@
 """Searching the committed requests, which are in the gateways' logs or in the archive."""
 
 import logging
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 
 from shardex.accounting import layout
 from shardex.accounting.archive_client import ArchiveClient, SegmentLostError
@@ -39,8 +39,10 @@ class History:
         parsed = parse_request_id(request_id)
         return await retry_on_truncation(lambda: self._find_request(parsed))
 
-    async def iterate_requests(self, query: RequestQuery) -> AsyncIterator[LoggedRequest]:
-        """Yield the retained requests that match a query by member, newest first."""
+    async def iterate_requests(
+        self, query: RequestQuery, on_lost_segment: Callable[[str], None] = lambda _: None
+    ) -> AsyncIterator[LoggedRequest]:
+        """Yield the retained requests that match a query by member, newest first. Lost segments are skipped."""
         state, requests = await retry_on_truncation(lambda: self._search_logs(query))
         for request in reversed(requests):
             yield request
@@ -49,6 +51,7 @@ class History:
                 requests = await self._search_segment(segment, query)
             except SegmentLostError:
                 logger.error("the jobs of member_id=%s omit segment=%s, which is lost", query.member_id, segment.name)
+                on_lost_segment(segment.name)
                 continue
             for request in reversed(requests):
                 yield request

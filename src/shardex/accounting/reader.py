@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from collections.abc import Callable
 from typing import Any, NamedTuple
 
 from shardex.accounting import layout
@@ -92,14 +93,18 @@ class LedgerReader:
             record.is_tainted or bool(convicted_ids) or any(self._is_suspect(each, record) for each in member_ids)
         )
         fee = 0 if is_subsidized else record.fee
-        return views.RequestView(record.request_id, record.account_id, jobs, is_tainted, fee, is_subsidized)
+        return views.RequestView(
+            record.request_id, record.account_id, jobs, is_tainted, fee, is_subsidized, record.is_interim
+        )
 
-    async def list_tainted_requests(self, member_id: str, limit: int = 1000) -> list[views.TaintedRequest]:
+    async def list_tainted_requests(
+        self, member_id: str, limit: int = 1000, on_lost_segment: Callable[[str], None] = lambda _: None
+    ) -> list[views.TaintedRequest]:
         """Return the latest retained requests that a member taints, newest first."""
         await self._refresh_member_states()
         requests: dict[str, views.TaintedRequest] = {}
         if any(member_id in table.rows for table in (self._convictions, self._suspensions, self._disputes)):
-            async for logged in self._history.iterate_requests(RequestQuery(member_id=member_id)):
+            async for logged in self._history.iterate_requests(RequestQuery(member_id=member_id), on_lost_segment):
                 record = logged.record
                 if not record.is_screen and self._is_suspect(member_id, record):
                     request = views.TaintedRequest(record.request_id, record.account_id, record.ended_at_s)

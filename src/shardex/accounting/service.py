@@ -10,6 +10,7 @@ from msgspec import Struct
 from shardex.accounting.archive_client import ArchiveClient
 from shardex.accounting.archive_host import ArchiveHost
 from shardex.accounting.archiver import Archiver
+from shardex.accounting.closed_accounts import AccountSweeper
 from shardex.accounting.history import History
 from shardex.accounting.migration import migrate_ledger
 from shardex.accounting.reader import LedgerReader
@@ -25,6 +26,7 @@ from shardex.trust.identity import Role
 
 SETTLEMENT_INTERVAL_S = 0.5
 COMPACTION_INTERVAL_S = 1.0  # Between two partitions of the payer index.
+SWEEP_INTERVAL_S = 0.7  # Not a multiple of the settlement interval, since a sweep skips a running round.
 ARCHIVE_INTERVAL_S = 5.0
 EXPIRY_INTERVAL_S = 15.0
 PROBE_INTERVAL_S = 0.5
@@ -65,6 +67,7 @@ class Settlement:
     ) -> None:
         self._migrate_ledger = functools.partial(migrate_ledger, store, History(store, archive))
         self._settler = Settler(store, convictions, suspensions, node_id)
+        self._sweeper = AccountSweeper(store, self._settler)
         self._archiver = Archiver(store, archive, retention_s)
         self._repairer = Repairer(store, archive)
 
@@ -74,6 +77,7 @@ class Settlement:
             run_periodically(self._settler.settle_when_due, SETTLEMENT_INTERVAL_S, is_aligned=True),
             run_periodically(self._settler.compute_refunds, SETTLEMENT_INTERVAL_S),
             run_periodically(self._settler.compact_payer_index, COMPACTION_INTERVAL_S),
+            run_periodically(self._sweeper.sweep_accounts, SWEEP_INTERVAL_S),
             run_periodically(self._seal_segments, ARCHIVE_INTERVAL_S),
             run_periodically(self._expire_segments, EXPIRY_INTERVAL_S),
             run_periodically(self._repairer.probe_hosts, PROBE_INTERVAL_S),

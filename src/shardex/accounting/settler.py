@@ -3,6 +3,8 @@
 import asyncio
 import collections
 import logging
+import time
+from collections.abc import Mapping
 from typing import Any
 
 from shardex.accounting import layout
@@ -17,6 +19,7 @@ from shardex.accounting.log import HEADS_SELECTOR, decode_heads, get_agreed_time
 from shardex.accounting.payer_index import PayerIndex, encode_payments
 from shardex.clock import get_monotonic_s
 from shardex.errors import TooLargeError, UnavailableError
+from shardex.ledger.accounts import Account
 from shardex.ledger.state import LedgerState
 from shardex.registry.registry import create_dispute_table
 from shardex.store.interface import Selector, Snapshot, Store
@@ -67,6 +70,10 @@ class Settler:
     def unrefunded_member_count(self) -> int:
         return len(self._unrefunded_member_ids) if self.is_leader else 0
 
+    def get_checkpointed_accounts(self) -> Mapping[str, Account]:
+        """Return the accounts of this settler's last checkpoint; none during a round. They change at the next await."""
+        return self._state.accounts if self._state else {}
+
     async def settle_when_due(self) -> None:
         """Apply the new batches, convictions and refunds, if this settler leads or should."""
         max_size_bytes = MAX_ROUND_SIZE_BYTES
@@ -95,7 +102,7 @@ class Settler:
             return False
         # A round that fails leaves the state ahead of the checkpoint, so the next one loads it again.
         state, self._state = self._state or await self._load_state(), None
-        size_bytes = 0
+        size_bytes, state.min_ended_at_s = 0, time.time()
         last_sequences = get_last_sequences(snapshot) if max_size_bytes else {}
         async for stored in iterate_logs(self._store, state.sequences, last_sequences):
             state.apply_batch(stored.decode_batch(), stored.writer_id, stored.sequence, stored.revision)

@@ -8,6 +8,7 @@ from typing import Annotated
 import typer
 from msgspec.structs import replace
 
+from shardex.accounting.closed_accounts import open_closed_accounts
 from shardex.accounting.transfers import transfer_credit
 from shardex.cli.options import (
     DAY_S,
@@ -122,12 +123,13 @@ def delete_api_key(key_id: Annotated[str, typer.Argument(metavar="ID_OR_KEY")], 
     async def delete_key(registry: Registry) -> None:
         digest = resolve_id("API key", prefix, registry.api_keys.rows)
         key = registry.api_keys.rows[digest]
+        if key.owner_id:  # First, so that an interruption strands no credit.
+            await open_closed_accounts(registry.store).put(key.account_id, key.owner_id)
         await registry.api_keys.delete(digest)
         print(f"Deleted API key {digest[:KEY_ID_LENGTH]}")
         if key.owner_id:
-            print(f"To return what is left in a minute: shardex transfer --from {key.account_id} {key.owner_id} all")
             credit = await transfer_credit(registry.store, key.account_id, key.owner_id, None)
-            print(f"Returned {credit:,} to {key.owner_id}; a gateway holds some for 30 s after the key's last request")
+            print(f"Returned {credit:,} to {key.owner_id}; what gateways still hold follows, as do later refunds")
 
     run_with_registry(cluster_path, delete_key)
 

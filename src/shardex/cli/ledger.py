@@ -73,10 +73,12 @@ def list_tainted_requests(member_id: MemberArgument, cluster_path: ClusterOption
     report = run_async(_call_api(cluster_path, f"/v1/members/{quote(member_id, safe='')}/tainted-requests"))
     if is_json:
         print_json(report)
-        return
-    for request in report["data"]:
-        print(format_time(request["ended_at_s"]), request["request_id"], request["account_id"])
-    typer.echo(f"{'More than ' * report['has_more']}{len(report['data']):,} tainted requests", err=True)
+    else:
+        for request in report["data"]:
+            print(format_time(request["ended_at_s"]), request["request_id"], request["account_id"])
+        typer.echo(f"{'More than ' * report['has_more']}{len(report['data']):,} tainted requests", err=True)
+    if count := report["lost_segment_count"]:
+        raise UnavailableError(f"the list is incomplete: {count:,} archive segments have no copy; restore `archive/`")
 
 
 def check_ledger(cluster_path: ClusterOption, is_json: JsonOption = False) -> None:

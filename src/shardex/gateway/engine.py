@@ -24,7 +24,7 @@ from shardex.ledger.batch import OpenCheck
 from shardex.ledger.records import RequestRecord
 from shardex.manifest.schema import VerifiedManifest
 from shardex.node.runtime import Node
-from shardex.tasks import ConcurrencyLimiter, run_periodically, run_together, start_task
+from shardex.tasks import ConcurrencyLimiter, retry_until_available, run_periodically, run_together, start_task
 from shardex.trust.identity import Role
 
 DEMAND_REPORT_INTERVAL_S = 5.0
@@ -51,11 +51,19 @@ class Engine:
         self._selections = ConcurrencyLimiter(count, count, "requests with penalties, biases, a schema or logprobs")
         self._waiters: dict[Generation, asyncio.Future[RequestRecord | ShardexError]] = {}
         self.unrecorded_count = 0  # Admitted requests whose last record is not durable yet.
+        self.is_starting = False
         self._stop_error: UnavailableError | None = None
         self._models: dict[str, Model] = {}
         self._demand: collections.Counter[str] = collections.Counter()  # Tokens since the last report.
         node.registry.services.add_listener(lambda *_: self._update_gateways())
         self._update_gateways()
+
+    async def start(self) -> None:
+        """Wait until the store has accepted this gateway's first writes. Requests are refused meanwhile."""
+        self.is_starting = True
+        await retry_until_available(self.auditor.start)
+        await self.writer.start()
+        self.is_starting = False
 
     async def run(self) -> None:
         slow_members = SlowMemberMonitor(
@@ -75,7 +83,7 @@ class Engine:
         return self.writer.create_request_id()
 
     def is_servable(self, manifest_id: str) -> bool:
-        manifest = self._node.registry.get_manifest(manifest_id)
+        manifest = None if self.is_starting else self._node.registry.get_manifest(manifest_id)
         return manifest is not None and self._router.is_servable(manifest_id, len(manifest.content.blocks))
 
     async def generate(self, request: GenerationRequest, sink: OutputSink) -> RequestRecord:
@@ -85,6 +93,8 @@ class Engine:
         """
         if self._stop_error:
             raise self._stop_error
+        if self.is_starting:
+            raise UnavailableError("the store has accepted no write of this gateway since it started")
         self._node.trust.require(request.manifest)
         generation = Generation(request, self._get_model(request.manifest), self.chains, sink)
         async with contextlib.AsyncExitStack() as capacity:

@@ -64,7 +64,7 @@ class HealthMonitor:
 
     def __init__(self, node: Node, engine: Engine, describe_models: Callable[[], list[dict[str, Any]]]) -> None:
         self._node = node
-        self._writer = engine.writer
+        self._engine = engine
         self._replicas = engine.auditor.replica_prober
         self._coordinators = ServiceProber(node.registry, Role.COORDINATOR, node.link.pool.connections, GetRedundancy())
         self._describe_models = describe_models
@@ -107,7 +107,7 @@ class HealthMonitor:
         problems = []
         if not self._is_store_readable:
             problems.append(Problem(Cause.STORE_UNAVAILABLE, "The store does not answer, so requests are refused."))
-        elif self._writer.get_failure_duration_s():
+        elif self._engine.is_starting or self._engine.writer.get_failure_duration_s():
             description = "The store refuses writes and may be full, so requests are refused."
             problems.append(Problem(Cause.STORE_UNAVAILABLE, description))
         if node_ids := sorted(self._coordinators.unresponsive_ids):

@@ -10,10 +10,11 @@ from shardex.gateway.auditing.relay import MEMBER_REDIAL_TIMEOUT_S
 from shardex.gateway.engine import Engine
 from shardex.node.memory import collect_garbage_periodically
 from shardex.node.runtime import Node
-from shardex.tasks import retry_until_available, run_together, start_task
+from shardex.tasks import run_together, start_task
 from shardex.trust.revocation import Revocation, RevocationKind
 
 DRAIN_TIMEOUT_S = 5.0
+START_TIMEOUT_S = 20.0  # The API then opens, so that it can report why the store accepts no write.
 _POLL_INTERVAL_S = 0.05
 _REVOCATION_POLL_INTERVAL_S = 1.0
 
@@ -22,11 +23,18 @@ async def run_gateway(node: Node) -> None:
     """Serve until cancelled, then finish the running requests and open checks for up to DRAIN_TIMEOUT_S."""
     engine = Engine(node)
     _add_metrics(node, engine)
-    await retry_until_available(engine.auditor.start)
-    await retry_until_available(engine.writer.start)
-    running = start_task(engine.run())
+    starting = asyncio.create_task(engine.start())
+
+    async def run_engine() -> None:
+        await starting
+        await engine.run()
+
+    running = start_task(run_engine())
     try:
-        await _wait_for_members(node, engine)
+        await asyncio.wait([starting], timeout=START_TIMEOUT_S)
+        if starting.done():
+            starting.result()
+            await _wait_for_members(node, engine)
         reader = create_reader(node.store, node.registry, node.endpoint)
         await run_together(
             run_api(node, engine, reader),
@@ -41,7 +49,8 @@ async def run_gateway(node: Node) -> None:
                 while engine.unrecorded_count:
                     await asyncio.sleep(_POLL_INTERVAL_S)
                 await engine.auditor.drain()
-        await engine.writer.close()
+        if not engine.is_starting:
+            await engine.writer.close()
         running.cancel()
         engine.auditor.close()
 

@@ -22,6 +22,7 @@ class LedgerState:
 
     def __init__(self) -> None:
         self.revision = 0
+        self.min_ended_at_s = 0.0  # The settler's clock, so that a gateway's slow clock does not age new jobs.
         self.sequences: dict[str, int] = {}  # The last batch applied from each writer.
         self.check_counts = CheckCounts()
         self.accounts: dict[str, Account] = collections.defaultdict(Account)
@@ -146,7 +147,7 @@ class LedgerState:
                 yield member_id, credit
 
     def _apply_request(self, request: RequestRecord, writer_id: str, max_job_count: int) -> None:
-        ended_at_s = math.ceil(request.ended_at_s)
+        ended_at_s = math.ceil(max(request.ended_at_s, self.min_ended_at_s))
         requester = self.accounts[request.account_id]
         previously_spent_credit = requester.spent_credit
         for job_index, job in enumerate(request.jobs):

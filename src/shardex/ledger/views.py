@@ -26,6 +26,7 @@ class RequestView(Struct, frozen=True):
     tainted: bool  # A convicted or suspended member ran one of its jobs, or `RequestRecord.is_tainted` is set.
     fee: int  # What the requester paid to the treasury, besides the jobs' credit.
     is_subsidized: bool  # The treasury paid instead of the requester, because the answer may not have been sent.
+    is_interim: bool  # The request still runs, or its gateway crashed.
 
 
 class TaintedRequest(Struct, frozen=True):

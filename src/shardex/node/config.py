@@ -82,7 +82,7 @@ class NodeConfig(Struct, frozen=True, kw_only=True, omit_defaults=True):
     token_interval_s: Annotated[float, Meta(ge=0.1)] = 0.2
 
     # Coordinators only. Refunds need the receipts of pending credit, which settles within about a day.
-    receipt_retention_days: Annotated[float, Meta(ge=2)] = 7.0
+    receipt_retention_days: Annotated[float, Meta(ge=2, le=1e6)] = 7.0
 
     # Members only, for tests and demonstrations.
     drift: Annotated[float, Meta(ge=0.0, lt=1.0)] = 0.0

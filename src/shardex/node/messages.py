@@ -133,6 +133,10 @@ class ApiLocation(Struct, array_like=True):
     authority_pem: str  # Empty if no URL is HTTPS.
 
 
+class GetApiAuthority(Request[str]):
+    """Gateway to coordinator: the PEM certificate that issues the gateways' API certificates."""
+
+
 class ReplaceMemberApiKey(Request[ApiLocation]):
     """Member to coordinator: make this the only API key of the caller's account."""
 

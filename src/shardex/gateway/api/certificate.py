@@ -8,19 +8,21 @@ from pathlib import Path
 from cryptography import x509
 
 from shardex.errors import InvalidInputError
+from shardex.node.messages import GetApiAuthority
 from shardex.node.runtime import Node
+from shardex.tasks import retry_until_available
 
 logger = logging.getLogger(__name__)
 
 
 class ApiCertificate:
-    """Both contexts are None if `file_name` is empty."""
+    """`server_context` is None if `file_name` is empty."""
 
     def __init__(self, file_name: str) -> None:
         self.server_context: ssl.SSLContext | None = None
-        self.client_context = ssl.create_default_context() if file_name else None  # For forwarding.
+        self.client_context = ssl.create_default_context()  # For forwarding.
         self.expires_at_s = math.inf
-        self._path = Path(file_name)
+        self._path = Path(file_name) if file_name else None
         self._content: bytes | None = None
         self._last_error = ""
         self._load_if_changed()
@@ -35,8 +37,13 @@ class ApiCertificate:
                 logger.warning("keeping the previous certificate: %s", error)
             self._last_error = str(error)
 
+    async def trust_api_authority(self, node: Node) -> None:
+        """Accept the certificates that the co-op issued to other gateways, whichever this one serves."""
+        authority_pem = await retry_until_available(lambda: node.link.call(GetApiAuthority()))
+        self.client_context.load_verify_locations(cadata=authority_pem)
+
     def _load_if_changed(self) -> None:
-        if self.client_context is None:
+        if self._path is None:
             return
         try:
             if (content := self._path.read_bytes()) == self._content:

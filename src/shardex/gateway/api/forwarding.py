@@ -30,13 +30,13 @@ CONNECT_TIMEOUT_S = 1.0
 
 
 class Forwarder:
-    def __init__(self, node: Node, coverage: Coverage, tls_context: ssl.SSLContext | None) -> None:
+    def __init__(self, node: Node, coverage: Coverage, tls_context: ssl.SSLContext) -> None:
         self.forwarded_count = 0
         self._node = node
         self._coverage = coverage
         self._healths: dict[str, TargetHealth] = {}  # By URL.
         self._session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(limit=0, ssl=tls_context or True),
+            connector=aiohttp.TCPConnector(limit=0, ssl=tls_context),
             cookie_jar=aiohttp.DummyCookieJar(),
             # A response may take any time. TargetHealth ends the requests to a lost gateway.
             timeout=aiohttp.ClientTimeout(connect=CONNECT_TIMEOUT_S),

@@ -67,7 +67,7 @@ class LedgerRoutes:
         if view is None or not (caller.is_admin or view.account_id == caller.account_id):
             raise NotFoundError(f"request_id={request_id!r} is not a recorded request of this account")
         fields = {"jobs": view.jobs, "tainted": view.tainted, "fee": view.fee, "subsidized": view.is_subsidized}
-        return create_json_response({"id": request_id, **fields})
+        return create_json_response({"id": request_id, **fields, "interim": view.is_interim})
 
     async def list_members(self, request: web.Request, caller: ApiKeyRecord) -> web.Response:
         """A label names a person, so only an admin and the member itself see it."""
@@ -108,9 +108,12 @@ class LedgerRoutes:
 
     async def list_tainted_requests(self, request: web.Request, caller: ApiKeyRecord) -> web.Response:
         require_admin(caller)
-        requests = await self._reader.list_tainted_requests(self._get_member_id(request), MAX_TAINTED_REQUEST_COUNT + 1)
-        has_more = len(requests) > MAX_TAINTED_REQUEST_COUNT
-        return create_json_response({"data": requests[:MAX_TAINTED_REQUEST_COUNT], "has_more": has_more})
+        member_id, lost_names = self._get_member_id(request), list[str]()
+        requests = await self._reader.list_tainted_requests(member_id, MAX_TAINTED_REQUEST_COUNT + 1, lost_names.append)
+        has_more = len(requests) > MAX_TAINTED_REQUEST_COUNT or bool(lost_names)
+        return create_json_response(
+            {"data": requests[:MAX_TAINTED_REQUEST_COUNT], "has_more": has_more, "lost_segment_count": len(lost_names)}
+        )
 
     async def get_evidence(self, request: web.Request, caller: ApiKeyRecord) -> web.StreamResponse:
         """Evidence holds a requester's tokens or activations, so only admins and the convicted member get it."""

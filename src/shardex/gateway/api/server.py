@@ -35,7 +35,7 @@ from shardex.node.runtime import Node
 from shardex.registry import manifest_use
 from shardex.registry.coverage import Coverage
 from shardex.registry.records import ApiKeyRecord
-from shardex.tasks import run_periodically, run_together
+from shardex.tasks import run_periodically, run_together, start_task
 
 logger = logging.getLogger(__name__)
 
@@ -273,6 +273,7 @@ async def serve_api(node: Node, engine: Engine, ledger_reader: LedgerReader) -> 
         except OSError as error:
             raise UnavailableError(f"cannot listen on api_port={config.api_port}: {error}") from None
         resources.callback(listener.close)
+        resources.callback(start_task(api.certificate.trust_api_authority(node)).cancel)
         logger.info("API is serving at %s", config.get_api_url())
         yield api
 

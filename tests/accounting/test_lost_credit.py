@@ -1,0 +1,51 @@
+"""Credit and receipts that a deleted key, a wrong clock or a lost archive must not hide."""
+
+import asyncio
+import time
+
+from shardex.accounting.closed_accounts import open_closed_accounts
+from shardex.accounting.operations import grant_credit
+from shardex.ledger.accounts import SETTLEMENT_AGE_S
+from shardex.ledger.records import RequestRecord
+from tests.accounting.simulation import simulate
+from tests.ledger.builders import create_job
+
+
+async def start_nodes(cooperative):
+    await grant_credit(cooperative.store, "requester", 1000)
+    cooperative.start_coordinator()
+    return await cooperative.start_gateway("gateway")
+
+
+@simulate
+async def test_owner_receives_the_allowance_and_the_refund_of_a_closed_account(cooperative):
+    gateway = await start_nodes(cooperative)
+    await gateway.commit_request([create_job("member", 10)], max_credit=900)
+    await open_closed_accounts(cooperative.store).put("requester", "owner")
+    await asyncio.sleep(40)
+    assert await cooperative.get_balance("owner") == 990
+    await cooperative.convictions.put("member", "reason")
+    await asyncio.sleep(5)
+    assert (await cooperative.get_balance("owner"), await cooperative.get_balance()) == (1000, 0)
+
+
+@simulate
+async def test_record_of_a_gateway_with_a_slow_clock_does_not_settle_early(cooperative):
+    writer = (await start_nodes(cooperative)).writer
+    ended_at_s = time.time() - 2 * SETTLEMENT_AGE_S
+    record = RequestRecord(writer.create_request_id(), "requester", ended_at_s, [create_job("member")])
+    await writer.commit(record, await writer.reserve("requester", 10))
+    await asyncio.sleep(100)
+    assert await cooperative.get_job_states(record.request_id) == ["pending"]
+
+
+@simulate
+async def test_tainted_requests_report_a_lost_segment(cooperative):
+    await (await start_nodes(cooperative)).commit_request([create_job("member")])
+    await asyncio.sleep(15)
+    for host in cooperative.hosts.values():
+        host.restart_with_empty_disk()
+    await cooperative.convictions.put("member", "reason")
+    lost_names = []
+    assert await cooperative.reader.list_tainted_requests("member", on_lost_segment=lost_names.append) == []
+    assert len(lost_names) == 1
