@@ -316,7 +316,10 @@ async def test_disconnect_between_the_commits_of_two_choices_costs_nothing(excha
 
 
 async def read_provisional_charges(exchange, registry):
-    await wait_until(lambda: not exchange.engine.writer._provisional_requests, timeout_s=10)
+    engine, writer = exchange.engine, exchange.engine.writer
+    await wait_until(
+        lambda: not (engine.unrecorded_count or writer._provisional_requests or writer._has_unwritten_changes()), 10
+    )
     state = (await create_reader(registry.store, registry, endpoint=None)._get_state()).state
     return [charge for charges in state.provisional_charges.values() for charge in charges.values()]
 
@@ -396,6 +399,33 @@ async def test_stream_whose_credit_was_spent_elsewhere_ends_at_its_next_record(m
     monkeypatch.setattr(allowances, "plan_withdrawals", mock.AsyncMock(return_value=({}, {})))
     attempt.emit_tokens(1)
     assert b"has spent this request's reservation" in await exchange.read_response()
+
+
+@pytest.mark.parametrize("has_success", [False, True])
+async def test_last_event_states_the_charge_of_a_failed_choice(exchange, has_success):
+    first = await exchange.start_stream(n=2, max_tokens=5, stream_options={"include_usage": True})
+    second = await exchange.wait_for_attempt(1)
+    first.emit_tokens(4 * has_success)
+    second.emit_tokens(3)
+    for attempt in (first, second):
+        attempt.end(RevokedError("revoked"))
+    *_, summary, last_event, _ = (await exchange.read_response()).split(b"\n\n")
+    summary, paid_count = json.loads(summary.removeprefix(b"data: ")), await exchange.wait_for_paid_count()
+    stated_count = sum(job["credit"] for choice in summary["shardex"]["choices"] for job in choice["jobs"])
+    assert stated_count == summary["usage"]["completion_tokens"] == paid_count == 4 + 4 * has_success
+    assert (b"[DONE]" if has_success else b"revoked") in last_event
+
+
+@pytest.mark.parametrize("is_finished", [False, True])
+async def test_streamed_tool_call_is_charged_only_once_it_is_sent(monkeypatch, exchange, is_finished):
+    texts = ["Yes.", '<tool_call>{"name": "add",', ' "arguments": {}}', "</tool_call>"]
+    monkeypatch.setattr("shardex.model.detokenizer.Detokenizer.add_token", mock.Mock(side_effect=texts))
+    monkeypatch.setattr("shardex.gateway.api.parameters.Parameters.get_callable_tool_names", lambda _: ["add"])
+    attempt = await exchange.start_stream(max_tokens=4, return_token_ids=False)
+    attempt.emit_tokens(2 + is_finished)
+    attempt.end(RevokedError("revoked"))
+    await exchange.read_response()
+    assert await exchange.wait_for_paid_count() == (4 if is_finished else 1)
 
 
 async def test_finished_choice_of_an_unsent_body_costs_nothing(exchange):

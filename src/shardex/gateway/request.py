@@ -7,6 +7,7 @@ from typing import Protocol
 
 from shardex.errors import ShardexError
 from shardex.gateway.selector import TokenSelector
+from shardex.ledger.records import RequestRecord
 from shardex.manifest.schema import VerifiedManifest
 from shardex.model.job import Sampling
 
@@ -59,3 +60,6 @@ class OutputSink(Protocol):
 
     def abort(self, error: ShardexError) -> None:
         """Ensure that no further token of a stream is sent."""
+
+    def report_failure(self, record: RequestRecord | None) -> None:
+        """Let the response name what the sent tokens of a failed output cost."""

@@ -40,6 +40,8 @@ class OutputBuffer:
         self._tool_call_parser = ToolCallParser(tool_names) if tool_names else None
         self._special_texts = tokenizer.special_texts
         self._texts: list[str] = []  # One per token.
+        self._last_text = ""  # From `end_output`, as is the next.
+        self._calls: list[dict[str, Any]] = []
         self._taken_count = 0
         self._has_stop_token = False
         self._echo_text = echo_text
@@ -62,6 +64,21 @@ class OutputBuffer:
             self._tool_call_parser.begin_call()
         self.token_ids.append(token_id)
         return not (self._has_stop_token or self._detokenizer.is_stopped)
+
+    @property
+    def is_withholding(self) -> bool:
+        """Whether the latest token's event carries nothing of it, because it may be part of a tool call."""
+        has_token_data = self._logprobs or self._parameters.return_token_ids
+        return bool(self._tool_call_parser and self._tool_call_parser.is_in_call and not has_token_data)
+
+    def take_withheld_event(self) -> bytes:
+        """Return the event of the withheld calls or text, after `end_output`."""
+        event = self._encoder.encode_withheld_event(self._choice_index, self._last_text, self._calls)
+        self._last_text, self._calls = "", []
+        return event
+
+    def report_failure(self, token_count: int, record: RequestRecord | None) -> None:
+        self._encoder.report_charge(self._choice_index, token_count, self._request, record)
 
     def take_events(self) -> bytes:
         """Return the events of the tokens added since the last call."""

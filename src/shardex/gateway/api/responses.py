@@ -8,7 +8,7 @@ from typing import Any
 import msgspec
 from aiohttp import web
 
-from shardex.gateway.api.errors import describe_error
+from shardex.gateway.api.errors import describe_error, encode_error
 from shardex.gateway.api.parameters import ChatParameters, Parameters
 from shardex.gateway.request import GenerationRequest
 from shardex.ledger.records import RequestRecord
@@ -43,14 +43,14 @@ class ResponseEncoder:
         self.choice_count = choice_count
         self._parameters = parameters
         self._prompt_token_count = prompt_token_count
-        self._cached_token_count = 0
-        self._output_token_count = 0
+        self._cached_token_counts: dict[int, int] = {}  # By choice index, as are the next two.
+        self._output_token_counts: dict[int, int] = {}
+        self._provenances: dict[int, dict[str, Any]] = {}  # Of the choices that succeeded or were charged.
         self._is_chat = isinstance(parameters, ChatParameters)
         self._needs_opening = self._is_chat and bool(parameters.stream)
         self._has_tools = bool(parameters.get_callable_tool_names())
         self._turn_lock = asyncio.Lock()
         self._ended_choices: dict[int, dict[str, Any]] = {}
-        self._provenances: dict[int, dict[str, Any]] = {}  # Of the choices that succeeded.
         chat_object = "chat.completion.chunk" if parameters.stream else "chat.completion"
         self._header: dict[str, Any] = {
             "id": request_id,
@@ -85,6 +85,9 @@ class ResponseEncoder:
     def encode_token_event(self, index: int, text: str, token_id: int, logprobs: dict[str, Any] | None = None) -> bytes:
         return self._encode_event(self.create_choice(index, text, [token_id], logprobs=logprobs))
 
+    def encode_withheld_event(self, index: int, text: str, tool_calls: Sequence[dict[str, Any]]) -> bytes:
+        return self._encode_event(self.create_choice(index, text, [], tool_calls=tool_calls))
+
     def create_choice(
         self,
         index: int,
@@ -99,7 +102,7 @@ class ResponseEncoder:
             message: dict[str, Any] = {"content": text}
             if not self._parameters.stream:
                 message["role"] = "assistant"
-            if self._has_tools and not (text or finish_reason):
+            if self._has_tools and not text and finish_reason in (None, "tool_calls"):
                 message["content"] = None  # A reply that is only calls has none.
             if tool_calls:
                 if self._parameters.stream:
@@ -116,20 +119,30 @@ class ResponseEncoder:
         self, choice: dict[str, Any], token_count: int, request: GenerationRequest, record: RequestRecord
     ) -> bytes:
         """Return the choice's last events. Without streaming, return the body after the last choice."""
-        self._output_token_count += token_count
-        if choice["index"] % (self._parameters.n or 1) == 0:  # Each prompt counts once.
-            self._cached_token_count += record.cached_token_count
-        provenance = self._provenances[choice["index"]] = self._create_provenance(request, record)
-        if self.choice_count > 1:
-            provenance["request_id"] = request.request_id
+        self.report_charge(choice["index"], token_count, request, record)
         return self._end_choice(choice)
 
+    def report_charge(
+        self, index: int, token_count: int, request: GenerationRequest, record: RequestRecord | None
+    ) -> None:
+        """Include a choice in `usage` and `shardex`. `record` is None while it is not durable."""
+        self._output_token_counts[index] = token_count
+        if record and index % (self._parameters.n or 1) == 0:  # Each prompt counts once.
+            self._cached_token_counts[index] = record.cached_token_count
+        provenance = self._provenances[index] = self._create_provenance(request, record)
+        if self.choice_count > 1:
+            provenance["request_id"] = request.request_id
+
     def fail_choice(self, index: int, error: Exception) -> bytes:
-        """Like `finish_choice`, but raise `error` if every choice has failed."""
-        if not self._provenances and len(self._ended_choices) + 1 == self.choice_count:
+        """Like `finish_choice`, but the response fails if every choice has. Raise `error` unless one was charged."""
+        failed_count = sum("error" in choice for choice in self._ended_choices.values()) + 1
+        if failed_count == self.choice_count and not self._provenances:
             raise error
         choice = {**self.create_choice(index, "", [], "error"), "error": describe_error(error)}
-        return self.take_opening() + self._end_choice(choice)
+        events = self.take_opening() + self._end_choice(choice)
+        if failed_count == self.choice_count:
+            return events.removesuffix(END_EVENT) + frame_event(encode_error(error, self._header["id"]))
+        return events
 
     def _end_choice(self, choice: dict[str, Any]) -> bytes:
         self._ended_choices[choice["index"]] = choice
@@ -139,11 +152,12 @@ class ResponseEncoder:
         events: list[dict[str, Any]] = [{**self._header, "choices": [part]} for part in parts]
         if len(self._ended_choices) < self.choice_count:
             return b"".join(map(self._encode_event, parts)) if self._parameters.stream else b""
+        output_token_count = sum(self._output_token_counts.values())
         usage = {
             "prompt_tokens": self._prompt_token_count,
-            "completion_tokens": self._output_token_count,
-            "total_tokens": self._prompt_token_count + self._output_token_count,
-            "prompt_tokens_details": {"cached_tokens": self._cached_token_count},
+            "completion_tokens": output_token_count,
+            "total_tokens": self._prompt_token_count + output_token_count,
+            "prompt_tokens_details": {"cached_tokens": sum(self._cached_token_counts.values())},
         }
         indexes = range(self.choice_count)
         provenances = list(map(self._provenances.get, indexes))
@@ -156,7 +170,9 @@ class ResponseEncoder:
         events[-1]["shardex"] = provenance
         return b"".join(frame_event(_encode_json(event)) for event in events) + END_EVENT
 
-    def _create_provenance(self, request: GenerationRequest, record: RequestRecord) -> dict[str, Any]:
+    def _create_provenance(self, request: GenerationRequest, record: RequestRecord | None) -> dict[str, Any]:
+        if record is None:
+            return {"manifest_id": request.manifest.manifest_id, "jobs": None}
         jobs = [
             {
                 "member_id": job.signed_receipt.receipt.member_id,

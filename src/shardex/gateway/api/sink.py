@@ -1,11 +1,13 @@
 """Connects one generation to its response."""
 
 import asyncio
+import functools
 from collections.abc import Callable
 
 from shardex.errors import ShardexError, UnavailableError
 from shardex.gateway.api.output import OutputBuffer
 from shardex.gateway.api.streaming import EventStream
+from shardex.ledger.records import RequestRecord
 
 MAX_UNSENT_TOKEN_COUNT = 2048  # It bounds the members' unpaid work for a client that does not read.
 
@@ -25,6 +27,7 @@ class ChoiceSink:
         self.is_ready = is_ready
         self.is_sent: asyncio.Future[bool | None] = asyncio.get_running_loop().create_future()
         self.sent_count = 0
+        self._event_count = 0  # The sent events of tokens. Those of an unfinished tool call are not in `sent_count`.
         self.output = create_output()
         self._create_output = create_output
         self._stream = stream
@@ -39,8 +42,9 @@ class ChoiceSink:
         if (token_count := len(output.token_ids)) <= 1:
             self._on_first_token()
         if stream := self._stream:
-            stream.send_event(output.take_events(), self._count_sent_token)
-            if token_count - self.sent_count >= MAX_UNSENT_TOKEN_COUNT:
+            on_sent = functools.partial(self._count_sent_event, token_count, output.is_withholding)
+            stream.send_event(output.take_events(), on_sent)
+            if token_count - self._event_count >= MAX_UNSENT_TOKEN_COUNT:
                 stream.abort(UnavailableError(f"the client has not read the last {MAX_UNSENT_TOKEN_COUNT} tokens"))
                 return False
         return is_continued
@@ -48,16 +52,27 @@ class ChoiceSink:
     def watch_sent_count(self) -> asyncio.Future[bool | None] | None:
         return self._stream.watch_reports() if self._stream else None
 
-    def _count_sent_token(self) -> None:
-        self.sent_count += 1
+    def _count_sent_event(self, token_count: int, is_withheld: bool) -> None:
+        self._event_count = token_count
+        if not is_withheld:
+            self.sent_count = token_count
 
     def discard_tokens(self) -> None:
         self.output = self._create_output()
 
     def end_output(self) -> None:
-        self.output.end_output()
+        output = self.output
+        output.end_output()
+        if self._stream and output.is_withholding:  # Like any other streamed output, it is sent and then charged.
+            on_sent = functools.partial(self._count_sent_event, len(output.token_ids), False)
+            self._stream.send_event(output.take_withheld_event(), on_sent)
         self._on_end()
 
     def abort(self, error: ShardexError) -> None:
-        if self._stream and self.sent_count < len(self.output.token_ids):
+        self.report_failure(None)
+        if self._stream and self.sent_count < len(self.output.token_ids) and not self._stream.is_flushed.is_set():
             self._stream.abort(error)
+
+    def report_failure(self, record: RequestRecord | None) -> None:
+        if self.sent_count:
+            self.output.report_failure(self.sent_count, record)

@@ -37,20 +37,20 @@ class ToolCallParser:
         self._tool_names = tool_names
         self._withheld_text = ""
         self._has_content = False
-        self._is_in_call = False
+        self.is_in_call = False
 
     def begin_call(self) -> None:
         """Report one of START_TAGS that is a special token, and so is missing from the text."""
-        self._is_in_call = True
+        self.is_in_call = True
 
     def filter_text(self, new_text: str) -> str:
         """Return the text that is certainly content."""
         text = self._withheld_text = self._withheld_text + new_text
-        self._is_in_call |= not self._has_content and text.lstrip().startswith(("{", "[", "<|"))
-        if self._is_in_call:
+        self.is_in_call |= not self._has_content and text.lstrip().startswith(("{", "[", "<|"))
+        if self.is_in_call:
             return ""
         start = _START_PATTERN.search(text)
-        self._is_in_call = bool(start and start["bracket"])
+        self.is_in_call = bool(start and start["bracket"])
         index = start.start() if start else find_partial_match(text, START_TAGS)
         content = text[:index].rstrip()
         self._withheld_text = text[len(content) :]

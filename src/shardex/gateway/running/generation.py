@@ -83,7 +83,8 @@ class Generation:
         except BaseException:
             await self._wait_for_sent_count(billing, release_capacity)
             await self._stop_interim_records()
-            await billing.commit_record(sink.sent_count, is_interim=False)
+            sink.report_failure(None)
+            sink.report_failure(await billing.commit_record(sink.sent_count, is_interim=False))
             raise
         await self._wait_for_sent_count(billing, release_capacity)
         await self._stop_interim_records()
