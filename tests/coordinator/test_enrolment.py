@@ -1,15 +1,19 @@
 import asyncio
 import datetime
+import shutil
 import time
 
 import pytest
+from msgspec.structs import replace
 
 from shardex.cluster.operator import Operator
 from shardex.errors import InvalidInputError, UnauthorizedError, UnavailableError, VerificationError
+from shardex.node import runtime
 from shardex.node.config import load_config
-from shardex.node.directory import NodeDirectory, load_key
-from shardex.node.enrolment import accept_invitation, call_coordinator_once, enrol_node
+from shardex.node.directory import NodeDirectory, load_key, save_key
+from shardex.node.enrolment import accept_invitation, call_coordinator_once, enrol_node, replace_invitation
 from shardex.node.messages import ENROLMENT_DOMAIN, Enrol, IssueAuditCertificate, RenewCertificate
+from shardex.registry.records import ConvictionRecord
 from shardex.transport.endpoint import Credentials
 from shardex.trust.certificates import Authority
 from shardex.trust.identity import Identity, Role
@@ -104,3 +108,77 @@ async def test_member_whose_certificate_expired_enrols_again_with_the_same_ident
     node_id = await enrol_directory(plane.directory / "member", await create_invitation(plane.operator))
     replace_certificate(plane, "member", datetime.timedelta(days=-1))
     assert (await plane.run_node("member")).node_id == node_id
+
+
+async def rotate_authority(plane):
+    await plane.stop_node("coordinator-0")
+    plane.operator.rotate_authority()
+    await plane.start_coordinator(0)
+
+
+async def test_running_member_enrols_again_once_its_certificate_has_expired(short_leases, plane, monkeypatch):
+    monkeypatch.setattr(runtime, "ROTATION_RETRY_DELAY_S", 0.2)
+    await enrol_directory(plane.directory / "member", await create_invitation(plane.operator))
+    node = await plane.run_node("member")
+    await plane.stop_node("coordinator-0")
+    replace_certificate(plane, "member", datetime.timedelta(days=-1))
+    node.endpoint.set_credentials(node.directory.load_credentials())
+    await wait_until(lambda: not node.trust.has_lease)
+    await plane.start_coordinator(0)
+    await wait_until(lambda: node.trust.has_lease, 30)
+
+
+@pytest.mark.parametrize("is_rotated", [False, True])
+async def test_member_that_the_store_has_lost_takes_a_new_invitation(plane, is_rotated):
+    path = plane.directory / "member"
+    node_id = await enrol_directory(path, await create_invitation(plane.operator))
+    await plane.stop_node("coordinator-0")
+    plane.erase_store()
+    await plane.start_coordinator(0)
+    if is_rotated:
+        await rotate_authority(plane)
+        with pytest.raises(UnauthorizedError, match="ask for a new one"):
+            await asyncio.wait_for(plane.run_node("member"), 30)
+    await replace_invitation(path, Role.MEMBER, invitation := await create_invitation(plane.operator))
+    assert await enrol_directory(path, invitation) == node_id
+
+
+async def test_invitation_to_another_cooperative_changes_nothing(plane, tmp_path):
+    path = plane.directory / "member"
+    await enrol_directory(path, invitation := await create_invitation(plane.operator))
+    other = Operator.create(tmp_path / "other", plane.operator.config.coordinators, f"sqlite://{tmp_path}/other.db")
+    await replace_invitation(path, Role.MEMBER, other_invitation := await create_invitation(other))
+    with pytest.raises(InvalidInputError, match="another co-op"):
+        accept_invitation(path, Role.MEMBER, other_invitation, {})
+    assert NodeDirectory(path).invitation_path.read_text() == invitation
+
+
+async def test_convicted_member_follows_a_rotation_but_gains_no_time(plane):
+    node_id = await enrol_directory(plane.directory / "member", await create_invitation(plane.operator))
+    async with plane.operator.open_registry() as registry:
+        await registry.convictions.put(node_id, ConvictionRecord("test", time.time() - 80 * 86400))
+    await rotate_authority(plane)
+    node = await asyncio.wait_for(plane.run_node("member"), 30)
+    assert node.trust.is_convicted(node_id)
+    assert node.directory.read_certificate_expiry_s() < time.time() + 10 * 86400 + 60
+
+
+async def test_node_refuses_a_key_that_does_not_match_its_certificate(plane):
+    await enrol_directory(plane.directory / "member", await create_invitation(plane.operator))
+    save_key(NodeDirectory(plane.directory / "member").identity_path, Identity.generate())
+    with pytest.raises(InvalidInputError, match=r"identity\.key is not the key of"):
+        await plane.run_node("member")
+
+
+async def test_saved_invitation_follows_the_coordinators(create_plane):
+    plane = await create_plane(2)
+    operator = plane.operator
+    operator.config = replace(operator.config, coordinators=operator.config.coordinators[:1])
+    node_id = await enrol_directory(plane.directory / "member", await create_invitation(operator))
+    directory = (await plane.run_node("member")).directory
+    await wait_until(lambda: len(directory.load_trust().coordinators) == 2)
+    await plane.stop_node("member")
+    await plane.stop_node("coordinator-0")
+    (plane.directory / "moved").mkdir()
+    shutil.copy(directory.identity_path, plane.directory / "moved")
+    assert await enrol_directory(plane.directory / "moved", directory.invitation_path.read_text()) == node_id

@@ -10,6 +10,8 @@ from shardex.coordinator.leases import RevocationLog
 from shardex.errors import UnauthorizedError, UnavailableError, VerificationError
 from shardex.node import link
 from shardex.node.messages import PushRevocations, RenewLease, RestoreRevocations
+from shardex.registry.access import add_api_key, find_api_key
+from shardex.store.interface import ROLLBACK_KEY
 from shardex.transport.endpoint import Credentials, Endpoint
 from shardex.trust.identity import Identity
 from shardex.trust.revocation import Revocation, RevocationKind, sign_revocation
@@ -176,3 +178,27 @@ async def test_anonymous_peer_gets_no_lease(plane):
     with pytest.raises(UnauthorizedError):
         await connection.call(RenewLease(bytes(32)), 60)
     endpoint.close()
+
+
+async def test_running_coordinator_returns_lost_revocations_and_expires_older_keys(plane):
+    await plane.revoke(CONVICTION)
+    await wait_until_saved(plane.coordinators[0], 1)
+    async with plane.operator.open_registry() as registry:
+        await add_api_key(registry, "before", "alice")
+        lost_key = registry.convictions.get_store_key(CONVICTION.subject_id)
+        await registry.store.transact({}, {ROLLBACK_KEY: b"random"}, [lost_key])  # As `reset-membership` leaves it.
+        await add_api_key(registry, "after", "alice")
+        await wait_until(lambda: plane.is_stored(CONVICTION), 30)
+        await registry.refresh()
+        assert find_api_key(registry, "before").expires_at_s < time.time()
+        assert find_api_key(registry, "after").expires_at_s is None
+
+
+async def test_coordinator_returns_revocations_that_a_rotated_authority_signed(plane):
+    await plane.revoke(REVOCATION)
+    await wait_until_saved(plane.coordinators[0], 1)
+    await plane.stop_node("coordinator-0")
+    plane.operator.rotate_authority()
+    plane.erase_store()
+    await plane.start_coordinator(0)
+    assert set((await plane.start_node("new-member")).trust.revocations) == {REVOCATION}

@@ -13,7 +13,7 @@ from shardex.chain.checks import JudgeProbe, RunProbe
 from shardex.coordinator import leases, members
 from shardex.coordinator.placement import presence
 from shardex.coordinator.placement import service as placement
-from shardex.errors import RevokedError, UnauthorizedError
+from shardex.errors import RevokedError, TooLargeError, UnauthorizedError
 from shardex.manifest.schema import BlockEntry, FileEntry, Shard
 from shardex.manifest.signing import sign_manifest
 from shardex.model.reference import open_model
@@ -244,3 +244,16 @@ async def test_suspended_member_is_told_so_until_it_is_lifted_by_short_id(plane)
     (plane.directory / "cluster.json").write_text('{"operator_dir": "operator"}')
     await asyncio.to_thread(run_shardex, "lift-suspension", member.node_id[:12], "--cluster", plane.directory)
     await wait_until(lambda: has_suspension(False), 20)
+
+
+async def test_signer_stores_a_limited_size_of_unrevoked_manifests(plane, create_manifest, monkeypatch):
+    identity = Identity.generate()
+    first = create_manifest(identity)
+    later = [sign_manifest(replace(first.content, credit_per_token=price), identity) for price in range(2, 8)]
+    monkeypatch.setattr("shardex.registry.registry.MAX_SIGNER_MANIFEST_BYTES", 3 * len(first.signed.payload))
+    await publish_manifest(plane, first)
+    results = await asyncio.gather(*(publish_manifest(plane, each) for each in later), return_exceptions=True)
+    refused = [each for each, result in zip(later, results, strict=True) if isinstance(result, TooLargeError)]
+    assert len(refused) == 4
+    await plane.revoke(Revocation(RevocationKind.MANIFEST, first.manifest_id))
+    await publish_manifest(plane, refused[0])

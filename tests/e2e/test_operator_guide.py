@@ -200,3 +200,22 @@ def test_join_replaces_only_the_options_that_are_given(tmp_path, monkeypatch):
         roles.join_cooperative(data_directory=tmp_path / "member", **options)
         config = load_config(tmp_path / "member")
         assert (config.advertised_host, config.listen_port, config.swarm_port) == expected
+
+
+def test_provisioning_another_host_into_one_directory_needs_move(tmp_path):
+    run_shardex("init", "--data-dir", tmp_path, "--coordinator", "127.0.0.1:8401")
+    arguments = ("provision", "replica", "--cluster", tmp_path, "--output-dir", tmp_path / "replica", "--address")
+    run_shardex(*arguments, "a.invalid:8404")
+    assert "--move" in run_shardex(*arguments, "b.invalid:8404", expected_status=1)
+    assert load_config(tmp_path / "replica").advertised_host == "a.invalid"
+    run_shardex(*arguments, "b.invalid:8404", "--move")
+
+
+def test_join_options_override_the_environment(tmp_path, monkeypatch):
+    run_shardex("init", "--data-dir", tmp_path, "--coordinator", "127.0.0.1:8401")
+    configs = []
+    monkeypatch.setattr(roles, "run_node", lambda config, *_: configs.append(config))
+    monkeypatch.setenv("SHARDEX_NODE_MEMBER_NICENESS", "19")
+    invitation = run_shardex("invite", "--cluster", tmp_path).strip()
+    roles.join_cooperative(invitation, tmp_path / "member", assignments=["member_niceness=15"])
+    assert [config.member_niceness for config in configs] == [15]

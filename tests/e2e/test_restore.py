@@ -36,12 +36,15 @@ async def test_restore_keeps_credit_and_undoes_no_revocation_or_conviction(tmp_p
     assert "not empty" in run_shardex("store", "restore", *arguments, expected_status=1)
     for path in options.data_directory.glob("store.sqlite*"):
         path.unlink()
-    run_shardex("store", "restore", *arguments)
+    assert "2 API keys and 0 unused invitations have expired" in run_shardex("store", "restore", *arguments)
 
     async with start_local_cluster(options) as cluster:
         assert await cluster.registry.revocations.get(revocation.key)
         assert await cluster.registry.convictions.get(convicted_id)
         async with ApiClient(cluster.description.api_urls, description.admin_key) as client:
+            with pytest.raises(ApiError, match="expired"):
+                await complete_prompt(client, "standin-0")
+        async with ApiClient(cluster.description.api_urls, cluster.description.admin_key) as client:
             with pytest.raises(ApiError, match="HTTP 410"):
                 await complete_prompt(client, "standin-1")
             for completion in (saved_completion, await complete_prompt(client, "standin-0")):
@@ -59,3 +62,28 @@ async def test_services_and_commands_refuse_an_interrupted_restore(tmp_path):
         await registry.store.transact({}, {RESTORE_MARKER_KEY: b"digest"})
     assert "interrupted restore" in run_shardex("revoke", "--member", "0" * 64, "--force", *cluster, expected_status=1)
     assert "interrupted restore" in run_shardex("replica", "--data-dir", replica_directory, expected_status=1)
+
+
+@pytest.mark.parametrize(("arguments", "expected_state"), [((), "expired"), (("--keep-access",), "unused")])
+def test_restore_expires_unused_invitations_unless_nothing_changed(tmp_path, arguments, expected_state):
+    run_shardex("init", "--data-dir", tmp_path, "--coordinator", "127.0.0.1:8401")
+    run_shardex("invite", "--cluster", tmp_path)
+    run_shardex("store", "backup", tmp_path / "backup", "--data-dir", tmp_path)
+    (tmp_path / "store.sqlite").unlink()
+    run_shardex("store", "restore", tmp_path / "backup", "--data-dir", tmp_path, *arguments)
+    assert expected_state in run_shardex("invitation", "list", "--cluster", tmp_path)
+
+
+def test_operator_directory_takes_a_store_on_other_hosts_and_keeps_its_authority(tmp_path):
+    def create_store(first_port, **options):
+        nodes = [f"--node=127.0.0.1:{first_port + offset}" for offset in (0, 3, 6)]
+        return run_shardex("store", "init", "--output-dir", tmp_path, *nodes, **options)
+
+    create_store(2000)
+    run_shardex("init", "--data-dir", tmp_path, "--coordinator", "127.0.0.1:8401")
+    authority, credentials = ((tmp_path / name).read_text() for name in ("authority.key", "store-credentials.json"))
+    assert "already holds" in create_store(2000, expected_status=1)
+    create_store(3000)
+    assert "127.0.0.1:3000" in run_shardex("init", "--data-dir", tmp_path, "--coordinator", "127.0.0.1:8401")
+    assert (tmp_path / "authority.key").read_text() == authority
+    assert [path.read_text() for path in tmp_path.glob("previous-store-*/store-credentials.json")] == [credentials]

@@ -9,7 +9,7 @@ from shardex.errors import UnavailableError, VerificationError
 from shardex.store import checksums
 from shardex.store.etcd import create_put_operation, open_channel
 from shardex.store.etcd_database import EtcdDatabase
-from shardex.store.interface import Selector
+from shardex.store.interface import ROLLBACK_KEY, Selector
 from tests.store.test_etcd_faults import cluster, copy_disk, damage_disk, read_keys, wait_for_log, write_key
 
 __all__ = ["cluster"]
@@ -150,3 +150,5 @@ async def test_reset_membership_gives_every_node_the_survivors_last_write(cluste
     cluster.start_nodes(0, arguments=["--override-guard", "reset-membership"])
     cluster.start_nodes(1, 2)
     await assert_value_is_intact_everywhere(cluster)
+    await wait_for_log(cluster, 0, "store node is serving")
+    assert await read_keys(cluster, 1) == {"balance", ROLLBACK_KEY}

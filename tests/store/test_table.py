@@ -5,6 +5,7 @@ import pytest
 from shardex.errors import InvalidInputError, UnavailableError
 from shardex.store import table as table_module
 from shardex.store.connect import open_store
+from shardex.store.interface import ROLLBACK_KEY
 from shardex.store.table import Table, Transaction, mirror_tables, refresh_tables
 from tests.support import wait_until
 
@@ -189,3 +190,12 @@ async def test_mirror_recovers_a_write_that_the_watch_omits(etcd_store, start_mi
     if has_later_write:
         await Table(etcd_store, "table", int).put("later", 2)
     await wait_until(lambda: mirror.rows.get("omitted") == 1)
+
+
+async def test_mirror_drops_lost_rows_although_the_revision_has_caught_up(sqlite_store):
+    table = Table(sqlite_store, "table", int)
+    await table.write({"kept": 1, "lost": 2})
+    await table.refresh()
+    await sqlite_store.transact({}, {ROLLBACK_KEY: b"random"}, [table.get_store_key("lost")])
+    await refresh_tables(sqlite_store, [table])
+    assert table.rows == {"kept": 1}

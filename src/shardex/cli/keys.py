@@ -33,7 +33,7 @@ from shardex.errors import InsufficientCreditError, InvalidInputError
 from shardex.ledger.records import TREASURY_ACCOUNT_ID
 from shardex.node.config import load_config
 from shardex.node.directory import NodeDirectory
-from shardex.node.enrolment import accept_invitation, call_coordinator_once, enrol_node
+from shardex.node.enrolment import accept_invitation, call_coordinator_once, enrol_node, replace_invitation
 from shardex.node.messages import ReplaceMemberApiKey
 from shardex.registry.access import compute_secret_digest, generate_api_key, list_account_ids
 from shardex.registry.records import ApiKeyRecord
@@ -154,6 +154,7 @@ def claim_member_api_key(
 @publisher_key_app.command("enrol")
 def enrol_publisher(invitation: str, data_directory: DataDirectoryOption) -> None:
     """Create a publisher key in DIR, and enrol it with an invitation from `shardex invite --role publisher`."""
+    run_async(replace_invitation(data_directory, Role.PUBLISHER, invitation))
     signer_id = accept_invitation(data_directory, Role.PUBLISHER, invitation, {"outbound_only": True})
     run_async(enrol_node(NodeDirectory(data_directory), load_config(data_directory)))
     cluster_path = Path(data_directory, CLUSTER_FILE_NAME)

@@ -7,7 +7,7 @@ from typing import Annotated, Any
 import typer
 
 from shardex.cli.node_main import run_node
-from shardex.cli.options import DEFAULT_MEMBER_DIRECTORY, DataDirectoryOption, SetOption
+from shardex.cli.options import DEFAULT_MEMBER_DIRECTORY, DataDirectoryOption, SetOption, run_async
 from shardex.errors import InvalidInputError
 from shardex.files import read_text_file
 from shardex.node.config import (
@@ -20,7 +20,7 @@ from shardex.node.config import (
     update_config,
 )
 from shardex.node.directory import NodeDirectory
-from shardex.node.enrolment import accept_invitation
+from shardex.node.enrolment import accept_invitation, replace_invitation
 from shardex.trust.identity import Role
 
 DEFAULT_MEMBER_PORT = 8410
@@ -65,12 +65,13 @@ def join_cooperative(
     settings |= parse_assignments(assignments or [])
     if invitation:
         text = read_text_file(Path(invitation[1:]).expanduser()) if invitation.startswith("@") else invitation
+        run_async(replace_invitation(data_directory, Role.MEMBER, text))
         accept_invitation(data_directory, Role.MEMBER, text, settings)
     elif is_new:
         raise InvalidInputError(f"{data_directory} holds no member; give the INVITATION from the co-op's operator")
     else:
         update_config(data_directory, Role.MEMBER, settings)
-    _run_role(Role.MEMBER, data_directory, None)
+    _run_role(Role.MEMBER, data_directory, None, settings)
 
 
 def run_member(data_directory: DataDirectoryOption, assignments: SetOption = None) -> None:
@@ -104,8 +105,10 @@ def _parse_limit(option: str, text: str | None, minimum: str, example: str) -> i
     return size_bytes
 
 
-def _run_role(role: Role, data_directory: Path, assignments: list[str] | None) -> None:
-    config = load_config(data_directory, parse_assignments(assignments or []))
+def _run_role(
+    role: Role, data_directory: Path, assignments: list[str] | None, settings: dict[str, Any] | None = None
+) -> None:
+    config = load_config(data_directory, settings or parse_assignments(assignments or []))
     if config.role != role:
         raise InvalidInputError(f"{data_directory} belongs to role={config.role}, not role={role}")
     if role == Role.MEMBER and sys.stdout.isatty():

@@ -22,6 +22,7 @@ from shardex.node.config import (
     CONFIG_FILE_NAME,
     NodeConfig,
     create_config,
+    format_address,
     parse_address,
     parse_assignments,
     read_config_file,
@@ -72,6 +73,9 @@ def provision_service(
     api_address: Annotated[
         str, typer.Option(metavar="HOST:PORT", help="Serves HTTPS unless on loopback. Default: 127.0.0.1:8400.")
     ] = "",
+    is_moved: Annotated[
+        bool, typer.Option("--move", help="Give the service in DIR another address. Never start its old copy again.")
+    ] = False,
     assignments: SetOption = None,
 ) -> None:
     """Write the data directory of a trusted node, to be copied to its machine. An existing identity is kept."""
@@ -91,6 +95,8 @@ def provision_service(
     was_provisioned = (output_directory / CONFIG_FILE_NAME).exists()
     saved_settings = read_config_file(output_directory) if was_provisioned else {"role": role.value}
     previous_api_url = create_config(saved_settings).get_api_url() if was_provisioned else ""
+    if was_provisioned and not is_moved:
+        _require_same_address(output_directory, create_config(saved_settings), create_config(saved_settings | settings))
     if role == ServiceRole.GATEWAY:
         _check_api_scheme(create_config(saved_settings | settings))
     operator = Operator.from_cluster_file(cluster_path)
@@ -110,6 +116,16 @@ def provision_service(
         write_cluster_file(locate_cluster_file(cluster_path), description)
     print(f"Provisioned {role} {node_id}")
     print(f"Copy {output_directory} to {host} and run: shardex {role} --data-dir DIR")
+
+
+def _require_same_address(directory: Path, saved: NodeConfig, config: NodeConfig) -> None:
+    """Two machines with one identity register as one service, so neither is a second copy."""
+    saved_address, address = (format_address(each.get_advertised_host(), each.listen_port) for each in (saved, config))
+    if address != saved_address:
+        raise InvalidInputError(
+            f"{directory} holds the identity of the {saved.role} at {saved_address}; "
+            f"choose another --output-dir for a new service, or pass --move to move this one to {address}"
+        )
 
 
 def _check_api_scheme(config: NodeConfig) -> None:

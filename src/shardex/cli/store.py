@@ -14,6 +14,8 @@ from shardex.cli.options import DataDirectoryOption, run_async
 from shardex.errors import InvalidInputError, NotFoundError
 from shardex.node.config import load_config, parse_address, parse_size
 from shardex.node.logs import configure_logging
+from shardex.registry.access import expire_uncertain_access
+from shardex.registry.registry import Registry
 from shardex.store.backup import BackupSummary, create_backup, restore_backup
 from shardex.store.connect import load_store_credentials, open_store
 from shardex.store.credentials import CREDENTIALS_FILE_NAME
@@ -25,6 +27,12 @@ from shardex.store.server.service import StoreNode
 from shardex.trust.identity import Role
 
 BACKUP_TIMEOUT_S = 120.0
+_REISSUE_STEPS = """\
+{} API keys and {} unused invitations have expired, because they may have been deleted or used after the backup.
+Balances are kept. Now:
+  - Create keys again, yours first: `shardex api-key create ACCOUNT --admin --save`. Members run `api-key claim`.
+  - Send new invitations, also to members and publishers that enrolled after the backup. They keep their keys.
+  - Repeat any later `service remove`, `publish` and `unpublish`."""
 
 app = typer.Typer(no_args_is_help=True, help="Run, back up and restore the store.")
 
@@ -51,6 +59,7 @@ def initialize_cluster(
         print(f"Copy {directory} to {node} and run: shardex store run --config-dir {directory.name} --data-dir DIR")
     print(f"Store URL: {cluster.url}")
     print(f"Client credentials: {output_directory / CREDENTIALS_FILE_NAME}")
+    print(f"Commands and services use this store once you run `shardex init --data-dir {output_directory}`.")
 
 
 @app.command("run")
@@ -89,10 +98,23 @@ def back_up_store(file: Path, data_directory: TrustedDirectoryOption) -> None:
 
 
 @app.command("restore")
-def restore_store(file: Path, data_directory: TrustedDirectoryOption) -> None:
+def restore_store(
+    file: Path,
+    data_directory: TrustedDirectoryOption,
+    keeps_access: Annotated[
+        bool, typer.Option("--keep-access", help="Keep keys and invitations valid: nothing changed after the backup.")
+    ] = False,
+) -> None:
     """Copy FILE into an empty store. Stop the coordinators, gateways and replicas first."""
-    summary = run_async(_transfer_backup(restore_backup, _get_store_url(data_directory), data_directory, file))
-    print(f"Restored {summary.key_count} keys from {file}")
+
+    async def restore_and_expire_access(store: Store, path: Path) -> BackupSummary:
+        summary = await restore_backup(store, path, is_rollback=not keeps_access)
+        print(f"Restored {summary.key_count} keys from {file}")
+        if not keeps_access:
+            print(_REISSUE_STEPS.format(*await expire_uncertain_access(Registry(store))))
+        return summary
+
+    run_async(_transfer_backup(restore_and_expire_access, _get_store_url(data_directory), data_directory, file))
 
 
 async def _transfer_backup(

@@ -3,6 +3,7 @@
 import asyncio
 import enum
 import logging
+import os
 import tempfile
 from pathlib import Path
 from typing import Annotated
@@ -12,12 +13,18 @@ import typer
 from shardex.cli.node_main import run_until_signal
 from shardex.cli.options import DataDirectoryOption, SetOption
 from shardex.cluster.description import CLUSTER_FILE_NAME, ClusterDescription, write_cluster_file
-from shardex.cluster.members import BehaviorCounts, list_member_settings, parse_behavior, start_members
+from shardex.cluster.members import (
+    BehaviorCounts,
+    assign_member_indexes,
+    list_member_settings,
+    parse_behavior,
+    start_members,
+)
 from shardex.cluster.options import LocalClusterOptions, merge_saved_options
 from shardex.cluster.processes import open_node_group
 from shardex.errors import InvalidInputError
 from shardex.files import read_text_file
-from shardex.node.config import parse_assignments
+from shardex.node.config import ENVIRONMENT_PREFIX, parse_assignments
 from shardex.trust.identity import Role
 
 logger = logging.getLogger(__name__)
@@ -85,7 +92,7 @@ def run_local_cluster(
         "drift": drift,
         "replica_budget": replica_budget,
         "behaviors": _parse_behaviors(behaviors),
-        "node_settings": assignments and parse_assignments(assignments),
+        "node_settings": assignments and _parse_node_settings(assignments),
     }
     options = merge_saved_options(data_directory, {key: value for key, value in given.items() if value is not None})
     _print_progress_messages()
@@ -118,18 +125,29 @@ def run_member_group(
     if not invitations:
         raise InvalidInputError(f"{invitations_path} holds no invitation")
     settings = list_member_settings(
-        len(invitations), outbound_only or 0, _parse_behaviors(behaviors), parse_assignments(assignments or [])
+        len(invitations), outbound_only or 0, _parse_behaviors(behaviors), _parse_node_settings(assignments or [])
     )
 
     async def serve() -> None:
         async with open_node_group(data_directory.absolute()) as group:
-            nodes = await start_members(group, dict(enumerate(settings)), dict(enumerate(invitations)))
+            indexes = assign_member_indexes(group, invitations)
+            nodes = await start_members(
+                group, dict(zip(indexes, settings, strict=True)), dict(zip(indexes, invitations, strict=True))
+            )
             write_cluster_file(data_directory / CLUSTER_FILE_NAME, ClusterDescription(nodes=nodes))
             logger.info("Started %d members; see %s", len(nodes), data_directory / CLUSTER_FILE_NAME)
             await asyncio.Event().wait()
 
     _print_progress_messages()
     run_until_signal(serve())
+
+
+def _parse_node_settings(assignments: list[str]) -> dict[str, str]:
+    """Nodes read these from config.toml, so also remove the variables that they would inherit and prefer."""
+    settings = parse_assignments(assignments)
+    for key in settings:
+        os.environ.pop(ENVIRONMENT_PREFIX + key.upper(), None)
+    return settings
 
 
 def _parse_behaviors(texts: list[str] | None) -> BehaviorCounts:

@@ -178,7 +178,9 @@ class LocalCluster:
         wire_dtype = previous.content.contract.wire_dtype if previous else None
         options = PackingOptions(quantization=self.options.quantization, wire_dtype=wire_dtype)
         if self.options.draft_model and name in self.options.models:
-            draft_directory = await asyncio.to_thread(resolve_model_directory, self.options.draft_model)
+            draft_directory = await asyncio.to_thread(
+                resolve_model_directory, self.options.get_model_source(self.options.draft_model)
+            )
             options = options._replace(draft_directory=draft_directory)
         try:
             manifest = await publish_model(node, directory, name, options, is_immediate=True)
@@ -235,7 +237,10 @@ async def start_local_cluster(options: LocalClusterOptions) -> AsyncIterator[Loc
 
 
 async def _prepare_model_directories(options: LocalClusterOptions) -> dict[str, Path]:
-    directories = {name: await asyncio.to_thread(resolve_model_directory, name) for name in options.models}
+    directories = {
+        name: await asyncio.to_thread(resolve_model_directory, options.get_model_source(name))
+        for name in options.models
+    }
     for index in range(options.get_standin_count()):
         name = get_standin_name(index)
         directories[name] = options.data_directory / "models" / name

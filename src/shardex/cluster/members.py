@@ -1,6 +1,7 @@
 """Starts many members on one machine."""
 
 import asyncio
+import itertools
 from collections.abc import Mapping, Sequence
 from typing import Any
 
@@ -12,6 +13,7 @@ from shardex.node.config import update_config
 from shardex.node.directory import NodeDirectory
 from shardex.node.enrolment import accept_invitation
 from shardex.trust.identity import Role
+from shardex.trust.invitation import decode_invitation
 
 # New members start as earlier ones get their first lease, so that their handshakes do not starve the coordinators.
 MAX_STARTING_MEMBER_COUNT = 32
@@ -48,6 +50,17 @@ def list_member_settings(
 
 def needs_invitation(group: NodeGroup, index: int) -> bool:
     return not NodeDirectory(group.get_directory(Role.MEMBER, index)).certificate_path.exists()
+
+
+def assign_member_indexes(group: NodeGroup, invitations: Sequence[str]) -> list[int]:
+    """Return the index of the member that has saved each invitation, or an unused index."""
+    saved_indexes = {}
+    for path in group.list_directories(Role.MEMBER):
+        if invitation := NodeDirectory(path).load_invitation():
+            saved_indexes[invitation.secret] = int(path.name.rpartition("-")[2])
+    new_indexes = itertools.count(max(saved_indexes.values(), default=-1) + 1)
+    secrets = [decode_invitation(text).secret for text in invitations]
+    return [saved_indexes.pop(secret) if secret in saved_indexes else next(new_indexes) for secret in secrets]
 
 
 async def start_members(

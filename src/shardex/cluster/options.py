@@ -12,6 +12,7 @@ from shardex.files import write_atomically
 from shardex.manifest.schema import Quantization
 
 _OPTIONS_FILE_NAME = "options.json"
+_ASSIGNED_KEYS = {"cell", "coordinators", "drift", "listen_port"}
 
 
 class LocalClusterOptions(Struct, frozen=True):
@@ -34,14 +35,20 @@ class LocalClusterOptions(Struct, frozen=True):
     behaviors: tuple[tuple[int, str], ...] = ()  # (member count, specification).
     node_settings: dict[str, Any] = {}  # Configuration keys for every node.
     quantization: Quantization | None = None  # Of every model.
+    model_paths: dict[str, str] = {}  # The absolute path of each directory among `models` and `draft_model`.
 
     def __post_init__(self) -> None:
         if self.replica_budget is not None:
             derive_rates(self.replica_budget)
+        if keys := _ASSIGNED_KEYS & self.node_settings.keys():
+            raise InvalidInputError(f"--set {min(keys)} does not apply: `up` assigns that key to each node")
         if not 0 <= self.drift < 1:
             raise InvalidInputError(f"--drift {self.drift} must be in [0, 1)")
         if self.gateway_count is not None and self.gateway_count < self.cell_count:
             raise InvalidInputError(f"--gateways {self.gateway_count} is less than --cells {self.cell_count}")
+
+    def get_model_source(self, name: str) -> str:
+        return self.model_paths.get(name, name)
 
     def get_standin_count(self) -> int:
         return int(not self.models) if self.standin_count is None else self.standin_count
@@ -56,7 +63,13 @@ def merge_saved_options(data_directory: Path, given: dict[str, Any]) -> LocalClu
     path = data_directory / _OPTIONS_FILE_NAME
     try:
         saved = msgspec.json.decode(path.read_bytes(), type=dict[str, Any]) if path.exists() else {}
+        for key in _ASSIGNED_KEYS:  # An earlier release saved and ignored them.
+            saved.get("node_settings", {}).pop(key, None)
         values = {**saved, "replica_budget": None, **given, "data_directory": data_directory}
+        values["node_settings"] = saved.get("node_settings", {}) | given.get("node_settings", {})
+        given_names = filter(None, [*given.get("models", ()), given.get("draft_model")])
+        given_paths = {name: str(Path(name).absolute()) for name in given_names if Path(name).is_dir()}
+        values["model_paths"] = saved.get("model_paths", {}) | given_paths
         return msgspec.convert(values, LocalClusterOptions, dec_hook=lambda _, value: Path(value))
     except msgspec.DecodeError as error:
         raise InvalidInputError(f"invalid options in {path}: {error}") from None

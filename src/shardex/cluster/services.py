@@ -8,7 +8,7 @@ from shardex.cluster.operator import Operator
 from shardex.cluster.options import LocalClusterOptions
 from shardex.cluster.processes import LOOPBACK_HOST, NodeGroup, PortAllocator
 from shardex.errors import InvalidInputError
-from shardex.node.config import CONFIG_FILE_NAME, format_address, read_config_file
+from shardex.node.config import CONFIG_FILE_NAME, create_config, format_address, read_config_file
 from shardex.node.runtime import create_service_record
 from shardex.registry.records import ServiceRecord
 from shardex.store.server.config import CLUSTER_SIZE, StoreNodeAddress
@@ -58,7 +58,10 @@ def provision_services(
             settings = compute_service_limits(role, count) | options.node_settings
             settings["listen_port"] = ports.allocate_port(saved.get("listen_port", 0))
             if role == Role.GATEWAY:
-                settings["api_port"] = ports.allocate_port(saved.get("api_port", 0))
+                first_port = create_config({"role": role, "api_port": settings.get("api_port", 0)}).api_port
+                settings["api_port"] = (
+                    first_port + index if first_port else ports.allocate_port(saved.get("api_port", 0))
+                )
                 settings["cell"] = index % options.cell_count
             plans.append((role, directory, settings))
     coordinators = [

@@ -1,5 +1,6 @@
 """Issues certificates: for an invitation, as a renewal, and for a replica's audit identity."""
 
+import datetime
 import logging
 import time
 
@@ -11,7 +12,7 @@ from shardex.registry.registry import Registry
 from shardex.tasks import ConcurrencyLimiter
 from shardex.transport.connection import Connection
 from shardex.transport.endpoint import Endpoint
-from shardex.trust.certificates import Authority
+from shardex.trust.certificates import CERTIFICATE_VALIDITY, Authority
 from shardex.trust.identity import ENROLLED_ROLES, Role, verify_signature
 from shardex.trust.revocation import Revocation, RevocationKind
 
@@ -40,6 +41,13 @@ class EnrolmentService:
         if role == Role.PUBLISHER:
             await self._registry.publishers.insert(request.node_id, PublisherRecord(time.time()))
         logger.info("enrolled %s %s from %s", role, request.node_id, connection.peer_host)
+        conviction = self._registry.convictions.rows.get(request.node_id)
+        if conviction and self._authority.chain_pem:
+            # A rotation ended the certificate with which it fetches its evidence. This one lasts no longer than that.
+            validity = CERTIFICATE_VALIDITY - datetime.timedelta(seconds=time.time() - conviction.convicted_at_s)
+            if validity > datetime.timedelta():
+                issued = self._authority.issue_certificate(request.node_id, role, validity)
+                return IssuedCertificate(*issued, self._authority_pem)
         return self._issue_certificate(request.node_id, role)
 
     async def _renew_certificate(self, connection: Connection, request: RenewCertificate) -> IssuedCertificate:

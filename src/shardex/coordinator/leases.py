@@ -8,8 +8,9 @@ from collections.abc import Iterable
 from typing import NoReturn
 
 from shardex.clock import get_monotonic_s, get_tick_delay_s
-from shardex.errors import OverloadedError, UnavailableError, VerificationError
+from shardex.errors import OverloadedError, UnavailableError
 from shardex.node.messages import LeaseGrant, PushRevocations, RenewLease, RestoreRevocations
+from shardex.registry.access import expire_uncertain_access
 from shardex.registry.registry import Registry
 from shardex.store.table import refresh_tables
 from shardex.transport.connection import Connection
@@ -28,7 +29,7 @@ from shardex.trust.revocation import (
 logger = logging.getLogger(__name__)
 
 READ_INTERVAL_S = 0.2
-_RESTORED_REASON = "convicted before the store was restored from a backup, which lacks the evidence"
+_RESTORED_REASON = "convicted before the store was restored from a backup or an older disk, which lacks the evidence"
 
 
 class RevocationLog:
@@ -68,7 +69,7 @@ class LeaseService:
         self._registry = registry
         self._authority_id = authority.node_id
         self._log = RevocationLog(authority)
-        self._logged_row_count = 0
+        self._logged_state = (0, 0)
         self._waiters: dict[Connection, asyncio.Future[UnavailableError | None]] = {}
         self._has_waiters = asyncio.Event()
         self._restore_lock = asyncio.Lock()
@@ -79,16 +80,21 @@ class LeaseService:
 
     async def run(self, saved_revocations: list[SignedRevocation]) -> NoReturn:
         """`saved_revocations`, from this coordinator's disk, are in the store before the first lease is granted."""
-        saved_revocations = list(filter(self._is_signed_by_authority, saved_revocations))
+        # They are not verified: the authority that signed them may have been rotated since.
+        known_revocations = [signed.revocation for signed in saved_revocations]
+        handled_rollback_revision = 0
         while True:
             self._has_waiters.clear()
             waiters, self._waiters = self._waiters, {}
             failure = None
             try:
                 await self._refresh_revocations()
-                if saved_revocations:
-                    await self._restore_revocations(saved_revocations)
-                    saved_revocations = []
+                rollback_revision = self._registry.revocations.rollback_revision
+                if rollback_revision != handled_rollback_revision:
+                    await self._expire_access()
+                    known_revocations = [*known_revocations, *(signed.revocation for signed in self._log.entries)]
+                await self._restore_revocations(known_revocations)
+                known_revocations, handled_rollback_revision = [], rollback_revision
                 self._push_new_revocations()
             except UnavailableError as error:
                 logger.warning("cannot read revocations, so no lease is granted: %s", error)
@@ -98,13 +104,9 @@ class LeaseService:
             await asyncio.sleep(get_tick_delay_s(READ_INTERVAL_S, time.time()))
             await self._has_waiters.wait()
 
-    def _is_signed_by_authority(self, signed: SignedRevocation) -> bool:
-        """False for a revocation that was saved before a rotation of the authority."""
-        try:
-            verify_revocation(signed, self._authority_id)
-        except VerificationError:
-            return False
-        return True
+    async def _expire_access(self) -> None:
+        if any(counts := await expire_uncertain_access(self._registry)):
+            logger.warning("the store lost writes, so %d API keys and %d invitations expired; reissue them", *counts)
 
     async def _refresh_revocations(self) -> None:
         await refresh_tables(self._registry.store, [self._registry.revocations, self._registry.convictions])
@@ -129,10 +131,12 @@ class LeaseService:
 
     def _push_new_revocations(self, *_: object) -> None:
         revocations, convictions = self._registry.revocations, self._registry.convictions
-        row_count = len(revocations.rows) + len(convictions.rows)  # These tables only grow.
-        if row_count == self._logged_row_count:
+        # These tables only grow, until the store loses writes.
+        row_count = len(revocations.rows) + len(convictions.rows)
+        state = row_count, revocations.rollback_revision + convictions.rollback_revision
+        if state == self._logged_state:
             return
-        self._logged_row_count = row_count
+        self._logged_state = state
         # Revision order makes the logs of all coordinators agree, so each recognises the others' prefixes.
         by_revision = sorted(
             itertools.chain(
@@ -152,14 +156,15 @@ class LeaseService:
         if self._restore_lock.locked():
             raise OverloadedError("another node's revocations are being restored")
         async with self._restore_lock:
-            await self._restore_revocations(request.revocations)
+            missing = {signed for signed in request.revocations if not self._registry.has_revocation(signed.revocation)}
+            for signed in missing:
+                verify_revocation(signed, self._authority_id)
+            await self._restore_revocations([signed.revocation for signed in missing])
 
-    async def _restore_revocations(self, revocations: list[SignedRevocation]) -> None:
-        registry = self._registry
-        missing = {signed for signed in revocations if not registry.has_revocation(signed.revocation)}
-        for signed in missing:
-            verify_revocation(signed, self._authority_id)
-            logger.warning("the store lacks revocation %s, which a node has seen; restoring it", signed.revocation.key)
-            await registry.revoke(signed.revocation, _RESTORED_REASON)
+    async def _restore_revocations(self, revocations: list[Revocation]) -> None:
+        missing = {revocation for revocation in revocations if not self._registry.has_revocation(revocation)}
+        for revocation in missing:
+            logger.warning("the store lacks revocation %s, which a node has seen; restoring it", revocation.key)
+            await self._registry.revoke(revocation, _RESTORED_REASON)
         if missing:
             await self._refresh_revocations()

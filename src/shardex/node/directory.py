@@ -13,10 +13,12 @@ from blake3 import blake3
 from msgspec import Struct
 
 from shardex.errors import InvalidInputError, UnavailableError
-from shardex.files import write_atomically
+from shardex.files import read_text_file, write_atomically
+from shardex.node.config import format_address
 from shardex.transport.endpoint import Credentials
 from shardex.transport.messages import NodeAddress
 from shardex.trust.identity import Identity
+from shardex.trust.invitation import Invitation, decode_invitation, encode_invitation
 from shardex.trust.revocation import SignedRevocation
 
 if TYPE_CHECKING:
@@ -88,10 +90,17 @@ class NodeDirectory:
 
     def save_certificate(self, identity: Identity, certificate_pem: str, expires_at_s: float) -> None:
         """Write the certificate and its key. PEM parsers skip the first line, which members read in place of X.509."""
-        key_text = base64.b64encode(_PKCS8_PREFIX + identity.seed).decode()
-        key_pem = f"-----BEGIN PRIVATE KEY-----\n{key_text}\n-----END PRIVATE KEY-----\n"
+        key_pem = f"-----BEGIN PRIVATE KEY-----\n{_encode_private_key(identity)}\n-----END PRIVATE KEY-----\n"
         content = f"{_EXPIRY_PREFIX}{expires_at_s:.0f}\n{certificate_pem}{key_pem}"
         write_atomically(self.certificate_path, content.encode())
+
+    def require_matching_certificate(self) -> None:
+        """Peers would know the node by its certificate, while it signs and checks tickets with `identity_path`."""
+        if _encode_private_key(self.load_or_create_identity()).encode() not in self.certificate_path.read_bytes():
+            raise InvalidInputError(
+                f"{self.identity_path} is not the key of {self.certificate_path}. If the key is damaged, restore it "
+                f"from your backup; if you replaced it, or the certificate is damaged, delete {self.certificate_path}"
+            )
 
     def read_certificate_expiry_s(self) -> float:
         """Return the Unix time at which the certificate expires, or 0 if it is absent or damaged."""
@@ -102,6 +111,13 @@ class NodeDirectory:
 
     def save_invitation(self, invitation_text: str) -> None:
         write_atomically(self.invitation_path, invitation_text.encode())
+
+    def load_invitation(self) -> Invitation | None:
+        """Return None if the file is absent or damaged."""
+        try:
+            return decode_invitation(read_text_file(self.invitation_path))
+        except (FileNotFoundError, InvalidInputError):
+            return None
 
     def load_authority(self) -> "Authority":
         from shardex.trust.certificates import Authority  # Members never load X.509 code.
@@ -131,7 +147,16 @@ class NodeDirectory:
         return saved
 
     def save_trust(self, saved: SavedTrust) -> None:
+        """Also keep the invitation's addresses current: with the key, it is all that a member copies when it moves."""
         write_atomically(self.trust_path, msgspec.msgpack.encode(saved))
+        addresses = [format_address(address.host, address.port) for address in saved.coordinators]
+        if (invitation := self.load_invitation()) and not set(addresses) <= set(invitation.coordinators):
+            coordinators = tuple(dict.fromkeys([*addresses, *invitation.coordinators]))
+            self.save_invitation(encode_invitation(msgspec.structs.replace(invitation, coordinators=coordinators)))
+
+
+def _encode_private_key(identity: Identity) -> str:
+    return base64.b64encode(_PKCS8_PREFIX + identity.seed).decode()
 
 
 def save_key(path: Path, identity: Identity) -> None:

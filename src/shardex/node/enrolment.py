@@ -8,7 +8,7 @@ from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
 
-from shardex.errors import InvalidInputError, UnavailableError
+from shardex.errors import InvalidInputError, UnauthorizedError, UnavailableError
 from shardex.files import read_text_file, write_atomically
 from shardex.node.config import NodeConfig, parse_address, update_config
 from shardex.node.directory import NodeDirectory
@@ -16,7 +16,7 @@ from shardex.node.messages import ENROLMENT_DOMAIN, Enrol, PushRevocations
 from shardex.transport.endpoint import Credentials, Endpoint
 from shardex.transport.messages import Request, ResponseT
 from shardex.trust.identity import Role
-from shardex.trust.invitation import decode_invitation
+from shardex.trust.invitation import Invitation, decode_invitation
 
 logger = logging.getLogger(__name__)
 
@@ -32,8 +32,7 @@ def accept_invitation(data_directory: Path, role: Role, invitation_text: str, se
     directory = NodeDirectory(data_directory)
     is_enrolled = directory.read_certificate_expiry_s() > time.time()
     # After a rotation, the saved invitation names an authority that must not be trusted again.
-    saved_text = read_text_file(directory.invitation_path) if directory.invitation_path.exists() else ""
-    is_saved = saved_text.strip() == invitation_text.strip()
+    is_saved = is_invitation_saved(directory, invitation)
     if is_enrolled and not is_saved and directory.authority_path.read_text() != invitation.authority_pem:
         raise InvalidInputError(f"{data_directory} belongs to another co-op; choose another --data-dir")
     update_config(data_directory, role, {"coordinators": invitation.coordinators, **settings})
@@ -41,6 +40,28 @@ def accept_invitation(data_directory: Path, role: Role, invitation_text: str, se
         directory.authority_path.unlink(missing_ok=True)
         directory.save_invitation(invitation_text)
     return directory.load_or_create_identity().node_id
+
+
+def is_invitation_saved(directory: NodeDirectory, invitation: Invitation) -> bool:
+    saved = directory.load_invitation()
+    return saved is not None and saved.secret == invitation.secret
+
+
+async def replace_invitation(data_directory: Path, role: Role, invitation_text: str) -> None:
+    """Redeem a new invitation for an enrolled key, whose own a restored store may lack. Call `accept_invitation` next.
+
+    The directory's authority authenticates the coordinator, so an invitation to another co-op changes nothing.
+    """
+    directory, invitation = NodeDirectory(data_directory), decode_invitation(invitation_text)
+    is_enrolled = directory.read_certificate_expiry_s() > time.time()
+    if is_enrolled and invitation.role == role and not is_invitation_saved(directory, invitation):
+        directory.require_matching_certificate()
+        try:
+            await _redeem_invitation(directory, NodeConfig(role=role, coordinators=invitation.coordinators), invitation)
+        except (UnauthorizedError, UnavailableError) as error:
+            logger.warning("keeping the saved invitation, because the new one failed: %s", error)
+        else:
+            directory.save_invitation(invitation_text)
 
 
 async def ensure_certificate(directory: NodeDirectory, config: NodeConfig) -> None:
@@ -57,11 +78,15 @@ async def ensure_certificate(directory: NodeDirectory, config: NodeConfig) -> No
             logger.warning("enrolment failed: %s", error)
             await asyncio.sleep(delay_s * random.uniform(0.5, 1.0))
             delay_s = min(2 * delay_s, MAX_RETRY_DELAY_S)
+    directory.require_matching_certificate()
 
 
 async def enrol_node(directory: NodeDirectory, config: NodeConfig) -> None:
     """Redeem the saved invitation, and save the certificate."""
-    invitation = decode_invitation(read_text_file(directory.invitation_path))
+    await _redeem_invitation(directory, config, decode_invitation(read_text_file(directory.invitation_path)))
+
+
+async def _redeem_invitation(directory: NodeDirectory, config: NodeConfig, invitation: Invitation) -> None:
     identity = directory.load_or_create_identity()
     request = Enrol(invitation.secret, identity.node_id, identity.sign(ENROLMENT_DOMAIN, invitation.secret.encode()))
     if not directory.authority_path.exists():

@@ -23,7 +23,7 @@ from shardex.node.resources import measure_peak_memory_bytes
 from shardex.registry.records import ServiceRecord
 from shardex.swarm.limits import TransferLimits
 from shardex.swarm.service import Swarm
-from shardex.tasks import retry_until_available, run_periodically, run_together, start_task
+from shardex.tasks import retry_until_available, run_periodically, run_together, start_task, wait_for_event
 from shardex.transport.allowance import MAX_REVOKED_INCOMPLETE_BYTES
 from shardex.transport.connection import Connection
 from shardex.transport.endpoint import Credentials, Endpoint
@@ -128,23 +128,35 @@ class Node:
             self._is_authority_rotated.set()
 
     async def _follow_rotations(self) -> None:
-        """Enrol again under a new authority, and stop trusting the previous one."""
+        """Enrol again once the certificate has expired, or under a new authority, which replaces the previous one."""
         while True:
-            await self._is_authority_rotated.wait()
+            await wait_for_event(self._is_authority_rotated, ROTATION_RETRY_DELAY_S)
+            if self._is_authority_rotated.is_set():
+                cause = "the authority was rotated"
+            elif self._has_certificate_expired():
+                cause = "the certificate has expired"
+            else:
+                continue
             try:
                 if not self.directory.invitation_path.exists():
                     raise InvalidInputError("this node has no invitation; run `shardex provision` on its directory")
                 await enrol_node(self.directory, self.config)
+            except UnauthorizedError as error:  # As at a start, since no retry can succeed.
+                raise UnauthorizedError(f"{cause}, and enrolment was refused: {error}") from None
             except (ShardexError, OSError) as error:
-                logger.warning("the authority was rotated, and enrolment failed: %s", error)
+                logger.warning("%s, and enrolment failed: %s", cause, error)
             else:
                 logger.warning("the authority is now %s", self.directory.compute_authority_fingerprint())
                 self.endpoint.set_credentials(self.directory.load_credentials())
                 self.link.refresh_signatures()
                 for connection in list(self.endpoint.connections):
-                    connection.close("the authority was rotated")
+                    connection.close(cause)
             await asyncio.sleep(ROTATION_RETRY_DELAY_S * random.uniform(0.5, 1.0))
             self._is_authority_rotated.clear()
+
+    def _has_certificate_expired(self) -> bool:
+        """The file is read only without a lease: an open connection, which renews both, outlives a certificate."""
+        return not self.trust.has_lease and self.directory.read_certificate_expiry_s() <= time.time()
 
     def _restrict_revoked_peers(self) -> None:
         for connection in list(self.endpoint.connections):
@@ -225,6 +237,8 @@ class Node:
 
     async def _renew_certificate(self) -> None:
         """Replace the certificate if it is due. Open connections are unaffected."""
+        if self.trust.is_convicted(self.node_id):
+            return  # It would be refused.
         if self.directory.read_certificate_expiry_s() - time.time() < RENEW_CERTIFICATE_BEFORE_S:
             issued = await self.call_coordinator(RenewCertificate())
             try:

@@ -2,6 +2,8 @@
 
 import secrets
 import time
+from collections.abc import Callable
+from typing import TypeVar
 
 from blake3 import blake3
 from msgspec.structs import replace
@@ -9,9 +11,12 @@ from msgspec.structs import replace
 from shardex.errors import UnauthorizedError
 from shardex.registry.records import ApiKeyRecord, InvitationRecord
 from shardex.registry.registry import Registry
+from shardex.store.table import Table
 from shardex.trust.identity import Role
 
 _SECRET_SIZE_BYTES = 24
+_MAX_CLOCK_OFFSET_S = 7 * 86400.0  # As for certificates. An expiry must also hold on a service whose clock is slow.
+ExpiringRowT = TypeVar("ExpiringRowT", ApiKeyRecord, InvitationRecord)
 
 
 def compute_secret_digest(secret: str) -> str:
@@ -54,15 +59,37 @@ async def redeem_invitation(registry: Registry, secret: str, node_id: str) -> Ro
     def bind_invitation(record: InvitationRecord | None) -> InvitationRecord | None:
         nonlocal role
         if record is None:
-            raise UnauthorizedError("the invitation is unknown to this co-op, or was cancelled")
+            raise UnauthorizedError("the invitation is unknown to this co-op, or was cancelled; ask for a new one")
         role = record.role
         if record.node_id == node_id:
             return None
         if record.node_id is not None:
             raise UnauthorizedError("the invitation has already been used")
         if record.expires_at_s < time.time():
-            raise UnauthorizedError("the invitation has expired")
+            raise UnauthorizedError("the invitation has expired; ask for a new one")
         return replace(record, node_id=node_id)
 
     await registry.invitations.update(compute_secret_digest(secret), bind_invitation)
     return role
+
+
+async def expire_uncertain_access(registry: Registry) -> tuple[int, int]:
+    """Expire the API keys and unused invitations from before the store's last rollback, and return their counts.
+
+    The lost writes may have deleted or used any of them. A key's row stays, because a capped key's names its owner.
+    """
+    key_count = await _expire_rows(registry.api_keys, lambda key: True)
+    return key_count, await _expire_rows(registry.invitations, lambda invitation: invitation.node_id is None)
+
+
+async def _expire_rows(table: Table[ExpiringRowT], is_uncertain: Callable[[ExpiringRowT], bool]) -> int:
+    expires_at_s = time.time() - _MAX_CLOCK_OFFSET_S
+    while True:
+        await table.refresh()
+        rows = {
+            digest: replace(row, expires_at_s=expires_at_s)
+            for digest, row in table.rows.items()
+            if table.revisions[digest] < table.rollback_revision and is_uncertain(row)
+        }
+        if await table.replace_rows(rows):
+            return len(rows)

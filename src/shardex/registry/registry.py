@@ -6,7 +6,7 @@ from typing import Any
 
 from msgspec.structs import replace
 
-from shardex.errors import NotFoundError, RevokedError, UnauthorizedError
+from shardex.errors import NotFoundError, RevokedError, TooLargeError, UnauthorizedError
 from shardex.manifest.schema import SignedManifest, VerifiedManifest
 from shardex.manifest.signing import verify_manifest
 from shardex.registry.holdings import Holdings
@@ -28,11 +28,12 @@ from shardex.registry.records import (
 )
 from shardex.store.blob import get_blob, put_blob
 from shardex.store.interface import Store
-from shardex.store.table import Table, mirror_tables, refresh_tables
+from shardex.store.table import Table, Transaction, mirror_tables, refresh_tables
 from shardex.trust.identity import Role
 from shardex.trust.revocation import Revocation, RevocationKind
 
 MAX_REASON_LENGTH = 1000
+MAX_SIGNER_MANIFEST_BYTES = 16 << 20  # About 1,000 manifests of 140 GiB models.
 _SETTINGS_KEY = "current"
 
 
@@ -161,7 +162,9 @@ class Registry:
         model = ModelRecord(manifest.manifest_id, manifest.content.signer_id, time.time())
         await asyncio.gather(self.publishers.refresh(), self.revocations.refresh(), self.manifests.refresh())
         if model.signer_id not in self.publishers.rows:
-            raise UnauthorizedError(f"signer_id={model.signer_id} is not an enrolled publisher")
+            raise UnauthorizedError(
+                f"signer_id={model.signer_id} is not an enrolled publisher; enrol it with a new invitation"
+            )
         if self.is_revoked(model):
             raise RevokedError(f"manifest_id={model.manifest_id} or signer_id={model.signer_id} is revoked")
 
@@ -178,8 +181,25 @@ class Registry:
             return replace(model, previous_manifest_id=previous.manifest_id)
 
         replace_model(await self.models.get(name))  # Refuses before the manifest is stored.
-        await self.manifests.insert(manifest.manifest_id, manifest.signed)
+        await self._store_manifest(manifest)
         return (await self.models.update(name, replace_model) or model).previous_manifest_id
+
+    async def _store_manifest(self, manifest: VerifiedManifest) -> None:
+        """Manifests are never deleted, and coordinators are exempt from the store's quota, so each signer has one."""
+        signer_id = manifest.content.signer_id
+        while manifest.manifest_id not in self.manifests.rows:
+            stored = filter(None, map(self.get_unrevoked_manifest, self.manifests.rows))
+            size_bytes = sum(len(each.signed.payload) for each in stored if each.content.signer_id == signer_id)
+            if size_bytes + len(manifest.signed.payload) > MAX_SIGNER_MANIFEST_BYTES:
+                raise TooLargeError(
+                    f"signer_id={signer_id} has unrevoked manifests of size_bytes={size_bytes}, and may have "
+                    f"{MAX_SIGNER_MANIFEST_BYTES}; ask the operator to revoke earlier ones"
+                )
+            transaction = Transaction(self.store)
+            self.manifests.add_mirror_condition(transaction)
+            self.manifests.add_put(transaction, manifest.manifest_id, manifest.signed)
+            await transaction.commit()
+            await self.manifests.refresh()
 
     async def unpublish(self, name: str, signer_id: str) -> None:
         """Delete `name`. Its manifests stay valid, so running requests and pending checks finish."""

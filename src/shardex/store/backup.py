@@ -14,7 +14,7 @@ from blake3 import blake3
 
 from shardex.errors import InvalidInputError, VerificationError
 from shardex.files import open_atomically
-from shardex.store.interface import Export, Selector, Snapshot, Store, split_into_batches
+from shardex.store.interface import ROLLBACK_KEY, Export, Selector, Snapshot, Store, split_into_batches
 
 MAGIC = b"shardex backup 1\n"
 _DIGEST_SIZE_BYTES = 32
@@ -55,7 +55,7 @@ async def create_backup(
     await store.transact({LINEAGE_KEY: 0}, {LINEAGE_KEY: secrets.token_bytes(16)})
     async with store.export_entries(path.parent) as export:
         with open_atomically(path) as file:
-            _write_backup(file, get_values(export))
+            _write_backup(file, (item for item in get_values(export) if item[0] != ROLLBACK_KEY))
             values = _map_backup(file, path).values
             previous = _read_previous_values(path)
             is_same_store = previous.get(LINEAGE_KEY, values[LINEAGE_KEY]) == values[LINEAGE_KEY]
@@ -67,8 +67,11 @@ async def create_backup(
     return BackupSummary(len(values), path.stat().st_size)
 
 
-async def restore_backup(store: Store, path: Path) -> BackupSummary:
-    """Copy the backup at `path` into `store`, which must be empty or hold an interrupted restore of this backup."""
+async def restore_backup(store: Store, path: Path, is_rollback: bool = True) -> BackupSummary:
+    """Copy the backup at `path` into `store`, which must be empty or hold an interrupted restore of this backup.
+
+    `is_rollback` is False only if the backup has the store's last write.
+    """
     digest, values, mapping = _read_backup(path)
     snapshot = await _read_first_key(store)
     marker = snapshot.entries.get(RESTORE_MARKER_KEY)
@@ -78,7 +81,7 @@ async def restore_backup(store: Store, path: Path) -> BackupSummary:
     for batch in split_into_batches(values):
         await store.transact({}, {key: bytes(value) for key, value in batch.items()})
         mapping.madvise(mmap.MADV_DONTNEED)
-    await store.transact({}, {}, [RESTORE_MARKER_KEY])
+    await store.transact({}, {ROLLBACK_KEY: secrets.token_bytes(16)} if is_rollback else {}, [RESTORE_MARKER_KEY])
     return BackupSummary(len(values), len(mapping))
 
 
@@ -93,8 +96,10 @@ def _refuse_interrupted_restore(snapshot: Snapshot) -> None:
 
 
 async def _read_first_key(store: Store) -> Snapshot:
-    """Also read the restore marker."""
-    return await store.read(Selector("", is_prefix=True, limit=1, keys_only=True), Selector(RESTORE_MARKER_KEY))
+    """Return no entry if the store is empty. Also read the restore marker."""
+    snapshot = await store.read(Selector("", is_prefix=True, limit=2, keys_only=True), Selector(RESTORE_MARKER_KEY))
+    snapshot.entries.pop(ROLLBACK_KEY, None)
+    return snapshot
 
 
 def _write_backup(file: IO[bytes], items: Iterable[tuple[str, bytes]]) -> None:

@@ -12,6 +12,8 @@ MAX_TRANSACTION_OPERATION_COUNT = 1024  # Puts plus deletes; conditions have the
 MAX_KEY_LENGTH = 1024
 BATCH_KEY_COUNT = 1000
 BATCH_SIZE_BYTES = 1 << 20
+# Gets a new random value whenever the store may have lost writes: at a restore, and at `reset-membership`.
+ROLLBACK_KEY = "rollback"
 ValueT = TypeVar("ValueT", bytes, memoryview)
 
 

@@ -7,7 +7,7 @@ from typing import Any, Generic, TypeVar
 import msgspec
 
 from shardex.errors import InvalidInputError, UnavailableError
-from shardex.store.interface import Selector, Snapshot, Store, Write, split_into_batches
+from shardex.store.interface import ROLLBACK_KEY, Entry, Selector, Snapshot, Store, Write, split_into_batches
 from shardex.tasks import run_periodically, run_together, wait_for_event
 
 RowT = TypeVar("RowT")
@@ -50,9 +50,15 @@ class Table(Generic[RowT]):
         self._write_marker_key = f"{name}/written"  # Rewritten by every write.
         self._delete_marker_key = f"{name}/deleted"  # Rewritten by every deletion.
         self._write_marker_revision = 0
+        self._rollback: Entry | None = None  # Of ROLLBACK_KEY, at the last refresh.
         self._listeners: list[Callable[[str, RowT | None], None]] = []
         self._refresh_lock = asyncio.Lock()
         self._next_refresh: asyncio.Task[None] | None = None
+
+    @property
+    def rollback_revision(self) -> int:
+        """The revision at which the store last lost writes, as of the last refresh; 0 if it never did."""
+        return self._rollback.revision if self._rollback else 0
 
     async def get(self, key: str) -> RowT | None:
         """Read one row from the store, not from the mirror."""
@@ -114,6 +120,15 @@ class Table(Generic[RowT]):
                 return False
         return True
 
+    async def replace_rows(self, rows: Mapping[str, RowT]) -> bool:
+        """Like `write`, for mirrored rows. Return False at the first transaction with a row that has changed since."""
+        revisions = dict(self.revisions)
+        for batch in split_into_batches({key: self._encode_row(row) for key, row in rows.items()}):
+            conditions = {self.get_store_key(key): revisions.get(key, 0) for key in batch}
+            if not await self.write({key: rows[key] for key in batch}, conditions=conditions):
+                return False
+        return True
+
     def get_store_key(self, key: str) -> str:
         return self._row_prefix + key
 
@@ -147,10 +162,15 @@ class Table(Generic[RowT]):
         async with self._refresh_lock:
             self._next_refresh = None  # Later callers cannot share a read that has begun.
             start_revision = self.revision + 1
-            snapshot = await self.store.read(Selector(self._write_marker_key, min_revision=start_revision))
-            if snapshot.revision < self.revision:  # The store was replaced, so equal revisions prove nothing.
-                self.revisions = dict.fromkeys(self.revisions, 0)
-                self._apply_snapshot(await self._read_all_rows(), is_complete=True)
+            snapshot = await self.store.read(
+                Selector(self._write_marker_key, min_revision=start_revision), Selector(ROLLBACK_KEY)
+            )
+            rollback = snapshot.entries.pop(ROLLBACK_KEY, None)
+            # The store was replaced or lost writes, so revisions prove nothing, even if they have caught up.
+            if snapshot.revision < self.revision or rollback != self._rollback:
+                snapshot = await self._read_all_rows()
+                self.revisions, self._rollback = dict.fromkeys(self.revisions, 0), rollback
+                self._apply_snapshot(snapshot, is_complete=True)
                 return
             if not snapshot.entries:
                 self.revision = snapshot.revision
@@ -226,12 +246,15 @@ async def refresh_tables(store: Store, tables: Sequence[Table[Any]]) -> None:
     """Refresh `tables`, with a single read if none has changed. Their `revision` then stays as it is."""
     revisions = [table.revision for table in tables]
     snapshot = await store.read(
-        *(Selector(table._write_marker_key, min_revision=table.revision + 1) for table in tables)
+        *(Selector(table._write_marker_key, min_revision=table.revision + 1) for table in tables),
+        Selector(ROLLBACK_KEY),
     )
     changed_tables = [
         table
         for table, revision in zip(tables, revisions, strict=True)
-        if table._write_marker_key in snapshot.entries or snapshot.revision < revision
+        if table._write_marker_key in snapshot.entries
+        or snapshot.revision < revision
+        or snapshot.entries.get(ROLLBACK_KEY) != table._rollback
     ]
     await asyncio.gather(*(table.refresh() for table in changed_tables))
 

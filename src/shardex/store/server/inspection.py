@@ -16,7 +16,7 @@ from shardex.errors import UnavailableError, VerificationError
 from shardex.store import checksums
 from shardex.store.etcd import create_comparison, create_exempt_transaction, create_put_operation, read_store_id
 from shardex.store.etcd_database import download_database
-from shardex.store.interface import BATCH_SIZE_BYTES
+from shardex.store.interface import BATCH_SIZE_BYTES, ROLLBACK_KEY
 from shardex.store.server.guard import DiskSummary, find_outliers
 from shardex.transport.connection import Connection
 from shardex.transport.endpoint import Endpoint
@@ -101,9 +101,12 @@ class Inspector:
             await self.inspect_nodes(summaries, self._index)  # Makes each etcd commit the ID to its database file.
 
     async def replace_store_id(self) -> None:
-        """Start a new history, in which the disks of the previous one are foreign."""
+        """Start a new history, in which the disks of the previous one are foreign, and tell the store's clients."""
+        rollback = create_put_operation(ROLLBACK_KEY.encode(), secrets.token_bytes(16))
         is_absent = create_comparison(checksums.STORE_ID_KEY, 0)
-        await self._write_transaction(rpc.TxnRequest(compare=[is_absent], failure=[_create_id_operation()]))
+        await self._write_transaction(
+            rpc.TxnRequest(compare=[is_absent], success=[rollback], failure=[_create_id_operation(), rollback])
+        )
 
     async def _write_identity(self, summary: DiskSummary) -> None:
         content = self._legacy_checksums.get(summary)

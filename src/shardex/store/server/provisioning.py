@@ -1,6 +1,7 @@
 """Creates the certificates and configuration of a store cluster."""
 
 import datetime
+import time
 from collections.abc import Sequence
 from pathlib import Path
 from typing import NamedTuple
@@ -29,11 +30,19 @@ class StoreCluster(NamedTuple):
 
 
 def create_store_cluster(directory: Path, addresses: Sequence[StoreNodeAddress]) -> StoreCluster:
-    """Write `directory`/store-N for each node, and the clients' credentials. The authority's key is discarded."""
+    """Write `directory`/store-N for each node, and the clients' credentials. The authority's key is discarded.
+
+    The files of a cluster with other addresses are kept in `directory`/previous-store-TIME.
+    """
     if len(set(addresses)) != CLUSTER_SIZE or len(addresses) != CLUSTER_SIZE:
         raise InvalidInputError(f"a store cluster has {CLUSTER_SIZE} distinct nodes; got {len(set(addresses))}")
-    if (directory / CREDENTIALS_FILE_NAME).exists():
-        raise InvalidInputError(f"directory={directory} already holds a store cluster")
+    if previous := load_store_cluster(directory):
+        if set(config.load_store_node_config(previous.config_directories[0]).nodes) == set(addresses):
+            raise InvalidInputError(f"directory={directory} already holds a store cluster with these nodes")
+        previous_directory = directory / f"previous-store-{time.time_ns()}"
+        previous_directory.mkdir(0o700)
+        for path in (directory / CREDENTIALS_FILE_NAME, *filter(Path.exists, previous.config_directories)):
+            path.rename(previous_directory / path.name)
     return _write_cluster(directory, addresses)
 
 

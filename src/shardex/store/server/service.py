@@ -112,6 +112,9 @@ class StoreNode:
                 if is_reset:
                     await self._inspector.replace_store_id()
                     is_reset = False
+                    logger.warning(
+                        "deletions may be lost, so every API key and unused invitation expires; reissue them"
+                    )
                 if not (store_id := await self._read_linearizably(self._config.index)):
                     await self._verify_voters()
         if store_id != self._disk.store_id:
