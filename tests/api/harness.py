@@ -1,6 +1,7 @@
 """The real HTTP server, registry and ledger reader around a scripted engine."""
 
 import asyncio
+import collections
 import contextlib
 import datetime
 import ipaddress
@@ -23,6 +24,7 @@ from shardex.gateway.admission.control import AdmissionControl
 from shardex.gateway.admission.schedule import Deadlines
 from shardex.gateway.api.server import Api, serve_api
 from shardex.gateway.request import GenerationRequest, OutputSink
+from shardex.gateway.routing.directory import MemberState
 from shardex.ledger.receipt import Receipt, SignedReceipt
 from shardex.ledger.records import Disposition, JobRecord, RequestRecord
 from shardex.model.packing import PackedModel, pack_model
@@ -60,6 +62,7 @@ class ScriptedEngine:
         self.unblocked = asyncio.Event()
         self.cancelled = asyncio.Event()
         self.has_chain = True
+        self.directory = SimpleNamespace(loaders=collections.defaultdict(lambda: [MemberState(MEMBER_ID)]))
         self.is_starting = False
         self.admission = AdmissionControl(Deadlines())
         self.step_duration_s = 0.0

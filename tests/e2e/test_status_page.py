@@ -1,6 +1,7 @@
 """The status page in Chromium, on a desktop's and a phone's screen."""
 
 import contextlib
+import json
 import os
 import re
 import shutil
@@ -13,7 +14,7 @@ from shardex.cluster.client import open_registry
 from shardex.model.standin import write_standin
 from shardex.trust.identity import Role
 from shardex.trust.revocation import Revocation, RevocationKind
-from tests.support import run_up_command
+from tests.support import run_up_command, skip_missing_dependency
 
 MARKUP = "<img src=x onerror=document.title='injected'>"
 BROWSER_ARGUMENTS = ["--disable-gpu", "--disable-quic", "--disable-background-networking", "--disable-component-update"]
@@ -24,7 +25,7 @@ WIDTHS = (1280, 390)
 @pytest.fixture(scope="module")
 def cluster(tmp_path_factory):
     """Two stand-ins, and a model whose name is markup."""
-    shutil.which("chromium") or pytest.skip("chromium is not on PATH")
+    shutil.which("chromium") or skip_missing_dependency("chromium is not on PATH")
     directory = tmp_path_factory.mktemp("page")
     write_standin(directory / MARKUP, "tiny", 0)  # A model's path is its name.
     arguments = ("--model", directory / MARKUP, "--standin-count", "2", "--members", "15")
@@ -123,13 +124,112 @@ async def test_answer_can_be_stopped_and_retried_and_shows_its_cost(cluster, pag
         assert [len(body["messages"]) for body in bodies] == [1, 3, 3, 1]
 
 
+def encode_stream(texts, **last_fields):
+    events = [{"choices": [{"delta": {"content": text}, "finish_reason": None}]} for text in texts]
+    events += [{"choices": [{"delta": {"content": ""}, "finish_reason": "stop"}], **last_fields}] * bool(last_fields)
+    return "".join(f"data: {json.dumps(event)}\n\n" for event in events)
+
+
+async def script_responses(page, pattern, *responses):
+    """Answer with each status and body in turn, and then repeat the last. Return a list of the requests' bodies."""
+    bodies = []
+
+    async def answer_request(route):
+        status, body = responses[min(len(bodies), len(responses) - 1)]
+        bodies.append(route.request.post_data_json)
+        text = body if isinstance(body, str) else json.dumps(body)
+        await route.fulfill(status=status, body=text, headers={"X-Request-Id": "id"})
+
+    await page.unroute(pattern)
+    await page.route(pattern, answer_request)
+    return bodies
+
+
+async def test_cost_is_that_of_the_final_record_with_its_fee_and_refunds(cluster, pages):
+    page, footer = pages[0], pages[0].locator("#transcript small").last
+    jobs = [{"credit": 10, "state": "pending"}, {"credit": 20, "state": "voided"}]
+    interim, final = {"jobs": jobs[:1], "fee": 0, "interim": True}, {"jobs": jobs, "fee": 3, "interim": False}
+    await enter_key(page, cluster.description.api_key)
+    for stream, lookups, expected in [
+        (encode_stream(["a"], shardex={"jobs": [{"credit": 10}], "fee": 30}), [(500, {})], "1 jobs, 40 credit"),
+        (encode_stream(["a"]), [(200, interim), (200, final)], "2 jobs, 13 credit"),
+        (encode_stream(["a"]), [(200, final | {"subsidized": True})], "2 jobs, 0 credit"),
+        ("", [(404, {})], "0 jobs, 0 credit"),
+    ]:
+        await script_responses(page, "**/v1/chat/completions", (200, stream))
+        await script_responses(page, "**/v1/requests/id", *lookups)
+        await send_message(page, "Hello")
+        await expect(footer).to_contain_text(f" · {expected} · balance")
+
+
+async def test_tables_show_exact_and_net_credit(cluster, pages):
+    page, account = pages[0], {"account_id": "alice", "balance": 2**60 - 1, "pending_credit": 0}
+    member = {"id": "ab" * 32, "state": "convicted", "model": None, "job_count": 1, "pending_credit": 0}
+    await script_responses(page, "**/v1/balance", (200, account | {"spent_credit": 900, "refunded_credit": 200}))
+    await script_responses(page, "**/v1/members", (200, {"data": [member | {"voided_credit": 7, "settled_credit": 5}]}))
+    await enter_key(page, cluster.description.api_key)
+    await expect(page.locator("#balances td")).to_have_text(["aliceyou", f"{2**60 - 1:,}", "0", "700"])
+    await expect(page.locator("#members td")).to_have_text(["ab" * 6, "convicted", "", "1", "0", "7", "5"])
+
+
+async def test_long_answer_does_not_force_a_layout_per_token(cluster, pages):
+    page, script = pages[0], "document.layoutCount = 0; Object.defineProperty(transcript, 'scrollHeight', %s); 0"
+    await page.evaluate(script % "{get: () => document.layoutCount++}")
+    await script_responses(page, "**/v1/chat/completions", (200, encode_stream([" a"] * 2000, shardex={"jobs": []})))
+    await enter_key(page, cluster.description.api_key)
+    await send_message(page, "Hello")
+    await expect(page.locator(".assistant")).to_contain_text(re.compile("( a){2000}.*finished"))
+    assert await page.evaluate("document.layoutCount") < 200
+
+
+async def test_failed_retry_keeps_the_exchange_and_retry_validates_the_form(cluster, pages):
+    page, answer = pages[0], (200, encode_stream(["Answer"], shardex={"jobs": []}))
+    bodies = await script_responses(page, "**/v1/chat/completions", answer, (429, {}), answer)
+    await enter_key(page, cluster.description.api_key)
+    await send_message(page, "First")
+    await expect(page.locator("#transcript small")).to_contain_text("finished")
+    for max_tokens in ("-1", "4"):
+        await page.fill("#chat-max-tokens", max_tokens)
+        await page.click("#chat-retry")
+    await expect(page.locator("#transcript small").last).to_contain_text("HTTP 429")
+    await send_message(page, "Second")
+    await expect(page.locator("#transcript small").last).to_contain_text("finished")
+    assert [body["max_tokens"] for body in bodies] == [4] * 3
+    assert [message["content"] for message in bodies[-1]["messages"]] == ["First", "Answer", "Second"]
+    assert await page.locator(".superseded").count() == 0
+
+
+async def test_table_update_keeps_the_focus_and_an_open_reason(pages):
+    page, convictions = pages[0], []
+
+    async def change_status(route):
+        await route.fulfill(json=await (await route.fetch()).json() | {"convictions": convictions})
+
+    await page.route("**/v1/status", change_status)
+    for count, member_id in enumerate(("aa" * 32, "bb" * 32), 1):
+        conviction = {"member_id": member_id, "reason": f"reason {count}", "summary": "Wrong.", "convicted_at_s": 0}
+        convictions.insert(0, conviction)
+        await expect(page.locator("#convictions summary", has_text="Wrong.")).to_have_count(count)
+        if count == 1:
+            await page.locator("#convictions summary").click()
+    assert await page.locator("#convictions summary").last.evaluate("each => each === document.activeElement")
+    assert [await page.get_by_text(f"reason {count}").is_visible() for count in (1, 2)] == [True, False]
+    await page.unroute_all(behavior="ignoreErrors")
+
+
 async def test_own_member_is_first_among_6000_and_others_can_be_found(cluster, pages):
     members = [
         {"id": f"{index:012x}" + "a" * 52, "state": "suspended", "model": "standin-0", "block_index": 0}
-        | {"job_count": index, "pending_credit": 12_345_678, "settled_credit": 123_456_789}
+        | {"job_count": index, "pending_credit": 12_345_678, "voided_credit": 0, "settled_credit": 123_456_789}
         for index in range(6000)
     ]
-    balance = {"account_id": members[7]["id"], "balance": 1, "pending_credit": 2, "spent_credit": 3}
+    balance = {
+        "account_id": members[7]["id"],
+        "balance": 1,
+        "pending_credit": 2,
+        "spent_credit": 3,
+        "refunded_credit": 0,
+    }
     for page in pages:
         rows = page.locator("#members tbody tr")
         await expect(page.locator("#members")).to_contain_text("Enter an API key")

@@ -89,10 +89,9 @@ class HealthMonitor:
         models = self._describe_models()
         problems = [*self._list_outages(), *self._list_audit_problems(), *self._list_storage_problems()]
         is_stopped = any(problem.cause in (Cause.NO_LEASE, Cause.STORE_UNAVAILABLE) for problem in problems)
-        if not is_stopped and (names := [model["id"] for model in models if not model["is_servable"]]):
-            description = f"No complete chain of members holds {_format_list(names)}."
-            problems.append(Problem(Cause.MODEL_UNAVAILABLE, description, models=names))
-            is_stopped = len(names) == len(models)
+        if not is_stopped and (unavailable := [model for model in models if not model["is_servable"]]):
+            problems.append(_describe_unavailable_models(unavailable))
+            is_stopped = len(unavailable) == len(models)
         self._causes = {problem.cause for problem in problems}
         if not problems and not models:
             return Health("ok", "The services are running, but no model is published.", [])
@@ -182,6 +181,15 @@ class HealthMonitor:
             True,
             max(0.0, time.time() - min(times_s)) if times_s else 0.0,
         )
+
+
+def _describe_unavailable_models(models: list[dict[str, Any]]) -> Problem:
+    descriptions = []
+    if names := [model["id"] for model in models if not all(model["holder_counts"])]:
+        descriptions.append(f"No complete chain of members holds {_format_list(names)}.")
+    if names := [model["id"] for model in models if all(model["holder_counts"])]:
+        descriptions.append(f"The holders of {_format_list(names)}, or their gateway, do not answer or await checks.")
+    return Problem(Cause.MODEL_UNAVAILABLE, " ".join(descriptions), models=[model["id"] for model in models])
 
 
 def _format_node_ids(node_ids: Collection[str]) -> str:

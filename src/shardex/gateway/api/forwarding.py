@@ -47,7 +47,9 @@ class Forwarder:
         self._update_targets()
 
     def list_target_urls(self, manifest: VerifiedManifest) -> list[str]:
-        return [gateway.api_url for gateway in self._list_targets(manifest)]
+        """Return the gateways that would take a request for `manifest`, as far as their latest probes show."""
+        healths = {gateway.api_url: self._get_health(gateway.api_url) for gateway in self._list_targets(manifest)}
+        return [url for url, health in healths.items() if health.check_health() and health.is_listening]
 
     async def forward_request(
         self, request: web.Request, body: bytes, manifest: VerifiedManifest, is_buffered: bool

@@ -14,6 +14,7 @@ from shardex.node.runtime import Node
 from shardex.registry.coverage import Coverage
 from shardex.registry.manifest_use import ManifestUseReporter
 from shardex.registry.records import ApiKeyRecord
+from shardex.registry.replicas import list_holders
 
 
 class ModelRoutes:
@@ -65,6 +66,20 @@ class ModelRoutes:
             return self._tokenizers.is_loaded(manifest)
         return bool(self._forwarder.list_target_urls(manifest))
 
+    def _is_blocked(self, manifest: VerifiedManifest) -> bool:
+        """Whether requests fail although the model has a chain. A full audit window is only load while checks run."""
+        engine, manifest_id = self._engine, manifest.manifest_id
+        if not self._node.trust.has_lease or engine.writer.get_failure_duration_s():
+            return True
+        unresponsive_ids = engine.auditor.replica_prober.unresponsive_ids
+        for index in range(len(manifest.content.blocks)) if engine.is_servable(manifest_id) else ():
+            members = [each for each in engine.directory.loaders[manifest_id, index] if not each.is_unresponsive]
+            if not any(member.lag.has_room() for member in members) and (
+                not members or unresponsive_ids.issuperset(list_holders(self._node.registry, manifest_id, index))
+            ):
+                return True
+        return False
+
     def _describe_model(self, manifest: VerifiedManifest) -> dict[str, Any]:
         content = manifest.content
         return {
@@ -73,7 +88,7 @@ class ModelRoutes:
             "created": int(self._node.registry.models.rows[content.name].published_at_s),
             "owned_by": content.signer_id,
             "manifest_id": manifest.manifest_id,
-            "is_servable": self._is_servable(manifest),
+            "is_servable": self._is_servable(manifest) and not self._is_blocked(manifest),
             "context_length": content.architecture.context_length,
             "vocabulary_size": content.architecture.vocabulary_size,
             "credit_per_token": content.credit_per_token * len(content.blocks),

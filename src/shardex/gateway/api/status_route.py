@@ -2,7 +2,7 @@
 
 import re
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from typing import Any
 
 import msgspec
@@ -107,17 +107,17 @@ class StatusRoute:
 
     def _describe_revocations(self) -> list[dict[str, Any]]:
         registry = self._node.registry
+        names: dict[str, set[str]] = defaultdict(set)  # By manifest ID and by signer ID.
+        for manifest in filter(None, map(registry.get_manifest, registry.manifests.rows)):
+            for subject_id in (manifest.manifest_id, manifest.content.signer_id):
+                names[subject_id].add(manifest.content.name)
         records = sorted(registry.revocations.rows.values(), key=lambda record: -record.revoked_at_s)
         return [
             {
                 "kind": record.revocation.kind,
                 "subject_id": record.revocation.subject_id,
                 "revoked_at_s": record.revoked_at_s,
-                "models": [
-                    name
-                    for name, model in registry.models.rows.items()
-                    if record.revocation.subject_id in (model.manifest_id, model.signer_id)
-                ],
+                "models": sorted(names[record.revocation.subject_id]),
             }
             for record in records[:MAX_LISTED_COUNT]
         ]

@@ -23,6 +23,7 @@ class TargetHealth:
     def __init__(self, session: aiohttp.ClientSession, url: str) -> None:
         self._session = session
         self._url = url
+        self.is_listening = True  # As of the latest probe.
         self._is_healthy = True
         self._used_at_s = 0.0
         self._timeouts: set[asyncio.Timeout] = set()
@@ -66,11 +67,13 @@ class TargetHealth:
     async def _probe_target(self) -> bool:
         try:
             async with asyncio.timeout(PROBE_TIMEOUT_S), self._session.get(f"{self._url}/healthz") as response:
+                self.is_listening = True
                 return response.ok and bool((await response.json())["has_lease"])
         except aiohttp.ClientSSLError as error:
             logger.warning("cannot forward requests to api_url=%s: %s", self._url, error)
             return False
         except aiohttp.ClientConnectorError:
+            self.is_listening = False
             return True  # A draining gateway still finishes its requests, and `forward_request` skips a closed port.
         except (aiohttp.ClientError, TimeoutError):
             return False

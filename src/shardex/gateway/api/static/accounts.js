@@ -1,6 +1,6 @@
 // The API key, and the tables that need it: members and balances.
 
-import { createId, createTable, createText, fetchJson, formatNumber, getApiKey, getElement, setApiKey, showContent, showError } from "./common.js";
+import { addCredits, createId, createTable, createText, fetchJson, formatNumber, getApiKey, getElement, setApiKey, showContent, showError } from "./common.js";
 
 const STATE_CLASSES = { active: "good", joining: "muted", offline: "muted", suspended: "warning", convicted: "bad" };
 const PAGE_ROW_COUNT = 25;
@@ -40,11 +40,11 @@ class PagedTable {
 }
 
 const describeBlock = (member) => (member.model === null ? "" : `${member.model} #${member.block_index}`);
-const membersTable = new PagedTable("members", ["Member", "State", "Block?", "Jobs?", "Pending", "Settled"],
+const membersTable = new PagedTable("members", ["Member", "State", "Block?", "Jobs?", "Pending", "Voided?", "Settled"],
   (member) => member.id, (member) => `${member.label ?? ""} ${member.state} ${describeBlock(member)}`,
-  (member) => [createText(STATE_CLASSES[member.state], member.state), describeBlock(member), member.job_count, member.pending_credit, member.settled_credit]);
+  (member) => [createText(STATE_CLASSES[member.state], member.state), describeBlock(member), member.job_count, member.pending_credit, member.voided_credit, member.settled_credit]);
 const balancesTable = new PagedTable("balances", ["Account", "Balance", "Pending", "Spent?"],
-  (account) => account.account_id, () => "", (account) => [account.balance, account.pending_credit, account.spent_credit]);
+  (account) => account.account_id, () => "", (account) => [account.balance, account.pending_credit, addCredits(account.spent_credit, -account.refunded_credit)]);
 
 async function fetchBalances(ownBalance) {
   try {
@@ -68,7 +68,7 @@ export async function refreshAccounts() {
     if (key !== getApiKey()) return;
     ownAccountId = ownBalance.account_id;
     membersTable.setRows(members.sort((left, right) => right.job_count - left.job_count), "No member has joined.");
-    balancesTable.setRows(balances.sort((left, right) => right.balance - left.balance), "No account has credit.");
+    balancesTable.setRows(balances.sort((left, right) => Number(right.balance) - Number(left.balance)), "No account has credit.");
     showError("key-error", "");
   } catch (error) {
     if (key !== getApiKey()) return;

@@ -1,6 +1,6 @@
 // The chat box.
 
-import { callApi, createElement, fetchJson, formatNumber, getApiKey, getElement, showError } from "./common.js";
+import { addCredits, callApi, createElement, fetchJson, formatNumber, getApiKey, getElement, showError } from "./common.js";
 
 const TEMPERATURE = 0.7;
 const COST_ATTEMPT_COUNT = 20;
@@ -10,7 +10,8 @@ let messages = [];
 let revokedNames = new Set();
 let publishedNames = new Set();
 let activeController = null;
-let lastTurn = null; // What Retry repeats: the question, the history before it, and its two elements.
+let lastTurn = null; // What Retry repeats: the question, the history before it, and the elements that an answer would supersede.
+let isScrollScheduled = false;
 
 async function* readEvents(response) {
   const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
@@ -22,9 +23,16 @@ async function* readEvents(response) {
   }
 }
 
+// Reading `scrollHeight` forces a layout, so it is read once per frame, not once per token.
 function appendToTranscript(parent, child) {
-  parent.append(child);
-  getElement("transcript").scrollTop = getElement("transcript").scrollHeight;
+  if (typeof child === "string" && parent.lastChild instanceof Text) parent.lastChild.appendData(child);
+  else parent.append(child);
+  if (isScrollScheduled) return;
+  isScrollScheduled = true;
+  requestAnimationFrame(() => {
+    isScrollScheduled = false;
+    getElement("transcript").scrollTop = getElement("transcript").scrollHeight;
+  });
 }
 
 function describeModelProblem(name) {
@@ -43,27 +51,35 @@ async function streamReply(body, reply, replyElement, signal) {
     reply.text += text;
     appendToTranscript(replyElement, text);
     reply.finishReason = event.choices[0]?.finish_reason ?? reply.finishReason;
-    reply.jobs = event.shardex?.jobs;
+    reply.record = event.shardex;
   }
   if (!reply.finishReason) throw new Error("The connection ended before the answer did.");
 }
 
-// The gateway records an interrupted request a moment after the connection closes.
-async function fetchJobs(requestId) {
+// The gateway writes an interrupted request's final record a moment after the connection closes, and none if no job ran.
+async function fetchRecord(reply) {
   for (let attemptIndex = 1; ; attemptIndex++) {
+    const isLastAttempt = attemptIndex === COST_ATTEMPT_COUNT;
     try {
-      return (await fetchJson(`v1/requests/${requestId}`)).jobs;
+      const record = await fetchJson(`v1/requests/${reply.requestId}`);
+      if (!record.interim || isLastAttempt) return record;
     } catch (error) {
-      if (error.status !== 404 || attemptIndex === COST_ATTEMPT_COUNT) throw error;
-      await new Promise((resolve) => setTimeout(resolve, COST_RETRY_DELAY_MS));
+      if (error.status !== 404 || (isLastAttempt && reply.text)) throw error;
+      if (isLastAttempt) return { jobs: [] };
     }
+    await new Promise((resolve) => setTimeout(resolve, COST_RETRY_DELAY_MS));
   }
+}
+
+function describeCost({ jobs, fee = 0, interim, subsidized }) {
+  const credit = subsidized ? 0 : addCredits(fee, ...jobs.filter((job) => job.state !== "voided").map((job) => job.credit));
+  return ` · ${jobs.length} jobs, ${interim ? "at least " : ""}${formatNumber(credit)} credit`;
 }
 
 async function showCost(reply, element) {
   try {
-    const jobs = reply.jobs ?? (reply.requestId ? await fetchJobs(reply.requestId) : null);
-    if (jobs) element.append(` · ${jobs.length} jobs, ${formatNumber(jobs.reduce((sum, job) => sum + job.credit, 0))} credit`);
+    const record = reply.record ?? (reply.requestId ? await fetchRecord(reply) : null);
+    if (record) element.append(describeCost(record));
     element.append(` · balance ${formatNumber((await fetchJson("v1/balance")).balance)}`);
     document.dispatchEvent(new Event("balancechange"));
   } catch (error) {
@@ -81,14 +97,14 @@ function setController(controller) {
 function checkChatForm() {
   const problem = getApiKey() ? describeModelProblem(getElement("chat-model").value) : "Enter an API key at the top of the page.";
   showError("chat-error", problem);
-  return !problem;
+  return !problem && getElement("chat-max-tokens").reportValidity();
 }
 
-async function runTurn(content, history) {
+async function runTurn(content, history, previousElements = []) {
   const model = getElement("chat-model").value;
   const question = { role: "user", content };
   const elements = [createElement("p", { className: "user" }, content), createElement("p", { className: "assistant" })];
-  const [reply, controller, turn] = [{ text: "" }, new AbortController(), { content, history, elements }];
+  const [reply, controller, turn] = [{ text: "" }, new AbortController(), { content, history, elements: [...previousElements, ...elements] }];
   const footer = createElement("small", {}, `${model}: `);
   getElement("transcript").append(...elements);
   lastTurn = turn;
@@ -102,7 +118,10 @@ async function runTurn(content, history) {
     const message = error instanceof TypeError ? "The connection to the gateway was lost." : error.message;
     footer.append(controller.signal.aborted ? "stopped" : createElement("span", { className: "bad" }, error.status === 410 ? `${model} was revoked.` : message));
   }
-  if (lastTurn === turn) messages = reply.text ? [...history, question, { role: "assistant", content: reply.text }] : history;
+  if (lastTurn === turn && reply.text) {
+    messages = [...history, question, { role: "assistant", content: reply.text }];
+    for (const element of previousElements) element.classList.add("superseded");
+  }
   appendToTranscript(elements[1], footer);
   setController(null);
   await showCost(reply, footer);
@@ -128,8 +147,7 @@ getElement("chat-form").addEventListener("submit", (event) => {
 getElement("chat-stop").addEventListener("click", () => activeController?.abort());
 getElement("chat-retry").addEventListener("click", () => {
   if (!checkChatForm()) return;
-  for (const element of lastTurn.elements) element.classList.add("superseded");
-  runTurn(lastTurn.content, lastTurn.history);
+  runTurn(lastTurn.content, lastTurn.history, lastTurn.elements);
 });
 getElement("chat-new").addEventListener("click", () => {
   [messages, lastTurn] = [[], null];

@@ -24,7 +24,11 @@ export async function callApi(path, options = {}) {
   return response;
 }
 
-export const fetchJson = async (path, timeoutMs = QUERY_TIMEOUT_MS) => (await callApi(path, { signal: AbortSignal.timeout(timeoutMs) })).json();
+// Credit reaches 2^60, so an integer that a Number would round becomes a BigInt.
+const reviveInteger = (_, value, context) => (!Number.isSafeInteger(value) && /^-?\d+$/.test(context?.source) ? BigInt(context.source) : value);
+export const addCredits = (...credits) => credits.reduce((sum, credit) => sum + BigInt(credit), 0n);
+export const fetchJson = async (path, timeoutMs = QUERY_TIMEOUT_MS) =>
+  JSON.parse(await (await callApi(path, { signal: AbortSignal.timeout(timeoutMs) })).text(), reviveInteger);
 
 export function createElement(tagName, properties, ...children) {
   const element = Object.assign(document.createElement(tagName), properties);
@@ -38,11 +42,23 @@ export function showError(id, message) {
   Object.assign(getElement(id), { textContent: message, hidden: !message });
 }
 
-// An unchanged table keeps its nodes, and with them the selection and the focus.
+// A control is identified by its row's ID, which `createId` puts in a title, and by its index within that row.
+function mapControls(container) {
+  return new Map([...container.querySelectorAll("tr")].flatMap((row) =>
+    [...row.querySelectorAll("button, summary")].map((control, index) => [`${row.querySelector(".id")?.title} ${index}`, control])));
+}
+
+// An unchanged table keeps its nodes, and with them the selection. A changed one keeps the focus and its open reasons.
 export function showContent(id, element) {
   const [container, copy] = [getElement(id), getElement(id).firstChild?.cloneNode(true)];
   for (const details of copy?.querySelectorAll("details") ?? []) details.open = false;
-  if (!copy?.isEqualNode(element)) container.replaceChildren(element);
+  if (copy?.isEqualNode(element)) return;
+  const [previousControls, focusedElement] = [mapControls(container), document.activeElement];
+  container.replaceChildren(element);
+  for (const [key, control] of mapControls(container)) {
+    if (previousControls.get(key)?.parentElement.open) control.parentElement.open = true;
+    if (previousControls.get(key) === focusedElement) control.focus({ preventScroll: true });
+  }
 }
 
 async function copyId(button, id) {
@@ -60,13 +76,15 @@ export function createId(id, note = "") {
   return createElement("span", {}, button, ...(note ? [createElement("small", { className: "note" }, note)] : []));
 }
 
+const isNumeric = (cell) => ["number", "bigint"].includes(typeof cell);
+
 // Each cell is a string, a number or a node. A narrow screen omits the columns whose heading ends in "?".
 export function createTable(headings, rows, emptyText) {
   if (rows.length === 0) return createText("muted", emptyText);
-  const classNames = rows[0].map((cell, index) => `${typeof cell === "number" ? "numeric" : ""} ${headings[index].endsWith("?") ? "optional" : ""}`);
+  const classNames = rows[0].map((cell, index) => `${isNumeric(cell) ? "numeric" : ""} ${headings[index].endsWith("?") ? "optional" : ""}`);
   const createRow = (tagName, cells) =>
     createElement("tr", {}, ...cells.map((cell, index) =>
-      createElement(tagName, { className: classNames[index] }, typeof cell === "number" ? formatNumber(cell) : cell)));
+      createElement(tagName, { className: classNames[index] }, isNumeric(cell) ? formatNumber(cell) : cell)));
   return createElement("table", {},
     createElement("thead", {}, createRow("th", headings.map((heading) => heading.replace("?", "")))),
     createElement("tbody", {}, ...rows.map((row) => createRow("td", row))));

@@ -3,7 +3,7 @@
 import { refreshAccounts } from "./accounts.js";
 import { drawChart } from "./charts.js";
 import { setChatModels } from "./chat.js";
-import { callApi, createElement, createId, createTable, createText, fetchJson, formatNumber, getApiKey, getElement, showContent, showError } from "./common.js";
+import { addCredits, callApi, createElement, createId, createTable, createText, fetchJson, formatNumber, getApiKey, getElement, showContent, showError } from "./common.js";
 
 const STATUS_INTERVAL_MS = 2000;
 const STATUS_TIMEOUT_MS = 5000;
@@ -28,7 +28,7 @@ function showSummary({ member_counts: memberCounts, audits, credit, guarantee, c
     ["Jobs", formatNumber(audits.job_count),
       `${formatShare(audits.replica_check_count, audits.job_count)} checked at random by replicas, ` +
       `${formatShare(audits.screen_count, audits.job_count)} by members; ${formatNumber(audits.escalation_count)} extra checks`],
-    ["Credit earned", formatNumber(credit.pending_credit + credit.settled_credit),
+    ["Credit earned", formatNumber(addCredits(credit.pending_credit, credit.settled_credit)),
       `${formatNumber(credit.pending_credit)} pending, ${formatNumber(credit.settled_credit)} settled`],
     ["Convictions", formatNumber(convictionCount), `${formatNumber(credit.voided_credit)} credit voided`],
     ["Audit guarantee", guarantee.is_delayed ? "Delayed" : guarantee.is_unconditional ? "Unconditional" : "Conditional",

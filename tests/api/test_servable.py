@@ -1,0 +1,47 @@
+"""`is_servable` means that a request can succeed now."""
+
+from unittest import mock
+
+import pytest
+
+from shardex.gateway.routing.directory import MemberState
+from shardex.registry.records import ServiceRecord
+from shardex.transport.messages import NodeAddress
+from shardex.trust.identity import Role
+from shardex.trust.revocation import Revocation, RevocationKind
+from tests.api.harness import MODEL_NAME, find_free_port, register_cell
+from tests.support import wait_until
+
+
+async def is_servable(client):
+    return (await client.get_json("/v1/models"))["data"][0]["is_servable"]
+
+
+async def test_model_behind_a_stopped_gateway_is_unavailable(gateway, client, registry, packed_model):
+    await register_cell(registry, packed_model.manifest, 1, [f"http://127.0.0.1:{find_free_port()}"])
+    gateway.engine.has_chain = False
+    await gateway.api.refresh()
+    await wait_until(lambda: gateway.api.health.assess_health().state == "down", 20)
+    assert not await is_servable(client)
+    assert "gateway" in gateway.api.health.assess_health().description
+
+
+@pytest.mark.parametrize("has_room", [False, True])
+@pytest.mark.parametrize("is_replica_down", [False, True])
+async def test_full_window_without_a_replica_is_unavailable(
+    gateway, client, registry, packed_model, has_room, is_replica_down
+):
+    await client.post_json("/v1/completions", {"model": MODEL_NAME, "prompt": [5], "max_tokens": 1})
+    await registry.services.put("replica", ServiceRecord(Role.REPLICA, NodeAddress("replica", "host", 1)))
+    await registry.refresh()
+    gateway.engine.directory.loaders[packed_model.manifest.manifest_id, 1] = [member := MemberState("member")]
+    member.lag = mock.Mock(has_room=lambda: has_room)
+    gateway.engine.auditor.replica_prober.unresponsive_ids = {"replica"} if is_replica_down else set()
+    assert await is_servable(client) == (has_room or not is_replica_down)
+
+
+async def test_revocation_keeps_its_model_name_after_the_name_is_gone(client, registry, packed_model):
+    await registry.revoke(Revocation(RevocationKind.MANIFEST, packed_model.manifest.manifest_id))
+    await registry.unpublish(MODEL_NAME, packed_model.manifest.content.signer_id)
+    await registry.refresh()
+    assert (await client.get_json("/v1/status"))["revocations"][0]["models"] == [MODEL_NAME]
