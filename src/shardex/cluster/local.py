@@ -176,7 +176,11 @@ class LocalCluster:
             return None
         # Another contract would give another manifest.
         wire_dtype = previous.content.contract.wire_dtype if previous else None
-        options = PackingOptions(quantization=self.options.quantization, wire_dtype=wire_dtype)
+        options = PackingOptions(
+            quantization=self.options.quantization,
+            wire_dtype=wire_dtype,
+            previous=previous.content if previous else None,
+        )
         if self.options.draft_model and name in self.options.models:
             draft_directory = await asyncio.to_thread(
                 resolve_model_directory, self.options.get_model_source(self.options.draft_model)

@@ -20,6 +20,9 @@ MAX_METADATA_FILE_SIZE_BYTES = 64 << 20
 MAX_DRAFT_MODEL_SIZE_BYTES = 4 << 30  # Every replica stores it.
 MAX_SHARD_COUNT_PER_FILE = 512
 MAX_CHUNK_COUNT_PER_SHARD = 4096
+MAX_CONTEXT_LENGTH = 1 << 24
+MIN_INPUT_RMS = 1e-26  # Far above the subnormal values, on which hardware differs, and the smallest int16 step.
+MAX_INPUT_RMS = 1e8
 MAX_EOS_TOKEN_COUNT = 64
 MAX_CREDIT_PER_TOKEN = 1_000_000
 
@@ -58,7 +61,7 @@ def check_architecture(architecture: Architecture) -> None:
     check_range("kv_head_count", architecture.kv_head_count, 1, architecture.head_count)
     check_range("head_size", architecture.head_size, 2, 1024)
     check_range("vocabulary_size", architecture.vocabulary_size, 2, 1 << 20)
-    check_range("context_length", architecture.context_length, 2, 1 << 24)
+    check_range("context_length", architecture.context_length, 2, MAX_CONTEXT_LENGTH)
     check_range("rms_norm_epsilon", architecture.rms_norm_epsilon, 1e-12, 1e-2)
     check_range("rope_theta", architecture.rope_theta, 2, 1e12)
     if architecture.head_count % architecture.kv_head_count:
@@ -119,8 +122,8 @@ def _check_rope_scaling(scaling: RopeScaling) -> None:
 def _check_contract(contract: NumericContract) -> None:
     check_range("drift_bound", contract.drift_bound, 1e-7, 1e-3)
     check_range("tolerance_floor", contract.tolerance_floor, 1e-5, 0.1)
-    check_range("min_input_rms", contract.min_input_rms, 1e-12, 1)
-    check_range("max_input_rms", contract.max_input_rms, 1, 1e8)
+    check_range("min_input_rms", contract.min_input_rms, MIN_INPUT_RMS, 1)
+    check_range("max_input_rms", contract.max_input_rms, 1, MAX_INPUT_RMS)
 
 
 def _check_blocks(manifest: Manifest) -> None:

@@ -12,6 +12,7 @@ from shardex.model.sampling import is_valid_sampling
 from shardex.model.wire import decode_states
 
 _ROUNDING_RANGE_FACTOR = 1.01
+_MIN_FLOAT32_SUM = 1e-24  # Below this, squares that matter may have underflowed.
 
 
 def is_admissible(manifest: Manifest, block_index: int, payload: bytes, range_factor: float = 1.0) -> bool:
@@ -29,8 +30,10 @@ def is_admissible(manifest: Manifest, block_index: int, payload: bytes, range_fa
         return bool(max(memoryview(payload).cast("I")) < architecture.vocabulary_size)
     rows = decode_states(payload, row_size_bytes, architecture.hidden_size, get_edge_dtype(manifest, block_index))
     sums = run_unchecked(np.vecdot, rows, rows)
-    if not sums.all():  # A first token with an all-zero embedding has an all-zero state in every layer.
-        sums = sums[rows.any(axis=1)]
+    if sums.min() < _MIN_FLOAT32_SUM:
+        # A first token with an all-zero embedding has an all-zero state in every layer.
+        rows = rows[rows.any(axis=1)].astype(np.float64)
+        sums = run_unchecked(np.vecdot, rows, rows)
     # A non-finite value makes the largest sum infinite or NaN, which fails the comparison.
     min_rms, max_rms = (
         math.sqrt(total / architecture.hidden_size) for total in (sums.min(initial=np.inf), sums.max(initial=0))

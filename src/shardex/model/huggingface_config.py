@@ -8,7 +8,13 @@ import msgspec
 
 from shardex.errors import InvalidInputError, TooLargeError
 from shardex.files import read_text_file
-from shardex.manifest.limits import MAX_METADATA_FILE_SIZE_BYTES, check_architecture, check_eos_token_ids, check_range
+from shardex.manifest.limits import (
+    MAX_CONTEXT_LENGTH,
+    MAX_METADATA_FILE_SIZE_BYTES,
+    check_architecture,
+    check_eos_token_ids,
+    check_range,
+)
 from shardex.manifest.schema import Architecture, Experts, RopeScaling, SlidingWindow
 from shardex.model.families import FAMILIES
 from shardex.model.families.family import Family
@@ -193,7 +199,9 @@ def _create_architecture(config: _Config, family: Family) -> Architecture:
         parameters = by_layer_type.get("full_attention", {})
         local_theta = local_rope.rope_theta or config.rope_local_base_freq
     rope = _parse_rope_parameters(config.rope_scaling or parameters, config, family)
-    window, experts, intermediate_size = _create_window(config, family, local_theta), None, config.intermediate_size
+    max_length = _get_max_length(rope, config)
+    window = _create_window(config, family, local_theta, max_length)
+    experts, intermediate_size = None, config.intermediate_size
     if family.expert_names:
         expert_count = config.num_experts or config.num_local_experts
         experts = Experts(expert_count, config.num_experts_per_tok, config.norm_topk_prob)
@@ -201,7 +209,7 @@ def _create_architecture(config: _Config, family: Family) -> Architecture:
     # Without a window, Mistral is Llama, so its manifest has the ID that earlier releases gave it.
     family_name: Any = "llama" if config.model_type == "mistral" and not window else config.model_type
     head_size = config.head_dim or config.hidden_size // max(config.num_attention_heads, 1)
-    context_length = config.max_position_embeddings
+    context_length = max_length
     if rope.kind == "longrope":
         # Beyond this length transformers recomputes every position with `long_factor`, which no commitment allows.
         context_length = min(context_length, _get_original_length(rope, config))
@@ -229,7 +237,15 @@ def _create_architecture(config: _Config, family: Family) -> Architecture:
     )
 
 
-def _create_window(config: _Config, family: Family, rope_theta: float | None) -> SlidingWindow | None:
+def _get_max_length(rope: _RopeParameters, config: _Config) -> int:
+    """Model cards enable YaRN without raising `max_position_embeddings`, which transformers does not enforce."""
+    if rope.kind != "yarn" or rope.factor is None:
+        return config.max_position_embeddings
+    scaled_length = min(rope.factor * _get_original_length(rope, config), MAX_CONTEXT_LENGTH)
+    return max(config.max_position_embeddings, int(scaled_length))
+
+
+def _create_window(config: _Config, family: Family, rope_theta: float | None, max_length: int) -> SlidingWindow | None:
     length, indices, settings = config.sliding_window, range(config.num_hidden_layers), msgspec.structs.asdict(config)
     if config.layer_types is None:
         layer_indices = tuple(index for index in indices if family.has_window(index, settings))
@@ -238,8 +254,8 @@ def _create_window(config: _Config, family: Family, rope_theta: float | None) ->
     else:
         raise InvalidInputError(f"layer_types has {len(config.layer_types)} entries; expected {len(indices)}")
     if length is None or not config.use_sliding_window:
-        length = config.max_position_embeddings
-    has_effect = length < config.max_position_embeddings or rope_theta is not None
+        length = max_length
+    has_effect = length < max_length or rope_theta is not None
     return SlidingWindow(length, layer_indices, rope_theta) if layer_indices and has_effect else None
 
 

@@ -32,6 +32,7 @@ from shardex.manifest.signing import sign_manifest
 from shardex.model.checkpoint import Checkpoint, open_checkpoint
 from shardex.model.generation_config import check_generation_settings
 from shardex.model.huggingface_config import read_json
+from shardex.model.input_range import select_input_range
 from shardex.model.isolated_tokenizer import check_tokenizer_files
 from shardex.model.kernels.program import GROUP_SIZE
 from shardex.model.layout import get_tensor_shapes, partition_layers
@@ -61,6 +62,8 @@ class PackingOptions(NamedTuple):
     quantization: Quantization | None = None
     draft_directory: Path | None = None
     wire_dtype: WireDtype | None = None  # See `_select_contract`.
+    # If the weights and config.json are those of this manifest, its architecture and contract are kept, and so its ID.
+    previous: Manifest | None = None
 
 
 class _TokenizerModel(msgspec.Struct):
@@ -97,7 +100,7 @@ def pack_model(
     _check_tokenizer(directory, metadata_files)
     if text_settings := checkpoint.config.text_settings:
         metadata_files["config.json"] = PackedFile(msgspec.json.encode(text_settings), [])
-    contract = _select_contract(checkpoint.config.architecture, options)
+    contract = _select_contract(checkpoint, options)
     layer_ranges = partition_layers(checkpoint.config.architecture, _select_block_count(checkpoint, options, contract))
     files = {
         f"model-{index + 1:05}-of-{len(layer_ranges):05}.safetensors": _create_block_file(checkpoint, layers, contract)
@@ -124,6 +127,8 @@ def pack_model(
         credit_per_token=options.credit_per_token,
         draft_model=DraftModel(draft_architecture, entries[-1]) if options.draft_directory else msgspec.UNSET,
     )
+    if (previous := options.previous) and _list_defining_files(previous) == _list_defining_files(manifest):
+        manifest = msgspec.structs.replace(manifest, architecture=previous.architecture, contract=previous.contract)
     return PackedModel(sign_manifest(manifest, identity), files, leaves)
 
 
@@ -132,7 +137,11 @@ def read_block_file(directory: Path, manifest: Manifest, block_index: int) -> me
     block = manifest.blocks[block_index]
     checkpoint = open_checkpoint(directory)
     error = VerificationError(f"{directory} does not hold the weights of block_index={block_index} of the manifest")
-    if checkpoint.config.architecture != manifest.architecture:
+    architecture = checkpoint.config.architecture
+    # Earlier releases derived a shorter context from the same config.json, and with it the window.
+    if architecture != msgspec.structs.replace(
+        manifest.architecture, context_length=architecture.context_length, window=architecture.window
+    ):
         raise error
     file = _create_block_file(checkpoint, range(block.start_layer, block.stop_layer), manifest.contract)
     if file.size_bytes != block.file.size_bytes:
@@ -151,6 +160,11 @@ def read_block_file(directory: Path, manifest: Manifest, block_index: int) -> me
     return content
 
 
+def _list_defining_files(manifest: Manifest) -> list[FileEntry]:
+    configs = (file for file in manifest.metadata_files if file.path == "config.json")
+    return [*(block.file for block in manifest.blocks), *configs]
+
+
 def _check_options(name: str, options: PackingOptions) -> None:
     limits.check_listing(name, options.credit_per_token)
     limits.check_range("shard_size_bytes", options.shard_size_bytes, CHUNK_SIZE_BYTES, MAX_SHARD_SIZE_BYTES)
@@ -158,10 +172,16 @@ def _check_options(name: str, options: PackingOptions) -> None:
         raise InvalidInputError(f"shard_size_bytes={options.shard_size_bytes} is not a multiple of {CHUNK_SIZE_BYTES}")
 
 
-def _select_contract(architecture: Architecture, options: PackingOptions) -> NumericContract:
+def _select_contract(checkpoint: Checkpoint, options: PackingOptions) -> NumericContract:
     """Edges are int16 by default, except between experts, whose near ties the rounding would flip far more often."""
-    wire_dtype = options.wire_dtype or ("float32" if architecture.experts else "int16")
-    return NumericContract(wire_dtype=wire_dtype, quantization=options.quantization or msgspec.UNSET)
+    wire_dtype = options.wire_dtype or ("float32" if checkpoint.config.architecture.experts else "int16")
+    min_rms, max_rms = select_input_range(checkpoint)
+    return NumericContract(
+        wire_dtype=wire_dtype,
+        min_input_rms=min_rms,
+        max_input_rms=max_rms,
+        quantization=options.quantization or msgspec.UNSET,
+    )
 
 
 def _select_block_count(checkpoint: Checkpoint, options: PackingOptions, contract: NumericContract) -> int:

@@ -18,6 +18,7 @@ from shardex.model.admissibility import is_job_admissible
 from shardex.model.arrays import TOKEN_DTYPE, Array
 from shardex.model.block import Block, BlockStep
 from shardex.model.checkpoint import open_checkpoint
+from shardex.model.input_range import select_input_range
 from shardex.model.job import TOKEN_SIZE_BYTES, JobInput, Sampling
 from shardex.model.layout import partition_layers
 from shardex.model.quantization import quantize_values, select_group_dtype
@@ -32,13 +33,13 @@ def open_model(
 ) -> tuple[Manifest, Mapping[str, Array]]:
     """Return an unsigned manifest without files, and the memory-mapped tensors: what `Block` needs."""
     checkpoint = open_checkpoint(directory)
-    architecture = checkpoint.config.architecture
+    architecture, (min_rms, max_rms) = checkpoint.config.architecture, select_input_range(checkpoint)
     manifest = Manifest(
         format_version=MANIFEST_FORMAT_VERSION,
         name=directory.name,
         signer_id="",
         architecture=architecture,
-        contract=NumericContract(wire_dtype=wire_dtype),
+        contract=NumericContract(wire_dtype=wire_dtype, min_input_rms=min_rms, max_input_rms=max_rms),
         blocks=tuple(
             BlockEntry(layers.start, layers.stop, FileEntry("", ()))
             for layers in partition_layers(architecture, block_count)

@@ -7,6 +7,9 @@ from shardex.model.kernels.program import GROUP_SIZE, MAX_CODE, MIN_WIRE_SCALE, 
 from shardex.model.kernels.simd import broadcast_float, load_vector, mask_lanes, register_kernel
 
 _MAX_MARGIN = 1e30  # Above this, a float32 logit may have overflowed.
+_MAGNIFICATION = (
+    2.0**50
+)  # Keeps the squares of a tiny row from underflowing. A large row's overflow, which is harmless.
 
 
 @register_kernel
@@ -25,11 +28,16 @@ def are_rows_in_range(
 ) -> bool:
     """Return whether each row is all zero, or has an RMS within `limits`."""
     for row in range(rows, rows + row_count * stride, stride):
-        squares = magnitudes = broadcast_float(0.0)
+        squares = magnified_squares = magnitudes = broadcast_float(0.0)
         for channel in range(0, size, 16):
             values = _load_values(row, channel, size, is_int16)
             squares, magnitudes = simd.compute_fma(values, values, squares), magnitudes + simd.compute_abs(values)
-        if simd.reduce_sum(magnitudes) != 0 and not limits[0] <= np.sqrt(simd.reduce_sum(squares) / size) <= limits[1]:
+            magnified = values * broadcast_float(_MAGNIFICATION)
+            magnified_squares = simd.compute_fma(magnified, magnified, magnified_squares)
+        if simd.reduce_sum(magnitudes) != 0 and not (
+            limits[0] * _MAGNIFICATION <= np.sqrt(simd.reduce_sum(magnified_squares) / size)
+            and np.sqrt(simd.reduce_sum(squares) / size) <= limits[1]
+        ):
             return False
     return True
 
