@@ -3,6 +3,7 @@ import contextlib
 import io
 import json
 import socket
+from types import SimpleNamespace
 
 import aiohttp
 import pytest
@@ -15,6 +16,7 @@ from shardex.errors import OverloadedError
 from shardex.gateway.api import access, large_bodies, ledger_routes
 from shardex.gateway.api.access import FairShare
 from shardex.gateway.api.shared_query import SharedQuery
+from shardex.gateway.auditing.epochs import Epochs
 from shardex.registry.records import Settings
 from tests.api.harness import API_KEYS, BLOCK, MEMBER_ID, MODEL_NAME
 from tests.support import wait_until
@@ -200,3 +202,12 @@ async def test_shared_query_is_shared_but_never_stale():
     later = asyncio.gather(*(query.get_result() for _ in range(5)))
     may_finish.set()
     assert (await first, await later) == (1, [2] * 5)
+
+
+async def test_seeds_of_a_removed_gateway_stay_listed(registry, client):
+    epochs = Epochs(registry, SimpleNamespace(loaders={}), "a" * 64)
+    await epochs.start()
+    (epoch,) = (await client.get_json(f"/v1/audits/epochs?gateway_id={'a' * 64}"))["data"]
+    assert epoch["seed_digest"] == epochs.current.seed_digest
+    with pytest.raises(ApiError, match="HTTP 404"):
+        await client.get_json(f"/v1/audits/epochs?gateway_id={'b' * 64}")

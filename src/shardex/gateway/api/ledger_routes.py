@@ -1,6 +1,7 @@
 """The routes that report on requests, members, audits and credit, and those that administer the ledger."""
 
 import contextlib
+import re
 from typing import Annotated, Any, Literal
 
 from aiohttp import web
@@ -88,9 +89,11 @@ class LedgerRoutes:
     async def list_epochs(self, request: web.Request, caller: ApiKeyRecord) -> web.Response:
         gateway_ids = [gateway.address.node_id for gateway in self._registry.list_services(Role.GATEWAY)]
         gateway_id = request.query.get("gateway_id", self._gateway_id)
-        if gateway_id not in (*gateway_ids, self._gateway_id):
+        is_registered, epochs = gateway_id in (*gateway_ids, self._gateway_id), []
+        if is_registered or re.fullmatch("[0-9a-f]{64}", gateway_id):  # A removed gateway's epochs stay.
+            epochs = await list_public_epochs(self._registry, gateway_id, MAX_EPOCH_COUNT)
+        if not (is_registered or epochs):
             raise NotFoundError(f"gateway_id={gateway_id!r} is not a gateway of this co-op")
-        epochs = await list_public_epochs(self._registry, gateway_id, MAX_EPOCH_COUNT)
         return create_json_response(
             {"gateway_id": gateway_id, "gateway_ids": gateway_ids, "data": list(map(_describe_epoch, epochs))}
         )
