@@ -302,3 +302,21 @@ def test_version_1_evidence_allows_either_token_of_a_tie(model):
     claims = [(job, bytes(output))]
     assert judge_jobs(case.block, claims)[0].is_mismatch
     assert not judge_jobs(case.block, claims, has_exact_tokens=False)[0].is_mismatch
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="conviction-takes-minutes: the reference runs the whole prompt 33 times"
+)
+def test_conviction_after_a_prompt_recomputes_it_only_a_few_times(model, monkeypatch):
+    rows = np.random.default_rng(0).standard_normal((64, model[0].architecture.hidden_size))
+    case = Case(model, LAST, JobInput(encode_rows(model, rows), len(rows), Sampling()))
+    compute_reference, position_counts = Block.compute_reference, []
+
+    def count_positions(block, states, *arguments):
+        position_counts.append(len(states))
+        return compute_reference(block, states, *arguments)
+
+    monkeypatch.setattr(Block, "compute_reference", count_positions)
+    if not case.judge(case.block.encode_output(case.job, rows[-1:].astype(np.float32))).is_mismatch:
+        pytest.fail("the skipped block was not a mismatch")
+    assert sum(position_counts) <= 4 * len(rows)

@@ -181,3 +181,15 @@ async def test_backlog_of_one_way_messages_is_limited(peer, monkeypatch):
     connection.send(Sample(Priority.BULK, bytes(2 * MIB)), Priority.BULK)
     await connection.wait_closed()
     assert "has not read" in connection.close_reason
+
+
+@use_virtual_clock
+async def test_backlogs_to_all_untrusted_peers_share_one_limit(peer, monkeypatch):
+    monkeypatch.setattr("shardex.transport.connection.MAX_TOTAL_UNSENT_SIZE_BYTES", 8 * MIB)
+    connections = [await peer.connect() for _ in range(4)]
+    for connection, size_bytes in zip(connections, (2 * MIB, 5 * MIB, 2 * MIB, 2 * MIB), strict=True):
+        connection.send(Sample(Priority.PREFILL, bytes(size_bytes)), Priority.PREFILL)
+    assert [len((await peer.samples.get()).payload) for _ in range(3)] == [2 * MIB] * 3
+    assert [connection.is_closed for connection in connections] == [False, True, False, False]
+    connections[0].send(Sample(Priority.PREFILL, bytes(7 * MIB)), Priority.PREFILL)  # The others have drained.
+    assert len((await peer.samples.get()).payload) == 7 * MIB

@@ -43,6 +43,8 @@ MAX_MESSAGE_SIZE_BYTES = 16 << 20
 MAX_ANONYMOUS_MESSAGE_SIZE_BYTES = 64 << 10
 MAX_TRUSTED_MESSAGE_SIZE_BYTES = 4 << 30
 MAX_UNSENT_SIZE_BYTES = 256 << 20
+MAX_TOTAL_UNSENT_SIZE_BYTES = 1 << 30  # To all untrusted peers.
+_MIN_COUNTED_BACKLOG_BYTES = 1 << 20
 MIN_BYTES_PER_S = 1e6  # The slowest link for which deadlines allow.
 CHUNK_TIMEOUT_S = 60.0  # Between the chunks of an untrusted peer's message.
 _MIN_PAUSE_S = 0.02
@@ -108,6 +110,10 @@ class Connection(TlsStream):
             if sender.backlog_bytes + self._transport.get_write_buffer_size() > MAX_UNSENT_SIZE_BYTES:
                 self.close(f"the peer has not read {MAX_UNSENT_SIZE_BYTES} bytes")
                 return
+            if outbox and self.allowance and sender.backlog_bytes > _MIN_COUNTED_BACKLOG_BYTES:
+                self._limit_total_backlog()
+                if self.is_closed:
+                    return
         if output := sender.output:
             sender.output = bytearray()
             self.frame_count += 1
@@ -293,7 +299,17 @@ class Connection(TlsStream):
             if not self._resume_timer and not self._transport.is_closing():
                 self._transport.resume_reading()
 
+    def _limit_total_backlog(self) -> None:
+        """Close the connections with the largest backlogs, so that many slow readers cannot exhaust the memory."""
+        connections = self._dispatcher.backlogged_connections
+        connections.add(self)
+        connections -= {each for each in connections if each._sender.backlog_bytes <= _MIN_COUNTED_BACKLOG_BYTES}
+        while sum(each._sender.backlog_bytes for each in connections) > MAX_TOTAL_UNSENT_SIZE_BYTES:
+            connections.remove(largest := max(connections, key=lambda each: each._sender.backlog_bytes))
+            largest.close(f"the peers have not read {MAX_TOTAL_UNSENT_SIZE_BYTES} bytes, and this one the most")
+
     def _handle_close(self) -> None:
+        self._dispatcher.backlogged_connections.discard(self)
         logger.debug("%s", self.create_closed_error())
         self._is_handshake_done.set()
         self._caller.fail_calls()

@@ -36,6 +36,7 @@ def _create_union(member_types: Iterable[type]) -> Any:
 
 class Dispatcher:
     def __init__(self) -> None:
+        self.backlogged_connections: set[Connection] = set()  # Maintained by the connections.
         self._message_routes: dict[type, _Route] = {}
         self._request_routes: dict[str, tuple[type, _Route]] = {}
         self._connect_callbacks: list[Callable[[Connection], None]] = []
