@@ -45,6 +45,8 @@ def test_misspelt_key_is_named_in_every_source(tmp_path, monkeypatch):
         ("coordinators", "a"),
         ("drift", "nan"),
         ("receipt_retention_days", "inf"),
+        ("first_token_deadline_s", "inf"),
+        ("token_interval_s", "inf"),
     ],
 )
 def test_invalid_value_is_refused_with_its_key(key, value):

@@ -21,18 +21,18 @@ def get_database_path(cluster, index):
     return cluster.get_data_directory(index) / "etcd/member/snap/db"
 
 
-def flip_bit(path):
+def flip_bit(path, original=VALUE, replacement=FLIPPED_VALUE):
     with path.open("r+b") as file:
-        offsets = [match.start() for match in re.finditer(VALUE, file.read(8 << 20))]
+        offsets = [match.start() for match in re.finditer(re.escape(original), file.read(8 << 20))]
         assert offsets
         for offset in offsets:  # One is live; any other is in a free page.
             file.seek(offset)
-            file.write(FLIPPED_VALUE)
+            file.write(replacement)
 
 
-async def flip_bit_of_running_node(cluster, index):
+async def flip_bit_of_running_node(cluster, index, *values):
     await commit_operations(cluster, create_put_operation(b"later", b""))  # etcd reads its last write from memory.
-    flip_bit(get_database_path(cluster, index))
+    flip_bit(get_database_path(cluster, index), *values)
 
 
 async def read_value(cluster, *indexes, timeout_s=60):
@@ -112,6 +112,16 @@ async def test_running_node_with_a_flipped_bit_neither_answers_nor_is_copied(clu
     cluster.kill_nodes(restarted)
     cluster.start_nodes(restarted)
     await wait_for_log(cluster, leader, "disk is damaged")
+    await assert_value_is_intact_everywhere(cluster)
+
+
+async def test_periodic_comparison_replaces_a_leader_whose_checksums_pass(cluster):
+    await write_value(cluster)
+    leader = await cluster.find_leader()
+    stored_values = [checksums.add_checksum(b"balance", value) for value in (VALUE, FLIPPED_VALUE)]
+    await flip_bit_of_running_node(cluster, leader, *stored_values)
+    await wait_for_log(cluster, leader, "differs from that of both peers")
+    await wait_for_log(cluster, leader, "action=REJOIN")
     await assert_value_is_intact_everywhere(cluster)
 
 

@@ -7,6 +7,7 @@ import json
 import os
 import re
 import shutil
+import sys
 import tomllib
 from collections.abc import Mapping
 from pathlib import Path
@@ -78,8 +79,8 @@ class NodeConfig(Struct, frozen=True, kw_only=True, omit_defaults=True):
     min_prefix_multiplication_count: PositiveInt = 2 * 10**10  # A cheaper prefix is computed again.
     drafting: Literal["off", "lookup", "all"] = "all"  # "all" also runs the draft models that publishers name.
     # A request is refused unless token `i` is predicted within `first_token_deadline_s + i * token_interval_s`.
-    first_token_deadline_s: Annotated[float, Meta(ge=0.5)] = 2.0
-    token_interval_s: Annotated[float, Meta(ge=0.1)] = 0.2
+    first_token_deadline_s: Annotated[float, Meta(ge=0.5, le=sys.float_info.max)] = 2.0
+    token_interval_s: Annotated[float, Meta(ge=0.1, le=sys.float_info.max)] = 0.2
 
     # Coordinators only. Refunds need the receipts of pending credit, which settles within about a day.
     receipt_retention_days: Annotated[float, Meta(ge=2, le=1e6)] = 7.0
