@@ -51,6 +51,18 @@ async def test_unsent_answer_is_refused_if_its_credit_was_spent_elsewhere(cooper
     assert (await cooperative.reader.get_balance(TREASURY_ACCOUNT_ID)).spent_credit == 0
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="transfer-after-fence: the treasury pays for a stream's last record"
+)
+@simulate
+async def test_sent_tokens_cost_the_treasury_nothing_if_their_credit_was_spent_elsewhere(cooperative):
+    fenced, adopter, reservation = await fence_gateway(cooperative)
+    await adopter.commit_request([create_job("member", 1000)])
+    fenced.store.is_partitioned = False
+    await fenced.writer.commit(create_record(fenced), reservation)
+    assert (await cooperative.reader.get_balance(TREASURY_ACCOUNT_ID)).spent_credit == 0
+
+
 @simulate
 async def test_outage_that_follows_the_discovery_of_a_fence_counts_as_a_write_failure(cooperative):
     fenced, _, _ = await fence_gateway(cooperative)

@@ -389,6 +389,15 @@ async def test_stream_is_recorded_soon_after_its_first_and_later_tokens(monkeypa
     await wait_until(is_recorded, INTERIM_RECORD_INTERVAL_S / 2)
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="gateway-crash-mid-stream: a token is sent before its record is durable"
+)
+async def test_crash_would_leave_no_sent_token_unpaid(monkeypatch, exchange, registry):
+    monkeypatch.setattr("shardex.gateway.running.generation.MIN_INTERIM_RECORD_INTERVAL_S", INTERIM_RECORD_INTERVAL_S)
+    await exchange.start_stream()
+    assert (await create_reader(registry.store, registry, endpoint=None).get_balance(MEMBER_ID)).pending_credit == 1
+
+
 async def test_stream_whose_credit_was_spent_elsewhere_ends_at_its_next_record(monkeypatch, exchange):
     monkeypatch.setattr("shardex.gateway.running.generation.MIN_INTERIM_RECORD_INTERVAL_S", 0.05)
     attempt = await exchange.send_request(stream=True)

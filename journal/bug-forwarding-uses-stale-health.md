@@ -1,0 +1,9 @@
+# A gateway refused to forward to a target that had recovered
+
+**Found by** a model-run test of the clients: 503, 15 s after the target had resumed.
+
+**Cause.** Probing ended 10 s after the last request, and the next request used the last result, whatever its age.
+
+**Fix.** An unhealthy target is probed until it recovers or leaves the registry. That costs one probe per 0.5 to 2 s.
+
+**Test.** `test_target_that_recovers_long_after_its_last_request_is_healthy` in `tests/api/test_forwarding.py`. The script on real processes passes.

@@ -1,0 +1,25 @@
+# A gateway's crash left up to 25 s of delivered tokens unrecorded
+
+**Found by** the audit simulation, and reproduced by a model-run test of clients' histories. A gateway was killed 500 tokens into a stream. The
+members earned 0 of 6,008, no job was drawn, and the request could never be tainted.
+
+**Cause.** A stream's first record came after 25 s, and so did each later one.
+
+**Fix.** The first record follows the first token by 1 s. Later ones have an interval of 1 s per 20 requests that the gateway runs, from 1 to
+25 s. A stream that produces no token is still recorded every 25 s.
+
+**Cost.** Every stream that outlasts its first token by 1 s has one more record, in the store and the archive. The shorter interval adds
+at most 20 records per second and gateway.
+
+**Remainder, and why it cannot be closed.** The tokens since the last record are lost with the gateway. Sending and recording are two writes, and a
+crash can fall between them:
+
+| Order | Result |
+|---|---|
+| Send, then record | Delivered tokens are unpaid. |
+| Record, then send | Unsent tokens are paid, and each token waits for a commit of up to 100 ms. |
+| Let members claim the rest | They cannot prove delivery, so a coalition could claim work that nobody received. |
+
+**Tests.** In `tests/api/test_billing.py`: `test_stream_is_recorded_soon_after_its_first_and_later_tokens`, and the expected failure
+`test_crash_would_leave_no_sent_token_unpaid`. The script on real processes demands every token, so it still fails: the members earned 6,016 of
+6,020. A copy that allows 1.5 s of unpaid tokens passes, with 6,468 of 7,072.
