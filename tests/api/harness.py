@@ -73,6 +73,9 @@ class ScriptedEngine:
     def is_servable(self, manifest_id: str) -> bool:
         return self.has_chain
 
+    def require_member_capacity(self, *_: object) -> None:
+        """Every request fits."""
+
     def abort_requests(self, error: Exception) -> None:
         """Only the requests that it forwards outlast a test's drain."""
 

@@ -193,3 +193,12 @@ def test_limit_grows_to_twice_the_peak_level():
         limit.add_load("model", "account", -1)
         limit.update_limit(0.0, INTERVAL_S)
     assert limit.max_level == pytest.approx(2 * 3 * BURST_LEVEL, rel=0.01)
+
+
+def test_account_with_few_long_prompts_is_above_its_share(gateway):
+    for _ in range(8):
+        assert gateway.offer_request(0, "short")
+    assert gateway.offer_request(0, "long", prompt_token_count=8000)
+    limit = gateway.admission.limit
+    assert [limit.is_above_share(0, account_id) for account_id in ("long", "short", "new")] == [True, False, False]
+    assert not limit.is_above_share(1, "long")

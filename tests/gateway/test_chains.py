@@ -6,6 +6,9 @@ from unittest import mock
 import pytest
 
 from shardex.errors import OverloadedError, UnavailableError
+from shardex.gateway.admission.control import AdmissionControl
+from shardex.gateway.admission.schedule import Deadlines
+from shardex.gateway.request import GenerationRequest
 from shardex.gateway.routing.directory import MemberState
 from shardex.gateway.routing.router import MAX_LINK_WAIT_S
 from shardex.gateway.running.chains import (
@@ -16,6 +19,7 @@ from shardex.gateway.running.chains import (
     NEW_REQUEST_ROUTE_TIMEOUT_S,
     Chains,
 )
+from shardex.model.job import Sampling
 from shardex.node.config import NodeConfig
 from shardex.trust.identity import Role
 from tests.virtual_time import run_in_virtual_time
@@ -30,6 +34,7 @@ class FakeAttempt:
 def create_chains(data_directory, router, is_saturated=False):
     admission = mock.Mock(is_saturated=is_saturated)
     admission.get_reservation().schedule.base_latency_s = 0.0
+    admission.compute_route_slack_s.return_value = 0.0
     auditor = mock.Mock(open_attempt=mock.Mock(side_effect=itertools.count()))
     node = mock.Mock(data_directory=data_directory, config=NodeConfig(role=Role.GATEWAY, drafting="off"))
     return Chains(node, mock.Mock(), router, auditor, admission)
@@ -69,6 +74,38 @@ async def test_only_the_first_request_of_an_overload_waits_for_a_route(model, tm
         durations_s.append(loop.time() - started_at_s)
         await asyncio.sleep(0.1)
     assert durations_s == pytest.approx([NEW_REQUEST_ROUTE_TIMEOUT_S] + [0] * 19, abs=0.01)
+
+
+@pytest.mark.parametrize(
+    "full_duration_s",
+    [
+        1.5,
+        pytest.param(
+            5,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=OverloadedError,
+                reason="window-refusals: a sole holder takes no job while a check of several seconds fills its window",
+            ),
+        ),
+    ],
+)
+@run_in_virtual_time
+async def test_request_on_an_idle_chain_waits_for_a_full_window(model, tmp_path, monkeypatch, full_duration_s):
+    monkeypatch.setattr("shardex.gateway.running.chains.Attempt", FakeAttempt)
+    loop = asyncio.get_running_loop()
+    free_at_s = loop.time() + full_duration_s
+
+    def select_route(*_, **__):
+        if loop.time() < free_at_s:
+            raise OverloadedError("lag bound")
+        return mock.Mock(members=[MemberState("member")], linked_by_s=0.0)
+
+    chains = create_chains(tmp_path, mock.Mock(select_route=select_route))
+    chains.admission = AdmissionControl(Deadlines())
+    request = GenerationRequest("request", "account", model.manifest, [1] * 16, 1, Sampling())
+    chains.admission.admit_request(request, model, 1)
+    assert (await chains.start_attempt(model, request, [], (), 0, None)).ticket.member_ids == ["member"]
 
 
 @run_in_virtual_time

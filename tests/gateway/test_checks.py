@@ -14,7 +14,7 @@ from shardex.audit.probation import STAKE_WINDOW_S, compute_probation_rate
 from shardex.audit.rates import derive_rates
 from shardex.clock import get_monotonic_s
 from shardex.errors import NotFoundError
-from shardex.gateway.auditing import auditor, checker
+from shardex.gateway.auditing import auditor, check_batches, checker
 from shardex.gateway.auditing.overdue_checks import REPORT_LIFETIME_S
 from shardex.gateway.auditing.releases import EXPIRY_INTERVAL_S, EXPIRY_MARGIN_S, MAX_RELEASE_DELAY_S
 from shardex.ledger.records import Disposition
@@ -340,6 +340,18 @@ async def test_gateways_share_a_stake_only_until_the_ledger_shows_it(harness, ga
     await (await gateway.open_request()).commit_record(5, [])
     await asyncio.sleep(1)
     assert gateway.reports == []
+
+
+@simulate
+async def test_check_of_a_long_job_starts_at_once_with_the_waiting_batch(harness, gateway):
+    gateway.members[1].lag.passed_check_count = auditor.MIN_PASSED_CHECK_COUNT_FOR_BATCHING
+    with mock.patch.object(check_batches, "get_tick_delay_s", return_value=check_batches.MAX_CHECK_DELAY_S):
+        await gateway.run_request("b")
+        await asyncio.sleep(1)
+        assert harness.judged_jobs == []
+        await (await gateway.open_request()).commit_record(1000, "b")
+        await asyncio.sleep(1)
+    assert sorted(harness.judged_jobs) == [("b", 10), ("b", 1000)]
 
 
 @simulate

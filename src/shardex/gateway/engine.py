@@ -9,6 +9,7 @@ from shardex.chain.layout import ChainLayout
 from shardex.errors import ShardexError, UnavailableError
 from shardex.gateway.admission.control import AdmissionControl
 from shardex.gateway.admission.schedule import Deadlines
+from shardex.gateway.admission.slots import SlotPool
 from shardex.gateway.auditing.auditor import Auditor
 from shardex.gateway.committed import Model
 from shardex.gateway.request import GenerationRequest, OutputSink
@@ -23,8 +24,9 @@ from shardex.gateway.running.watchdog import Watchdog
 from shardex.ledger.batch import OpenCheck
 from shardex.ledger.records import RequestRecord
 from shardex.manifest.schema import VerifiedManifest
+from shardex.model.tokenizer import ContextLengthError
 from shardex.node.runtime import Node
-from shardex.tasks import ConcurrencyLimiter, retry_until_available, run_periodically, run_together, start_task
+from shardex.tasks import retry_until_available, run_periodically, run_together, start_task
 from shardex.trust.identity import Role
 
 DEMAND_REPORT_INTERVAL_S = 5.0
@@ -45,12 +47,12 @@ class Engine:
         self._node = node
         self._router = Router(self.directory)
         self.chains = Chains(node, self.directory, self._router, self.auditor, self.admission)
-        count = MAX_FULLY_VERIFIED_REQUEST_COUNT
-        self._full_verifications = ConcurrencyLimiter(count, count, "requests with verification='full'")
-        count = MAX_SELECTING_REQUEST_COUNT
-        self._selections = ConcurrencyLimiter(count, count, "requests with penalties, biases, a schema or logprobs")
+        self._full_verifications = SlotPool(MAX_FULLY_VERIFIED_REQUEST_COUNT, "requests with verification='full'")
+        self._selections = SlotPool(
+            MAX_SELECTING_REQUEST_COUNT, "requests with penalties, biases, a schema or logprobs"
+        )
         self._waiters: dict[Generation, asyncio.Future[RequestRecord | ShardexError]] = {}
-        self.unrecorded_count = 0  # Admitted requests whose last record is not durable yet.
+        self.unrecorded_count = 0  # Requests whose last record is not durable yet.
         self.is_starting = False
         self._stop_error: UnavailableError | None = None
         self._models: dict[str, Model] = {}
@@ -86,6 +88,17 @@ class Engine:
         manifest = None if self.is_starting else self._node.registry.get_manifest(manifest_id)
         return manifest is not None and self._router.is_servable(manifest_id, len(manifest.content.blocks))
 
+    def require_member_capacity(self, manifest: VerifiedManifest, prompt_token_count: int, max_tokens: int) -> None:
+        """Raise ContextLengthError if even idle members could not hold the request, so that a retry cannot help."""
+        sizes = self._get_model(manifest).layout.list_job_sizes(prompt_token_count + max_tokens - 1, prompt_token_count)
+        for block_index, size in enumerate(sizes):
+            if self._router.is_oversized((manifest.manifest_id, block_index), size):
+                raise ContextLengthError(
+                    f"{prompt_token_count} prompt tokens and max_tokens={max_tokens} exceed what any member with "
+                    f"block_index={block_index} can hold: they need {size.memory_bytes} bytes of memory and "
+                    f"{size.spool_bytes} bytes of spool"
+                )
+
     async def generate(self, request: GenerationRequest, sink: OutputSink) -> RequestRecord:
         """Run a `Generation`, and return once its record is durable.
 
@@ -97,14 +110,7 @@ class Engine:
             raise UnavailableError("the store has accepted no write of this gateway since it started")
         self._node.trust.require(request.manifest)
         generation = Generation(request, self._get_model(request.manifest), self.chains, sink)
-        async with contextlib.AsyncExitStack() as capacity:
-            if request.is_fully_verified or request.selector:
-                limiter = self._full_verifications if request.is_fully_verified else self._selections
-                await capacity.enter_async_context(limiter.hold_slot())
-            self._admit_request(request)
-            capacity.callback(self.admission.release_request, request)
-            task = start_task(self._run_generation(generation, capacity.pop_all()))
-        self._waiters[generation] = waiter = asyncio.shield(task)
+        self._waiters[generation] = waiter = asyncio.shield(start_task(self._run_generation(generation)))
         try:
             result = await waiter
         except asyncio.CancelledError:
@@ -132,16 +138,20 @@ class Engine:
             request, model, gateways_per_chain, prefix.token_count if prefix else 0, healthy_chain_count
         )
 
-    async def _run_generation(
-        self, generation: Generation, capacity: contextlib.AsyncExitStack
-    ) -> RequestRecord | ShardexError:
-        request = generation.request
+    async def _run_generation(self, generation: Generation) -> RequestRecord | ShardexError:
+        request, capacity = generation.request, contextlib.AsyncExitStack()
         self.unrecorded_count += 1
         try:
             reservation = await self.writer.reserve(
                 request.account_id, compute_max_credit(request, self.auditor.charges_screens)
             )
             with contextlib.closing(Billing(request, reservation, self.writer, self.auditor)) as billing:
+                # Admission follows the wait for credit, which it would otherwise count as the members' delay.
+                if request.is_fully_verified or request.selector:
+                    slots = self._full_verifications if request.is_fully_verified else self._selections
+                    capacity.enter_context(slots.hold_slot(request.account_id))
+                self._admit_request(request)
+                capacity.callback(self.admission.release_request, request)
                 return await generation.run(billing, capacity.aclose)
         except ShardexError as error:
             return error

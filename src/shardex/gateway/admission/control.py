@@ -93,6 +93,10 @@ class AdmissionControl:
     def get_reservation(self, request: GenerationRequest) -> Reservation:
         return self._reservations[request.request_id]
 
+    def compute_route_slack_s(self, request: GenerationRequest) -> float:
+        reservation = self.get_reservation(request)
+        return reservation.schedule.compute_route_slack_s(reservation, get_monotonic_s())
+
     def record_route(self, request: GenerationRequest, members: list[MemberState]) -> None:
         self.get_reservation(request).schedule.record_route([member.round_trip_s for member in members])
 

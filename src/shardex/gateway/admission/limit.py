@@ -6,7 +6,7 @@ the gateway, plus that of its account, plus that of its model. So the busiest ac
 Below BURST_PRESSURE it starts its fall above the admitted level, so a brief delay refuses nothing.
 """
 
-from collections import Counter
+from collections import Counter, defaultdict
 
 from shardex.errors import OverloadedError
 
@@ -24,6 +24,7 @@ class LoadLimit:
         self.max_level: float = BURST_LEVEL
         self.model_loads = Counter[str]()  # By manifest ID; never zero.
         self._account_loads = Counter[str]()
+        self._loads_by_model = defaultdict[str, Counter[str]](Counter)  # By manifest ID and account ID.
         self._total_load = 0
         self._admitted_level = 0  # The highest since the last update.
         self._peak_level = 0.0
@@ -37,10 +38,19 @@ class LoadLimit:
             raise OverloadedError("the gateway is at its limit of admitted work")
         self._admitted_level = max(self._admitted_level, level)
 
+    def is_above_share(self, manifest_id: str, account_id: str) -> bool:
+        """Return whether the account has more than an equal share of the model's load."""
+        loads = self._loads_by_model[manifest_id]
+        return loads[account_id] * len(loads) > self.model_loads[manifest_id]
+
     def add_load(self, manifest_id: str, account_id: str, load: int) -> None:
         """A negative `load` removes load."""
         self._total_load += load
-        for loads, key in ((self.model_loads, manifest_id), (self._account_loads, account_id)):
+        for loads, key in (
+            (self.model_loads, manifest_id),
+            (self._account_loads, account_id),
+            (self._loads_by_model[manifest_id], account_id),
+        ):
             loads[key] += load
             if not loads[key]:
                 del loads[key]

@@ -241,6 +241,12 @@ class ModelSchedule:
         """Return the timeout of the prompt that leads to `token_index`. A stream that is ahead fails over last."""
         return reservation.timeout_s + min(MAX_FAILOVER_DELAY_S, self.compute_spare_s(reservation, token_index, now_s))
 
+    def compute_route_slack_s(self, reservation: Reservation, now_s: float) -> float:
+        """Return how long a prompt may still wait for a route, and have its first token within `first_token_s`."""
+        latency_s = self._prompt_delay_s + (reservation.queued_cost + reservation.prompt_cost) / self.cost_per_s
+        deadline_s = reservation.admitted_at_s + MAX_FIRST_PROMPT_TIMEOUT_SHARE * self._deadlines.first_token_s
+        return deadline_s - now_s - latency_s
+
     def compute_spare_s(self, reservation: Reservation, token_index: int, now_s: float) -> float:
         """Return how long a stream may wait, and still have its whole timeout to compute `token_index` again."""
         interval_s = self._deadlines.token_interval_s + self.network_latency_s

@@ -9,6 +9,7 @@ from aiohttp import web
 
 from shardex.clock import get_monotonic_s
 from shardex.errors import InvalidInputError, OverloadedError, UnavailableError
+from shardex.gateway.admission.slots import NoSlotError
 from shardex.gateway.api.access import FairShare, read_body
 from shardex.gateway.api.batch import Batch
 from shardex.gateway.api.delivery import Delivery
@@ -173,8 +174,12 @@ class CompletionRoutes:
             self._engine.admission.require_capacity(manifest_id, account_id)
         except OverloadedError:
             self._fair_share.acquire(manifest_id, account_id)
-            self._fair_share.release(manifest_id, account_id, is_refused=True)
+            self._fair_share.release(manifest_id, account_id, self._is_within_share(manifest_id, account_id))
             raise
+
+    def _is_within_share(self, manifest_id: str, account_id: str) -> bool:
+        """An account that its own few long prompts have overloaded gains nothing if others are held to their shares."""
+        return not self._engine.admission.limit.is_above_share(manifest_id, account_id)
 
     async def _encode_prompts(
         self,
@@ -198,6 +203,7 @@ class CompletionRoutes:
                 )
             )
             check_token_ids(token_ids, architecture)
+            self._engine.require_member_capacity(manifest, len(token_ids), prompts[-1][1])
         output_counts = [max_tokens for _, max_tokens in prompts] * (parameters.n or 1)
         if len(output_counts) > 1 and sum(output_counts) > MAX_BATCH_OUTPUT_TOKEN_COUNT:
             raise InvalidInputError(f"`max_tokens` of all choices together exceeds {MAX_BATCH_OUTPUT_TOKEN_COUNT}")
@@ -237,8 +243,8 @@ class CompletionRoutes:
             last_bytes = await sink.output.finish_output(record)
         except BaseException as error:
             sink.is_sent.set_result(False)
-            # Full verification has a separate cap.
-            is_refused = isinstance(error, OverloadedError) and not request.is_fully_verified
+            if isinstance(error, OverloadedError) and not isinstance(error, NoSlotError):
+                is_refused = self._is_within_share(request.manifest.manifest_id, request.account_id)
             raise
         finally:
             release_share()

@@ -46,6 +46,7 @@ logger = logging.getLogger(__name__)
 MIN_EVIDENCE_BUDGET_BYTES = 48 << 20
 EVIDENCE_SHARE_OF_MEMORY = 1 / 16  # Encoding and encrypting a call to a replica make further copies.
 MIN_PASSED_CHECK_COUNT_FOR_BATCHING = 64
+MIN_LONG_CHECK_TOKEN_COUNT = 1000
 UPDATE_INTERVAL_S = 1.0
 FAILED_CHECK_RETRY_DELAY_S = 10.0
 _DRAIN_POLL_INTERVAL_S = 0.05
@@ -325,7 +326,10 @@ class Auditor:
         window = self._directory.get_member(receipt.member_id).lag
         # An adopted check blocks its member, and a new member may be corrupting every request.
         is_urgent = is_adopted or window.passed_check_count < MIN_PASSED_CHECK_COUNT_FOR_BATCHING
-        if not is_urgent and job.disposition != Disposition.ESCALATION:
+        if receipt.token_count >= MIN_LONG_CHECK_TOKEN_COUNT:
+            # Its replay needs the member's whole window, and would delay the checks that wait for their batch.
+            self._batches.start_now(receipt.manifest_id)
+        elif not is_urgent and job.disposition != Disposition.ESCALATION:
             await self._batches.wait_for_batch(receipt.manifest_id, window.get_utilization())
         while True:
             try:

@@ -30,7 +30,7 @@ from shardex.node.runtime import Node
 from shardex.transport.connection import Connection
 from shardex.trust.identity import Role
 
-NEW_REQUEST_ROUTE_TIMEOUT_S = 0.5
+NEW_REQUEST_ROUTE_TIMEOUT_S = 0.5  # Longer if its first token would still be on time.
 ROUTE_TIMEOUT_MEMORY_S = 0.5  # After a model's request has found no route, its new requests do not wait for one.
 FAILOVER_ROUTE_TIMEOUT_S = 10.0
 _MAX_FAILURE_COUNT_PER_ROUTE = 3
@@ -106,7 +106,7 @@ class Chains:
         if is_failover:
             deadline_s += FAILOVER_ROUTE_TIMEOUT_S
         elif deadline_s > self._route_timed_out_at_s.get(manifest_id, -math.inf) + ROUTE_TIMEOUT_MEMORY_S:
-            deadline_s += NEW_REQUEST_ROUTE_TIMEOUT_S
+            deadline_s += max(NEW_REQUEST_ROUTE_TIMEOUT_S, self.admission.compute_route_slack_s(request))
         prompt_token_count = len(request.prompt_token_ids) + len(generated_ids)
         job_sizes = model.layout.list_job_sizes(request.max_position_count, prompt_token_count)
 
