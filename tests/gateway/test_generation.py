@@ -157,3 +157,41 @@ async def test_requests_that_wait_for_a_replica_do_not_close_their_model(model, 
     for generation in generations:
         generation.abort(UnavailableError("disconnected"))
     assert [str(result) for result in await results] == ["disconnected"] * 2
+
+
+@pytest.mark.parametrize(
+    ("mismatch_interval", "stop_index", "max_attempt_count", "max_replay_count"),
+    [(1, None, 140, 2000), (1, 777, 60, 778), (100, None, 20, 20)],
+)
+@run_in_virtual_time
+async def test_full_verification_completes_however_many_tokens_are_replaced(
+    model, mismatch_interval, stop_index, max_attempt_count, max_replay_count
+):
+    """The replicas' token at each index is that index."""
+    request = GenerationRequest("request", "account", model.manifest, [1], 2000, Sampling(), is_fully_verified=True)
+    output_ids = []
+
+    def add_token(token_id):
+        output_ids.append(token_id)
+        return token_id != stop_index
+
+    async def start_attempt(_model, _request, token_ids, _members, _failure_count, handle_token, *_):
+        attempt = mock.Mock(ended=asyncio.get_running_loop().create_future(), committed_count=1, issued_at_s=0.0)
+        attempt.members, attempt.ticket.batch_interval_s = [], 0.0
+        for index in range(len(token_ids), request.max_tokens):
+            token_ids.append(index if (index + 1) % mismatch_interval else -1)
+        attempt.ended.set_result(None)
+        return attempt
+
+    async def replay_tokens(_model, _prompt_ids, token_ids, _sampling):
+        return list(range(len(token_ids)))
+
+    chains = mock.Mock(start_attempt=mock.AsyncMock(side_effect=start_attempt), failover_count=0)
+    chains.admission.get_reservation().prompt_cost = 0
+    chains.auditor.judges.replay_tokens = mock.AsyncMock(side_effect=replay_tokens)
+    sink = mock.Mock(is_buffered=True, is_ready=None, add_token=add_token, discard_tokens=output_ids.clear)
+    sink.watch_sent_count.return_value = None
+    await Generation(request, model, chains, sink).run(create_billing(), mock.AsyncMock())
+    assert output_ids == list(range(stop_index + 1 if stop_index else request.max_tokens))
+    assert chains.start_attempt.call_count <= max_attempt_count
+    assert chains.auditor.judges.replay_tokens.call_count <= max_replay_count

@@ -29,6 +29,9 @@ from shardex.tasks import start_task
 logger = logging.getLogger(__name__)
 
 FULL_VERIFICATION_TIMEOUT_S = 120.0
+# Each mismatch costs an attempt. If they are more frequent, as with tied experts, the replicas add tokens alone.
+FREE_MISMATCH_COUNT = 4
+MIN_TOKENS_PER_MISMATCH = 16
 # A first token proves that all members have reserved their jobs. Asking them costs one call each, so it is done at once
 # only for a prompt of this many multiplications, and for others once the token is this late.
 MIN_EARLY_RESERVATION_COST = 5e9
@@ -42,6 +45,8 @@ class Generation:
     def __init__(self, request: GenerationRequest, model: Model, chains: Chains, sink: OutputSink) -> None:
         self.request = request
         self.token_ids: list[int] = []
+        self._confirmed_count = 0  # The leading tokens that are the replicas' own, after a mismatch.
+        self._mismatch_count = 0
         self._model = model
         self._chains = chains
         self._sink = sink
@@ -255,41 +260,55 @@ class Generation:
     async def _call_replica(self, states: bytes, selections: list[Selection]) -> list[SelectedToken]:
         return await self._chains.auditor.judges.select_tokens(self._model, states, selections)
 
-    async def _replay_tokens(self) -> list[int]:
-        """Return the replicas' own tokens for `token_ids`, at least up to the first that differs."""
+    async def _replay_tokens(self, token_ids: list[int]) -> list[int]:
+        """Return the confirmed tokens, then the replicas' own for `token_ids`, at least to the first mismatch."""
         request, judges = self.request, self._chains.auditor.judges
         prompt_ids, selector = request.prompt_token_ids, request.selector
+        expected_ids = token_ids[: self._confirmed_count]
         if selector is None:
-            return await judges.replay_tokens(self._model, prompt_ids, self.token_ids, request.sampling)
-        scored_count = len(prompt_ids) - 1 if selector.scores_prompt else 0
+            replayed_ids = await judges.replay_tokens(self._model, prompt_ids, token_ids, request.sampling)
+            return expected_ids + replayed_ids[len(expected_ids) :]
+        scored_count = len(prompt_ids) - 1 if selector.scores_prompt and not expected_ids else 0
         states, plain_ids = await judges.replay_states(
-            self._model, prompt_ids + self.token_ids[:-1], len(prompt_ids) - scored_count, request.sampling
+            self._model, prompt_ids + token_ids[:-1], len(prompt_ids) - scored_count, request.sampling
         )
         await selector.score_prompt(self._call_replica, states[:scored_count])
-        token_ids: list[int] = []
-        for row, token_id in enumerate(self.token_ids, scored_count):
-            token_ids.append(await selector.select_token(self._call_replica, states[row], plain_ids[row], token_ids))
-            if token_ids[-1] != token_id:
+        for row, token_id in enumerate(token_ids[len(expected_ids) :], scored_count + len(expected_ids)):
+            expected_id = await selector.select_token(self._call_replica, states[row], plain_ids[row], expected_ids)
+            expected_ids.append(expected_id)
+            if expected_id != token_id:
                 break
-        return token_ids
+        return expected_ids
 
-    async def _verify_tokens(self, attempt: Attempt) -> VerificationError | None:
-        """End the output at the replicas' first differing token, if any. Return an error if it must then continue."""
-        request = self.request
+    async def _wait_for_replay(self, token_ids: list[int]) -> list[int]:
         try:
             async with asyncio.timeout(FULL_VERIFICATION_TIMEOUT_S) as self._wait_timeout:
-                expected_ids = await self._replay_tokens()
+                expected_ids = await self._replay_tokens(token_ids)
         except TimeoutError:
             error = UnavailableError(f"the replicas gave no verdict in {FULL_VERIFICATION_TIMEOUT_S:g} s")
             raise self._policy.abort_error or error from None
         finally:
             self._wait_timeout = None
+        if self._policy.abort_error:
+            raise self._policy.abort_error
+        return expected_ids
+
+    async def _verify_tokens(self, attempt: Attempt) -> VerificationError | None:
+        """End the output at the replicas' first differing token, if any. Return an error if it must then continue."""
+        expected_ids = await self._wait_for_replay(self.token_ids)
         if expected_ids == self.token_ids:
             return None
         index = next(index for index, token_id in enumerate(expected_ids) if token_id != self.token_ids[index])
-        self.token_ids = expected_ids[: index + 1]
+        self.token_ids, self._confirmed_count = expected_ids[: index + 1], index + 1
         self._sink.discard_tokens()
-        if not all(map(self._sink.add_token, self.token_ids)) or len(self.token_ids) == request.max_tokens:
+        is_continued = all(map(self._sink.add_token, self.token_ids))
+        self._mismatch_count += 1
+        min_count = MIN_TOKENS_PER_MISMATCH * (self._mismatch_count - FREE_MISMATCH_COUNT)
+        while is_continued and self._confirmed_count < min(min_count, self.request.max_tokens):
+            self.token_ids = await self._wait_for_replay([*self.token_ids, 0])  # The last token is not an input.
+            self._confirmed_count += 1
+            is_continued = self._sink.add_token(self.token_ids[-1])
+        if not is_continued or len(self.token_ids) == self.request.max_tokens:
             return None
         for member in attempt.members:  # Any of them may have caused it.
             member.back_off()
