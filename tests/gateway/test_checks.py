@@ -106,6 +106,20 @@ async def test_slow_check_limits_the_window_at_another_gateway_until_it_or_its_g
 
 
 @simulate
+async def test_jobs_that_another_gateway_ends_before_a_check_is_reported_count_toward_the_limit(harness, gateway):
+    other = await harness.start_gateway("other")
+    await harness.register_gateways()
+    await asyncio.gather(*(other.run_request("") for _ in range(5)))
+    harness.verdict_delay_s = 20
+    await asyncio.sleep(1)
+    await gateway.run_request("b")
+    await asyncio.gather(*(other.run_request("") for _ in range(30)))
+    assert other.members[1].lag.get_lag() == 0
+    await asyncio.sleep(1)
+    assert other.members[1].lag.get_lag() == 30
+
+
+@simulate
 async def test_suspension_ends_when_a_slow_uplink_delivers_the_edge(harness, gateway):
     request = await suspend_pair(harness, gateway)
     assert (await harness.cooperative.reader.get_request(request.request_id)).tainted

@@ -1,5 +1,8 @@
 """The window: the work that a member may do past its oldest unresolved check. journal/audit-window.md derives it."""
 
+import bisect
+import collections
+import math
 from collections.abc import Hashable
 from typing import NamedTuple
 
@@ -35,6 +38,8 @@ class LagWindow:
         self._stake_credit = 0
         self._gateway_count = 1
         self._open_checks: dict[Hashable, _CheckOffset] = {}  # Oldest first.
+        self._end_times_s: collections.deque[float] = collections.deque(maxlen=MAX_LAG_JOB_COUNT)
+        self._remote_ended_counts: dict[Hashable, int] = {}  # At the end of each job that another gateway checks.
         self._blocking_check_ids: set[Hashable] = set()
 
     def update_limits(self, gateway_count: int, stake_credit: int, passed_check_count: int) -> None:
@@ -46,7 +51,10 @@ class LagWindow:
         """Return the number of jobs that are running, or ended no earlier than the oldest unresolved check."""
         if not self._open_checks:
             return self.running_count
-        return self.running_count + self._ended_count - next(iter(self._open_checks.values())).ended_count
+        ended_count = next(iter(self._open_checks.values())).ended_count
+        if self._remote_ended_counts:
+            ended_count = min(ended_count, *self._remote_ended_counts.values())
+        return self.running_count + self._ended_count - ended_count
 
     def get_utilization(self) -> float:
         """Return the used fraction of the window."""
@@ -66,16 +74,19 @@ class LagWindow:
     def start_job(self) -> None:
         self.running_count += 1
 
-    def end_job(self, check_id: Hashable | None, credit: int = 0) -> None:
+    def end_job(self, check_id: Hashable | None, credit: int = 0, now_s: float = 0.0) -> None:
         """End a running job that computed `credit` of work; `check_id` names its check, if it has one."""
         self.running_count -= 1
         self._ended_credit += credit
         if check_id is not None:
             self._open_checks[check_id] = _CheckOffset(self._ended_count, self._ended_credit)
         self._ended_count += 1
+        self._end_times_s.append(now_s)
 
-    def add_remote_check(self, check_id: Hashable) -> None:
-        """Count the jobs that end from now on against another gateway's check."""
+    def add_remote_check(self, check_id: Hashable, ended_at_s: float = math.inf) -> None:
+        """Count later jobs against another gateway's check; for MAX_LAG_JOB_COUNT, all since its job's `ended_at_s`."""
+        earlier_count = len(self._end_times_s) - bisect.bisect_left(self._end_times_s, ended_at_s)
+        self._remote_ended_counts[check_id] = self._ended_count - earlier_count
         self._open_checks[check_id] = _CheckOffset(self._ended_count, self._ended_credit)
 
     def block_until_resolved(self, check_id: Hashable) -> None:
@@ -84,4 +95,5 @@ class LagWindow:
 
     def resolve_check(self, check_id: Hashable) -> None:
         self._open_checks.pop(check_id, None)
+        self._remote_ended_counts.pop(check_id, None)
         self._blocking_check_ids.discard(check_id)

@@ -200,7 +200,7 @@ class Auditor:
         state = self._attempts[ticket_id]
         self._epochs.close_ticket(state.epoch)
         for index, member in enumerate(state.members):
-            member.lag.end_job(state.check_ids.get(index), state.computed_credit)
+            member.lag.end_job(state.check_ids.get(index), state.computed_credit, get_monotonic_s())
 
     def start_checks(
         self, attempt: CommittedAttempt, jobs: list[JobRecord], payment: ExpectedPayment | None = None
@@ -264,10 +264,13 @@ class Auditor:
         self._batches.start_now(manifest_id)
 
     async def _share_overdue_checks(self) -> None:
-        due_s = get_monotonic_s() - OVERDUE_CHECK_AGE_S
-        drivers = ((check_id, check.driver) for check_id, check in self._checks.items())
+        now_s = get_monotonic_s()
         self._sharing.send_report(
-            [key for key, each in drivers if each.started_at_s < due_s and each.is_limiting_windows]
+            [
+                (check_id, now_s - driver.created_at_s)
+                for check_id, (_, driver, _) in self._checks.items()
+                if driver.started_at_s < now_s - OVERDUE_CHECK_AGE_S and driver.is_limiting_windows
+            ]
         )
         self._sharing.expire_reports()
 

@@ -48,6 +48,7 @@ class CheckDriver:
     ) -> None:
         self.is_resolved = not job.disposition.opens_check  # Then only suspensions remain.
         self.is_limiting_windows = not self.is_resolved
+        self.created_at_s = get_monotonic_s()
         self.started_at_s = math.inf
         self._registry = node.registry
         self._trust = node.trust

@@ -74,7 +74,7 @@ class Check:
     def _report_overdue(self) -> Process:
         if self._is_blocking:
             for window in self.attempt.members[self._block_index].windows:
-                window.add_remote_check((self, "remote"))
+                window.add_remote_check((self, "remote"), self.attempt.ended_at_s + COMMIT_DELAY_S)
         yield from ()
 
     def _readmit_member(self, member: Member) -> Process:

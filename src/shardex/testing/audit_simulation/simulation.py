@@ -261,7 +261,7 @@ class _Simulation(World):
                 member.add_pending_job(self.now_s, token_count, index == attempt.skipped_index)
                 if member is self.cheater:
                     self._count_cheaters_job(attempt, check)
-            member.windows[attempt.gateway_index].end_job(check, token_count)
+            member.windows[attempt.gateway_index].end_job(check, token_count, self.now_s)
         return checks
 
     def _count_cheaters_job(self, attempt: Attempt, check: Check | None) -> None:
