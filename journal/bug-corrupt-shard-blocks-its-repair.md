@@ -10,3 +10,4 @@ file that is fully allocated needs no free space.
 **Cost.** One read of the shard. An unreadable one still needs room for a second file.
 
 **Test.** `test_corrupt_shard_is_repaired_in_place_on_a_full_disk` in `tests/cache/test_shard_cache.py`.
+The script on real processes passes.

@@ -10,3 +10,4 @@ File systems report damage as EUCLEAN or EBADMSG, which took the same path.
 **Cost.** None.
 
 **Test.** `test_read_error_withdraws_a_shard_unless_the_process_lacks_resources` in `tests/cache/test_shard_cache.py`.
+The script on real processes passes.
