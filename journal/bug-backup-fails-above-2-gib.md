@@ -9,6 +9,7 @@ the file instead of reading it. Both are exempt from the quota, which a full sto
 
 **Rejected.** Paging at one revision: compaction ends a revision after 5 s.
 
-**Cost.** Room for etcd's database beside the backup. The format is unchanged.
+**Cost.** Room for etcd's database beside the backup. The format is unchanged. With 1 GiB in 40,000 keys on SQLite, both commands peaked
+below 50 MiB of anonymous memory. The mapped file counts as resident too, but the kernel can reclaim it. No store of 8 GiB was run.
 
 **Test.** `test_backup_and_restore_hold_few_values_in_memory`. The script passes.
