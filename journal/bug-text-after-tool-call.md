@@ -4,7 +4,7 @@
 
 **Cause.** Everything after the first tag had to be calls.
 
-**Fix.** Text between an end tag and the next start tag is content. A tagged part that is not a valid call still makes the whole reply content.
+**Fix.** Text between a call and the next start tag is content. A tagged part that is not a valid call still makes the whole reply content.
 
 **Cost.** None. In a stream, such text arrives with the calls.
 

@@ -1,10 +1,15 @@
 """`is_servable` means that a request can succeed now."""
 
+import asyncio
+import gc
 from unittest import mock
 
 import pytest
 
+from shardex.errors import UnavailableError
+from shardex.gateway.api.shared_query import SharedQuery
 from shardex.gateway.routing.directory import MemberState
+from shardex.model.generation_config import SamplingDefaults
 from shardex.registry.records import ServiceRecord
 from shardex.transport.messages import NodeAddress
 from shardex.trust.identity import Role
@@ -45,3 +50,34 @@ async def test_revocation_keeps_its_model_name_after_the_name_is_gone(client, re
     await registry.unpublish(MODEL_NAME, packed_model.manifest.content.signer_id)
     await registry.refresh()
     assert (await client.get_json("/v1/status"))["revocations"][0]["models"] == [MODEL_NAME]
+
+
+async def test_model_with_a_default_penalty_needs_a_replica(gateway, client, registry, packed_model):
+    (await gateway.api._tokenizers.get_tokenizer(packed_model.manifest)).sampling_defaults = SamplingDefaults(
+        repetition_penalty=1.1
+    )
+    await registry.services.put("replica", ServiceRecord(Role.REPLICA, NodeAddress("replica", "host", 1)))
+    await registry.refresh()
+    assert await is_servable(client)
+    gateway.engine.auditor.replica_prober.unresponsive_ids = {"replica"}
+    assert not await is_servable(client)
+
+
+async def test_status_does_not_wait_for_a_store_that_is_known_to_be_down(gateway, client, registry, monkeypatch):
+    await client.post_json("/v1/completions", {"model": MODEL_NAME, "prompt": [5], "max_tokens": 1})
+    monkeypatch.setattr(registry.store, "read", read := mock.AsyncMock(side_effect=UnavailableError("no quorum")))
+    gateway.node.store = registry.store
+    await gateway.api.health._probe_store()
+    status = await client.get_json("/v1/status")
+    assert (status["health"]["state"], status["models"][0]["is_servable"], read.call_count) == ("down", False, 1)
+
+
+async def test_failure_of_an_abandoned_query_is_not_logged(caplog):
+    caller = asyncio.create_task(SharedQuery(query := mock.AsyncMock(side_effect=UnavailableError)).get_result())
+    await asyncio.sleep(0)
+    caller.cancel()
+    await wait_until(lambda: query.call_count)
+    await asyncio.sleep(0)
+    del caller
+    gc.collect()
+    assert "never retrieved" not in caplog.text

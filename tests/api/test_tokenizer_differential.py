@@ -147,13 +147,14 @@ def test_stop_string_matches_with_and_without_special_tokens(load_tokenizers):
 @pytest.mark.parametrize("model_type", ["llama", "mistral", "mixtral", "phi3"])
 @pytest.mark.parametrize("load_tokenizers", ["byte_fallback"], indirect=True)
 @pytest.mark.parametrize("settings", [{}, {"legacy": False}, {"legacy": True}, {"add_prefix_space": False}])
-def test_spacing_of_the_llama_class_matches(load_tokenizers, tmp_path, model_type, settings):
+@pytest.mark.parametrize("name", ["LlamaTokenizer", "CodeLlamaTokenizerFast"])
+def test_spacing_of_the_llama_class_matches(load_tokenizers, tmp_path, model_type, settings, name):
     base = Tokenizer.from_file(str(tmp_path / "tokenizer.json"))
     base.normalizer = normalizers.Sequence([normalizers.Prepend("▁"), normalizers.Replace(" ", "▁")])
     base.pre_tokenizer = None
     base.model = models.BPE({**base.get_vocab(), "<unk>": base.get_vocab_size()}, [("▁", "a")], byte_fallback=True)
     base.save(str(tmp_path / "tokenizer.json"))
-    config = {"tokenizer_class": "LlamaTokenizer", "chat_template": "{{ bos_token }}" + TURNS, **settings}
+    config = {"tokenizer_class": name, "chat_template": "{{ bos_token }}" + TURNS, **settings}
     tokenizer, oracle = load_tokenizers(config | declare_tokens("<|end|>"), config={"model_type": model_type})
     assert tokenizer.encode_chat(MESSAGES) == oracle.apply_chat_template(MESSAGES)["input_ids"]
     for text in (TEXT, " a", "a</s>a</s> a"):
@@ -164,8 +165,11 @@ def test_spacing_of_the_llama_class_matches(load_tokenizers, tmp_path, model_typ
 @pytest.mark.parametrize("load_tokenizers", ["byte_level"], indirect=True)
 @pytest.mark.parametrize("adds_prefix_space", [False, True])
 @pytest.mark.parametrize("name", ["GPT2Tokenizer", "Qwen2TokenizerFast", "LlamaTokenizerFast"])
-def test_prefix_space_of_a_byte_level_class_matches(load_tokenizers, name, adds_prefix_space):
-    tokenizer, oracle = load_tokenizers({"tokenizer_class": name, "add_prefix_space": adds_prefix_space})
+@pytest.mark.parametrize("model_type", ["llama", "phi3", "qwen2", "qwen3", "mistral"])
+def test_prefix_space_of_a_byte_level_class_matches(load_tokenizers, name, adds_prefix_space, model_type):
+    tokenizer, oracle = load_tokenizers(
+        {"tokenizer_class": name, "add_prefix_space": adds_prefix_space}, config={"model_type": model_type}
+    )
     assert tokenizer.encode_text("a a</s>a") == oracle.encode("a a</s>a")
 
 

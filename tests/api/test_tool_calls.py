@@ -6,7 +6,8 @@ from hypothesis import strategies as st
 
 from shardex.gateway.api.tool_calls import ToolCallParser
 
-CALL = '<tool_call>\n{"name": "f", "arguments": {"x": "</tool_call>"}}\n</tool_call>'
+VALUE = '{"name": "f", "arguments": {"x": "</tool_call>"}}'
+CALL = f"<tool_call>\n{VALUE}\n</tool_call>"
 
 
 def parse_reply(text, part_length=3):
@@ -43,6 +44,10 @@ def test_number_beyond_float64_is_kept(number):
         (f"{CALL} Please wait.", "Please wait.", 1),
         (f"First.\n{CALL}\n[1] Then.\n{CALL}\nLast.\n", "First.\n[1] Then.\nLast.", 2),
         (f"{CALL}\n{CALL}", "", 2),
+        (f"[Step 1] Look.\n{CALL}", "[Step 1] Look.", 1),
+        (f"{CALL}\nI sent the <tool_call> above.", "I sent the <tool_call> above.", 1),
+        (f"<|tool_call|>[{VALUE}]<|/tool_call|>Please wait.", "Please wait.", 1),
+        (f"[TOOL_CALLS][{VALUE}, {VALUE}]\n\nPlease wait.", "Please wait.", 2),
     ],
 )
 def test_text_after_a_call_is_content(reply, expected_content, expected_count):
@@ -84,3 +89,11 @@ def test_result_does_not_depend_on_the_token_boundaries(parts, part_length):
 )
 def test_call_follows_any_text(content, call):
     assert parse_reply(content + call) == (content, ["{}"])
+
+
+def test_text_may_surround_a_call_whose_tag_is_a_special_token():
+    parser = ToolCallParser(["f"])
+    assert parser.filter_text("[Step 1] Look.") == ""
+    parser.begin_call()
+    content, calls = parser.finish_reply(f"[{VALUE}] Wait.")
+    assert (content, len(calls)) == ("[Step 1] Look. Wait.", 1)

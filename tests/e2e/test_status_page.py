@@ -162,6 +162,15 @@ async def test_cost_is_that_of_the_final_record_with_its_fee_and_refunds(cluster
         await expect(footer).to_contain_text(f" · {expected} · balance")
 
 
+async def test_stop_before_the_headers_does_not_imply_that_the_request_was_free(cluster, pages):
+    await pages[0].route("**/v1/chat/completions", lambda _: None)
+    await enter_key(pages[0], cluster.description.api_key)
+    await send_message(pages[0], "Hello")
+    await pages[0].click("#chat-stop")
+    await expect(pages[0].locator("#transcript small")).to_contain_text("stopped · cost unknown")
+    await pages[0].unroute_all(behavior="ignoreErrors")
+
+
 async def test_tables_show_exact_and_net_credit(cluster, pages):
     page, account = pages[0], {"account_id": "alice", "balance": 2**60 - 1, "pending_credit": 0}
     member = {"id": "ab" * 32, "state": "convicted", "model": None, "job_count": 1, "pending_credit": 0}

@@ -8,6 +8,8 @@ import pytest
 
 from shardex.chain import spool
 from shardex.chain.messages import OpenSession
+from shardex.clock import get_monotonic_s
+from shardex.errors import OverloadedError, UnavailableError
 from shardex.member.assignment import AssignmentFollower
 from shardex.member.behavior import Behavior
 from shardex.member.service import Member
@@ -88,6 +90,27 @@ async def test_block_is_loaded_only_if_it_fits_beside_a_removed_one_in_use(membe
     assert task.done() != must_wait
     worker._runner.jobs.clear()
     await asyncio.wait_for(task, 20)
+
+
+@pytest.mark.parametrize(
+    ("error", "expected"), [(OverloadedError("disk is full"), True), (UnavailableError("no peer"), False)]
+)
+async def test_failed_download_is_a_fault_only_if_its_cause_is_local(member, error, expected):
+    member.follower.assignment, member.follower.loaded_blocks = Assignment(BLOCK), set()
+    member.follower._load_block = mock.AsyncMock(side_effect=error)
+    task = asyncio.create_task(member.follower._load_until_success(BLOCK))
+    await asyncio.sleep(0)
+    assert (await get_reported_faults(member)).is_local == expected
+    task.cancel()
+
+
+async def test_failed_write_stops_being_a_fault_without_another_job(member, monkeypatch):
+    runner = member.worker._runner
+    runner._spool.append_parts = mock.Mock(side_effect=UnavailableError("cannot write"))
+    runner._forward_outputs([], [])
+    assert (await get_reported_faults(member)).is_local
+    monkeypatch.setattr("shardex.member.worker.get_monotonic_s", lambda: get_monotonic_s() + 60)
+    assert not (await get_reported_faults(member)).is_local
 
 
 async def test_admitted_block_that_is_not_loaded_is_a_fault(member):

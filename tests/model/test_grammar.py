@@ -118,6 +118,7 @@ def test_random_schema_is_refused_or_gives_valid_outputs(sampler):
         ({"type": "number", "exclusiveMaximum": 1}, "0.999999", "0.99999999999999999999"),
         ({"type": "number", "maximum": 1, "exclusiveMaximum": True}, "0.5", "1"),
         ({"type": "string", "format": "date"}, '"2000-02-29"', '"1900-02-29"'),
+        ({"type": "string", "format": "date", "pattern": "^2023-"}, '"2023-02-28"', '"2023-02-29"'),
         ({"type": "string", "format": "date-time"}, '"2023-12-31T23:59:59Z"', '"2023-12-31T12:00:60Z"'),
         ({"properties": {"a": {"type": "null"}}}, '{"b": 1}', r'{"\u0061": 1}'),
         ({"patternProperties": {"^[^/]$": {"type": "null"}}}, '{"/": 1}', r'{"\n": 1}'),
@@ -183,3 +184,11 @@ def test_tokens_beyond_the_models_vocabulary_are_ignored(sampler):
     cache, _ = create_matcher_cache(sampler.tokenizer.table, EOS_ID + 1, (EOS_ID,))
     mask = cache.compute_mask(create_json_grammar({"const": 9}, {}), b"", [])
     assert int.from_bytes(mask, "little") == 1 << sampler.native.token_to_id("9")
+
+
+def test_pattern_properties_whose_names_may_all_be_declared_is_refused(sampler):
+    schema = {"properties": {"en": {}}, "patternProperties": {"^(en)$": {}}, "additionalProperties": False}
+    with pytest.raises(InvalidInputError, match="patternProperties"):
+        sampler.cache.check_grammar(create_json_grammar(schema, {}))
+    for pattern in ("^(de|fr)$", "^[a-z]+$"):
+        sampler.cache.check_grammar(create_json_grammar(schema | {"patternProperties": {pattern: {}}}, {}))

@@ -98,3 +98,12 @@ async def test_processes_end_with_their_pool():
     await asyncio.sleep(0)
     gc.collect()
     assert not server.is_running()
+
+
+async def test_stopped_worker_times_out_and_is_replaced(pool, monkeypatch):
+    pid = await evaluate_code(pool, "alice", GET_PID)
+    os.kill(pid, signal.SIGSTOP)
+    with monkeypatch.context() as patch, pytest.raises(UnavailableError, match="did not answer"):
+        patch.setattr("shardex.model.worker_pool.MIN_TIMEOUT_S", 0)
+        await asyncio.wait_for(evaluate_code(pool, "alice", "1", LIMITS._replace(cpu_time_s=0.02)), 20)
+    assert await evaluate_code(pool, "alice", GET_PID) != pid

@@ -68,7 +68,7 @@ class HealthMonitor:
         self._replicas = engine.auditor.replica_prober
         self._coordinators = ServiceProber(node.registry, Role.COORDINATOR, node.link.pool.connections, GetRedundancy())
         self._describe_models = describe_models
-        self._is_store_readable = True
+        self.is_store_readable = True
         self._oldest_check_age_s = 0.0
         self._settlement = SettlementProgress()
         self._causes: set[Cause] = set()
@@ -104,7 +104,7 @@ class HealthMonitor:
 
     def _list_outages(self) -> list[Problem]:
         problems = []
-        if not self._is_store_readable:
+        if not self.is_store_readable:
             problems.append(Problem(Cause.STORE_UNAVAILABLE, "The store does not answer, so requests are refused."))
         elif self._engine.is_starting or self._engine.writer.get_failure_duration_s():
             description = "The store refuses writes and may be full, so requests are refused."
@@ -174,10 +174,10 @@ class HealthMonitor:
             heads = decode_heads(snapshot)
             self._settlement.observe_snapshot(snapshot)
         except UnavailableError:
-            self._is_store_readable, self._settlement = False, SettlementProgress()
+            self.is_store_readable, self._settlement = False, SettlementProgress()
             return
         times_s = [head.oldest_check_opened_at_s for head in heads.values() if head.oldest_check_opened_at_s]
-        self._is_store_readable, self._oldest_check_age_s = (
+        self.is_store_readable, self._oldest_check_age_s = (
             True,
             max(0.0, time.time() - min(times_s)) if times_s else 0.0,
         )

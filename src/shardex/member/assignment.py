@@ -5,7 +5,7 @@ import logging
 import random
 from typing import NoReturn
 
-from shardex.errors import ShardexError, UnavailableError
+from shardex.errors import OverloadedError, ShardexError, UnavailableError
 from shardex.manifest.schema import VerifiedManifest
 from shardex.member.worker import Worker
 from shardex.node.loading import get_block_file, load_block
@@ -47,6 +47,7 @@ class AssignmentFollower:
         self._node = node
         self._worker = worker
         self._capacity = measure_capacity(node)
+        self._unloadable_blocks: set[BlockId] = set()  # Their latest load failed for lack of disk space or memory.
         self._load_tasks: dict[BlockId, asyncio.Task[None]] = {}
         self._load_lock = asyncio.Lock()  # One block at a time, in order of assignment.
         self._dialled_gateways: set[NodeAddress] = set()
@@ -78,7 +79,8 @@ class AssignmentFollower:
 
     def _find_faults(self) -> MemberFaults:
         block = self.assignment.block
-        is_unloaded = block in self.assignment.admitted_blocks and block not in self.loaded_blocks
+        is_due = block in self.assignment.admitted_blocks or block in self._unloadable_blocks
+        is_unloaded = is_due and block not in self.loaded_blocks
         gateways = self.list_unreachable_gateways()[:MAX_REPORTED_GATEWAY_COUNT]
         return MemberFaults(is_unloaded or bool(self._worker.spool_fault), frozenset(each.node_id for each in gateways))
 
@@ -139,6 +141,7 @@ class AssignmentFollower:
                 self._unload_block(block)
 
     def _unload_block(self, block: BlockId) -> None:
+        self._unloadable_blocks.discard(block)
         if block in self.loaded_blocks:
             self.loaded_blocks.remove(block)
             self._worker.remove_block(block.manifest_id, block.block_index)
@@ -154,6 +157,8 @@ class AssignmentFollower:
                 return
             except (ShardexError, OSError, MemoryError) as error:
                 self.load_error = str(error) or type(error).__name__
+                if isinstance(error, OverloadedError | OSError | MemoryError):
+                    self._unloadable_blocks.add(block)
                 logger.warning("cannot load %s: %s", block, self.load_error)
             await asyncio.sleep(delay_s)
             delay_s = min(2 * delay_s, MAX_RETRY_DELAY_S)

@@ -20,6 +20,7 @@ from shardex.chain.messages import (
 from shardex.chain.outbox import StepOutbox
 from shardex.chain.spool import EdgePart, Spool
 from shardex.chain.ticket import SealedTicket, Ticket, TicketVerifier
+from shardex.clock import get_monotonic_s
 from shardex.errors import InvalidInputError, OverloadedError, ShardexError, UnavailableError, VerificationError
 from shardex.member.batcher import Batcher
 from shardex.member.behavior import Behavior
@@ -60,6 +61,7 @@ class JobRunner:
         self.job_count = 0
         self.reserved_bytes = 0  # The memory of the running jobs at their last positions.
         self.write_error = ""  # Of the latest write to the spool.
+        self.write_failed_at_s = 0.0
         self.prefixes = Prefixes(spool, behavior)
         self._node = node
         self._behavior = behavior
@@ -260,7 +262,7 @@ class JobRunner:
             self._spool.append_parts(parts)
         except UnavailableError as error:
             logger.error("%s", error)
-            self.write_error = str(error)
+            self.write_error, self.write_failed_at_s = str(error), get_monotonic_s()
             for job, _ in results:
                 job.fail(FailureCause.BUSY, str(error))
             return

@@ -30,6 +30,7 @@ logger = logging.getLogger(__name__)
 
 _CLEANUP_INTERVAL_S = 120.0
 _DRAIN_POLL_INTERVAL_S = 0.25
+_WRITE_FAULT_DURATION_S = 30.0  # Only another job shows whether the spool works again.
 _MIN_SPOOL_TOKEN_COUNT = 128  # A spool without room for one job of this length is full.
 
 
@@ -71,7 +72,8 @@ class Worker:
         """Why the spool takes no job, or ""."""
         if self._is_spool_full:
             return f"{self._spool.directory} has no room for a job; free disk space, or raise max_spool_bytes"
-        return self._runner.write_error
+        is_recent = get_monotonic_s() < self._runner.write_failed_at_s + _WRITE_FAULT_DURATION_S
+        return self._runner.write_error if is_recent else ""
 
     def has_session(self, gateway_id: str) -> bool:
         return gateway_id in self._sessions

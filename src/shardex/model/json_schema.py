@@ -3,12 +3,13 @@
 llguidance holds numbers as float64, and reads patterns in Rust's dialect. What cannot be rewritten is refused.
 """
 
+import contextlib
 import decimal
 import graphlib
 import math
 import re
 import urllib.parse
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from decimal import Decimal
 from typing import Any, NoReturn
 
@@ -24,6 +25,7 @@ _MAX_BOUND = 9e18  # llguidance saturates the bounds of an integer at 2^63.
 _MAX_DIVISOR_SCALE = 10**8  # llguidance computes remainders in 32 bits.
 _MAX_DIVISOR = 10**5
 _MAX_BOUNDED_DIVISOR = 10**4
+_REPETITION_PATTERN = re.compile(r"(?<!\\)(?:[*+]|,\})")  # Without an upper bound.
 _LEAP_YEAR = "(?:[0-9]{2}(?:0[48]|[2468][048]|[13579][26])|(?:0[48]|[2468][048]|[13579][26])00)"
 _YEAR = "(?:[1-9][0-9]{3}|0[1-9][0-9]{2}|00[1-9][0-9]|000[1-9])"
 _DATE = f"(?:{_YEAR}-(?:(?:0[13-9]|1[0-2])-[0-9]{{2}}|02-(?:[01][0-9]|2[0-8]))|{_LEAP_YEAR}-02-29)"
@@ -178,8 +180,11 @@ def _is_intersection(schema: dict[str, Any]) -> bool:
 def _rewrite_string_keywords(schema: dict[str, Any]) -> None:
     if isinstance(pattern := schema.get("pattern"), str):
         schema["pattern"] = translate_pattern(pattern, is_complemented=False)
-    elif pattern is None and isinstance(name := schema.get("format"), str) and name in _FORMAT_PATTERNS:
-        schema["pattern"] = _FORMAT_PATTERNS[name]
+    if isinstance(name := schema.get("format"), str) and name in _FORMAT_PATTERNS:
+        if pattern is None:
+            schema["pattern"] = _FORMAT_PATTERNS[name]
+        elif isinstance(children := schema.setdefault("allOf", []), list):
+            children.append({"pattern": _FORMAT_PATTERNS[name]})
 
 
 def _rewrite_object_keywords(schema: dict[str, Any]) -> None:
@@ -189,12 +194,24 @@ def _rewrite_object_keywords(schema: dict[str, Any]) -> None:
         translated = {translate_pattern(pattern, is_complemented=True): child for pattern, child in patterns.items()}
         if len(translated) < len(patterns):
             _refuse_schema(f"the patterns of `patternProperties` overlap: {list(patterns)}")
+        for pattern in patterns if isinstance(properties, dict) else ():
+            _check_spare_names(pattern, schema["properties"])
         schema["patternProperties"] = translated
     required_count = len(set(map(str, required))) if isinstance(required := schema.get("required"), list) else 0
     if _is_number(count := schema.get("minProperties")) and schema["minProperties"] > required_count + 1:
         _refuse_schema(
             f"minProperties={count} needs two names beyond `required`, and a grammar cannot make them differ"
         )
+
+
+def _check_spare_names(pattern: str, declared_names: Iterable[str]) -> None:
+    """If `properties` declares all of a pattern's names, llguidance allows a comma that no name can follow."""
+    is_finite = "^" in pattern and "$" in pattern and not _REPETITION_PATTERN.search(pattern)
+    with contextlib.suppress(re.error):  # Another dialect's syntax.
+        if is_finite and (name := next((each for each in declared_names if re.search(pattern, each)), None)):
+            _refuse_schema(
+                f"the pattern {pattern!r} of `patternProperties` is finite, and matches the property {name!r}"
+            )
 
 
 def _rewrite_array_keywords(schema: dict[str, Any]) -> None:

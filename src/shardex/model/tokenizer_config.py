@@ -35,14 +35,13 @@ class TokenizerConfig:
             json.loads(files.get(path, b"{}"))
             for path in ("tokenizer_config.json", "special_tokens_map.json", "added_tokens.json", "config.json")
         )
-        class_name = str(config.get("tokenizer_class") or model_config.get("tokenizer_class")).removesuffix("Fast")
+        class_name = _select_class_name(config, model_config)
         steps = (tokenizer.pre_tokenizer, tokenizer.decoder)
         is_byte_level = any(b'"ByteLevel"' in step.__getstate__() for step in steps if step)
-        # AutoTokenizer follows tokenizer.json instead for the other families, and for a byte-level vocabulary.
-        self._is_llama = (
-            class_name == "LlamaTokenizer" and model_config.get("model_type") == "llama" and not is_byte_level
-        )
-        self._is_legacy, self._adds_prefix_space = config.get("legacy"), config.get("add_prefix_space")
+        self._is_llama = class_name in ("LlamaTokenizer", "CodeLlamaTokenizer") and not is_byte_level
+        self._is_code_llama = class_name == "CodeLlamaTokenizer"
+        self._is_legacy = config.get("legacy") and not self._is_code_llama
+        self._adds_prefix_space = config.get("add_prefix_space")
         self._is_byte_level_class = class_name in ("GPT2Tokenizer", "Qwen2Tokenizer")
         if self._is_llama:
             config = _LLAMA_TOKENS | config
@@ -95,12 +94,23 @@ class TokenizerConfig:
             tokenizer.normalizer = None
             tokenizer.pre_tokenizer = pre_tokenizers.Metaspace(_SPACE_MARK, scheme, split=False)
             steps = [decoders.Replace(_SPACE_MARK, " "), decoders.ByteFallback(), decoders.Fuse()]
-            tokenizer.decoder = decoders.Sequence([*steps, decoders.Strip(" ", 1)] if adds_space else steps)
+            tokenizer.decoder = decoders.Sequence(
+                [*steps, decoders.Strip(" ", 1)] if adds_space or self._is_code_llama else steps
+            )
         elif self._is_byte_level_class and (step := tokenizer.pre_tokenizer):
             parts: Any = step if isinstance(step, pre_tokenizers.Sequence) else [step]
             for each in parts:
                 if isinstance(each, pre_tokenizers.ByteLevel):
                     each.add_prefix_space = bool(self._adds_prefix_space)
+
+
+def _select_class_name(config: dict[str, Any], model_config: dict[str, Any]) -> str:
+    """Return the class that AutoTokenizer loads, or "" if it follows tokenizer.json alone."""
+    model_type = model_config.get("model_type")
+    name = str(config.get("tokenizer_class") or model_config.get("tokenizer_class") or "").removesuffix("Fast")
+    if model_type == "qwen2" or (model_type in ("qwen3", "qwen3_moe") and not name):
+        return "Qwen2Tokenizer"
+    return "" if model_type in ("mistral", "mixtral", "phi3") else name
 
 
 def _read_templates(files: Mapping[str, bytes], config: dict[str, Any]) -> dict[str, str]:

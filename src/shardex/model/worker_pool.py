@@ -9,7 +9,7 @@ import socket
 import subprocess
 import sys
 import weakref
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Callable
 from typing import Any, TypeVar
 
 from shardex.errors import InvalidInputError, ShardexError, UnavailableError
@@ -18,6 +18,9 @@ from shardex.tasks import start_task
 
 MAX_WORKER_COUNT = 4  # Per pool.
 IDLE_TIMEOUT_S = 60.0
+# The limits count CPU time, which a stopped or deadlocked process does not use. So a call also has a timeout.
+MAX_SLOWDOWN_FACTOR = 10
+MIN_TIMEOUT_S = 30.0
 _MAX_BATCH_SIZE_BYTES = 1 << 17  # A batch ends with the call that exceeds it.
 _SERVER_COMMAND = (sys.executable, "-P", "-c", "from shardex.model.worker import run_server; run_server()")
 
@@ -97,8 +100,9 @@ class WorkerPool:
         except OSError as error:
             raise UnavailableError(f"cannot start a worker for {self._initial_call.limits.subject}: {error}") from None
         try:
-            await server.control.send_frame(self._initial_call)
-            reply = await server.control.receive_reply()
+            async with _limit_time(self._initial_call.limits, server):
+                await server.control.send_frame(self._initial_call)
+                reply = await server.control.receive_reply()
             if reply.outcome is Outcome.EXITED:
                 raise _describe_exit(await asyncio.to_thread(server.process.wait), self._initial_call.limits)
             if reply.outcome is Outcome.RAISED:
@@ -141,11 +145,15 @@ class WorkerPool:
     async def _run_batch(self, account_id: str, queue: _Queue, is_retry: bool = False) -> None:
         """Run the first calls of `queue`. One round trip per call would limit an account's rate on a busy loop."""
         worker = (None if is_retry else self._take_idle_worker(account_id)) or await self._fork_worker()
-        batch = _encode_batch(queue)
-        if batch:
-            await worker.send_frame(list(batch.values()))
+        batch, server = _encode_batch(queue), self._server
+        limits = max((queue[future].limits for future in batch), key=lambda each: each.cpu_time_s, default=None)
+        if limits:
+            async with _limit_time(limits, server):
+                await worker.send_frame(list(batch.values()))
         for future in batch:
-            reply = await worker.receive_reply()
+            assert limits
+            async with _limit_time(limits, server):
+                reply = await worker.receive_reply()
             if reply.outcome is Outcome.EXITED:
                 worker.close()
                 if future not in queue:
@@ -187,6 +195,19 @@ class WorkerPool:
                     raise
         assert self._server
         return self._server.fork_worker()
+
+
+@contextlib.asynccontextmanager
+async def _limit_time(limits: Limits, server: _Server | None) -> AsyncIterator[None]:
+    """On a timeout, kill `server` and all its workers, since any of them may be the one that hangs."""
+    timeout_s = max(MIN_TIMEOUT_S, MAX_SLOWDOWN_FACTOR * limits.cpu_time_s)
+    try:
+        async with asyncio.timeout(timeout_s):
+            yield
+    except TimeoutError:
+        if server:
+            server.stop()
+        raise UnavailableError(f"the worker for {limits.subject} did not answer in {timeout_s:g} s") from None
 
 
 def _encode_batch(queue: _Queue) -> dict[asyncio.Future[Any], bytes]:

@@ -72,6 +72,9 @@ class ModelRoutes:
         if not self._node.trust.has_lease or engine.writer.get_failure_duration_s():
             return True
         unresponsive_ids = engine.auditor.replica_prober.unresponsive_ids
+        last_holder_ids = list_holders(self._node.registry, manifest_id, len(manifest.content.blocks) - 1)
+        if self._tokenizers.has_default_penalty(manifest) and unresponsive_ids.issuperset(last_holder_ids):
+            return True
         for index in range(len(manifest.content.blocks)) if engine.is_servable(manifest_id) else ():
             members = [each for each in engine.directory.loaders[manifest_id, index] if not each.is_unresponsive]
             if not any(member.lag.has_room() for member in members) and (

@@ -74,7 +74,8 @@ class ResponseEncoder:
         if not self._needs_opening:
             return b""
         self._needs_opening = False
-        choices = [self.create_choice(index, "", []) for index in range(self.choice_count)]
+        logprobs: dict[str, Any] | None = None if self._parameters.get_top_logprob_count() is None else {"content": []}
+        choices = [self.create_choice(index, "", [], logprobs=logprobs) for index in range(self.choice_count)]
         return b"".join(
             self._encode_event({**choice, "delta": {"role": "assistant", **choice["delta"]}}) for choice in choices
         )

@@ -27,6 +27,8 @@ class SharedQuery(Generic[ResultT]):
     async def get_result(self) -> ResultT:
         if self._next_run is None:
             self._next_run = asyncio.create_task(self._run_query())
+            # Marks the exception as retrieved, in case every caller was cancelled.
+            self._next_run.add_done_callback(lambda task: task.cancelled() or task.exception())
         return await asyncio.shield(self._next_run)
 
     async def _run_query(self) -> ResultT:

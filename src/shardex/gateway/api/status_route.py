@@ -53,7 +53,10 @@ class StatusRoute:
                 "has_lease": self._node.trust.has_lease,
                 "health": health,
                 "guarantee": self._describe_guarantee(health.are_checks_delayed),
-                "models": self._models.describe_models(),
+                "models": [
+                    model | {"is_servable": model["is_servable"] and health.state != "down"}
+                    for model in self._models.describe_models()
+                ],
                 **ledger_summary,
                 "conviction_count": len(registry.convictions.rows),
                 "convictions": self._describe_convictions(),
@@ -65,6 +68,8 @@ class StatusRoute:
     async def _summarize_ledger(self) -> dict[str, Any]:
         """The values are None while the store does not answer, so that `health` can say so."""
         try:
+            if not self._health.is_store_readable:  # Waiting for the store would exceed the page's timeout.
+                raise UnavailableError("the store does not answer")
             members = await self._ledger.members_query.get_result()
             audits = await self._ledger.audits_query.get_result()
         except UnavailableError:

@@ -35,6 +35,14 @@ class TokenizerCache:
         load = self._loads.get(manifest.manifest_id)
         return load is not None and load.done() and isinstance(load.result(), IsolatedTokenizer)
 
+    def has_default_penalty(self, manifest: VerifiedManifest) -> bool:
+        """Whether a request with default parameters needs a replica for its tokens."""
+        tokenizer = self._loads[manifest.manifest_id].result() if self.is_loaded(manifest) else None
+        return isinstance(tokenizer, IsolatedTokenizer) and tokenizer.sampling_defaults.repetition_penalty not in (
+            None,
+            1,
+        )
+
     async def get_tokenizer(self, manifest: VerifiedManifest) -> IsolatedTokenizer:
         if not (load := self._ensure_load(manifest)).done():
             await asyncio.wait([load], timeout=LOAD_WAIT_TIMEOUT_S)

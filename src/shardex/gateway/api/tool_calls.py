@@ -4,6 +4,7 @@ Two formats cover the templates that write calls as JSON: objects after a start 
 Hermes, Mistral, Phi), and a reply that is only objects or an array of them (Llama).
 """
 
+import contextlib
 import json
 import re
 import secrets
@@ -18,7 +19,8 @@ _START_TAG = "<tool_call>"
 START_TAGS = (_START_TAG, "<|tool_call|>", "[TOOL_CALLS]", "<|python_tag|>")
 # A tag that no JSON follows is only mentioned, as in a model's reasoning.
 _START_PATTERN = re.compile(rf"(?:{'|'.join(map(re.escape, START_TAGS))})\s*(?:(?P<bracket>[{{\[])|\Z)")
-_END_TAG = "</tool_call>"
+_END_TAGS = ("</tool_call>", "<|/tool_call|>")
+_END_PATTERN = re.compile(rf"\s*(?:{'|'.join(map(re.escape, _END_TAGS))})")
 _SEPARATOR_PATTERN = re.compile(r"(?:[\s;]|</?tool_call>|<\|/?tool_call\|>|\[TOOL_CALLS\]|<\|python_tag\|>)*")
 _CALL_ID_LENGTH = 9  # Mistral's templates refuse any other length.
 _scanner = json.JSONDecoder(parse_int=str, parse_float=str)  # It only finds the end of a value.
@@ -37,11 +39,14 @@ class ToolCallParser:
         self._tool_names = tool_names
         self._withheld_text = ""
         self._has_content = False
+        self._hidden_tag_index: int | None = None  # In `_withheld_text`.
         self.is_in_call = False
 
     def begin_call(self) -> None:
         """Report one of START_TAGS that is a special token, and so is missing from the text."""
         self.is_in_call = True
+        if self._hidden_tag_index is None:
+            self._hidden_tag_index = len(self._withheld_text)
 
     def filter_text(self, new_text: str) -> str:
         """Return the text that is certainly content."""
@@ -60,14 +65,30 @@ class ToolCallParser:
     def finish_reply(self, last_text: str) -> tuple[str, list[dict[str, Any]]]:
         """Return the remaining content, and the calls in OpenAI's format."""
         content = self.filter_text(last_text)
+        text, index = self._withheld_text, self._hidden_tag_index
         try:
-            values, later_content = _split_values(self._withheld_text)
-            calls = list(map(self._convert_call, values))
+            calls, later_content = self._split_reply(
+                text if index is None else text[:index] + _START_TAG + text[index:]
+            )
         except (ValueError, RecursionError):
             calls = []
         if not calls:
             return content + self._withheld_text, []
         return content + (later_content if self._has_content else later_content.lstrip()), calls
+
+    def _split_reply(self, text: str) -> tuple[list[dict[str, Any]], str]:
+        """Return the calls of `text`, and the content around them. Raise ValueError if a tagged call is invalid."""
+        with contextlib.suppress(ValueError):  # Without a start tag, nothing else may follow.
+            values, index = _read_values(text, 0)
+            if _SEPARATOR_PATTERN.fullmatch(text, index):
+                return list(map(self._convert_call, values)), ""
+        calls: list[dict[str, Any]] = []
+        index, content = 0, ""
+        while (start := _START_PATTERN.search(text, index)) and start["bracket"]:
+            content += text[index : start.start()].rstrip()
+            values, index = _read_values(text, start.start())
+            calls += map(self._convert_call, values)
+        return calls, content + text[index:].rstrip()
 
     def _convert_call(self, value: msgspec.Raw) -> dict[str, Any]:
         """The arguments are never decoded, so their numbers keep the digits that the model wrote."""
@@ -79,17 +100,14 @@ class ToolCallParser:
         return {"id": secrets.token_hex()[:_CALL_ID_LENGTH], "type": "function", "function": function}
 
 
-def _split_values(text: str) -> tuple[list[msgspec.Raw], str]:
-    """Return the JSON values of `text`, and the content that follows their end tags."""
+def _read_values(text: str, index: int) -> tuple[list[msgspec.Raw], int]:
+    """Return the adjacent JSON values from `index` on, and the index after them and their end tag."""
     values: list[msgspec.Raw] = []
-    index, content = 0, ""
-    while (separator := _SEPARATOR_PATTERN.match(text, index)) and separator.end() < len(text):
-        if separator.group().rstrip().endswith(_END_TAG):
-            part = text[text.rindex(_END_TAG, index, separator.end()) + len(_END_TAG) :].partition(_START_TAG)[0]
-            content += part.rstrip()
-            index = separator.end() + len(part.lstrip())
-        else:
-            _, index = _scanner.raw_decode(text, separator.end())
-            value = text[separator.end() : index]
-            values += msgspec.json.decode(value if value.startswith("[") else f"[{value}]", type=list[msgspec.Raw])
-    return values, content
+    while (separator := _SEPARATOR_PATTERN.match(text, index)) and text.startswith(("{", "["), separator.end()):
+        if values and separator.group().rstrip().endswith(_END_TAGS):
+            break
+        _, index = _scanner.raw_decode(text, separator.end())
+        value = text[separator.end() : index]
+        values += msgspec.json.decode(value if value.startswith("[") else f"[{value}]", type=list[msgspec.Raw])
+    end = _END_PATTERN.match(text, index)
+    return values, end.end() if end else index

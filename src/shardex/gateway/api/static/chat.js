@@ -80,6 +80,7 @@ async function showCost(reply, element) {
   try {
     const record = reply.record ?? (reply.requestId ? await fetchRecord(reply) : null);
     if (record) element.append(describeCost(record));
+    else if (reply.isStopped) element.append(" · cost unknown, at most that of the prompt and its first tokens");
     element.append(` · balance ${formatNumber((await fetchJson("v1/balance")).balance)}`);
     document.dispatchEvent(new Event("balancechange"));
   } catch (error) {
@@ -118,6 +119,7 @@ async function runTurn(content, history, previousElements = []) {
     const message = error instanceof TypeError ? "The connection to the gateway was lost." : error.message;
     footer.append(controller.signal.aborted ? "stopped" : createElement("span", { className: "bad" }, error.status === 410 ? `${model} was revoked.` : message));
   }
+  reply.isStopped = controller.signal.aborted;
   if (lastTurn === turn && reply.text) {
     messages = [...history, question, { role: "assistant", content: reply.text }];
     for (const element of previousElements) element.classList.add("superseded");
