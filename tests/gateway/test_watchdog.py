@@ -72,6 +72,12 @@ def create_progress(positions_per_s, passes_per_s=0):
 STEADY_PROGRESS = create_progress(50)
 
 
+@pytest.fixture
+def paced_chain(monkeypatch):
+    """Its prompts fail over as soon as a ping expires."""
+    monkeypatch.setattr(WaitingAttempt.ticket, "batch_interval_s", 0.06)
+
+
 def measure_failover_delays(model, routes, report_progress=STEADY_PROGRESS, timeout_s=5, committed_count=0):
     """Run one attempt for up to `timeout_s` on each route, given as round trips. Return when each failed, or None."""
     delays_s = []
@@ -116,6 +122,7 @@ def test_slow_prefill_that_progresses_does_not_fail_over(model):
     assert measure_failover_delays(model, [[0.001] * BLOCK_COUNT], timeout_s=150) == [None]
 
 
+@pytest.mark.usefixtures("paced_chain")
 def test_attempt_fails_over_only_if_a_member_does_not_answer(model):
     routes = [[0.001] * BLOCK_COUNT, [0.001] * (BLOCK_COUNT - 1) + [10.0]]
     healthy_delay_s, paused_delay_s = measure_failover_delays(model, routes)
@@ -123,11 +130,13 @@ def test_attempt_fails_over_only_if_a_member_does_not_answer(model):
     assert 0.4 <= paused_delay_s < 0.55
 
 
+@pytest.mark.usefixtures("paced_chain")
 def test_member_whose_answer_follows_an_upload_does_not_fail_over(model, monkeypatch):
     monkeypatch.setattr(FakeConnection, "received_at_s", property(lambda _: asyncio.get_running_loop().time() - 0.1))
     assert measure_failover_delays(model, [[0.001] * (BLOCK_COUNT - 1) + [0.9]]) == [None]
 
 
+@pytest.mark.usefixtures("paced_chain")
 def test_ping_timeout_adapts_to_a_minority_of_slow_members(model):
     routes = [[0.001] * (BLOCK_COUNT - 2) + [0.4] * 2] * 20
     delays_s = measure_failover_delays(model, routes)
@@ -135,16 +144,19 @@ def test_ping_timeout_adapts_to_a_minority_of_slow_members(model):
     assert delays_s[-1] is None
 
 
+@pytest.mark.usefixtures("paced_chain")
 def test_fast_answers_shorten_the_timeout_of_a_ping_sent_after_congestion(model):
     routes = [[0.5] * BLOCK_COUNT] * 5 + [[0.001] * 80 + [10.0]]
     assert measure_failover_delays(model, routes)[-1] < 0.6
 
 
+@pytest.mark.usefixtures("paced_chain")
 def test_answers_after_an_outage_do_not_delay_the_next_failover(model):
     delays_s = measure_failover_delays(model, [[10.0] * BLOCK_COUNT] * 5)
     assert max(delays_s) < 0.55
 
 
+@pytest.mark.usefixtures("paced_chain")
 def test_ping_timeout_adapts_to_round_trips_of_seconds(model):
     assert measure_failover_delays(model, [[2.5] * BLOCK_COUNT] * 10)[-1] is None
 
@@ -165,3 +177,20 @@ def test_older_paced_streams_fail_over_later(model, monkeypatch):
         route = [0.001] * (BLOCK_COUNT - 1) + [100]
         delays_s += measure_failover_delays(model, [route], committed_count=PROMPT_TOKEN_COUNT + token_count)
     assert delays_s == pytest.approx([0.45, 1.25, 3.0], abs=0.1)
+
+
+def test_unpaced_attempt_outwaits_a_member_on_a_busy_machine_but_not_a_paused_one(model):
+    routes = [[0.001] * (BLOCK_COUNT - 1) + [delay_s] for delay_s in (10.0, 0.9)]
+    paused_delay_s, busy_delay_s = measure_failover_delays(model, routes)
+    assert 1.1 <= paused_delay_s < 1.3
+    assert busy_delay_s is None
+
+
+def test_sustained_silence_is_measured_from_the_ping_and_not_from_the_step(model, monkeypatch):
+    async def call(member, request, _timeout_s):
+        is_busy = member.round_trip_s > 0.001 and asyncio.get_running_loop().time() % 4 > 3
+        await asyncio.sleep(0.9 if is_busy else 0.001)
+        return None if isinstance(request, Ping) else member.report_progress()
+
+    monkeypatch.setattr(DelayedMember, "call", call)
+    assert measure_failover_delays(model, [[0.001] * (BLOCK_COUNT - 1) + [0.002]], timeout_s=20) == [None]

@@ -21,6 +21,9 @@ SWEEP_INTERVAL_S = 0.05
 # A route is pinged once a step has taken this long, plus 1.5 times the mean, so that pings do not add to a queue.
 MIN_PING_AFTER_S = 0.15
 MIN_PING_TIMEOUT_S = 0.25
+# A member yields to its volunteer's programs, which stretch one pass to most of a second. New requests avoid it after
+# the ping timeout, but an attempt waits this much longer. A paced chain's queues have already used that time.
+UNPACED_SILENCE_MARGIN_S = 0.75
 DISCONNECT_AFTER_S = 30.0
 SLOW_STEP_S = 0.5  # New requests then avoid the member.
 MIN_STEP_TIMEOUT_S = 2.0  # The request then fails over.
@@ -86,7 +89,10 @@ class Watchdog:
         can_wait = waited_s < _compute_slack_s(attempt)
         for block_index, member in enumerate(attempt.members):
             key = (attempt.ticket.manifest_id, block_index)
-            if member.is_unresponsive and not can_wait and self._router.has_alternative(key, attempt.members):
+            is_lost = member.is_unresponsive and (
+                attempt.ticket.batch_interval_s or self._is_silent(member, now_s - UNPACED_SILENCE_MARGIN_S)
+            )
+            if is_lost and not can_wait and self._router.has_alternative(key, attempt.members):
                 attempt.end(UnavailableError(f"member_id={member.member_id} does not answer"))
                 return
             self._ping_member(member, now_s)
@@ -144,13 +150,18 @@ class Watchdog:
     def _compute_ping_timeout_s(self) -> float:
         return MIN_PING_TIMEOUT_S + 4 * self._mean_round_trip_s
 
-    def _expire_pings(self, now_s: float) -> None:
+    def _is_silent(self, member: MemberState, time_s: float) -> bool:
+        """Return whether the member's ping had expired by `time_s`."""
         # The mean is stale when a ping is sent, and current once the route's other members have answered.
-        oldest_s = now_s - self._compute_ping_timeout_s()
+        oldest_s = time_s - self._compute_ping_timeout_s()
+        # On a slow link, the answer follows the bytes that are in flight, and those show that the member runs.
+        received_at_s = member.connection.received_at_s if member.connection else 0.0
+        return max(self._pinged_at_s.get(member, 0.0), received_at_s) < oldest_s
+
+    def _expire_pings(self, now_s: float) -> None:
         expired_count = 0
-        for member, pinged_at_s in self._pinged_at_s.items():
-            # On a slow link, the answer follows the bytes that are in flight, and those show that the member runs.
-            is_silent = max(pinged_at_s, member.connection.received_at_s if member.connection else 0.0) < oldest_s
+        for member in self._pinged_at_s:
+            is_silent = self._is_silent(member, now_s)
             expired_count += is_silent and not member.is_unresponsive
             member.is_unresponsive = is_silent
         if expired_count > 1 and now_s > self._pinged_all_at_s + _PING_ALL_INTERVAL_S:
