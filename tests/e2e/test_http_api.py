@@ -116,7 +116,8 @@ async def test_disconnect_stops_generation_and_pays_for_work_done(client):
 
     async def find_jobs():
         with contextlib.suppress(ApiError):
-            return (await client.get_json(f"/v1/requests/{request_id}"))["jobs"]
+            record = await client.get_json(f"/v1/requests/{request_id}")
+            return not record["interim"] and record["jobs"]
 
     assert all(3 <= job["credit"] < 8000 for job in await wait_until(find_jobs))
 

@@ -33,16 +33,18 @@ def _send_request(coop: Coop, body: Json) -> http.client.HTTPConnection:
 
 
 async def _read_stream_late(client: Client, body: Json) -> Exchange:
-    """Read the events only once the ledger has a record of the request."""
+    """Read the events only once the generation has ended, and the ledger has a record of the request."""
     exchange, connection = Exchange(body, 0, time.monotonic()), _send_request(client.coop, body)
     client.exchanges.append(exchange)
     response = await asyncio.to_thread(connection.getresponse)
     exchange.status, exchange.request_id = response.status, response.headers["X-Request-Id"]
 
-    async def has_record() -> bool:
-        return "jobs" in await client.get_json(f"/v1/requests/{exchange.request_id}")
+    async def has_ended() -> bool:
+        async with client.send_request("GET", "/metrics") as metrics:
+            is_idle = "shardex_running_requests 0.0" in await metrics.text()
+        return is_idle and "jobs" in await client.get_json(f"/v1/requests/{exchange.request_id}")
 
-    await wait_until(has_record, REQUEST_TIMEOUT_S)
+    await wait_until(has_ended, REQUEST_TIMEOUT_S)
     for line in (await asyncio.to_thread(response.read)).splitlines():
         if line.startswith(b"data: {"):
             exchange.add_event(json.loads(line.removeprefix(b"data: ")))
