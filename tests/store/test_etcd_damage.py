@@ -7,7 +7,7 @@ from aetcd import rpc
 
 from shardex.errors import UnavailableError, VerificationError
 from shardex.store import checksums
-from shardex.store.etcd import create_put_operation, open_channel
+from shardex.store.etcd import _decode_write, create_put_operation, open_channel
 from shardex.store.etcd_database import EtcdDatabase
 from shardex.store.interface import ROLLBACK_KEY, Selector
 from tests.store.test_etcd_faults import cluster, copy_disk, damage_disk, read_keys, wait_for_log, write_key
@@ -83,15 +83,17 @@ async def test_disk_from_before_a_restore_is_set_aside(cluster):
     assert len(list(cluster.get_data_directory(0).glob("foreign-*"))) == 1
 
 
-@pytest.mark.parametrize("damage", ["database", "log", "other-node"])
+@pytest.mark.parametrize("damage", ["database", "log", "short-log", "other-node"])
 async def test_damaged_disk_never_starts_and_is_replaced(cluster, damage):
     await write_value(cluster)
     cluster.kill_nodes(0, 1, 2)
+    (log_path,) = cluster.get_data_directory(2).glob("etcd/member/wal/*.wal")
     if damage == "other-node":
         copy_disk(cluster, 1)
         damage_disk(cluster, 2, "old")  # Of equal logs, this node's ranks first.
+    elif damage == "short-log":  # As `cp` of a running node can leave it.
+        flip_bit(log_path, VALUE, bytes(1 << 20))
     else:
-        (log_path,) = cluster.get_data_directory(2).glob("etcd/member/wal/*.wal")
         flip_bit(log_path if damage == "log" else get_database_path(cluster, 2))
     cluster.start_nodes(2, arguments=["--override-guard", "reset-membership"])
     assert cluster.processes[2].wait(60) == 1 and "the disk is damaged" in cluster.read_log(2)
@@ -108,6 +110,11 @@ async def test_running_node_with_a_flipped_bit_neither_answers_nor_is_copied(clu
         await read_value(cluster, leader, timeout_s=2)
     for _ in range(6):
         assert await read_value(cluster) == VALUE
+    store = cluster.open_store(timeout_s=60)
+    store._preferred_index = leader
+    async with store.export_entries(cluster.directory) as export:
+        assert dict(export.entries)["balance"].value == VALUE
+    await store.close()
     restarted = (leader + 1) % 3
     cluster.kill_nodes(restarted)
     cluster.start_nodes(restarted)
@@ -123,6 +130,25 @@ async def test_periodic_comparison_replaces_a_leader_whose_checksums_pass(cluste
     await wait_for_log(cluster, leader, "differs from that of both peers")
     await wait_for_log(cluster, leader, "action=REJOIN")
     await assert_value_is_intact_everywhere(cluster)
+
+
+async def test_disk_is_kept_while_the_peers_disagree(cluster):
+    await write_value(cluster)
+    stored_values = [checksums.add_checksum(b"balance", value) for value in (VALUE, FLIPPED_VALUE)]
+    await commit_operations(cluster, create_put_operation(b"later", b""))
+    cluster.kill_nodes(0)
+    flip_bit(get_database_path(cluster, 1), *stored_values)
+    cluster.start_nodes(0)
+    await wait_for_log(cluster, 0, "keeping this disk")
+    assert not cluster.get_etcd_processes(0) and VALUE in get_database_path(cluster, 0).read_bytes()
+
+
+def test_watch_yields_no_value_that_fails_its_checksum():
+    stored_value = checksums.add_checksum(b"balance", VALUE)
+    event = rpc.Event(kv={"key": b"balance", "value": stored_value, "mod_revision": 2})
+    assert _decode_write(2, [event])[0].entries == {"balance": (VALUE, 2)}
+    event.kv.value = stored_value.replace(VALUE, FLIPPED_VALUE)
+    assert _decode_write(2, [event]) is None
 
 
 async def test_value_of_an_earlier_release_is_verified_too(cluster):

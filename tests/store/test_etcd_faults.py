@@ -3,18 +3,20 @@
 import asyncio
 import shutil
 import subprocess
+import time
 
 import grpc
+import psutil
 import pytest
 from aetcd import rpc
 
-from shardex.errors import UnavailableError
+from shardex.errors import UnavailableError, VerificationError
 from shardex.store.connect import open_store
 from shardex.store.credentials import StoreCredentials
 from shardex.store.etcd import MAX_CONCURRENT_READ_COUNT, EtcdStore
 from shardex.store.interface import Selector
 from shardex.store.server.provisioning import create_store_cluster
-from shardex.store.server.wal import read_log_position
+from shardex.store.server.wal import read_log_position, verify_log
 from tests.store.etcd_cluster import START_TIMEOUT_S, EtcdCluster
 
 
@@ -48,7 +50,15 @@ async def wait_for_log(cluster, index, text):
 
 
 def copy_disk(cluster, index):
+    """Copy one instant of the disk. Beside a running etcd, the copied database could be newer than the copied log."""
+    processes = cluster.get_etcd_processes(index) if index in cluster.processes else []
+    for process in processes:
+        process.suspend()
+        while process.status() != psutil.STATUS_STOPPED:
+            time.sleep(0.01)
     subprocess.run(["cp", "-R", cluster.get_data_directory(index), cluster.directory / "old-disk"], check=True)
+    for process in processes:
+        process.resume()
 
 
 def damage_disk(cluster, index, damage):
@@ -203,6 +213,10 @@ async def test_log_position_follows_writes_and_stops_at_a_corrupt_or_torn_record
             file.seek(offset)
             file.write(damage)
         assert 0 < read_log_position(etcd_directory).entry_index <= position.entry_index - 2
+        if damage == b"y":
+            with pytest.raises(VerificationError, match="corrupt record"):
+                verify_log(etcd_directory)
+    assert verify_log(etcd_directory)  # A torn record is no damage.
 
 
 async def test_quota_refuses_writes_until_an_exempt_client_frees_space(tmp_path):

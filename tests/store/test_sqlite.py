@@ -94,6 +94,15 @@ async def test_damaged_write_ahead_log_is_an_error_instead_of_an_earlier_state(t
     await store.close()
 
 
+async def test_deleted_store_can_be_created_again_for_a_restore(tmp_path, sqlite_store):
+    await sqlite_store.transact({}, {"balance": b""})
+    await sqlite_store.close()
+    (tmp_path / "store.db").unlink()
+    store = open_store(f"sqlite://{tmp_path}/store.db")
+    assert not (await store.read(Selector("balance"))).entries
+    await store.close()
+
+
 async def test_statements_suit_sqlite_before_3_32(sqlite_store, monkeypatch):
     connect, statements = sqlite3.connect, []
 
