@@ -5,8 +5,8 @@
 **Cause.** A choice that waits for the others is recorded with credit 0, so that its checks need not wait. Its jobs then counted as unpaid, which the
 treasury does not screen.
 
-**Fix.** Such an attempt's checks and fee use the credit that it earns if it is delivered. Its screens run at once, and are paid when the output and
-the fee are. A screen that needs a check is recorded without credit meanwhile. A dispute holds that expected credit too; it would have held 0.
+**Fix.** Such an attempt's checks use the credit that it earns if it is delivered. Its screens run at once, and are paid when the output and
+the fee are. A screen that needs a check is recorded without credit meanwhile. The fee is [the screens' actual pay](bug-selective-disconnect-farms-screens.md).
 
 **Rejected.** Deferring the checks to the response fills the members' windows, so the remaining choices find no route. Paying the screens at once
 lets a coalition earn them by disconnecting.

@@ -16,7 +16,7 @@ honest member pay for its neighbour.
 **Cost.** One table, and fields in `Member` and `OpenCheck`. If the cheater stops cheating, the honest member's job stays pending and it stays witnessed until
 an operator decides. That costs the gateway its relayed edges and the replicas half its jobs.
 
-The held amount is that of the check's own record. If a lost gateway's charge was later reversed or passed to the treasury, the hold and its refund ignore
-that. A dispute from a suspension of ledger version 2 holds the first credit that matures, and refunds the treasury.
+The held amount follows the job's records in the log of the check's owner. It ignores a charge that later passed to the treasury, and a fenced gateway's later
+records. A dispute from a suspension of ledger version 2 holds the first credit that matures, and refunds the treasury.
 
 **Tests.** `tests/gateway/test_disputes.py`. The script on real processes passes.

@@ -9,5 +9,6 @@
 
 **Cost.** A pair that stops at its first dispute is never convicted, which no rule can change without also convicting an honest member that lost its copy. It
 now keeps its earlier credit, also for wrong jobs that were not drawn; a suspension used to freeze that. It cannot repeat this, since it stays witnessed.
+The best simulated gain of a coalition rose from 243 to 330 mean jobs at 4 `full` requests/s, and from 574 to 692 at 100 `short` ones.
 
 **Tests.** `test_withholding_pair_that_continues_is_convicted` in `tests/audit/test_simulation.py`, and `tests/gateway/test_disputes.py`.

@@ -118,3 +118,20 @@ def test_disputed_job_whose_credit_moved_to_a_later_batch_is_held_in_full():
         20,
     ]
     assert (member.pending_credit, member.hold_disputed_jobs({}, 0, 5), member.pending_credit) == (10, 10, 0)
+
+
+@simulate
+async def test_dispute_follows_the_records_of_its_job(harness, gateway):
+    async def get_disputed_credits():
+        await asyncio.sleep(3)
+        return [job.credit for job in (await harness.registry.disputes.get("b")).jobs.values()]
+
+    harness.members[1].is_wrong = True
+    harness.withhold_edge(2)
+    request = await gateway.open_request()
+    await request.commit_record(10, "c", is_delivered=False, is_interim=True)
+    await asyncio.sleep(SUSPENSION_DURATION_S + 5)
+    assert await get_disputed_credits() == [0]
+    for delivered_count, is_interim in ((3, True), (10, False)):
+        record = await request.billing.commit_record(delivered_count, is_interim)
+        assert await get_disputed_credits() == [record.jobs[1].credit]

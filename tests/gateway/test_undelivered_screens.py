@@ -27,7 +27,8 @@ async def test_job_is_screened_at_once_and_its_screener_is_paid_only_with_its_fe
             assert await get_screener_credit() == initial_credit
         assert not gateway.auditor.count_unresolved_checks()
         record = await request.billing.commit_record(10 * is_delivered, is_interim=False)
-        assert (record.fee > 0, await get_screener_credit() - initial_credit) == (is_delivered, credit * is_delivered)
+        # A smaller, expected fee would let a requester pay only for the requests that it sees screened.
+        assert record.fee == await get_screener_credit() - initial_credit == credit * is_delivered
     assert harness.judged_jobs == [("screener", 10)] * 2
 
 

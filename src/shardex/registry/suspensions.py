@@ -48,13 +48,15 @@ async def set_suspension(registry: Registry, member_id: str, check_key: str, is_
 
 
 async def readmit_member(registry: Registry, member_id: str, check_key: str, job: DisputedJob) -> None:
-    """Replace the suspension that `check_key` causes, if any, with a dispute over `job`. The dispute comes first."""
+    """Replace the suspension or dispute that `check_key` causes, if any, with a dispute over `job`, written first."""
     while True:
         suspension, suspension_revision = await registry.suspensions.get_with_revision(member_id)
-        if suspension is None or check_key not in suspension.check_keys:
-            return
         row, revision = await registry.disputes.get_with_revision(member_id)
-        row = DisputeRecord(time.time(), {**(row.jobs if row else {}), check_key: job})
+        if suspension and check_key in suspension.check_keys:
+            row = DisputeRecord(time.time(), row.jobs if row else {})
+        elif row is None or row.jobs.get(check_key, job) == job:
+            return
+        row.jobs[check_key] = job
         conditions = {
             registry.suspensions.get_store_key(member_id): suspension_revision,
             registry.disputes.get_store_key(member_id): revision,

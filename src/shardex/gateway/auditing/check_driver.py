@@ -57,7 +57,8 @@ class CheckDriver:
         self._budgets = budgets
         self._route = route
         self._job = job
-        self._disposition = _select_disposition(self._get_priced_job(), route.model.manifest.content.credit_per_token)
+        priced_job = replace(job, credit=route.payment.credit) if route.payment else job
+        self._disposition = _select_disposition(priced_job, route.model.manifest.content.credit_per_token)
         self._receipt = job.signed_receipt.receipt
         self._check_key = create_check_key(self._receipt.ticket_id, self._receipt.block_index)
         self._edges: dict[int, Edge] = {}  # The last two that were loaded.
@@ -181,10 +182,6 @@ class CheckDriver:
             else:
                 window.resolve_check((self, edge_index))
 
-    def _get_priced_job(self) -> JobRecord:
-        payment = self._route.payment
-        return replace(self._job, credit=payment.credit) if payment and payment.is_made is not False else self._job
-
     def _watch_members(self) -> None:
         if self._watch is None:
             self._watch = contextlib.ExitStack()
@@ -209,12 +206,15 @@ class CheckDriver:
         self._readmission_tasks += [start_task(self._readmit_member(index)) for index in block_indices]
 
     async def _readmit_member(self, block_index: int) -> None:
+        """Then keep the dispute equal to the job's latest record, whose credit depends on what the client reads."""
         await asyncio.sleep(SUSPENSION_DURATION_S)
-        member_id, job = (
-            self._route.members[block_index].member_id,
-            self._checker.create_disputed_job(self._get_priced_job()),
-        )
-        await retry_until_available(functools.partial(readmit_member, self._registry, member_id, self._check_key, job))
+        member_id, stored_job = self._route.members[block_index].member_id, None
+        while True:
+            if (job := self._checker.create_disputed_job(self._job)) != stored_job:
+                update = functools.partial(readmit_member, self._registry, member_id, self._check_key, job)
+                await retry_until_available(update)
+                stored_job = job
+            await asyncio.sleep(_POLL_INTERVAL_S)
 
     async def _read_status(self) -> policy.RouteStatus:
         await retry_until_available(functools.partial(refresh_suspensions, self._registry))

@@ -13,7 +13,7 @@ from shardex.errors import ShardexError
 from shardex.gateway.auditing.auditor import Auditor
 from shardex.gateway.committed import CommittedAttempt, ExpectedPayment
 from shardex.gateway.request import GenerationRequest
-from shardex.gateway.running.pricing import compute_fee, compute_max_credit, price_attempts
+from shardex.gateway.running.pricing import compute_fee, compute_max_credit, compute_screen_credit, price_attempts
 from shardex.ledger.receipt import SignedReceipt
 from shardex.ledger.records import TREASURY_ACCOUNT_ID, Disposition, JobRecord, RequestRecord
 
@@ -125,8 +125,14 @@ class Billing:
 
     def _price_screens(self, entry: _Entry, attempt: CommittedAttempt, jobs: list[JobRecord]) -> None:
         """Repeated failovers can exceed the reserved fee. Replicas then judge the jobs, and no screen is paid."""
-        priced_jobs = [replace(job, credit=entry.payment.credit) for job in jobs] if entry.payment else jobs
-        entry.screen_fee = self._auditor.compute_screen_fee(attempt, priced_jobs)
+        if entry.payment:  # Its screeners know the draw before the requester decides to pay, so a mean would not do.
+            price = self._request.manifest.content.credit_per_token
+            screened_jobs = [
+                replace(job, credit=entry.payment.credit) for job in jobs if job.disposition == Disposition.SCREEN
+            ]
+            entry.screen_fee = sum(compute_screen_credit(job, price) for job in screened_jobs)
+        else:
+            entry.screen_fee = self._auditor.compute_screen_fee(attempt, jobs)
         max_fee = compute_max_credit(self._request, has_screen_fee=True) - compute_max_credit(self._request)
         if sum(each.screen_fee for each in self._entries.values()) > max_fee:
             entry.screen_fee = 0
