@@ -174,6 +174,22 @@ def test_treasury_pays_for_the_provisional_charge_of_a_lost_gateway(tmp_path, mo
     run_simulation(run_test, tmp_path, monkeypatch)
 
 
+@pytest.mark.parametrize(("was_sent", "payer_id"), [(True, "requester"), (None, TREASURY_ACCOUNT_ID)])
+def test_adopted_check_names_the_payer_that_a_dispute_would_refund(tmp_path, monkeypatch, was_sent, payer_id):
+    async def run_test(cooperative):
+        gateway, adopter = await start_gateways(cooperative)
+        job, is_sent = create_job("member", 100, Disposition.REPLICA), asyncio.get_running_loop().create_future()
+        record = RequestRecord(gateway.writer.create_request_id(), "requester", time.time(), [job])
+        await gateway.writer.commit(record, await gateway.writer.reserve("requester", 100), is_sent)
+        is_sent.set_result(was_sent)
+        await asyncio.sleep(1)
+        gateway.task.cancel()
+        await asyncio.sleep(ADOPTION_TIMEOUT_S + 3)
+        assert [check.get_payer_id() for check in adopter.adopted_checks] == [payer_id]
+
+    run_simulation(run_test, tmp_path, monkeypatch)
+
+
 @simulate
 async def test_open_check_of_a_reversed_job_has_no_credit_to_dispute(cooperative):
     gateway, _ = await start_gateways(cooperative)

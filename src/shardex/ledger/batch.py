@@ -33,6 +33,11 @@ class OpenCheck(Struct, array_like=True, gc=False):
     payer_id: str = TREASURY_ACCOUNT_ID
     record_revision: int = 0  # Of the job's record, also if it holds no credit; 0 in format version 2.
     predecessors: list[tuple[int, str]] = []  # Block index and ID of each member whose outputs the route inherited.
+    provisional_request_id: str = ""  # Set until the job's charge is confirmed.
+
+    def get_payer_id(self) -> str:
+        """The treasury takes over a charge that is never confirmed."""
+        return TREASURY_ACCOUNT_ID if self.provisional_request_id else self.payer_id
 
     def create_closed_check(self, resolution: Resolution) -> "ClosedCheck":
         return ClosedCheck(resolution, self.job_revision)
@@ -104,9 +109,12 @@ def _create_open_check(request: RequestRecord, job: JobRecord, job_revision: int
     predecessors = _list_predecessors(request, route) if route[0].prefix_commitment else []
     if job.is_running:
         return OpenCheck(job, math.inf, 0, route, payer_id, job_revision, predecessors)
-    return OpenCheck(
-        job, request.ended_at_s - request.draw_age_s, job_revision, route, payer_id, job_revision, predecessors
-    )
+    opened_at_s, provisional_id = request.ended_at_s - request.draw_age_s, _get_provisional_id(request)
+    return OpenCheck(job, opened_at_s, job_revision, route, payer_id, job_revision, predecessors, provisional_id)
+
+
+def _get_provisional_id(request: RequestRecord) -> str:
+    return request.request_id if request.is_provisional else ""
 
 
 def _list_predecessors(request: RequestRecord, route: list[Receipt]) -> list[tuple[int, str]]:
@@ -146,7 +154,12 @@ class OpenChecks:
                     # A dispute holds the job's current credit, and refunds it after a conviction.
                     current_job = replace(entry[1].job, credit=0 if request.is_reversal else job.credit)
                     check = replace(entry[1], job=current_job, record_revision=revision)
+                    check.provisional_request_id = _get_provisional_id(request)
                     self.entries[get_job_check_id(job)] = entry[0], check
+        if sent_ids := set(batch.sent_request_ids):
+            for check_id, (opened_sequence, check) in self.entries.items():
+                if check.provisional_request_id in sent_ids:
+                    self.entries[check_id] = opened_sequence, replace(check, provisional_request_id="")
 
     def summarize_after(self, batch: Batch, sequence: int) -> tuple[int, float | None]:
         """Return the first sequence to replay, and when the oldest check was opened, once `batch` is applied."""

@@ -114,7 +114,7 @@ class Checker:
     def create_disputed_job(self, job: JobRecord) -> DisputedJob:
         """Describe any job of the ticket of `job`, which has an open check. All earn the same."""
         check = self._get_open_check(job)
-        return DisputedJob(check.job.credit, check.payer_id, check.record_revision)
+        return DisputedJob(check.job.credit, check.get_payer_id(), check.record_revision)
 
     def list_inherited_indices(self, job: JobRecord) -> set[int]:
         """Return the blocks of the ticket of `job` that inherited outputs from a member that is now convicted."""
