@@ -20,6 +20,11 @@ def test_resuming_keeps_other_settings_and_finds_a_relative_model(tmp_path, monk
     assert (options.models, options.get_model_source("model")) == (("model",), str(tmp_path / "model"))
 
 
+def test_resuming_drops_a_saved_setting_that_no_longer_exists(tmp_path):
+    save_options(LocalClusterOptions(tmp_path, node_settings={"charge_screens": "true", "log_level": "info"}))
+    assert merge_saved_options(tmp_path, {}).node_settings == {"log_level": "info"}
+
+
 async def test_set_is_applied_or_refused(tmp_path):
     options = LocalClusterOptions(tmp_path, gateway_count=2, node_settings={"api_port": "9000"})
     async with open_node_group(tmp_path) as group:

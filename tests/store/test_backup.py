@@ -1,5 +1,6 @@
 import os
 import threading
+import time
 import tracemalloc
 
 import msgspec
@@ -7,11 +8,15 @@ import pytest
 from blake3 import blake3
 
 from shardex.accounting.revisions import decode_revision_offset, pin_revisions
+from shardex.cluster.operator import Operator
 from shardex.errors import InvalidInputError, UnavailableError, VerificationError
+from shardex.registry.access import add_api_key, find_api_key
+from shardex.registry.registry import Registry
 from shardex.store.backup import MAGIC, create_backup, restore_backup
 from shardex.store.connect import open_store
-from shardex.store.interface import Selector
+from shardex.store.interface import ROLLBACK_KEY, Selector
 from shardex.store.table import Table
+from tests.support import run_shardex
 
 ROWS = {str(index): index for index in range(1500)}
 
@@ -100,6 +105,20 @@ async def test_backup_replaces_only_an_earlier_one(sqlite_store, tmp_path):
         await back_up_ledger(restored_store, tmp_path / "new")
     await back_up_ledger(restored_store, tmp_path / "old")
     await restored_store.close()
+
+
+async def test_backup_after_lost_writes_holds_no_valid_earlier_key(sqlite_store, tmp_path):
+    operator = Operator.create(tmp_path / "operator", ["127.0.0.1:8401"], f"sqlite://{tmp_path}/survivor.db")
+    async with operator.open_registry() as registry:
+        await add_api_key(registry, "before", "alice")
+        await registry.store.transact({}, {ROLLBACK_KEY: b"random"})  # As `reset-membership` leaves it.
+        await add_api_key(registry, "after", "alice")
+    run_shardex("store", "backup", tmp_path / "backup", "--data-dir", tmp_path / "operator")
+    await restore_backup(sqlite_store, tmp_path / "backup", is_rollback=False)
+    registry = Registry(sqlite_store)
+    await registry.refresh()
+    assert find_api_key(registry, "before").expires_at_s < time.time()
+    assert find_api_key(registry, "after").expires_at_s is None
 
 
 async def test_backup_and_restore_hold_few_values_in_memory(store, tmp_path):

@@ -143,6 +143,23 @@ async def test_disk_is_kept_while_the_peers_disagree(cluster):
     assert not cluster.get_etcd_processes(0) and VALUE in get_database_path(cluster, 0).read_bytes()
 
 
+@pytest.mark.parametrize("is_read_damaged", [True, False])
+async def test_damaged_revision_on_one_node_does_not_decide_a_transaction(cluster, is_read_damaged):
+    await write_value(cluster)
+    store = cluster.open_store(timeout_s=60)
+    revision = (await store.read(Selector("balance"))).entries["balance"].revision
+    # The record's key, create_revision and mod_revision.
+    records = [b"balance\x10%c\x18%c" % (revision, each) for each in (revision, revision ^ 1)]
+    await flip_bit_of_running_node(cluster, 0, *records)
+    store._preferred_index = 0
+    new_revision = await store.transact({"balance": revision ^ is_read_damaged}, {"balance": b"new"})
+    expected_entry = (VALUE, revision) if is_read_damaged else (b"new", new_revision)
+    assert (new_revision is None) == is_read_damaged
+    assert (await store.read(Selector("balance"))).entries == {"balance": expected_entry}
+    await store.close()
+    assert await read_value(cluster, 1) == expected_entry[0]
+
+
 def test_watch_yields_no_value_that_fails_its_checksum():
     stored_value = checksums.add_checksum(b"balance", VALUE)
     event = rpc.Event(kv={"key": b"balance", "value": stored_value, "mod_revision": 2})
@@ -188,3 +205,11 @@ async def test_reset_membership_gives_every_node_the_survivors_last_write(cluste
     await assert_value_is_intact_everywhere(cluster)
     await wait_for_log(cluster, 0, "store node is serving")
     assert await read_keys(cluster, 1) == {"balance", ROLLBACK_KEY}
+
+
+async def test_sole_voter_acknowledges_a_write_alone(cluster):
+    await write_key(cluster, "earlier", 0)
+    cluster.kill_nodes(0, 1, 2)
+    cluster.start_nodes(0, arguments=["--override-guard", "reset-membership"])
+    await write_key(cluster, "later")
+    assert {"earlier", "later"} <= await read_keys(cluster, 0)

@@ -1,7 +1,6 @@
 """`shardex store`: set up and run the replicated store; back up and restore any store."""
 
 import enum
-import functools
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import Annotated
@@ -92,8 +91,14 @@ def back_up_store(file: Path, data_directory: TrustedDirectoryOption) -> None:
     url = _get_store_url(data_directory)
     if url.startswith("sqlite://") and not Path(url.removeprefix("sqlite://")).exists():
         raise NotFoundError(f"store url={url} does not exist")
-    function = functools.partial(create_backup, get_values=pin_revisions, get_revision=decode_revision_offset)
-    summary = run_async(_transfer_backup(function, url, data_directory, file))
+
+    async def expire_access_and_back_up(store: Store, path: Path) -> BackupSummary:
+        # A backup has no revisions, so it cannot show which keys precede a rollback that no coordinator has handled.
+        if any(counts := await expire_uncertain_access(Registry(store))):
+            print("The store has lost writes, so {} API keys and {} unused invitations have expired.".format(*counts))
+        return await create_backup(store, path, pin_revisions, decode_revision_offset)
+
+    summary = run_async(_transfer_backup(expire_access_and_back_up, url, data_directory, file))
     print(f"Wrote {summary.key_count} keys ({summary.size_bytes} bytes) to {file}")
 
 

@@ -63,7 +63,7 @@ def merge_saved_options(data_directory: Path, given: dict[str, Any]) -> LocalClu
     path = data_directory / _OPTIONS_FILE_NAME
     try:
         saved = msgspec.json.decode(path.read_bytes(), type=dict[str, Any]) if path.exists() else {}
-        for key in _ASSIGNED_KEYS:  # An earlier release saved and ignored them.
+        for key in (*_ASSIGNED_KEYS, "charge_screens"):  # An earlier release saved them; none applies.
             saved.get("node_settings", {}).pop(key, None)
         values = {**saved, "replica_budget": None, **given, "data_directory": data_directory}
         values["node_settings"] = saved.get("node_settings", {}) | given.get("node_settings", {})

@@ -3,7 +3,8 @@
 A request that is not answered soon is also sent to the next node, and the first answer wins. A transaction may
 therefore reach etcd several times, late and in any order. To apply it at most once, each copy is conditional on the
 revision of a sequence key that only this client writes, and the copy that runs records its outcome in that key.
-An answer with a value that fails its checksum counts as that node's failure.
+An answer with a value that fails its checksum counts as that node's failure. No checksum covers a revision, and each
+node evaluates conditions on its own disk, so an outcome counts only once two nodes have recorded it.
 """
 
 import asyncio
@@ -12,10 +13,10 @@ import itertools
 import logging
 import os
 import random
-from collections.abc import AsyncIterator, Awaitable, Mapping, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import Any, TypeVar, cast
 
 import grpc
 from aetcd import rpc
@@ -95,6 +96,7 @@ class EtcdStore:
         self._channels = [open_channel(address, credentials) for address in addresses]
         self._stubs = [rpc.KVStub(channel) for channel in self._channels]
         self._preferred_index = random.randrange(len(addresses))
+        self._confirming_index = (self._preferred_index + 1) % len(addresses)
         self._legacy = LegacyChecksums()  # Read at the first legacy value.
         self._read_slots = asyncio.Semaphore(MAX_CONCURRENT_READ_COUNT)
         self._idle_sequences: asyncio.LifoQueue[_Sequence] = asyncio.LifoQueue()
@@ -106,7 +108,7 @@ class EtcdStore:
         operations = [_create_range_operation(selector) for selector in selectors or [Selector("")]]
         await self._wait_for_turn(self._read_slots.acquire())
         try:
-            response = await self._send(rpc.TxnRequest(success=operations), self._get_deadline_s())
+            _, response = await self._send(rpc.TxnRequest(success=operations), self._get_deadline_s())
         finally:
             self._read_slots.release()
         entries = {
@@ -194,33 +196,70 @@ class EtcdStore:
                 success=[rpc.RequestOp(request_txn=transaction), *self._quota_operations],
                 failure=[rpc.RequestOp(request_range={"key": sequence.key})],
             )
-            response = await self._send(request, deadline_s)
-            result = response.responses[0]
+            index, response = await self._send(request, deadline_s)
             if response.succeeded:
-                sequence.revision = response.header.revision
-                return sequence.revision if result.response_txn.succeeded else None
-            # Another copy of this call ran first, or an abandoned call did. No key: the store was restored.
-            pair = next(iter(result.response_range.kvs), rpc.KeyValue())
-            sequence.revision = pair.mod_revision
-            if (outcome := remove_checksum(pair.value)).startswith(call_id):
-                return sequence.revision if outcome == call_id + _APPLIED else None
+                suffix = _APPLIED if response.responses[0].response_txn.succeeded else _REFUSED
+                outcome = Entry(call_id + suffix, response.header.revision)
+            else:  # Another copy of this call ran first, or an abandoned call did. No key: the store was restored.
+                outcome = _decode_outcome(response)
+            if outcome.value.startswith(call_id) and len(self._stubs) > 1:
+                outcome = await self._confirm_outcome(sequence.key, {index: outcome}, deadline_s)
+            sequence.revision = outcome.revision
+            if outcome.value.startswith(call_id):
+                return outcome.revision if outcome.value == call_id + _APPLIED else None
 
-    async def _send(self, request: Any, deadline_s: float) -> Any:
-        """Return the first response of any node."""
+    async def _confirm_outcome(self, sequence_key: bytes, outcomes: dict[int, Entry], deadline_s: float) -> Entry:
+        """Return the entry of `sequence_key` on which two nodes agree. `outcomes` has those known, by node index."""
+        request = rpc.TxnRequest(success=[rpc.RequestOp(request_range={"key": sequence_key})])
+
+        async def read_outcome(index: int, timeout_s: float) -> Entry | str:
+            if index in outcomes:
+                return outcomes[index] if await self._is_sole_voter(index, timeout_s) else "no second node confirms"
+            response = await self._call_node(index, request, timeout_s)
+            return response if isinstance(response, str) else _decode_outcome(response)
+
+        while len(outcomes) < len(self._stubs):
+            index, outcome = await self._call_any_node(read_outcome, self._confirming_index, deadline_s)
+            self._confirming_index = index
+            if outcome in outcomes.values():
+                if len(outcomes) > 1:  # The caller's next read must not go to the node that differs.
+                    self._preferred_index = index
+                return cast(Entry, outcome)
+            logger.warning("store node %s disagrees with another on a transaction's outcome", self._addresses[index])
+            outcomes[index] = outcome
+        raise UnavailableError(f"no two nodes of store {','.join(self._addresses)} agree on a transaction's outcome")
+
+    async def _is_sole_voter(self, index: int, timeout_s: float) -> bool:
+        """Only the survivor of `reset-membership` is, until a second node joins."""
+        with contextlib.suppress(grpc.aio.AioRpcError, grpc.aio.UsageError):
+            stub = rpc.ClusterStub(self._channels[index])
+            return len((await stub.MemberList(rpc.MemberListRequest(), timeout=timeout_s)).members) == 1
+        return False
+
+    async def _send(self, request: Any, deadline_s: float) -> tuple[int, Any]:
+        """Return the index of the first node that responds, and its response."""
+        self._preferred_index, response = await self._call_any_node(
+            lambda index, timeout_s: self._call_node(index, request, timeout_s), self._preferred_index, deadline_s
+        )
+        return self._preferred_index, response
+
+    async def _call_any_node(
+        self, call: Callable[[int, float], Coroutine[Any, Any, Any]], index: int, deadline_s: float
+    ) -> tuple[int, Any]:
+        """Run `call(index, timeout_s)` on each node in turn, from `index`, until one returns no error text."""
         loop = asyncio.get_running_loop()
         attempts: dict[asyncio.Task[Any], int] = {}
-        index, error_count, last_error = self._preferred_index, 0, "timed out"
+        error_count, last_error = 0, "timed out"
         try:
             while (remaining_s := deadline_s - loop.time()) > 0:
-                attempts[asyncio.create_task(self._call_node(index, request, remaining_s))] = index
+                attempts[asyncio.create_task(call(index, remaining_s))] = index
                 index = (index + 1) % len(self._stubs)
                 delay_s = min(remaining_s, self._timeout_s / MAX_ATTEMPT_COUNT)
                 finished, _ = await asyncio.wait(attempts, timeout=delay_s, return_when=asyncio.FIRST_COMPLETED)
                 for attempt in finished:
                     attempt_index, result = attempts.pop(attempt), attempt.result()
                     if not isinstance(result, str):
-                        self._preferred_index = attempt_index
-                        return result
+                        return attempt_index, result
                     error_count, last_error = error_count + 1, result
                 if finished and error_count > 1:
                     await asyncio.sleep(_ERROR_DELAY_S)
@@ -287,6 +326,10 @@ def _create_watch_request(prefix: str) -> Any:
 
 def _decode_entry(pair: Any) -> Entry:
     return Entry(remove_checksum(pair.value), pair.mod_revision)
+
+
+def _decode_outcome(response: Any) -> Entry:
+    return _decode_entry(next(iter(response.responses[0].response_range.kvs), rpc.KeyValue()))
 
 
 def _decode_write(revision: int, events: list[Any]) -> Write | None:

@@ -1,0 +1,22 @@
+# A damaged revision on one running node lost an acknowledged grant
+
+**Found by** a model-run review of the store's checksums. One bit of a record's `mod_revision` was flipped on one running node. A grant was
+acknowledged, and was gone after the next comparison of the disks.
+
+**Cause.** etcd assigns the revision, so the client's checksum cannot cover it, and each node evaluates a transaction's conditions on its own
+disk. The client read the damaged revision, and its condition held only on the node whose answer it took. With the true revision, the reverse
+happened: that node refused a transaction that the two others applied.
+
+**Fix.** Every transaction already records its outcome in a sequence key. The client now reads that key from a second node, and from the third
+if they differ. The majority decides, and the client leaves the node that differs. The sole voter after `reset-membership` confirms itself.
+
+**Rejected.** A further condition on the value holds on the damaged node too. Reads at an earlier revision, which use etcd's index in memory,
+end at each compaction.
+
+**Remains.** Reads are not confirmed. Until the next comparison, the damaged node can answer one with the wrong revision, or with a value that
+only it has applied or missed.
+
+**Cost.** One more linearizable read per transaction; its latency was not measured. A client that reaches only one of several voters gets
+`UnavailableError`, although its write may be applied.
+
+**Tests.** `test_damaged_revision_on_one_node_does_not_decide_a_transaction` and `test_sole_voter_acknowledges_a_write_alone`. The script passes.
