@@ -7,7 +7,7 @@
 **Fix.** If an embedding has a non-zero RMS below 1e-5, `publish` sets the limit to 1e-26. Both range checks now measure rows whose float32 squares
 underflow. The limit stays 12 decades above the subnormal values, on which hardware differs. In a one-off run of 2,400 crafted inputs, four fifths
 from 1e-26 to 1e-12 and the rest from 1e4 to 1e8, on small models of four families, neither a drifting member nor one that flushes subnormal values was
-convicted or left unverified.
+convicted or left unverified. That run missed [near ties between tokens](bug-tiny-row-frames-last-member.md).
 
 **Rejected.** Sending such rows as zero: each RMSNorm multiplies them by 1 / sqrt(epsilon), so a deep model's answer depends on them. Changing the meaning of
 the field, which would change the verdict on saved evidence.

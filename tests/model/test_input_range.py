@@ -108,3 +108,20 @@ def test_manifest_of_an_earlier_release_keeps_its_id_and_its_weights_still_match
     shrink_embedding(model)
     model.save_pretrained(tmp_path)
     assert pack_manifest(tmp_path, previous=previous).content.architecture == current.architecture
+
+
+@pytest.mark.parametrize("rms", [1e-40, 1e-33, 1e-26, 1e-24, 1.0])
+def test_token_of_a_nearly_tied_tiny_state_does_not_depend_on_drift(tmp_path, rms):
+    model = write_checkpoint(tmp_path, create_config("llama", rms_norm_eps=1e-5))
+    manifest = pack_manifest(tmp_path).content
+    first, second = (model.lm_head.weight * model.model.norm.weight)[10:12].detach().double().numpy()
+    difference = first - second
+    row = first - difference * (first @ difference) / (difference @ difference)  # Tokens 10 and 11 tie.
+    noise = 1 + 1e-6 * np.random.default_rng(0).standard_normal((64, len(row)))
+    states = (row / np.sqrt(np.mean(row**2)) * rms * noise).astype(np.float32)
+    exact, *drifting = (load_block(tmp_path, manifest, 3, drift).get_head() for drift in (0.0, 1e-6, 1e-5))
+    token_ids = np.arange(manifest.architecture.vocabulary_size)
+    expected_ids = [exact.compute_exact_logits(state, token_ids).argmax() for state in states]
+    assert set(expected_ids) == {10, 11}
+    for head in (exact, *drifting):
+        assert head.sample_tokens(states, [(Sampling(), 0)] * len(states)) == expected_ids

@@ -6,6 +6,7 @@ from shardex.model.kernels import simd
 from shardex.model.kernels.program import GROUP_SIZE, MAX_CODE, MIN_WIRE_SCALE, WIRE_GROUP_SIZE_BYTES, Operation
 from shardex.model.kernels.simd import broadcast_float, load_vector, mask_lanes, register_kernel
 
+_MIN_MARGIN = 1e-30  # Covers subnormal products, whose error is not relative.
 _MAX_MARGIN = 1e30  # Above this, a float32 logit may have overflowed.
 _MAGNIFICATION = (
     2.0**50
@@ -75,8 +76,9 @@ def select_greedy_token(operation: Operation, workspace: int, row: int) -> None:
     """
     size, total = operation.input_size, 0.0
     for channel in range(size):
-        total += float(simd.load_float(workspace + operation.residual + 4 * (row * size + channel))) ** 2
-    margin = np.float32(simd.load_float(operation.weights) * np.sqrt(total))
+        # Numba's `float` keeps float32, in which a tiny state's squares underflow.
+        total += float(np.float64(simd.load_float(workspace + operation.residual + 4 * (row * size + channel)))) ** 2
+    margin = np.float32(simd.load_float(operation.weights) * np.sqrt(total) + _MIN_MARGIN)
     logits, count = workspace + operation.source + row * operation.source_stride, operation.output_size
     maxima = broadcast_float(-np.inf)
     for start in range(0, count, 16):
