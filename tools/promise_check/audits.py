@@ -40,7 +40,7 @@ async def run_lost_gateway(report: Report, directory: Path, seed: int) -> None:
             fault_times_s.append(time.monotonic())
             await _interrupt_gateway(client, signal_number, duration_s)
         report.check_violations("no request fails", client.list_errors())
-        await check_history(report, client, cheater_ids=())
+        await check_history(report, client, cheater_ids=(), loses_gateways=True)
         epochs = (await client.get_json("/v1/audits/epochs", 1))["data"]
     events = [json.loads(line) for line in (directory / "evidence.jsonl").read_text().splitlines()]
     _check_drawn_jobs(report, events, epochs, fault_times_s)

@@ -48,7 +48,7 @@ async def run_faults(report: Report, directory: Path, seed: int, replica_budget:
             client.exchanges = [_create_exchange(request, coop.description["api_urls"]) for request in requests]
             _check_availability(report, client, [event for event in events if event["event"] == "Fault"])
             await run_load_until_convicted(client, generator, skipper_ids)
-            await check_history(report, client, behaviors, has_screens=replica_budget < 0.08)
+            await check_history(report, client, behaviors, has_screens=replica_budget < 0.08, loses_gateways=True)
             check_convictions(report, await client.get_members(), skipper_ids)
             earlier_credit = await fetch_credit(client)
             await _check_caches(report, coop, shard_digests)

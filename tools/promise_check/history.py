@@ -38,11 +38,18 @@ async def fetch_records(client: Client) -> dict[str, Json]:
     return {request_id: record for request_id, record in zip(request_ids, records, strict=True) if "jobs" in record}
 
 
-async def check_history(report: Report, client: Client, cheater_ids: Container[str], has_screens: bool = False) -> None:
+async def check_history(
+    report: Report, client: Client, cheater_ids: Container[str], has_screens: bool = False, loses_gateways: bool = False
+) -> None:
     await wait_for_checks(report, client)
     records, members = await fetch_records(client), await client.get_members()
     await check_answers(report, client, records, cheater_ids)
     await check_requests(report, client, records, members)
+    buffered_ids = {each.request_id for each in client.exchanges if loses_gateways and not each.body.get("stream")}
+    report.check_violations(
+        "P5: the treasury pays only for the buffered answers of a lost gateway",
+        [key for key, record in records.items() if record["subsidized"] and key not in buffered_ids],
+    )
     await check_balances(report, client, records, members, has_screens)
     honest = [member for member in members.values() if member["id"] not in cheater_ids]
     report.check_violations(
