@@ -13,10 +13,14 @@ if they differ. The majority decides, and the client leaves the node that differ
 **Rejected.** A further condition on the value holds on the damaged node too. Reads at an earlier revision, which use etcd's index in memory,
 end at each compaction.
 
+**What the first attempt missed.** A service that reached only one node could finish nothing, but its heartbeats were still applied, so no
+other service replaced it. After a failed confirmation, a client now sends no write until two nodes answer
+(`test_client_that_reaches_one_node_stops_writing`).
+
 **Remains.** Reads are not confirmed. Until the next comparison, the damaged node can answer one with the wrong revision, or with a value that
 only it has applied or missed.
 
-**Cost.** One more linearizable read per transaction; its latency was not measured. A client that reaches only one of several voters gets
-`UnavailableError`, although its write may be applied.
+**Cost.** One more linearizable read per transaction; its latency was not measured. A client that reaches only one of several voters cannot
+write, as if it reached none.
 
 **Tests.** `test_damaged_revision_on_one_node_does_not_decide_a_transaction` and `test_sole_voter_acknowledges_a_write_alone`. The script passes.

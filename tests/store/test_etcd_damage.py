@@ -7,9 +7,12 @@ from aetcd import rpc
 
 from shardex.errors import UnavailableError, VerificationError
 from shardex.store import checksums
-from shardex.store.etcd import _decode_write, create_put_operation, open_channel
+from shardex.store.etcd import EtcdStore, _decode_write, create_put_operation, open_channel
 from shardex.store.etcd_database import EtcdDatabase
 from shardex.store.interface import ROLLBACK_KEY, Selector
+from shardex.store.server import inspection
+from shardex.store.server.guard import DiskSummary
+from shardex.transport.dispatcher import Dispatcher
 from tests.store.test_etcd_faults import cluster, copy_disk, damage_disk, read_keys, wait_for_log, write_key
 
 __all__ = ["cluster"]
@@ -158,6 +161,37 @@ async def test_damaged_revision_on_one_node_does_not_decide_a_transaction(cluste
     assert (await store.read(Selector("balance"))).entries == {"balance": expected_entry}
     await store.close()
     assert await read_value(cluster, 1) == expected_entry[0]
+
+
+async def test_client_that_reaches_one_node_stops_writing(shared_etcd_cluster, etcd_store, monkeypatch):
+    store, call_node = shared_etcd_cluster.open_store(), EtcdStore._call_node
+
+    async def call_only_node_0(client, index, *arguments):
+        return "no route" if client is store and index else await call_node(client, index, *arguments)
+
+    monkeypatch.setattr(EtcdStore, "_call_node", call_only_node_0)
+    for key in ("unconfirmed", "heartbeat"):
+        with pytest.raises(UnavailableError):
+            await store.transact({}, {key: b""})
+    assert not (await etcd_store.read(Selector("heartbeat"))).entries
+    monkeypatch.undo()
+    assert await store.transact({}, {"heartbeat": b""})
+    await store.close()
+
+
+async def test_inspection_waits_for_a_slow_scan_of_small_records(shared_etcd_cluster, tmp_path, monkeypatch):
+    monkeypatch.setattr(inspection, "MIN_INSPECTION_TIMEOUT_S", 0.0)
+    address, credentials = shared_etcd_cluster.addresses[0].client_address, shared_etcd_cluster.cluster.credentials
+    async with open_channel(address, credentials) as channel:
+        status = await rpc.MaintenanceStub(channel).Status(rpc.StatusRequest(), timeout=60)
+
+        async def scan_at_1_mib_per_s(index, request, timeout_s):
+            if status.dbSize / 2**20 > timeout_s:
+                raise UnavailableError("no answer")
+            return DiskSummary()
+
+        inspector = inspection.Inspector(0, [channel], Dispatcher(), tmp_path, scan_at_1_mib_per_s, None)
+        assert await inspector.inspect_nodes([0], 0) == {0: DiskSummary()}
 
 
 def test_watch_yields_no_value_that_fails_its_checksum():

@@ -97,6 +97,7 @@ class EtcdStore:
         self._stubs = [rpc.KVStub(channel) for channel in self._channels]
         self._preferred_index = random.randrange(len(addresses))
         self._confirming_index = (self._preferred_index + 1) % len(addresses)
+        self._has_failed_confirmation = False
         self._legacy = LegacyChecksums()  # Read at the first legacy value.
         self._read_slots = asyncio.Semaphore(MAX_CONCURRENT_READ_COUNT)
         self._idle_sequences: asyncio.LifoQueue[_Sequence] = asyncio.LifoQueue()
@@ -184,6 +185,10 @@ class EtcdStore:
     async def _transact_once(
         self, sequence: _Sequence, comparisons: list[Any], operations: list[Any], deadline_s: float
     ) -> int | None:
+        if self._has_failed_confirmation:
+            # Unconfirmed writes still apply. As heartbeats, they would keep a stalled caller from being replaced.
+            await self._confirm_outcome(SEQUENCE_KEY_PREFIX, {}, deadline_s)  # That key is absent on every node.
+            self._has_failed_confirmation = False
         call_id = os.urandom(8)
         transaction = rpc.TxnRequest(
             compare=comparisons,
@@ -203,7 +208,11 @@ class EtcdStore:
             else:  # Another copy of this call ran first, or an abandoned call did. No key: the store was restored.
                 outcome = _decode_outcome(response)
             if outcome.value.startswith(call_id) and len(self._stubs) > 1:
-                outcome = await self._confirm_outcome(sequence.key, {index: outcome}, deadline_s)
+                try:
+                    outcome = await self._confirm_outcome(sequence.key, {index: outcome}, deadline_s)
+                except (UnavailableError, asyncio.CancelledError):
+                    self._has_failed_confirmation = True
+                    raise
             sequence.revision = outcome.revision
             if outcome.value.startswith(call_id):
                 return outcome.revision if outcome.value == call_id + _APPLIED else None
@@ -225,7 +234,8 @@ class EtcdStore:
                 if len(outcomes) > 1:  # The caller's next read must not go to the node that differs.
                     self._preferred_index = index
                 return cast(Entry, outcome)
-            logger.warning("store node %s disagrees with another on a transaction's outcome", self._addresses[index])
+            if outcomes:
+                logger.warning("store node %s disagrees with another on a write's outcome", self._addresses[index])
             outcomes[index] = outcome
         raise UnavailableError(f"no two nodes of store {','.join(self._addresses)} agree on a transaction's outcome")
 

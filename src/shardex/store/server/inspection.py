@@ -27,7 +27,9 @@ logger = logging.getLogger(__name__)
 
 MIN_INSPECTION_INTERVAL_S = 30.0
 MAX_INSPECTION_TIME_SHARE = 0.01
-MIN_INSPECTION_BYTES_PER_S = 10 << 20
+# Small records are scanned at under 8 MB/s on an idle core. A scan cannot be cancelled, so its retry would be slower
+# still. The connection's own timeouts detect a lost peer.
+MIN_INSPECTION_BYTES_PER_S = 128 << 10
 MIN_INSPECTION_TIMEOUT_S = 10.0
 CALL_TIMEOUT_S = 2.0
 CONFLICT_RETRY_DELAY_S = 5.0
