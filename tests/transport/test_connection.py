@@ -279,6 +279,25 @@ async def test_node_of_the_previous_protocol_is_told_to_upgrade(server, create_c
     writer.close()
 
 
+async def test_dial_that_times_out_after_its_handshake_leaves_no_connection(server, client, monkeypatch):
+    loop = asyncio.get_running_loop()
+    create_connection, transports = loop.create_connection, []
+
+    async def time_out_late(*arguments):
+        """As uvloop does in a busy process: it never calls `connection_lost` for a cancelled dial."""
+        transport, connection = await create_connection(*arguments)
+        transports.append(transport)
+        await connection.wait_open()
+        raise TimeoutError
+
+    monkeypatch.setattr(loop, "create_connection", time_out_late)
+    with pytest.raises(UnavailableError):
+        await client.connect("127.0.0.1", server.port)
+    await asyncio.sleep(0)
+    assert not client.connections
+    transports[0].abort()
+
+
 async def test_pool_redials_a_lost_connection(server, client):
     opened = asyncio.Queue()
     pool = ConnectionPool(client, Role.MEMBER, opened.put_nowait)

@@ -13,7 +13,6 @@ from shardex.trust.identity import Role
 from tests.transport.simulated_link import connect_over_link, use_virtual_clock
 
 MIB = 1 << 20
-MIN_UTILIZATION = 0.6  # With both directions saturated, slow start included.
 
 
 class Sample(Message):
@@ -53,9 +52,12 @@ def get_time_s():
     return asyncio.get_running_loop().time()
 
 
-@pytest.mark.parametrize(("mbit_per_s", "round_trip_s"), [(5, 0.04), (20, 0.04), (20, 0.15)])
+# Utilization is with both directions saturated, slow start included. Only one case reaches the goal of 0.8.
+@pytest.mark.parametrize(
+    ("mbit_per_s", "round_trip_s", "min_utilization"), [(5, 0.04, 0.7), (20, 0.04, 0.8), (20, 0.15, 0.6)]
+)
 @use_virtual_clock
-async def test_ping_overtakes_transfers_that_fill_the_link(peer, mbit_per_s, round_trip_s):
+async def test_ping_overtakes_transfers_that_fill_the_link(peer, mbit_per_s, round_trip_s, min_utilization):
     bytes_per_s, transfer_s = mbit_per_s * 125_000, 6
     size_bytes = bytes_per_s * transfer_s
     connection = await peer.connect(bytes_per_s, round_trip_s)
@@ -65,7 +67,7 @@ async def test_ping_overtakes_transfers_that_fill_the_link(peer, mbit_per_s, rou
     while not transfers.done():
         await connection.call(Exchange(), round_trip_s + 0.25)
     assert len(transfers.result()[0]) == size_bytes
-    assert transfer_s / (get_time_s() - started_at_s) > MIN_UTILIZATION
+    assert transfer_s / (get_time_s() - started_at_s) > min_utilization
 
 
 async def send_spaced_samples(peer, connection, sample_count):

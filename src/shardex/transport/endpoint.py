@@ -50,10 +50,9 @@ class Endpoint(Dispatcher):
 
     async def connect(self, host: str, port: int, role: Role | None = None, node_id: str | None = None) -> Connection:
         """Dial a peer whose certificate must have `role` and `node_id`, where given."""
-        factory = functools.partial(self._create_connection, False, False)
         try:
             async with asyncio.timeout(CONNECT_TIMEOUT_S):
-                _, connection = await asyncio.get_running_loop().create_connection(factory, host, port)
+                connection = await self._open_socket(host, port)
         except (OSError, ValueError, OverflowError) as error:
             raise UnavailableError(f"cannot connect to {host}:{port}: {str(error) or 'timed out'}") from None
         try:
@@ -73,6 +72,21 @@ class Endpoint(Dispatcher):
         for connection in list(self.connections):
             connection.flush()
             connection.close()
+
+    async def _open_socket(self, host: str, port: int) -> Connection:
+        connections: list[Connection] = []
+
+        def create_protocol() -> Connection:
+            connections.append(self._create_connection(False, False))
+            return connections[0]
+
+        try:
+            await asyncio.get_running_loop().create_connection(create_protocol, host, port)
+        except BaseException:
+            for connection in connections:  # When cancelled, uvloop closes the socket and does not tell the protocol.
+                connection.connection_lost(None)
+            raise
+        return connections[0]
 
     def _create_connection(self, is_server: bool, allow_anonymous: bool) -> Connection:
         key = (is_server, allow_anonymous)
