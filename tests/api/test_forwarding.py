@@ -12,6 +12,7 @@ from shardex.cluster.api_client import ApiClient, ApiError
 from shardex.errors import InsufficientCreditError, InvalidInputError, UnavailableError
 from shardex.gateway.api.certificate import load_api_certificate
 from shardex.gateway.api.target_health import TargetHealth
+from shardex.gateway.engine import OversizedRequestError
 from shardex.node.config import NodeConfig
 from shardex.node.directory import NodeDirectory
 from shardex.trust.identity import Role
@@ -50,6 +51,15 @@ async def test_request_is_served_by_cell_with_model(gateway, remote, client):
     assert [request.account_id for request in remote.engine.requests] == ["alice"] * 9
     assert not gateway.engine.requests
     assert (await client.get_json(f"/v1/models/{MODEL_NAME}"))["is_servable"]
+
+
+async def test_request_that_exceeds_the_members_of_its_cell_is_forwarded(gateway, remote, client):
+    gateway.engine.has_chain = True
+    gateway.engine.require_member_capacity = mock.Mock(side_effect=OversizedRequestError("too large"))
+    assert (await client.post_json(PATH, BODY))["choices"][0]["token_ids"] == [500, 500]
+    remote.engine.require_member_capacity = gateway.engine.require_member_capacity
+    with pytest.raises(ApiError, match="HTTP 400, context_length_exceeded"):
+        await client.post_json(PATH, BODY)
 
 
 async def test_remote_error_keeps_its_status(remote, client):

@@ -5,6 +5,7 @@ from unittest import mock
 
 import pytest
 
+from shardex.chain.layout import JobSize
 from shardex.errors import OverloadedError, UnavailableError
 from shardex.gateway.admission.control import AdmissionControl
 from shardex.gateway.admission.schedule import Deadlines
@@ -22,6 +23,7 @@ from shardex.gateway.running.chains import (
 from shardex.model.job import Sampling
 from shardex.node.config import NodeConfig
 from shardex.trust.identity import Role
+from tests.gateway.test_router import create_router
 from tests.virtual_time import run_in_virtual_time
 
 
@@ -106,6 +108,30 @@ async def test_request_on_an_idle_chain_waits_for_a_full_window(model, tmp_path,
     request = GenerationRequest("request", "account", model.manifest, [1] * 16, 1, Sampling())
     chains.admission.admit_request(request, model, 1)
     assert (await chains.start_attempt(model, request, [], (), 0, None)).ticket.member_ids == ["member"]
+
+
+@pytest.mark.parametrize("is_failover", [False, True])
+@run_in_virtual_time
+async def test_job_that_waits_for_a_larger_member_does_not_delay_smaller_ones(
+    model, tmp_path, monkeypatch, is_failover
+):
+    monkeypatch.setattr("shardex.gateway.running.chains.Attempt", FakeAttempt)
+    router, directory = create_router(1)
+    for member in directory.members.values():
+        member.max_job_size = JobSize(1 << 20, 1 << 20)
+    chains, loop = create_chains(tmp_path, router), asyncio.get_running_loop()
+    model = model._replace(manifest=mock.Mock(manifest_id="model"))
+
+    def start_attempt(max_tokens):
+        request = mock.Mock(prompt_token_ids=[1], max_tokens=1, max_position_count=max_tokens)
+        return chains.start_attempt(model, request, [], [MemberState("lost")] * 4 * is_failover, 0, None)
+
+    large_task, started_at_s = asyncio.create_task(start_attempt(8000)), loop.time()
+    await asyncio.sleep(0.1)
+    await start_attempt(1)
+    assert loop.time() < started_at_s + 0.15
+    with pytest.raises(UnavailableError):
+        await large_task
 
 
 @run_in_virtual_time

@@ -56,3 +56,21 @@ def test_relayed_job_count_doubles_only_while_delays_recur(monkeypatch):
         while member.relayed_job_count:
             member.start_job()
     assert job_counts == [1, 2, 4, 8, 16, 32, 64, 100, 1]
+
+
+def test_absent_member_counts_toward_the_largest_job_until_it_loses_its_block():
+    block, key, job_size = BlockId("model", 0), ("model", 0), JobSize(100, 100)
+    rows = dict.fromkeys(("small", "large"), MemberRecord(Capacity(1, 1), 0, block, admitted_blocks=(block,)))
+    registry = mock.Mock(members=mock.Mock(rows=rows), convictions=mock.Mock(rows={}))
+    registry.suspensions.rows = registry.disputes.rows = registry.witness_periods.rows = {}
+    directory = Directory(mock.Mock(), registry, mock.Mock(is_convicted=lambda _: False), cell=0)
+    small_member, large_member = map(directory.get_member, rows)
+    directory._apply_status(small_member, MemberStatus(None, [key], [], JobSize(1, 1)))
+    assert not directory.is_oversized(key, job_size)  # The other has not reported its limits yet.
+    large_member.connection = mock.Mock(peer_id="large")
+    directory._apply_status(large_member, MemberStatus(None, [key], [], job_size))
+    directory._close_session(large_member.connection)
+    assert not directory.is_oversized(key, job_size)
+    assert directory.is_oversized(key, JobSize(101, 100))
+    rows["large"] = MemberRecord(Capacity(1, 1), 0)
+    assert directory.is_oversized(key, job_size)

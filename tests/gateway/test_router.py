@@ -175,11 +175,9 @@ def test_job_is_routed_to_the_only_member_that_can_hold_it(parameter_count, smal
     job_size, key = JobSize(100, 100), ("model", 2)
     for member in directory.members.values():
         member.max_job_size = small_size if member.chain_block == key else job_size
-    assert router.is_oversized(key, job_size)
     previous_members = select_route(router).members
     large_member = next(member for member in directory.holders[key] if member not in previous_members)
     large_member.max_job_size = job_size
-    assert not router.is_oversized(key, job_size)
     for members in [previous_members, *[()] * 20]:
         route = router.select_route("model", layout, members, False, None, job_sizes=[job_size] * BLOCK_COUNT)
         assert route.members[2] is large_member

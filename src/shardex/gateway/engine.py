@@ -37,6 +37,10 @@ MAX_SELECTING_REQUEST_COUNT = 256  # Per gateway. Their tokens may each need a r
 _CANCELLATION_MESSAGE = "the client disconnected, or the gateway is stopping"
 
 
+class OversizedRequestError(ContextLengthError):
+    """The request exceeds the limits of this cell's members."""
+
+
 class Engine:
     def __init__(self, node: Node) -> None:
         self.directory = Directory(node.endpoint, node.registry, node.trust, node.config.cell)
@@ -89,11 +93,11 @@ class Engine:
         return manifest is not None and self._router.is_servable(manifest_id, len(manifest.content.blocks))
 
     def require_member_capacity(self, manifest: VerifiedManifest, prompt_token_count: int, max_tokens: int) -> None:
-        """Raise ContextLengthError if even idle members could not hold the request, so that a retry cannot help."""
+        """Raise OversizedRequestError if even idle members could not hold the request, so that a retry cannot help."""
         sizes = self._get_model(manifest).layout.list_job_sizes(prompt_token_count + max_tokens - 1, prompt_token_count)
         for block_index, size in enumerate(sizes):
-            if self._router.is_oversized((manifest.manifest_id, block_index), size):
-                raise ContextLengthError(
+            if self.directory.is_oversized((manifest.manifest_id, block_index), size):
+                raise OversizedRequestError(
                     f"{prompt_token_count} prompt tokens and max_tokens={max_tokens} exceed what any member with "
                     f"block_index={block_index} can hold: they need {size.memory_bytes} bytes of memory and "
                     f"{size.spool_bytes} bytes of spool"

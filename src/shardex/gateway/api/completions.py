@@ -31,7 +31,7 @@ from shardex.gateway.api.selectors import create_selector_factory, needs_selecto
 from shardex.gateway.api.sink import ChoiceSink
 from shardex.gateway.api.streaming import EventStream
 from shardex.gateway.api.tokenizer_cache import TokenizerCache
-from shardex.gateway.engine import Engine
+from shardex.gateway.engine import Engine, OversizedRequestError
 from shardex.gateway.request import GenerationRequest
 from shardex.manifest.schema import VerifiedManifest
 from shardex.model.isolated_tokenizer import IsolatedTokenizer
@@ -93,6 +93,8 @@ class CompletionRoutes:
             with self._models.use_reporter.hold_manifest(manifest_id):
                 return await self._serve_locally(request, caller, parameters, manifest, received_at_s)
         except ContextLengthError as error:
+            if isinstance(error, OversizedRequestError) and (forwarded := await forward_request()) is not None:
+                return forwarded
             if isinstance(parameters, ChatParameters):
                 raise ChatContextLengthError(str(error)) from None
             raise

@@ -3,6 +3,7 @@
 import bisect
 import collections
 import os
+import sys
 import time
 from collections.abc import Callable
 
@@ -14,7 +15,7 @@ from shardex.chain.ticket import SESSION_KEY_SIZE_BYTES
 from shardex.clock import get_monotonic_s
 from shardex.errors import ProtocolError, UnavailableError
 from shardex.gateway.routing.speed import StepTimes
-from shardex.registry.records import DisputeRecord, SuspensionRecord, WitnessRecord
+from shardex.registry.records import BlockId, DisputeRecord, SuspensionRecord, WitnessRecord
 from shardex.registry.registry import Registry
 from shardex.transport.addresses import restrict_address
 from shardex.transport.connection import Connection
@@ -40,7 +41,7 @@ class MemberState:
         self.last_sequence = 0
         self.address: NodeAddress | None = None
         self.loaded_blocks: list[BlockKey] = []  # As the member reports them.
-        self.max_job_size = JobSize(0, 0)  # Likewise.
+        self.max_job_size = JobSize(sys.maxsize, sys.maxsize)  # As it last reported.
         self.usable_blocks: set[BlockKey] = set()  # Loaded and admitted.
         self.chain_block: BlockKey | None = None  # The usable block that placement gave it for chains.
         self.ring_position = 0
@@ -137,6 +138,20 @@ class Directory:
             self._apply_witness_period(member_id, self._registry.witness_periods.rows.get(member_id))
         return self.members[member_id]
 
+    def is_oversized(self, key: BlockKey, job_size: JobSize) -> bool:
+        """Return whether the block has members, and none could hold the job even when idle. Absent ones count."""
+        loaders = self.loaders[key]
+        if not loaders or any(job_size.is_within(member.max_job_size) for member in loaders):
+            return False
+        block = BlockId(*key)
+        return not any(
+            record.cell == self._cell and block in record.admitted_blocks
+            for member in self.members.values()
+            if job_size.is_within(member.max_job_size)
+            and not member.is_convicted
+            and (record := self._registry.members.rows.get(member.member_id))
+        )
+
     def mark_convicted(self, member_id: str) -> None:
         member = self.get_member(member_id)
         member.is_convicted = True
@@ -175,7 +190,7 @@ class Directory:
             member.connection = None
             if member.lag.running_count:  # It may be back before its jobs fail over.
                 member.back_off()
-            self._apply_status(member, MemberStatus(None, [], [], JobSize(0, 0)))
+            self._apply_status(member, MemberStatus(None, [], [], member.max_job_size))
             self.handle_loss(member)
 
     def _handle_status(self, connection: Connection, status: MemberStatus) -> None:

@@ -60,10 +60,10 @@ class Router:
     def is_servable(self, manifest_id: str, block_count: int) -> bool:
         return all(self._directory.loaders.get((manifest_id, index)) for index in range(block_count))
 
-    def is_oversized(self, key: BlockKey, job_size: JobSize) -> bool:
-        """Return whether the block has members, and none of them could hold the job even without other jobs."""
-        loaders = self._directory.loaders[key]
-        return bool(loaders) and not any(job_size.is_within(member.max_job_size) for member in loaders)
+    def has_unavailable_block(self, manifest_id: str, block_count: int) -> bool:
+        """Return whether even the smallest job has no route."""
+        loaders = self._directory.loaders
+        return not all(any(map(self._is_available, loaders[manifest_id, index])) for index in range(block_count))
 
     def has_alternative(self, key: BlockKey, route_members: Sequence[MemberState]) -> bool:
         loaders = self._directory.loaders[key]

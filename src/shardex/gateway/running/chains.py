@@ -109,8 +109,10 @@ class Chains:
             deadline_s += max(NEW_REQUEST_ROUTE_TIMEOUT_S, self.admission.compute_route_slack_s(request))
         prompt_token_count = len(request.prompt_token_ids) + len(generated_ids)
         job_sizes = model.layout.list_job_sizes(request.max_position_count, prompt_token_count)
+        needs_larger_member = False
 
         def start_if_routed() -> Attempt | None:
+            nonlocal needs_larger_member
             self._node.trust.require(model.manifest)
             can_reuse = not generated_ids and failure_count <= _MAX_PREFIX_MISS_COUNT
             prefix = self.prefixes.find_prefix(model, request) if can_reuse else None
@@ -123,8 +125,10 @@ class Chains:
                     self.auditor.expedite_checks(manifest_id)
                 if not (is_failover or self._router.is_servable(manifest_id, model.layout.block_count)):
                     raise
+                needs_larger_member = not self._router.has_unavailable_block(manifest_id, model.layout.block_count)
                 if (now_s := get_monotonic_s()) >= deadline_s:
-                    self._route_timed_out_at_s[manifest_id] = now_s
+                    if not needs_larger_member:
+                        self._route_timed_out_at_s[manifest_id] = now_s
                     raise
                 return None
             if get_monotonic_s() + RETRY_INTERVAL_S < min(link_deadline_s, route.linked_by_s):
@@ -139,7 +143,9 @@ class Chains:
             self.resumption.start_resumed(source, attempt)
             return attempt
 
-        return await self._route_queues[manifest_id, is_failover].start_in_order(start_if_routed)
+        return await self._route_queues[manifest_id, is_failover].start_in_order(
+            start_if_routed, lambda: needs_larger_member
+        )
 
     def close_attempt(self, attempt: Attempt, request: GenerationRequest, generated_ids: list[int]) -> None:
         ticket = attempt.ticket
