@@ -11,8 +11,12 @@ of which put an honest member into backoff.
 and a request that exceeds every member of some block gets 400 `context_length_exceeded`, before any choice runs. One
 member cannot cause that by understating its limit, unless it is the block's only one.
 
-**Cost.** A field in a message. The answer describes the members of the gateway's cell at that time, so it can change
-when a larger one joins. A default `max_tokens` is not lowered to fit.
+**Cost.** A field in a message. The answer can change when a larger member joins. Only one other cell is tried, at
+random. A default `max_tokens` is not lowered to fit.
+
+**Faults of the first version,** found by a model-run review: the restart of the only large holder gave 400, another
+cell's large holder was not tried, and a job that waited for one held up its model's route queue for 10 s. Absent
+members now count, the request is forwarded, and smaller jobs overtake it. Each has a test in `tests/gateway` or `tests/api`.
 
 **Test.** `test_request_that_no_member_can_hold_gets_400_before_any_work` in `tests/api/test_capacity.py`;
 `test_job_is_routed_to_the_only_member_that_can_hold_it` in `tests/gateway/test_router.py`. The test in

@@ -1,7 +1,6 @@
 """After a failure only the replacement computes the earlier positions, and a leaving member hands over first."""
 
 import contextlib
-import operator
 import os
 import random
 import signal
@@ -22,22 +21,19 @@ async def fetch_failover_counts(cluster):
 
 
 async def stream_with_signals(cluster, client, signals):
-    """Return the stream's tokens, its jobs, and its numbers of failovers and of resumptions.
+    """Return the stream's tokens, its jobs, and the co-op's numbers of failovers and of resumptions.
 
     `signals` maps a token count to a block index and the signal for its member.
     """
     # The stream reuses this request's prefix, and therefore has its route.
     jobs = (await client.post_json("/v1/completions", {**BODY, "max_tokens": 1}))["shardex"]["jobs"]
-    # On a busy machine, a new member's first job can delay a ping long enough for a failover.
-    initial_counts = await fetch_failover_counts(cluster)
     pids, token_ids = {node.id: node.pid for node in cluster.description.nodes}, []
     async for event in client.stream_events("/v1/completions", BODY):
         token_ids += [token_id for choice in event["choices"] for token_id in choice.get("token_ids") or []]
         for token_count in [count for count in signals if count <= len(token_ids)]:
             block_index, signal_number = signals.pop(token_count)
             os.kill(pids[jobs[block_index]["member_id"]], signal_number)
-    counts = map(operator.sub, await fetch_failover_counts(cluster), initial_counts)
-    return token_ids, event["shardex"]["jobs"], *counts
+    return token_ids, event["shardex"]["jobs"], *await fetch_failover_counts(cluster)
 
 
 @pytest.mark.parametrize(

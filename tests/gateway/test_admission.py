@@ -11,7 +11,7 @@ import pytest
 from shardex.errors import OverloadedError
 from shardex.gateway.admission.control import INTERVAL_S, MAX_LOOP_DELAY_S, MIN_LOOP_DELAYING_COUNT, AdmissionControl
 from shardex.gateway.admission.limit import BURST_LEVEL, LoadLimit
-from shardex.gateway.admission.schedule import Deadlines
+from shardex.gateway.admission.schedule import INITIAL_COST_PER_S, Deadlines
 from shardex.gateway.running.chains import MAX_STREAM_BATCH_INTERVAL_S
 
 DEADLINES = Deadlines()
@@ -202,3 +202,35 @@ def test_account_with_few_long_prompts_is_above_its_share(gateway):
     limit = gateway.admission.limit
     assert [limit.is_above_share(0, account_id) for account_id in ("long", "short", "new")] == [True, False, False]
     assert not limit.is_above_share(1, "long")
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="admission-refuses-short-bursts: a delayed event loop lowers the limit while first tokens are early",
+)
+def test_burst_of_short_requests_that_are_on_time_is_admitted(gateway):
+    """For 3 s, 130 requests run at a time, each for 0.5 s, and the event loop is 65 ms late."""
+    results = []
+    for _ in range(30):
+        results += [gateway.offer_request(index % 7) for index in range(26)]
+        gateway.now_s += INTERVAL_S
+        while gateway.running and gateway.running[0].admitted_at_s < gateway.now_s - 0.45:
+            gateway.admission.record_token(gateway.running[0], True, 0.3, 0.0)
+            gateway.admission.release_request(gateway.running.pop(0))
+        gateway.admission.update_limit(INTERVAL_S + 0.065)
+    assert all(results)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="admitted-requests-are-late: each model's schedule assumes that no other model uses its members' cores",
+)
+def test_long_prompts_of_models_that_share_a_core_are_on_time(gateway):
+    """Other work takes half of the core, which the schedules have not measured yet."""
+    for index in range(MODEL_COUNT):
+        gateway.offer_request(index, prompt_token_count=8000)
+    reservations = [gateway.admission.get_reservation(request) for request in gateway.running]
+    duration_s = sum(each.prompt_cost for each in reservations) / (INITIAL_COST_PER_S / 2)
+    assert duration_s <= max(each.timeout_s for each in reservations)

@@ -194,3 +194,13 @@ def test_sustained_silence_is_measured_from_the_ping_and_not_from_the_step(model
 
     monkeypatch.setattr(DelayedMember, "call", call)
     assert measure_failover_delays(model, [[0.001] * (BLOCK_COUNT - 1) + [0.002]], timeout_s=20) == [None]
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="busy-volunteer: a paced chain's prompt fails over after one ping timeout",
+)
+@pytest.mark.usefixtures("paced_chain")
+def test_paced_attempt_outwaits_a_member_on_a_busy_machine(model):
+    assert measure_failover_delays(model, [[0.001] * (BLOCK_COUNT - 1) + [0.9]]) == [None]
