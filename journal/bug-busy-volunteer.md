@@ -17,9 +17,9 @@ The reproduction passes, but on those cores it also passed once before the fix.
 **What remains.** Paced chains keep the short timeout. They run on loaded gateways, where first tokens already take
 [up to 1.2 s](paused-members.md), so a longer wait would make requests late after a pause.
 
-The tests still run members at niceness 0. Beside 9 busy loops on 3 cores, none of the four tests of
-`tests/e2e/test_resumption.py` ended within 165 s at the default, and all passed in 89 s at 0: a member that yields its
-core is too slow for them. They again count every failover from the co-op's start. `tests/e2e/test_families.py` still allows
+The tests still run members at niceness 0. Beside 9 busy loops on 3 cores, one run of `tests/e2e/test_resumption.py` had
+not finished after 165 s at the default, and one at 0 passed in 89 s. Presumably a member that yields its core is too slow for
+these tests. They again count every failover from the co-op's start. `tests/e2e/test_families.py` still allows
 several resumptions, which has another cause: a neighbour may report a broken link first.
 
 **Tests.** `test_unpaced_attempt_outwaits_a_member_on_a_busy_machine_but_not_a_paused_one` in

@@ -5,11 +5,12 @@
 
 | Cause | Fix |
 |---|---|
-| A long job's check waited for a batch until at least 40% of its member's window was used, and then needed the rest. | A check of 1,000 positions or more starts at once, with the model's waiting checks. |
+| A long job's check waited up to 4 s for a batch, which used up much of its member's window before the replay began. | A check of 1,000 positions or more starts at once, with the model's waiting checks. |
 | A request waited 0.5 s for a full window, although an idle chain could spare three times that. | It waits for as long as its first token is predicted within 85% of the deadline. |
 | When an account's third long prompt was refused, `FairShare` counted requests, and limited the account with the short ones. | A refusal limits others only if the refused account has at most an equal share of the model's load. |
 
-**Result.** Two runs refused 0 of 2,089 and 230 of 2,358 requests, so the reproduction still fails in some runs.
+**Result.** Two runs refused 0 of 2,089 and 230 of 2,358 requests, and one beside another co-op 438 of 1,780. So the
+reproduction still fails in most runs.
 
 **What remains.** A member may run 400 jobs past an unresolved check, which the conviction promise needs, and a new one
 64. If its block has no other holder and the check outlasts the window by more than the deadline, a request can only be
