@@ -6,7 +6,7 @@ cost 300.
 **Cause.** llguidance allows a comma after the declared properties, and only then finds that no name can follow.
 
 **Fix.** An anchored pattern without unbounded repetition gets 400 if it matches a declared name. Deciding whether it has a spare name would
-need an automaton for it. Names that are declared in another subschema of an `allOf` are not compared.
+need an automaton for it.
 
 **Cost.** Some schemas that would have worked are refused too.
 

@@ -4,7 +4,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from shardex.gateway.api.tool_calls import ToolCallParser
+from shardex.gateway.api.tool_calls import START_TAGS, ToolCallParser
 
 VALUE = '{"name": "f", "arguments": {"x": "</tool_call>"}}'
 CALL = f"<tool_call>\n{VALUE}\n</tool_call>"
@@ -64,6 +64,7 @@ def test_text_after_a_call_is_content(reply, expected_content, expected_count):
         '{"name": "f", "arguments": {}} and more',
         "[1]",
         f'{CALL} and <tool_call>{{"name": "f"',
+        *(f"{tag}[TOOL_CALLS] x" for tag in START_TAGS),
     ],
 )
 def test_reply_that_is_not_valid_calls_is_content(reply):
@@ -72,7 +73,7 @@ def test_reply_that_is_not_valid_calls_is_content(reply):
 
 @settings(derandomize=True, deadline=None, max_examples=300)
 @given(
-    st.lists(st.sampled_from([CALL, "<tool_call>", "</tool_call>", "{", "[", ";", " ", "a"]), max_size=6),
+    st.lists(st.sampled_from([CALL, *START_TAGS, "</tool_call>", "{", "[", "]", ";", " ", "a"]), max_size=6),
     st.integers(1, 9),
 )
 def test_result_does_not_depend_on_the_token_boundaries(parts, part_length):

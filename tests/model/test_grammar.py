@@ -192,3 +192,22 @@ def test_pattern_properties_whose_names_may_all_be_declared_is_refused(sampler):
         sampler.cache.check_grammar(create_json_grammar(schema, {}))
     for pattern in ("^(de|fr)$", "^[a-z]+$"):
         sampler.cache.check_grammar(create_json_grammar(schema | {"patternProperties": {pattern: {}}}, {}))
+
+
+@pytest.mark.parametrize(
+    "schema",
+    [
+        {"patternProperties": {"^a$": {}}, "required": ["a"]},
+        {"patternProperties": {"^[+]$": {}}, "properties": {"+": {}}},
+        {"allOf": [{"properties": {"a": {}}}, {"patternProperties": {"^a$": {}}}]},
+        {"patternProperties": {"^a$": {}}, "anyOf": [{"required": ["a"]}]},
+    ],
+)
+def test_finite_pattern_is_compared_with_every_name_of_its_object(sampler, schema):
+    with pytest.raises(InvalidInputError, match="is finite"):
+        sampler.cache.check_grammar(create_json_grammar(schema, {}))
+
+
+def test_finite_pattern_may_match_a_name_of_another_object(sampler):
+    schema = {"properties": {"id": {}, "texts": {"patternProperties": {"^[a-z]{2}$": {}}}}}
+    assert sampler.is_accepted(schema, '{"id": 1, "texts": {"en": 2}}')

@@ -25,7 +25,8 @@ _MAX_BOUND = 9e18  # llguidance saturates the bounds of an integer at 2^63.
 _MAX_DIVISOR_SCALE = 10**8  # llguidance computes remainders in 32 bits.
 _MAX_DIVISOR = 10**5
 _MAX_BOUNDED_DIVISOR = 10**4
-_REPETITION_PATTERN = re.compile(r"(?<!\\)(?:[*+]|,\})")  # Without an upper bound.
+_REPETITION_PATTERN = re.compile(r"[*+]|,\}")  # Without an upper bound.
+_ESCAPE_OR_CLASS_PATTERN = re.compile(r"\\.|\[(?:\\.|[^\]\\])*\]")
 _LEAP_YEAR = "(?:[0-9]{2}(?:0[48]|[2468][048]|[13579][26])|(?:0[48]|[2468][048]|[13579][26])00)"
 _YEAR = "(?:[1-9][0-9]{3}|0[1-9][0-9]{2}|00[1-9][0-9]|000[1-9])"
 _DATE = f"(?:{_YEAR}-(?:(?:0[13-9]|1[0-2])-[0-9]{{2}}|02-(?:[01][0-9]|2[0-8]))|{_LEAP_YEAR}-02-29)"
@@ -38,6 +39,7 @@ def prepare_schema(root: dict[str, Any]) -> dict[str, Any]:
     """Rewrite `root` in place, and return it. Malformed keywords are left for llguidance to refuse."""
     schemas = _list_subschemas(root)
     _check_divisors(schemas)
+    _check_name_patterns(schemas)
     for schema in schemas:
         _check_literal([schema.get("const"), schema.get("enum"), schema.get("required")])
         _rewrite_bounds(schema, "minimum", "exclusiveMinimum", -1)
@@ -194,8 +196,6 @@ def _rewrite_object_keywords(schema: dict[str, Any]) -> None:
         translated = {translate_pattern(pattern, is_complemented=True): child for pattern, child in patterns.items()}
         if len(translated) < len(patterns):
             _refuse_schema(f"the patterns of `patternProperties` overlap: {list(patterns)}")
-        for pattern in patterns if isinstance(properties, dict) else ():
-            _check_spare_names(pattern, schema["properties"])
         schema["patternProperties"] = translated
     required_count = len(set(map(str, required))) if isinstance(required := schema.get("required"), list) else 0
     if _is_number(count := schema.get("minProperties")) and schema["minProperties"] > required_count + 1:
@@ -204,9 +204,32 @@ def _rewrite_object_keywords(schema: dict[str, Any]) -> None:
         )
 
 
+def _check_name_patterns(schemas: list[dict[str, Any]]) -> None:
+    """Where subschemas are merged, any of them may declare the names of an object."""
+    merged_names = _list_declared_names(schemas) if any(map(_merges_subschemas, schemas)) else None
+    for schema in schemas:
+        if isinstance(patterns := schema.get("patternProperties"), dict):
+            declared_names = merged_names or _list_declared_names([schema])
+            for pattern in patterns:
+                _check_spare_names(pattern, declared_names)
+
+
+def _merges_subschemas(schema: dict[str, Any]) -> bool:
+    applicators = schema.keys() & {"anyOf", "oneOf", "$ref"}
+    others = schema.keys() & {"properties", "patternProperties", "required", "$ref", *_SUBSCHEMA_KEYWORDS}
+    has_overlap = schema.keys() >= {"properties", "patternProperties"}
+    return "allOf" in schema or has_overlap or (bool(applicators) and len(others) > 1)
+
+
+def _list_declared_names(schemas: list[dict[str, Any]]) -> list[str]:
+    groups = (schema.get(keyword) for schema in schemas for keyword in ("properties", "required"))
+    return [name for group in groups if isinstance(group, dict | list) for name in group if isinstance(name, str)]
+
+
 def _check_spare_names(pattern: str, declared_names: Iterable[str]) -> None:
-    """If `properties` declares all of a pattern's names, llguidance allows a comma that no name can follow."""
-    is_finite = "^" in pattern and "$" in pattern and not _REPETITION_PATTERN.search(pattern)
+    """If all of a pattern's names are declared, llguidance allows a comma that no name can follow."""
+    operators = _ESCAPE_OR_CLASS_PATTERN.sub("x", pattern)
+    is_finite = "^" in operators and "$" in operators and not _REPETITION_PATTERN.search(operators)
     with contextlib.suppress(re.error):  # Another dialect's syntax.
         if is_finite and (name := next((each for each in declared_names if re.search(pattern, each)), None)):
             _refuse_schema(

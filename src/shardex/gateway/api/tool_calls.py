@@ -87,6 +87,8 @@ class ToolCallParser:
         while (start := _START_PATTERN.search(text, index)) and start["bracket"]:
             content += text[index : start.start()].rstrip()
             values, index = _read_values(text, start.start())
+            if index == start.start():
+                raise ValueError("the bracket after a start tag begins [TOOL_CALLS], and no value follows")
             calls += map(self._convert_call, values)
         return calls, content + text[index:].rstrip()
 
