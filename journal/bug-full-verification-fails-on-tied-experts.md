@@ -10,7 +10,7 @@ missing, so a request needs at most 133 attempts. Confirmed tokens are not selec
 
 **Cost.** One replay of the whole sequence per added token, because replicas cannot decode from a cache. So such a
 request remains slow, and on a large model impractical. Mismatches that are rarer than 1 in 16 cost what they did.
-A later model-run test found that added tokens past the end of the members' last attempt are not charged; no member computed them.
+At first, [some added tokens were free](bug-replica-tokens-are-not-charged.md).
 
 **Test.** `test_full_verification_completes_however_many_tokens_are_replaced` in `tests/gateway/test_generation.py`.
 The reproduction now gets 200, after 123 s and 67 attempts.

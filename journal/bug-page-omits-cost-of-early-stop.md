@@ -11,4 +11,4 @@ a new feature. Delaying Stop until the headers arrive would make the user pay fo
 **Cost.** None.
 
 **Test.** `test_stop_before_the_headers_does_not_imply_that_the_request_was_free` in `tests/e2e/test_status_page.py`. The script asks for
-the figure, which the page still cannot show.
+the figure, which the page still cannot show; `test_stop_before_the_headers_shows_the_cost` is the expected failure.

@@ -171,6 +171,19 @@ async def test_stop_before_the_headers_does_not_imply_that_the_request_was_free(
     await pages[0].unroute_all(behavior="ignoreErrors")
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="page-omits-cost-of-early-stop: the request ID is in the headers"
+)
+async def test_stop_before_the_headers_shows_the_cost(cluster, pages):
+    await pages[0].route("**/v1/chat/completions", lambda _: None)
+    await enter_key(pages[0], cluster.description.api_key)
+    await send_message(pages[0], "Hello")
+    await pages[0].click("#chat-stop")
+    footer = await pages[0].locator("#transcript small", has_text="balance").inner_text()
+    await pages[0].unroute_all(behavior="ignoreErrors")
+    assert " 0 credit" in footer
+
+
 async def test_tables_show_exact_and_net_credit(cluster, pages):
     page, account = pages[0], {"account_id": "alice", "balance": 2**60 - 1, "pending_credit": 0}
     member = {"id": "ab" * 32, "state": "convicted", "model": None, "job_count": 1, "pending_credit": 0}

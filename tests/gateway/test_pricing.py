@@ -8,7 +8,7 @@ from hypothesis import strategies as st
 from shardex.chain.ticket import Ticket
 from shardex.gateway.committed import CommittedAttempt
 from shardex.gateway.request import GenerationRequest
-from shardex.gateway.running.pricing import compute_fee, compute_max_credit, price_attempts
+from shardex.gateway.running.pricing import compute_fee, compute_max_credit, price_added_tokens, price_attempts
 from shardex.model.job import Sampling
 
 MANIFEST = SimpleNamespace(content=SimpleNamespace(blocks=[None, None], credit_per_token=3))
@@ -70,3 +70,12 @@ def test_prefix_is_discounted_once_if_the_first_token_was_committed_but_not_sele
 def test_resumed_attempt_is_paid_for_its_new_positions():
     attempts = [create_attempt(4, 30), create_attempt(31, 40, cached_token_count=30, prefix_digests=(b"digest",))]
     assert price_attempts(create_request(37), attempts, 37) == [90, 30]
+
+
+@pytest.mark.parametrize("counts", [[(4, 10)], [(4, 6)], [(4, 5), (8, 8)], [(4, 10), (6, 7)]])
+def test_fully_verified_answer_costs_the_same_whoever_computed_its_last_tokens(counts):
+    request, attempts = create_request(is_fully_verified=True), [create_attempt(*each) for each in counts]
+    block_credit = sum(price_attempts(request, attempts, 7))
+    fee = compute_fee(request, block_credit) + price_added_tokens(request, attempts, 7)
+    assert len(MANIFEST.content.blocks) * block_credit + fee == compute_max_credit(request)
+    assert price_added_tokens(request, attempts, 0) == 0

@@ -13,7 +13,13 @@ from shardex.errors import ShardexError
 from shardex.gateway.auditing.auditor import Auditor
 from shardex.gateway.committed import CommittedAttempt, ExpectedPayment
 from shardex.gateway.request import GenerationRequest
-from shardex.gateway.running.pricing import compute_fee, compute_max_credit, compute_screen_credit, price_attempts
+from shardex.gateway.running.pricing import (
+    compute_fee,
+    compute_max_credit,
+    compute_screen_credit,
+    price_added_tokens,
+    price_attempts,
+)
 from shardex.ledger.receipt import SignedReceipt
 from shardex.ledger.records import TREASURY_ACCOUNT_ID, Disposition, JobRecord, RequestRecord
 
@@ -77,15 +83,16 @@ class Billing:
             request = self._request
             # An attempt may advance or end during the commit.
             snapshots = [(entry, entry.attempt, entry.is_running) for entry in self._entries.values()]
-            credits = price_attempts(request, [attempt for _, attempt, _ in snapshots], delivered_count)
+            attempts = [attempt for _, attempt, _ in snapshots]
+            credits = price_attempts(request, attempts, delivered_count)
             job_lists = [
                 entry.create_jobs(attempt, credit)
                 for (entry, attempt, _), credit in zip(snapshots, credits, strict=True)
             ]
             jobs = [job for job_list in job_lists for job in job_list]
-            fee = compute_fee(request, sum(credits))
+            fee = compute_fee(request, sum(credits)) + price_added_tokens(request, attempts, delivered_count)
             if is_interim and not delivered_count:
-                expected_credits = price_attempts(request, [attempt for _, attempt, _ in snapshots], request.max_tokens)
+                expected_credits = price_attempts(request, attempts, request.max_tokens)
                 for (entry, _, is_running), credit in zip(snapshots, expected_credits, strict=True):
                     if not (is_running or entry.has_started_checks):
                         entry.payment = ExpectedPayment(credit)

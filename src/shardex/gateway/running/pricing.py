@@ -23,7 +23,7 @@ def price_attempts(request: GenerationRequest, attempts: Sequence[CommittedAttem
 
     Each position behind those tokens is paid once, to the attempt whose output was kept. No other position is paid.
     """
-    delivered_position_count = len(request.prompt_token_ids) + delivered_count - 1 if delivered_count else 0
+    delivered_position_count = _count_delivered_positions(request, delivered_count)
     kept_counts = []
     for attempt in reversed(attempts):
         kept_counts.append(min(attempt.token_count, delivered_position_count))
@@ -47,11 +47,24 @@ def compute_fee(request: GenerationRequest, block_credit: int) -> int:
     return (_get_price_factor(request) - 1) * len(request.manifest.content.blocks) * block_credit
 
 
+def price_added_tokens(request: GenerationRequest, attempts: Sequence[CommittedAttempt], delivered_count: int) -> int:
+    """Return the fee for the delivered positions past the last attempt, which only replicas computed."""
+    if not (request.is_fully_verified and attempts):
+        return 0
+    position_count = max(0, _count_delivered_positions(request, delivered_count) - attempts[-1].token_count)
+    content = request.manifest.content
+    return FULL_VERIFICATION_PRICE_FACTOR * position_count * len(content.blocks) * content.credit_per_token
+
+
 def compute_screen_credit(job: JobRecord, credit_per_token: int) -> int:
     """Return the pay for a screen of `job`, or 0 if a replica must judge it: it is resumed, or was hardly paid."""
     receipt = job.signed_receipt.receipt
     credit = receipt.token_count * credit_per_token
     return 0 if receipt.prefix_commitment or CACHED_POSITIONS_PER_PRICE * job.credit < credit else credit
+
+
+def _count_delivered_positions(request: GenerationRequest, delivered_count: int) -> int:
+    return len(request.prompt_token_ids) + delivered_count - 1 if delivered_count else 0
 
 
 def _get_price_factor(request: GenerationRequest) -> int:
