@@ -108,7 +108,7 @@ def run_members(operator_path, coordinators, member_count, ramp_s, counters, bar
     uvloop.run(simulate())
 
 
-async def measure_phases(cluster, member_count, get_total, is_join_only):
+async def measure_phases(cluster, member_count, get_total, is_join_only, restart_count):
     async def measure_phase(name, counter_name, expected):
         reported_at_s = started_at_s = time.monotonic()
         while get_total(counter_name) != expected and time.monotonic() - started_at_s < 300:
@@ -133,6 +133,16 @@ async def measure_phases(cluster, member_count, get_total, is_join_only):
     await measure_phase("all leased", "leased", member_count)
     await measure_phase("then all assigned", "assigned", member_count)
     await measure_phase("then all connected twice", "connections", 2 * member_count)
+    for _ in range(restart_count):
+        await asyncio.sleep(10)
+        previous_loss_count = get_total("lease_losses")
+        for coordinator in coordinators:
+            os.kill(coordinator.pid, signal.SIGKILL)
+        started_at_s = time.monotonic()
+        await asyncio.gather(*map(cluster.restart_node, coordinators))
+        await asyncio.sleep(started_at_s + 25 - time.monotonic())
+        await measure_phase("25 s after restarting all, connected twice", "connections", 2 * member_count)
+        print(f"leases lost in the restart: {get_total('lease_losses') - previous_loss_count}")
     if is_join_only:
         return
     await measure_cpu("steady state", coordinators)
@@ -153,6 +163,7 @@ async def main():
     parser.add_argument("--ramp-s", type=float, default=0.0, help="Spread the members' start over this time.")
     parser.add_argument("--coordinators", type=int, default=2)
     parser.add_argument("--join-only", action="store_true")
+    parser.add_argument("--restarts", type=int, default=0, help="Restart all coordinators at once, this many times.")
     arguments = parser.parse_args()
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
     cores = sorted(os.sched_getaffinity(0))
@@ -178,6 +189,7 @@ async def main():
                     share_count * arguments.processes,
                     lambda name: sum(array[COUNTER_NAMES.index(name)] for array in arrays),
                     arguments.join_only,
+                    arguments.restarts,
                 )
             finally:
                 for process in processes:

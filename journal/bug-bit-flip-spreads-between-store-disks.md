@@ -32,3 +32,7 @@ was available to test the file reader.
 
 **Tests.** `tests/store/test_etcd_damage.py`, `test_etcd_database.py`, `test_sqlite.py` and `test_guard.py`. The script passes, with its search
 pattern changed to the ledger's new version byte.
+
+Later, 46 checks of the disks, backups and SQLite were disabled one at a time. The tests missed 13, and a 14th had no test: five checks of
+bbolt's pages, two of deletions and compaction, the log's checksums and length, watches, exports, both checks of the peers before a `REJOIN`,
+and the removal of a deleted SQLite store's revision file. Each now fails a test.

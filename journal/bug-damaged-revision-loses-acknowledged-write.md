@@ -13,8 +13,8 @@ if they differ. The majority decides, and the client leaves the node that differ
 **Rejected.** A further condition on the value holds on the damaged node too. Reads at an earlier revision, which use etcd's index in memory,
 end at each compaction.
 
-**What the first attempt missed.** A service that reached only one node could finish nothing, but its heartbeats were still applied, so no
-other service replaced it. After a failed confirmation, a client now sends no write until two nodes answer
+**Unconfirmed writes.** A service that reaches only one node can finish nothing, but its heartbeats would still be applied, and could keep
+another from replacing it. That was found by reading; a run with such a gateway and coordinator showed no stall. After a failed confirmation, a client now sends no write until two nodes answer
 (`test_client_that_reaches_one_node_stops_writing`).
 
 **Remains.** Reads are not confirmed. Until the next comparison, the damaged node can answer one with the wrong revision, or with a value that

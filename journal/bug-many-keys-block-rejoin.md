@@ -9,4 +9,5 @@
 
 **Cost.** Such a guard delays the next comparison for longer, by 8 s per MiB.
 
-**Test.** `test_inspection_waits_for_a_slow_scan_of_small_records`.
+**Test.** `test_inspection_waits_for_a_slow_scan_of_small_records`. With 1.5 million keys, a restarted node served after 66 s on busy cores, but that size
+does not always show the bug. The run with 3 million, which does, timed out in its set-up on overloaded cores, so it is unconfirmed.

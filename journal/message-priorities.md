@@ -13,4 +13,4 @@ with 6 s of data. Each ping must return within the round trip plus 250 ms. Trans
 | Proportional to the distance from the target (kept) | 7.8 s | under 7.5 s | 9.1 s |
 
 A first version, which measured round trips and had a 64 KiB minimum window, also missed the ping deadline. The goal of
-80% utilization was missed in two cases (77% and 66%); the test requires 60%. Real links were not measured.
+80% utilization was missed in two cases (77% and 66%); the test requires 70%, 80% and 60%. Real links were not measured.

@@ -10,6 +10,7 @@ import pytest
 from shardex.cache.verification import verify_cache
 from shardex.cluster.api_client import ApiClient
 from shardex.cluster.local import LocalClusterOptions, start_local_cluster
+from shardex.cluster.processes import PortAllocator
 from shardex.node.config import load_config, update_config
 from shardex.node.directory import NodeDirectory
 from shardex.trust.identity import Role
@@ -76,8 +77,11 @@ def test_evidence_file_proves_the_conviction():
     assert json.loads(run_shardex("audit", "verify", "evidence.msgpack", "--model", "model", "--json"))["is_mismatch"]
 
 
-@pytest.mark.parametrize("is_restored", [False, pytest.param(True, marks=pytest.mark.slow)])
-async def test_cooperative_resumes_with_the_same_state(is_restored):
+@pytest.mark.parametrize("is_restored", [False, True])
+async def test_cooperative_resumes_with_the_same_state(is_restored, monkeypatch):
+    # Every copy of a fixture has the same saved ports, and concurrent tests could all reserve them.
+    allocate_port = PortAllocator.allocate_port
+    monkeypatch.setattr(PortAllocator, "allocate_port", lambda ports, _=0, count=1: allocate_port(ports, 0, count))
     if is_restored:
         Path("co-op/store.sqlite").unlink()
         store_url = f"sqlite://{Path('co-op/store.sqlite').absolute()}"
