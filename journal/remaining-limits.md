@@ -12,5 +12,5 @@ Which of the README's limits cannot be removed, and which have a change that is 
 | A restore loses later credit. | It replaces the only copy of the balances with an earlier one. | Replaying the archive's later receipts. |
 | A frozen clock defeats a lease. | A node whose clocks did not advance cannot measure the pause without a round trip before each job. | Also expiring a lease by the wall clock, which a hypervisor may correct. |
 | Members steer routing. | A slow link has two ends, and each can blame the other. A member can tell which jobs are timed. | |
-| Members make nodes dial private addresses. | Members on one private network must be reachable there. | Dialling only the address that the member connected from. |
+| Members make nodes dial private addresses. | Members on one private network must be reachable there. | Dialling such a member, like a public one, only at the address that it connected from. |
 | Services share the store's credentials. | Every service writes the ledger or the registry, so each is trusted. | One etcd user per service, removed at its revocation. |

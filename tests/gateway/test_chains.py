@@ -164,3 +164,37 @@ async def test_only_a_long_stream_waits_for_links(
     request = mock.Mock(prompt_token_ids=[1], max_tokens=max_tokens, max_position_count=max_tokens)
     await chains.start_attempt(model, request, [], (), 0, None)
     assert loop.time() - started_at_s == pytest.approx(expected_wait_s, abs=0.01)
+
+
+@pytest.mark.parametrize("spare_bytes", [0, 1000, 100_000, 1 << 30])
+async def test_rejected_drafts_fit_every_members_spool(model, tmp_path, monkeypatch, spare_bytes):
+    monkeypatch.setattr("shardex.gateway.running.chains.Attempt", FakeAttempt)
+    monkeypatch.setattr("shardex.gateway.running.chains.SpeculativeAttempt", FakeAttempt)
+    members = [MemberState(str(index)) for index in range(model.layout.block_count)]
+    size = model.layout.compute_job_size(1, 100, 1)
+    members[1].max_job_size = limit = size._replace(spool_bytes=size.spool_bytes + spare_bytes)
+    route = mock.Mock(members=members, linked_by_s=0.0)
+    chains = create_chains(tmp_path, mock.Mock(select_route=mock.Mock(return_value=route)))
+    chains.speculation = mock.Mock(compute_max_rejected_count=mock.Mock(return_value=400))
+    request = GenerationRequest("request", "account", model.manifest, [1], 100, Sampling())
+    count = (await chains.start_attempt(model, request, [], (), 0, None)).ticket.max_rejected_count
+    assert model.layout.compute_job_size(1, 100, 1, count).is_within(limit)
+    assert (count == 400) == (spare_bytes == 1 << 30)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=UnavailableError,
+    reason="failover-outgrows-member-limit: a failover reserves its generated tokens as prompt rows too",
+)
+@run_in_virtual_time
+async def test_job_that_every_member_can_hold_can_fail_over(model, tmp_path, monkeypatch):
+    monkeypatch.setattr("shardex.gateway.running.chains.Attempt", FakeAttempt)
+    router, directory = create_router(1)
+    memory_bytes = max(size.memory_bytes for size in model.layout.list_job_sizes(1000, 1))
+    for member in directory.members.values():
+        member.max_job_size = JobSize(memory_bytes, 1 << 30)
+    chains, model = create_chains(tmp_path, router), model._replace(manifest=mock.Mock(manifest_id="model"))
+    request = GenerationRequest("request", "account", model.manifest, [1], 1000, Sampling())
+    attempt = await chains.start_attempt(model, request, [2] * 500, [MemberState("lost")] * 4, 0, None)
+    assert attempt.ticket.prompt_token_count == 501

@@ -201,6 +201,7 @@ def test_pattern_properties_whose_names_may_all_be_declared_is_refused(sampler):
         {"patternProperties": {"^[+]$": {}}, "properties": {"+": {}}},
         {"allOf": [{"properties": {"a": {}}}, {"patternProperties": {"^a$": {}}}]},
         {"patternProperties": {"^a$": {}}, "anyOf": [{"required": ["a"]}]},
+        *({"patternProperties": {each: {}}, "required": ["a"]} for each in ("^(?<key>a)$", r"^\u{61}$", r"\Aa\z")),
     ],
 )
 def test_finite_pattern_is_compared_with_every_name_of_its_object(sampler, schema):

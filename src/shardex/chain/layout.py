@@ -74,6 +74,11 @@ class ChainLayout:
     def list_job_sizes(self, token_count: int, prompt_token_count: int) -> list[JobSize]:
         return [self.compute_job_size(index, token_count, prompt_token_count) for index in range(self.block_count)]
 
+    def count_spare_rows(self, block_index: int, token_count: int, prompt_token_count: int, limit: JobSize) -> int:
+        """Return how many more rows fit in the spool of `limit`, on both edges of the block."""
+        size = self.compute_job_size(block_index, token_count, prompt_token_count)
+        return max(0, limit.spool_bytes - size.spool_bytes) // sum(self.row_sizes_bytes[block_index : block_index + 2])
+
     def get_edge_size_bytes(self, edge_index: int, token_count: int, prompt_token_count: int) -> int:
         """Return the size of the first `token_count` positions on an edge. The last edge has sampled rows only."""
         if edge_index < self.block_count:

@@ -9,7 +9,7 @@ import graphlib
 import math
 import re
 import urllib.parse
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from decimal import Decimal
 from typing import Any, NoReturn
 
@@ -27,6 +27,7 @@ _MAX_DIVISOR = 10**5
 _MAX_BOUNDED_DIVISOR = 10**4
 _REPETITION_PATTERN = re.compile(r"[*+]|,\}")  # Without an upper bound.
 _ESCAPE_OR_CLASS_PATTERN = re.compile(r"\\.|\[(?:\\.|[^\]\\])*\]")
+_ANCHORS = {r"\A": "^", r"\z": "$"}
 _LEAP_YEAR = "(?:[0-9]{2}(?:0[48]|[2468][048]|[13579][26])|(?:0[48]|[2468][048]|[13579][26])00)"
 _YEAR = "(?:[1-9][0-9]{3}|0[1-9][0-9]{2}|00[1-9][0-9]|000[1-9])"
 _DATE = f"(?:{_YEAR}-(?:(?:0[13-9]|1[0-2])-[0-9]{{2}}|02-(?:[01][0-9]|2[0-8]))|{_LEAP_YEAR}-02-29)"
@@ -226,15 +227,17 @@ def _list_declared_names(schemas: list[dict[str, Any]]) -> list[str]:
     return [name for group in groups if isinstance(group, dict | list) for name in group if isinstance(name, str)]
 
 
-def _check_spare_names(pattern: str, declared_names: Iterable[str]) -> None:
+def _check_spare_names(pattern: str, declared_names: list[str]) -> None:
     """If all of a pattern's names are declared, llguidance allows a comma that no name can follow."""
-    operators = _ESCAPE_OR_CLASS_PATTERN.sub("x", pattern)
-    is_finite = "^" in operators and "$" in operators and not _REPETITION_PATTERN.search(operators)
-    with contextlib.suppress(re.error):  # Another dialect's syntax.
-        if is_finite and (name := next((each for each in declared_names if re.search(pattern, each)), None)):
-            _refuse_schema(
-                f"the pattern {pattern!r} of `patternProperties` is finite, and matches the property {name!r}"
-            )
+    operators = _ESCAPE_OR_CLASS_PATTERN.sub(lambda match: _ANCHORS.get(match.group(), "x"), pattern)
+    if "^" not in operators or "$" not in operators or _REPETITION_PATTERN.search(operators):
+        return
+    with contextlib.suppress(re.error):  # In another dialect's syntax, it may match any name.
+        declared_names = [name for name in declared_names if re.search(pattern, name)]
+    if declared_names:
+        _refuse_schema(
+            f"the pattern {pattern!r} of `patternProperties` is finite, and may match the name {declared_names[0]!r}"
+        )
 
 
 def _rewrite_array_keywords(schema: dict[str, Any]) -> None:

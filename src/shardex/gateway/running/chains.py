@@ -213,6 +213,16 @@ class Chains:
             self.admission.get_reservation(request),
             self._compute_batch_interval_s(model, request),
         )
+        max_rejected_count = 0
+        if not batch_interval_s:  # Drafts spend idle time, which a paced chain does not have.
+            max_rejected_count = self.speculation.compute_max_rejected_count(
+                request, model.layout, len(generated_ids), len(self.attempts), member_job_count
+            )
+        for index, member in enumerate(route.members if max_rejected_count else ()):
+            row_count = model.layout.count_spare_rows(
+                index, request.max_position_count, len(token_ids), member.max_job_size
+            )
+            max_rejected_count = min(max_rejected_count, row_count // 2)  # Other jobs keep half.
         ticket = Ticket(
             ticket_id,
             manifest_id,
@@ -223,12 +233,7 @@ class Chains:
             [member.last_sequence for member in route.members],
             route.relayed_edges,
             batch_interval_s,
-            # Drafts spend idle time, which a paced chain does not have.
-            0
-            if batch_interval_s
-            else self.speculation.compute_max_rejected_count(
-                request, model.layout, len(generated_ids), len(self.attempts), member_job_count
-            ),
+            max_rejected_count,
             is_retained=self.prefixes.is_worth_retaining(model, request.max_position_count),
             cached_token_count=prefix.token_count if prefix else 0,
             prefix_ticket_id=prefix.ticket_id if prefix else b"",
