@@ -9,5 +9,5 @@
 
 **Cost.** Such a guard delays the next comparison for longer, by 8 s per MiB.
 
-**Test.** `test_inspection_waits_for_a_slow_scan_of_small_records`. With 1.5 million keys, a restarted node served after 66 s on busy cores, but that size
-does not always show the bug. The run with 3 million, which does, timed out in its set-up on overloaded cores, so it is unconfirmed.
+**Test.** `test_inspection_waits_for_a_slow_scan_of_small_records`. The script passes: with 3 million keys (413 MB), the restarted node served after
+125 s on busy cores. Before the fix, it had not after 270 s.
