@@ -163,6 +163,21 @@ async def test_damaged_revision_on_one_node_does_not_decide_a_transaction(cluste
     assert await read_value(cluster, 1) == expected_entry[0]
 
 
+@pytest.mark.xfail(
+    raises=AssertionError, reason="damaged-revision-answers-read: no second node confirms a read between comparisons"
+)
+async def test_damaged_revision_on_one_node_is_not_read(cluster):
+    await write_value(cluster)
+    store = cluster.open_store(timeout_s=60)
+    revision = (await store.read(Selector("balance"))).entries["balance"].revision
+    records = [b"balance\x10%c\x18%c" % (revision, each) for each in (revision, revision ^ 1)]
+    await flip_bit_of_running_node(cluster, 0, *records)
+    store._preferred_index = 0
+    entries = (await store.read(Selector("balance"))).entries
+    await store.close()
+    assert entries == {"balance": (VALUE, revision)}
+
+
 async def test_client_that_reaches_one_node_stops_writing(shared_etcd_cluster, etcd_store, monkeypatch):
     store, call_node = shared_etcd_cluster.open_store(), EtcdStore._call_node
 
