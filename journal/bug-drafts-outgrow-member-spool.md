@@ -7,6 +7,6 @@ every time. In a second case, [a failover](bug-drafts-on-failover-close-model.md
 
 **Fix.** Rejected drafts get at most half of the spool that the job leaves on any member of its route. With none, it does not speculate.
 
-**Cost.** Less speculation on members with small spools.
+**Cost.** Less speculation on members with small spools. Drafts can still [take another job's space](bug-drafts-refuse-request-that-fits.md).
 
 **Test.** `test_rejected_drafts_fit_every_members_spool` in `tests/gateway/test_chains.py`.

@@ -166,20 +166,47 @@ async def test_only_a_long_stream_waits_for_links(
     assert loop.time() - started_at_s == pytest.approx(expected_wait_s, abs=0.01)
 
 
-@pytest.mark.parametrize("spare_bytes", [0, 1000, 100_000, 1 << 30])
-async def test_rejected_drafts_fit_every_members_spool(model, tmp_path, monkeypatch, spare_bytes):
+@pytest.fixture
+async def start_drafting_job(model, tmp_path, monkeypatch):
+    """Return a function that starts a job whose second member has `spool_bytes`, and returns its ticket."""
     monkeypatch.setattr("shardex.gateway.running.chains.Attempt", FakeAttempt)
     monkeypatch.setattr("shardex.gateway.running.chains.SpeculativeAttempt", FakeAttempt)
     members = [MemberState(str(index)) for index in range(model.layout.block_count)]
-    size = model.layout.compute_job_size(1, 100, 1)
-    members[1].max_job_size = limit = size._replace(spool_bytes=size.spool_bytes + spare_bytes)
     route = mock.Mock(members=members, linked_by_s=0.0)
     chains = create_chains(tmp_path, mock.Mock(select_route=mock.Mock(return_value=route)))
     chains.speculation = mock.Mock(compute_max_rejected_count=mock.Mock(return_value=400))
     request = GenerationRequest("request", "account", model.manifest, [1], 100, Sampling())
-    count = (await chains.start_attempt(model, request, [], (), 0, None)).ticket.max_rejected_count
-    assert model.layout.compute_job_size(1, 100, 1, count).is_within(limit)
+
+    async def start_job(spool_bytes, generated_ids=()):
+        members[1].max_job_size = JobSize(1 << 30, spool_bytes)
+        return (await chains.start_attempt(model, request, list(generated_ids), (), 0, None)).ticket
+
+    return start_job
+
+
+def compute_spool_bytes(model, max_rejected_count=0):
+    return model.layout.compute_job_size(1, 100, 1, max_rejected_count).spool_bytes
+
+
+@pytest.mark.parametrize("spare_bytes", [0, 1000, 100_000, 1 << 30])
+async def test_rejected_drafts_fit_every_members_spool(model, start_drafting_job, spare_bytes):
+    limit_bytes = compute_spool_bytes(model) + spare_bytes
+    count = (await start_drafting_job(limit_bytes)).max_rejected_count
+    assert compute_spool_bytes(model, count) <= limit_bytes
     assert (count == 400) == (spare_bytes == 1 << 30)
+
+
+async def test_failover_reserves_no_spool_for_drafts(start_drafting_job):
+    assert (await start_drafting_job(1 << 30, [2])).max_rejected_count == 0
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="drafts-refuse-request-that-fits: gateways know no spool's free space"
+)
+async def test_drafts_leave_room_for_a_second_job_that_fits(model, start_drafting_job):
+    limit_bytes = 4 * compute_spool_bytes(model)
+    tickets = [await start_drafting_job(limit_bytes) for _ in range(2)]
+    assert sum(compute_spool_bytes(model, ticket.max_rejected_count) for ticket in tickets) <= limit_bytes
 
 
 @pytest.mark.xfail(

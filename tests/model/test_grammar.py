@@ -212,3 +212,15 @@ def test_finite_pattern_is_compared_with_every_name_of_its_object(sampler, schem
 def test_finite_pattern_may_match_a_name_of_another_object(sampler):
     schema = {"properties": {"id": {}, "texts": {"patternProperties": {"^[a-z]{2}$": {}}}}}
     assert sampler.is_accepted(schema, '{"id": 1, "texts": {"en": 2}}')
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="schema-dead-end-with-posix-class: the check does not use the grammar's own automaton",
+)
+@pytest.mark.parametrize(("pattern", "names"), [("^[[:digit:]]$", "0123456789"), ("^a()*$", "a")])
+def test_exhausted_pattern_in_rare_syntax_is_refused(sampler, pattern, names):
+    schema = {"properties": {name: {} for name in names}, "patternProperties": {pattern: {}}}
+    with pytest.raises(InvalidInputError):
+        sampler.cache.check_grammar(create_json_grammar(schema | {"additionalProperties": False}, {}))

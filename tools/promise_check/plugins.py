@@ -11,6 +11,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from shardex.chain.checks import FetchEdge, RunScreen
+from shardex.chain.layout import JobSize
 from shardex.chain.messages import MemberStatus, Step, Steps
 from shardex.chain.ticket import Ticket
 from shardex.member.behavior import Behavior
@@ -89,7 +90,7 @@ class StatusFlooder(Attacker):
 
     async def _flood_gateway(self, gateway: Connection, loaded: LoadedBlock) -> None:
         block_key = (loaded.manifest.manifest_id, loaded.block_index)
-        statuses = [MemberStatus(None, [block_key], []), MemberStatus(None, [], [])] * 500
+        statuses = [MemberStatus(None, keys, [], JobSize(1 << 30, 1 << 30)) for keys in ([block_key], [])] * 500
         while not gateway.is_closed:
             for status in statuses:
                 gateway.send(status)

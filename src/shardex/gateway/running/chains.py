@@ -214,7 +214,8 @@ class Chains:
             self._compute_batch_interval_s(model, request),
         )
         max_rejected_count = 0
-        if not batch_interval_s:  # Drafts spend idle time, which a paced chain does not have.
+        # Drafts spend idle time, which a paced chain does not have, and spool space, which other failovers may need.
+        if not (batch_interval_s or generated_ids):
             max_rejected_count = self.speculation.compute_max_rejected_count(
                 request, model.layout, len(generated_ids), len(self.attempts), member_job_count
             )
