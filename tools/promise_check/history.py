@@ -44,7 +44,7 @@ async def check_history(
     await wait_for_checks(report, client)
     records, members = await fetch_records(client), await client.get_members()
     await check_answers(report, client, records, cheater_ids)
-    await check_requests(report, client, records, members)
+    await check_requests(report, client, records, members, has_screens)
     buffered_ids = {each.request_id for each in client.exchanges if loses_gateways and not each.body.get("stream")}
     report.check_violations(
         "P5: the treasury pays only for the buffered answers of a lost gateway",
@@ -85,7 +85,9 @@ async def check_answers(report: Report, client: Client, records: dict[str, Json]
     )
 
 
-async def check_requests(report: Report, client: Client, records: dict[str, Json], members: dict[str, Json]) -> None:
+async def check_requests(
+    report: Report, client: Client, records: dict[str, Json], members: dict[str, Json], has_screens: bool = False
+) -> None:
     block_counts = await _fetch_block_counts(client)
     lost, mispriced, overcharged, misstated = [], [], [], []
     for exchange in client.exchanges:
@@ -104,7 +106,8 @@ async def check_requests(report: Report, client: Client, records: dict[str, Json
             )
             if not is_priced_once:
                 mispriced.append((exchange.error, len(exchange.token_ids), jobs))
-        if not _is_fee_valid(exchange, record):
+        screened_block_count = block_counts.get(exchange.body.get("model"), 0) if has_screens else 0
+        if not _is_fee_valid(exchange, record, screened_block_count):
             overcharged.append(record)
         convicted = [job for job in jobs if members[job["member_id"]]["state"] == "convicted"]
         is_wrongly_voided = any(job["state"] not in PAID_STATES and job not in convicted for job in jobs)
@@ -112,7 +115,7 @@ async def check_requests(report: Report, client: Client, records: dict[str, Json
             misstated.append(record)
     report.check_violations("P5: every acknowledged receipt is in the ledger", lost)
     report.check_violations("P5: each delivered position of each block is paid once, and no other", mispriced)
-    report.check_violations("P5: a fee pays only for full verification", overcharged)
+    report.check_violations("P5: a fee pays only for full verification or screens", overcharged)
     report.check_violations("P5: exactly the convicted members' jobs are voided, and taint their requests", misstated)
 
 
@@ -127,9 +130,13 @@ def _get_price_factor(exchange: Exchange) -> int:
     return FULL_VERIFICATION_PRICE_FACTOR if exchange.body.get("verification") == "full" else 1
 
 
-def _is_fee_valid(exchange: Exchange, record: Json) -> bool:
+def _is_fee_valid(exchange: Exchange, record: Json, screened_block_count: int) -> bool:
+    """In screen mode, a paid request's fee is at most the price of all its positions."""
     if record["subsidized"]:
         return not record["fee"]
+    if screened_block_count and _get_price_factor(exchange) == 1 and any(job["credit"] for job in record["jobs"]):
+        position_count = len(exchange.body["prompt"]) + exchange.body["max_tokens"] - 1
+        return bool(0 <= record["fee"] <= screened_block_count * position_count)
     return bool(record["fee"] == (_get_price_factor(exchange) - 1) * sum(job["credit"] for job in record["jobs"]))
 
 
