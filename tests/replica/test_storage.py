@@ -18,11 +18,12 @@ from shardex.gateway.health import HealthMonitor
 from shardex.manifest.signing import sign_manifest
 from shardex.node import evidence, publishing
 from shardex.node.loading import read_file
-from shardex.node.replication import GetRedundancy, Redundancy, ReplicateModel
+from shardex.node.replication import GetHoldings, GetRedundancy, Redundancy, ReplicateModel
 from shardex.registry.holdings import Holdings
 from shardex.registry.records import ServiceRecord
 from shardex.registry.replicas import list_holders, rank_replicas, select_replicas
 from shardex.replica import heartbeats, seeding
+from shardex.replica.storage import ReplicaStorage
 from shardex.transport.messages import NodeAddress
 from shardex.trust.identity import Role
 from shardex.trust.revocation import Revocation, RevocationKind
@@ -112,6 +113,15 @@ async def test_model_without_a_copy_is_reported_as_lost(plane, monkeypatch):
         lambda: [(each.cause, each.models) for each in monitor.assess_health().problems] == expected_problems
     )
     task.cancel()
+
+
+async def test_stopping_replica_does_not_report_its_models_as_lost(plane):
+    with mock.patch.object(ReplicaStorage, "run", autospec=True, side_effect=ReplicaStorage.run) as run:
+        await plane.start_replica("a")
+        await plane.publish()
+    (storage,) = run.call_args.args
+    await plane.stop_node("a")
+    assert not (await storage._answer_holdings(None, GetHoldings())).is_final
 
 
 async def test_metric_is_above_zero_while_the_settler_process_is_paused(plane, monkeypatch):

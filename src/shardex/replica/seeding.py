@@ -56,12 +56,14 @@ class Seeder:
         self._models: dict[str, _SeededModel] = {}
         self._scrub_lock = asyncio.Lock()
         self._spare_bytes: int | None = None  # Measured once per reconciliation, and again after a file is added.
+        self.is_stopped = False  # It then lists no files, although they are still on the disk.
         self._seed_models()  # Before anything is fetched, which could evict a last copy.
 
     async def run(self) -> NoReturn:
         try:
             await run_periodically(self._reconcile_models, RECONCILE_INTERVAL_S)
         finally:
+            self.is_stopped = True
             for model in list(self._models.values()):
                 self._remove_model(model)
 

@@ -33,7 +33,8 @@ class ReplicaStorage:
     async def _answer_holdings(self, connection: Connection, request: GetHoldings) -> VerifiedHoldings:
         holdings = Holdings(self._seeder.list_paths(lambda file: file.is_durable), self._evidence.verified_ids)
         unchecked_paths = self._seeder.list_paths(lambda file: file.is_stored and not file.is_durable)
-        return VerifiedHoldings(holdings, is_final=not (unchecked_paths or self._evidence.has_unchecked_files))
+        is_partial = self._seeder.is_stopped or unchecked_paths or self._evidence.has_unchecked_files
+        return VerifiedHoldings(holdings, is_final=not is_partial)
 
     async def _write_rows(self) -> None:
         registry, node_id = self._node.registry, self._node.node_id
