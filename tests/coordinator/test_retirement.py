@@ -14,6 +14,7 @@ from shardex.manifest.signing import sign_manifest
 from shardex.node.runtime import create_service_record
 from shardex.registry.manifest_use import MAX_AGE_S, ManifestUseRecord, open_use_table
 from shardex.registry.records import BlockId, MemberRecord
+from shardex.registry.registry import Registry
 from shardex.trust.identity import Identity, Role
 from shardex.trust.revocation import Revocation, RevocationKind
 from tests.coordinator.test_members import CAPACITY, create_manifest, publish_manifest  # noqa: F401
@@ -92,3 +93,13 @@ async def test_previous_version_waits_for_an_absent_holder(plane, republished, m
         await node.registry.refresh()
         await service._retire_previous_manifests()
         assert bool((await node.registry.models.get(first.content.name)).previous_manifest_id) == (time_s < expected_s)
+
+
+@pytest.mark.parametrize("is_immediate", [False, True])
+async def test_republished_name_resolves_whichever_mirror_is_refreshed_first(plane, republished, is_immediate):
+    node, (first, _, third) = republished
+    registry = Registry(node.store)
+    await registry.refresh()
+    await node.registry.publish(third, is_immediate)
+    await registry.models.refresh()
+    assert registry.get_model(first.content.name) == third

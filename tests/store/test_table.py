@@ -3,6 +3,8 @@ import asyncio
 import pytest
 
 from shardex.errors import InvalidInputError, UnavailableError
+from shardex.registry.registry import Registry
+from shardex.registry.suspensions import set_suspension
 from shardex.store import table as table_module
 from shardex.store.connect import open_store
 from shardex.store.interface import ROLLBACK_KEY
@@ -199,3 +201,31 @@ async def test_mirror_drops_lost_rows_although_the_revision_has_caught_up(sqlite
     await sqlite_store.transact({}, {ROLLBACK_KEY: b"random"}, [table.get_store_key("lost")])
     await refresh_tables(sqlite_store, [table])
     assert table.rows == {"kept": 1}
+
+
+async def test_watched_mirror_is_not_newer_than_its_dependency(store):
+    dependency = Table(store, "dependency", int)
+    mirror = Table(store, "table", int, dependencies=[dependency])
+    observed_rows = []
+    mirror.add_listener(lambda key, row: observed_rows.append((row, dependency.rows.get(key))))
+    task = asyncio.create_task(mirror_tables(store, [mirror]))
+    try:
+        for value in range(3):
+            await dependency.put("key", value)
+            await mirror.put("key", value)
+            await wait_until(lambda value=value: len(observed_rows) > value)
+    finally:
+        task.cancel()
+        await asyncio.wait([task])
+    assert observed_rows == [(0, 0), (1, 1), (2, 2)]
+
+
+async def test_suspension_ends_in_a_mirror_only_after_its_conviction_arrives(sqlite_store):
+    registry = Registry(sqlite_store)
+    await set_suspension(registry, "member", "00/0", True)
+    await registry.refresh()
+    await registry.convict("member", "reason", b"")
+    await set_suspension(registry, "member", "00/0", False)
+    await registry.suspensions.refresh()
+    assert not registry.suspensions.rows
+    assert list(registry.convictions.rows) == ["member"]

@@ -47,8 +47,8 @@ class Registry:
 
     def __init__(self, store: Store) -> None:
         self.store = store
-        self.models = Table(store, "models", ModelRecord)  # By name.
         self.manifests = Table(store, "manifests", SignedManifest)  # By manifest ID; never deleted.
+        self.models = Table(store, "models", ModelRecord, dependencies=[self.manifests])  # By name.
         self.members = Table(store, "members", MemberRecord)  # By node ID.
         self.services = Table(store, "services", ServiceRecord)  # By node ID.
         self.declined_blocks = Table(store, "declined_blocks", DeclinedBlocksRecord)  # By replica ID.
@@ -57,8 +57,9 @@ class Registry:
         self.publishers = Table(store, "publishers", PublisherRecord)  # By signer ID.
         self.revocations = Table(store, "revocations", RevocationRecord)  # By Revocation.key; without convictions.
         self.convictions = Table(store, "convictions", ConvictionRecord)  # By member ID.
-        self.suspensions = Table(store, "suspensions", SuspensionRecord)  # By member ID.
         self.disputes = create_dispute_table(store)
+        # By member ID. A conviction or dispute is written before the suspension that it replaces is deleted.
+        self.suspensions = Table(store, "suspensions", SuspensionRecord, dependencies=[self.convictions, self.disputes])
         self.witness_periods = Table(store, "witness_periods", WitnessRecord)  # By member ID.
         self.settings = Table(store, "settings", Settings)  # One row; see `get_settings`.
         self.demand = Table(store, "demand", DemandRecord)  # By gateway ID. Only placement refreshes it.

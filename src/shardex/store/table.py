@@ -36,14 +36,18 @@ class Table(Generic[RowT]):
 
     `rows` and `revisions` mirror the table as of the store revision `revision`. Only `refresh` and
     `mirror_tables` change them; the table's own writes do not. Callers must not modify a mirrored row.
+    A change becomes visible only after every earlier change to `dependencies` has.
     """
 
-    def __init__(self, store: Store, name: str, row_type: type[RowT], version: int = 1) -> None:
+    def __init__(
+        self, store: Store, name: str, row_type: type[RowT], version: int = 1, dependencies: Sequence["Table[Any]"] = ()
+    ) -> None:
         self.store = store
         self.name = name
         self.rows: dict[str, RowT] = {}
         self.revisions: dict[str, int] = {}
         self.revision = 0
+        self._dependencies = dependencies
         self._version_byte = bytes([version])
         self._decoder = msgspec.msgpack.Decoder(row_type)
         self._row_prefix = f"{name}/rows/"
@@ -169,6 +173,7 @@ class Table(Generic[RowT]):
             # The store was replaced or lost writes, so revisions prove nothing, even if they have caught up.
             if snapshot.revision < self.revision or rollback != self._rollback:
                 snapshot = await self._read_all_rows()
+                await self._refresh_dependencies()
                 self.revisions, self._rollback = dict.fromkeys(self.revisions, 0), rollback
                 self._apply_snapshot(snapshot, is_complete=True)
                 return
@@ -183,16 +188,21 @@ class Table(Generic[RowT]):
             has_deletions = snapshot.entries.pop(self._delete_marker_key, None) is not None and bool(self.rows)
             if has_deletions:
                 snapshot = await self._read_all_rows()
+            await self._refresh_dependencies()
             self._apply_snapshot(snapshot, is_complete=has_deletions)
 
+    async def _refresh_dependencies(self) -> None:
+        if self._dependencies:
+            await refresh_tables(self.store, self._dependencies)
+
     async def _apply_write(self, write: Write) -> bool:
-        """Return whether the mirror now includes `write`. It does not if an earlier write is missing."""
+        """Return whether the mirror now includes `write`. It does not if an earlier write may be missing."""
         async with self._refresh_lock:
             if write.puts.revision <= self.revision:
                 return True
             # The marker's previous revision proves that the watch omitted no write, so no promise relies on it.
             is_next = 0 < self._write_marker_revision == write.previous_revisions[self._write_marker_key]
-            if not is_next or self._delete_marker_key in write.puts.entries:
+            if not is_next or self._dependencies or self._delete_marker_key in write.puts.entries:
                 return False
             self._apply_snapshot(write.puts, is_complete=False)
             return True
