@@ -13,6 +13,7 @@ About one test failed per CI run. The tests that start co-ops therefore ran 16 t
 | Resumption of a mixture of experts | 2 of 2 CI runs on 2 cores | Members at niceness 10 missed pings while other tests used the cores; the tokens were right, but the failovers too many. Beside 12 busy loops, it failed 3 of 3 times, and 0 of 3 at niceness 0. | `start_cluster` keeps niceness 0, as before `28f7b07`. |
 | Peak memory | 1 run | It needed 8 checks from 6 requests, which was likely only while each gateway ran its own probation. | It repeats its burst up to six times, which is slightly weaker. |
 | Write that survives an old disk | 1 of 32 on 2 cores | It copied a running node's disk, the log before the database. A write in between gave a database newer than its log, which the guard rightly called damaged, not old. No crash leaves that state: 867 scans of nodes suspended under load found no damage. | The node is suspended during the copy. The inconsistent copy is now a case of its own, `short-log`. |
+| Write read with its revision, on etcd | 1 CI run | The leader writes the store's ID after etcd first answers: up to 0.1 s later in 2 of 3 starts. That write followed the first test's last one. The product is right, because a read may be newer than a write. | The shared cluster waits for the ID. Its other writes are those of a full quota and of `reset-membership`, and no test with its own cluster needs a constant revision before the ID. |
 
 ## Tests that had been weakened
 

@@ -10,7 +10,7 @@ from tests.store.etcd_cluster import EtcdCluster
 @pytest.fixture(scope="session")
 def shared_etcd_cluster(tmp_path_factory):
     with EtcdCluster(tmp_path_factory.mktemp("etcd")) as cluster:
-        asyncio.run(cluster.wait_until_serving())
+        asyncio.run(cluster.wait_for_store_id())
         yield cluster
 
 

@@ -5,13 +5,14 @@ import contextlib
 import subprocess
 from pathlib import Path
 
+import grpc
 import psutil
 from aetcd import rpc
 
 from shardex.cluster.processes import PortAllocator
 from shardex.errors import NotFoundError, UnavailableError
 from shardex.store.connect import open_store
-from shardex.store.etcd import open_channel
+from shardex.store.etcd import open_channel, read_store_id
 from shardex.store.server.config import StoreNodeAddress
 from shardex.store.server.process import find_etcd
 from shardex.store.server.provisioning import create_store_cluster
@@ -88,6 +89,18 @@ class EtcdCluster:
                 raise AssertionError(f"node index={index} is not serving:\n{self.read_log(index)}") from error
             finally:
                 await store.close()
+
+    async def wait_for_store_id(self):
+        """The leader writes the ID shortly after etcd first answers. After that, only clients change the revision."""
+        await self.wait_until_serving()
+        address = self.addresses[0].client_address
+        async with open_channel(address, self.cluster.credentials) as channel, asyncio.timeout(START_TIMEOUT_S):
+            while True:
+                with contextlib.suppress(grpc.aio.AioRpcError):
+                    store_id, _ = await read_store_id(channel, START_TIMEOUT_S)
+                    if store_id:
+                        return
+                await asyncio.sleep(0.1)
 
     async def find_leader(self):
         async with asyncio.timeout(START_TIMEOUT_S):
