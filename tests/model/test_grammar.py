@@ -214,13 +214,24 @@ def test_finite_pattern_may_match_a_name_of_another_object(sampler):
     assert sampler.is_accepted(schema, '{"id": 1, "texts": {"en": 2}}')
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="schema-dead-end-with-posix-class: the check does not use the grammar's own automaton",
+@pytest.mark.parametrize(
+    ("pattern", "names"), [("^[[:digit:]]$", "0123456789"), ("^a()*$", "a"), ("^a{1, 1}$", "a"), (r"^[^\s\S]*$", [""])]
 )
-@pytest.mark.parametrize(("pattern", "names"), [("^[[:digit:]]$", "0123456789"), ("^a()*$", "a")])
 def test_exhausted_pattern_in_rare_syntax_is_refused(sampler, pattern, names):
     schema = {"properties": {name: {} for name in names}, "patternProperties": {pattern: {}}}
-    with pytest.raises(InvalidInputError):
+    with pytest.raises(InvalidInputError, match="is finite"):
         sampler.cache.check_grammar(create_json_grammar(schema | {"additionalProperties": False}, {}))
+
+
+@pytest.mark.parametrize("pattern", ["^(en|fr)$", r"^\p{L}{2}$"])
+def test_finite_pattern_with_an_undeclared_name_is_served(sampler, pattern):
+    schema = {"properties": {"en": {}}, "patternProperties": {pattern: {}}, "additionalProperties": False}
+    assert sampler.is_accepted(schema, '{"en": 1, "fr": 2}')
+
+
+def test_patterns_that_forbid_every_name_leave_no_additional_one(sampler):
+    schema = {"type": "object", "patternProperties": {".*": False}, "minProperties": 1}
+    with pytest.raises(InvalidInputError):
+        sampler.cache.check_grammar(create_json_grammar(schema, {}))
+    merged = {"allOf": [{"patternProperties": {".*": {"type": "integer"}}}, {"properties": {"a": {}}}]}
+    assert sampler.is_accepted(merged, '{"a": 1, "b": 2}')

@@ -3,9 +3,10 @@
 llguidance holds numbers as float64, and reads patterns in Rust's dialect. What cannot be rewritten is refused.
 """
 
-import contextlib
 import decimal
+import functools
 import graphlib
+import json
 import math
 import re
 import urllib.parse
@@ -13,9 +14,18 @@ from collections.abc import Iterator
 from decimal import Decimal
 from typing import Any, NoReturn
 
+from llguidance import LLMatcher, LLTokenizer
+
 from shardex.errors import InvalidInputError
 from shardex.model.json_pattern import CONTROL_CHARACTERS, translate_pattern
 
+JSON_OPTIONS = {
+    "whitespace_flexible": False,  # With free whitespace, a model can fill `max_tokens` with it.
+    "item_separator": ", ",
+    "key_separator": ": ",
+    "json_allowed_escapes": 'nrbtf\\"',  # With \u, an additional property could repeat a declared property's name.
+}
+_BYTE_TOKENIZER = LLTokenizer("byte")
 _SUBSCHEMA_KEYWORDS = ("allOf", "anyOf", "oneOf", "items", "prefixItems", "additionalItems", "additionalProperties")
 _SUBSCHEMA_MAP_KEYWORDS = ("properties", "patternProperties", "$defs", "definitions")
 _BOUND_KEYWORDS = frozenset({"minimum", "maximum", "exclusiveMinimum", "exclusiveMaximum"})
@@ -25,9 +35,6 @@ _MAX_BOUND = 9e18  # llguidance saturates the bounds of an integer at 2^63.
 _MAX_DIVISOR_SCALE = 10**8  # llguidance computes remainders in 32 bits.
 _MAX_DIVISOR = 10**5
 _MAX_BOUNDED_DIVISOR = 10**4
-_REPETITION_PATTERN = re.compile(r"[*+]|,\}")  # Without an upper bound.
-_ESCAPE_OR_CLASS_PATTERN = re.compile(r"\\.|\[(?:\\.|[^\]\\])*\]")
-_ANCHORS = {r"\A": "^", r"\z": "$"}
 _LEAP_YEAR = "(?:[0-9]{2}(?:0[48]|[2468][048]|[13579][26])|(?:0[48]|[2468][048]|[13579][26])00)"
 _YEAR = "(?:[1-9][0-9]{3}|0[1-9][0-9]{2}|00[1-9][0-9]|000[1-9])"
 _DATE = f"(?:{_YEAR}-(?:(?:0[13-9]|1[0-2])-[0-9]{{2}}|02-(?:[01][0-9]|2[0-8]))|{_LEAP_YEAR}-02-29)"
@@ -206,13 +213,20 @@ def _rewrite_object_keywords(schema: dict[str, Any]) -> None:
 
 
 def _check_name_patterns(schemas: list[dict[str, Any]]) -> None:
-    """Where subschemas are merged, any of them may declare the names of an object."""
+    """llguidance allows a comma before a pattern's names, and before additional ones, even if no such name is left.
+
+    Where subschemas are merged, any of them may declare the names of an object.
+    """
     merged_names = _list_declared_names(schemas) if any(map(_merges_subschemas, schemas)) else None
+    is_exhausted = functools.cache(_is_exhausted)
     for schema in schemas:
         if isinstance(patterns := schema.get("patternProperties"), dict):
             declared_names = merged_names or _list_declared_names([schema])
             for pattern in patterns:
-                _check_spare_names(pattern, declared_names)
+                if is_exhausted(declared_names, (pattern,), is_inverted=False):
+                    _refuse_schema(f"the pattern {pattern!r} of `patternProperties` is finite, and has no spare name")
+            if is_exhausted(declared_names, tuple(patterns), is_inverted=True):
+                schema["additionalProperties"] = False
 
 
 def _merges_subschemas(schema: dict[str, Any]) -> bool:
@@ -222,22 +236,26 @@ def _merges_subschemas(schema: dict[str, Any]) -> bool:
     return "allOf" in schema or has_overlap or (bool(applicators) and len(others) > 1)
 
 
-def _list_declared_names(schemas: list[dict[str, Any]]) -> list[str]:
+def _list_declared_names(schemas: list[dict[str, Any]]) -> frozenset[str]:
     groups = (schema.get(keyword) for schema in schemas for keyword in ("properties", "required"))
-    return [name for group in groups if isinstance(group, dict | list) for name in group if isinstance(name, str)]
+    names = (name for group in groups if isinstance(group, dict | list) for name in group)
+    return frozenset(name for name in names if isinstance(name, str))
 
 
-def _check_spare_names(pattern: str, declared_names: list[str]) -> None:
-    """If all of a pattern's names are declared, llguidance allows a comma that no name can follow."""
-    operators = _ESCAPE_OR_CLASS_PATTERN.sub(lambda match: _ANCHORS.get(match.group(), "x"), pattern)
-    if "^" not in operators or "$" not in operators or _REPETITION_PATTERN.search(operators):
-        return
-    with contextlib.suppress(re.error):  # In another dialect's syntax, it may match any name.
-        declared_names = [name for name in declared_names if re.search(pattern, name)]
-    if declared_names:
-        _refuse_schema(
-            f"the pattern {pattern!r} of `patternProperties` is finite, and may match the name {declared_names[0]!r}"
-        )
+def _is_exhausted(declared_names: frozenset[str], patterns: tuple[str, ...], is_inverted: bool) -> bool:
+    """Return whether every name that matches a pattern, or no pattern if `is_inverted`, is declared.
+
+    llguidance's own automaton decides. The result is False if it refuses the patterns, as it then does in the schema.
+    """
+    schema = {
+        "type": "object",
+        "properties": dict.fromkeys(sorted(declared_names), False),
+        "patternProperties": {translate_pattern(each, is_complemented=True): not is_inverted for each in patterns},
+        "additionalProperties": is_inverted,
+        "x-guidance": JSON_OPTIONS,
+    }
+    matcher = LLMatcher(_BYTE_TOKENIZER, LLMatcher.grammar_from_json_schema(json.dumps(schema)), log_level=0)
+    return not matcher.is_error() and not matcher.consume_tokens(list(b'{"'))
 
 
 def _rewrite_array_keywords(schema: dict[str, Any]) -> None:

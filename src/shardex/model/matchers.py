@@ -8,17 +8,11 @@ from typing import Any, Generic, NamedTuple, TypeVar
 from llguidance import LLMatcher, LLParserLimits, LLTokenizer, TokenizerWrapper
 
 from shardex.errors import InvalidInputError
-from shardex.model.json_schema import prepare_schema
+from shardex.model.json_schema import JSON_OPTIONS, prepare_schema
 from shardex.model.vocabulary import TokenTable, Vocabulary
 
 MAX_CACHED_COUNT = 512  # Of grammars, and of outputs.
 CACHE_TIMEOUT_S = 10.0
-_JSON_OPTIONS = {
-    "whitespace_flexible": False,  # With free whitespace, a model can fill `max_tokens` with it.
-    "item_separator": ", ",
-    "key_separator": ": ",
-    "json_allowed_escapes": 'nrbtf\\"',  # With \u, an additional property could repeat a declared property's name.
-}
 # Forced tokens need an encoder, which normalizes text and turns the spelling of a special token into that token.
 _LARK_OPTIONS = '%llguidance {"no_forcing": true}'
 # The default limits per step fail only once an output reaches a wide object. The worker's limits replace them.
@@ -105,7 +99,7 @@ def create_matcher_cache(
 
 def _create_lark_grammar(content_schema: dict[str, Any] | None, tool_schemas: dict[str, dict[str, Any]]) -> str:
     def create_rule(schema: dict[str, Any]) -> str:
-        return f"%json {json.dumps({**prepare_schema(schema), 'x-guidance': _JSON_OPTIONS})}"
+        return f"%json {json.dumps({**prepare_schema(schema), 'x-guidance': JSON_OPTIONS})}"
 
     rules = [] if content_schema is None else [create_rule(content_schema)]
     for name, schema in tool_schemas.items():
