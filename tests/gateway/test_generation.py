@@ -19,7 +19,7 @@ from tests.virtual_time import run_in_virtual_time
 
 
 def create_billing():
-    return mock.Mock(commit_record=mock.AsyncMock(return_value=mock.Mock(subsidized_job_count=0)))
+    return mock.Mock(commit_record=mock.AsyncMock(return_value=mock.Mock(subsidized_job_count=0, loan_credit=0)))
 
 
 @pytest.mark.parametrize("is_replaying", [False, True])

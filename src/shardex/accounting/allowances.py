@@ -106,6 +106,7 @@ class Allowances:
         if request.account_id == TREASURY_ACCOUNT_ID:
             return
         allowance = self._allowances[request.account_id]
+        allowance.free_credit += request.loan_credit
         request.subsidized_job_count = 0
         for job_index, job in enumerate(request.jobs):
             if (credit := job.added_credit) > allowance.free_credit:
@@ -119,7 +120,8 @@ class Allowances:
         """Undo `charge_request`."""
         if request.account_id != TREASURY_ACCOUNT_ID:
             paid_jobs = request.jobs[: len(request.jobs) - request.subsidized_job_count]
-            self._allowances[request.account_id].free_credit += request.fee + sum(job.added_credit for job in paid_jobs)
+            paid_credit = request.fee + sum(job.added_credit for job in paid_jobs) - request.loan_credit
+            self._allowances[request.account_id].free_credit += paid_credit
 
     def list_starved_account_ids(self) -> tuple[str, ...]:
         """Return the accounts whose waiters need credit that is in other writers' allowances."""

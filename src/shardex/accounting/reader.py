@@ -13,7 +13,7 @@ from shardex.accounting.log import HEADS_SELECTOR, decode_heads, get_last_sequen
 from shardex.clock import get_monotonic_s
 from shardex.errors import UnavailableError
 from shardex.ledger import views
-from shardex.ledger.accounts import Account, Funding, Member, compute_treasury_funding
+from shardex.ledger.accounts import Account, Funding, Member, add_debts, compute_treasury_funding
 from shardex.ledger.batch import get_job_check_id
 from shardex.ledger.conservation import check_conservation
 from shardex.ledger.records import TREASURY_ACCOUNT_ID, JobRecord, RequestRecord
@@ -190,6 +190,7 @@ class LedgerReader:
             if stored.sequence % BATCHES_PER_YIELD == 0:
                 await asyncio.sleep(0)
         state.convict_members(convicted_ids)
+        add_debts(state.accounts, fundings)
         self._next_load_at_s = get_monotonic_s() + IDLE_TIME_RATIO * busy_s
         times_s = [head.oldest_check_opened_at_s for head in decode_heads(snapshot).values()]
         oldest_at_s = min((time_s for time_s in times_s if time_s is not None), default=None)

@@ -181,12 +181,6 @@ class LedgerWriter:
             raise OverloadedError(f"{MAX_QUEUED_REQUEST_COUNT} requests are waiting for the ledger store")
         return await self._allowances.reserve(account_id, credit)
 
-    async def renew_reservation(self, reservation: Reservation) -> Reservation:
-        """Return the open `reservation`, or an equal one if this writer has been fenced since it was made."""
-        if reservation in self._allowances.reservations:
-            return reservation
-        return await self.reserve(reservation.account_id, reservation.credit)
-
     def release(self, reservation: Reservation) -> None:
         """Free `reservation`, unless it was already committed or released."""
         self._allowances.release(reservation)
@@ -381,7 +375,7 @@ class LedgerWriter:
             queued = self._unfunded_queue.popleft()
             if reservation := task.result():
                 self._allowances.release(reservation)
-            elif queued.is_sent:  # Its answer is not sent, so the treasury need not pay for it.
+            elif queued.is_sent:  # Its answer is not sent, so the account need not borrow for it.
                 message = f"account_id={queued.record.account_id} has spent this request's reservation"
                 queued.complete_commit(InsufficientCreditError(message))
                 continue
@@ -391,7 +385,7 @@ class LedgerWriter:
             queued.funding_task = queued.funding_task or asyncio.create_task(self._reserve_cost(queued.record))
 
     async def _reserve_cost(self, record: RequestRecord) -> Reservation | None:
-        """Return None if the account has used the credit elsewhere since the fence; the treasury then pays."""
+        """Return None if the account has spent or reserved the credit elsewhere since the fence."""
         while True:
             try:
                 return await self._allowances.reserve(record.account_id, record.added_credit)

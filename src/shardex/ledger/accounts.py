@@ -34,12 +34,17 @@ class Account(Struct, array_like=True):
     payer_number: int | None = None  # Its index in `LedgerState.payer_ids`, from its first recorded payment.
     fenced_credit: int = 0  # What recent fences have returned; not cumulative.
     fenced_at_s: int = 0  # Unix time of the latest of them.
+    borrowed_credit: int = 0  # What fenced writers charged without a withdrawal, for output that they had sent.
 
     def compute_balance(self, funding: Funding) -> int:
         return self._compute_income(funding) - self.spent_credit
 
     def compute_deposits(self, funding: Funding) -> int:
-        return self._compute_income(funding) + self.returned_credit
+        return self._compute_income(funding) + self.returned_credit - self.borrowed_credit
+
+    def compute_debt(self, funding: Funding) -> int:
+        """Return the part of `borrowed_credit` that the account's income does not cover yet."""
+        return min(self.borrowed_credit, max(-self.compute_balance(funding), 0))
 
     def compute_withdrawable_credit(self, funding: Funding) -> int:
         return self.compute_deposits(funding) - funding.withdrawn_credit
@@ -167,3 +172,11 @@ class Member(Struct, array_like=True):
 def compute_treasury_funding(fundings: Iterable[Funding]) -> Funding:
     """The treasury is the other side of every grant."""
     return Funding(-sum(funding.granted_credit for funding in fundings))
+
+
+def add_debts(accounts: Mapping[str, Account], fundings: dict[str, Funding]) -> None:
+    """Count each debt as a grant: the treasury covers it until the account's next income."""
+    for account_id, account in accounts.items():
+        if account.borrowed_credit:
+            funding = fundings.setdefault(account_id, Funding())
+            funding.granted_credit += account.compute_debt(funding)

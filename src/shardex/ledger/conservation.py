@@ -33,12 +33,17 @@ def check_conservation(state: LedgerState, fundings: Mapping[str, Funding], revi
 
 
 def _list_account_violations(account_id: str, account: Account, funding: Funding) -> Iterator[str]:
-    accounted_credit = account.spent_credit + account.returned_credit + sum(account.allowances.values())
+    allowance_credit = sum(account.allowances.values())
+    accounted_credit = account.spent_credit + account.returned_credit + allowance_credit - account.borrowed_credit
     if accounted_credit != funding.withdrawn_credit:
         yield (
             f"account_id={account_id} has withdrawn_credit={funding.withdrawn_credit}, "
             f"but its spending, returns and allowances sum to {accounted_credit}"
         )
-    lowest_credit = min([account.compute_withdrawable_credit(funding), *account.allowances.values()])
+    # The credit that repays a loan may still be in other writers' allowances.
+    unreturned_credit = min(account.borrowed_credit, allowance_credit)
+    lowest_credit = min(
+        [account.compute_withdrawable_credit(funding) + unreturned_credit, *account.allowances.values()]
+    )
     if lowest_credit < 0:
         yield f"account_id={account_id} is overdrawn by {-lowest_credit}"

@@ -76,6 +76,7 @@ class RequestRecord(Struct, array_like=True):
     is_provisional: bool = False  # The output is not sent yet. A later batch confirms or reverses the charge.
     is_reversal: bool = False  # The output of the previous, provisional record was not sent.
     draw_age_s: int = 0  # How long before `ended_at_s` the oldest of its new draws was made.
+    loan_credit: int = 0  # Set by a fenced writer: the account owes this much, which it could not withdraw.
 
     @property
     def added_credit(self) -> int:

@@ -181,7 +181,8 @@ class LedgerState:
             requester.spent_credit += request.fee
             self.accounts[TREASURY_ACCOUNT_ID].settled_credit += request.fee
         if request.account_id != TREASURY_ACCOUNT_ID:
-            requester.add_allowance(writer_id, previously_spent_credit - requester.spent_credit)
+            requester.borrowed_credit += request.loan_credit
+            requester.add_allowance(writer_id, request.loan_credit + previously_spent_credit - requester.spent_credit)
         if request.is_provisional:
             self.provisional_charges[writer_id][request.request_id] = create_provisional_charge(request, self.revision)
 

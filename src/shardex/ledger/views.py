@@ -61,7 +61,7 @@ class BalanceView(Struct, frozen=True):
     account_id: str
     balance: int  # What the account can spend: granted + settled + refunded - spent.
     pending_credit: int
-    granted_credit: int  # Grants and net transfers, so it can be negative, as it is for the treasury.
+    granted_credit: int  # Grants, net transfers and debt. It can be negative, as it is for the treasury.
     settled_credit: int
     spent_credit: int
     refunded_credit: int

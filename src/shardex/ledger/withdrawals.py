@@ -2,7 +2,8 @@
 
 Each partition may withdraw its share of the account's deposits. Deposits only grow, so a compare-and-swap of the
 partitions that a withdrawal uses, against any earlier value of the deposits, cannot overdraw the account.
-The exception is a transfer, which rewrites every partition; see `accounting.transfers`.
+The exception is a transfer, which rewrites every partition; see `accounting.transfers`. A loan reduces the deposits
+too, but a withdrawal that misses it only delays its repayment.
 """
 
 from collections.abc import Sequence
@@ -17,7 +18,7 @@ class WithdrawalPartitions:
             max((deposited_credit + index) // WITHDRAWAL_PARTITION_COUNT - withdrawn_credit, 0)
             for index, withdrawn_credit in enumerate(withdrawn_credits)
         ]
-        self.free_credit = sum(self._free_credits)
+        self.free_credit = max(min(sum(self._free_credits), deposited_credit - sum(withdrawn_credits)), 0)
 
     def split_withdrawal(self, credit: int, preferred_index: int) -> dict[int, int]:
         """Return the new value of as few partitions as possible. `credit` must be at most `free_credit`."""
