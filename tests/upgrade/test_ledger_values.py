@@ -7,17 +7,21 @@ the check of `convicted` and that of `fined`, and carries a second check of `con
 import asyncio
 import io
 from pathlib import Path
+from types import SimpleNamespace
+from unittest import mock
 
 import msgspec
 import pytest
 
 from shardex.accounting import layout
 from shardex.accounting.migration import migrate_ledger
+from shardex.audit.policy import ExcuseCause
 from shardex.errors import UnavailableError, VerificationError
-from shardex.ledger.records import Outcome
 from shardex.ledger.segment import RequestQuery, search_segment
+from shardex.tasks import run_together
 from tests.accounting.simulation import Cooperative, run_simulation
-from tests.ledger.builders import create_resolution
+from tests.gateway.audit_harness import Gateway, Member
+from tests.gateway.conftest import model, model_directory  # noqa: F401
 
 WRITER_ID = "0" * 16
 VALUES = msgspec.msgpack.decode(Path(__file__).with_name("ledger-3452801.msgpack").read_bytes())
@@ -35,25 +39,36 @@ def store_version_1_ledger(cooperative, has_checkpoint=True, **overrides):
     cooperative.memory.apply_transaction({}, puts | (VALUES["checkpoint"] if has_checkpoint else {}), ())
 
 
+async def start_audited_gateway(cooperative, model, directory):  # noqa: F811
+    """Start a gateway with the real auditor, which must end the checks that it adopts."""
+    harness = SimpleNamespace(cooperative=cooperative, model=model, directory=directory, is_revoked=False)
+    harness.members, harness.call_member, harness.judges = [Member()] * 4, mock.AsyncMock(), mock.Mock()
+    harness.judges.prober.run = asyncio.Event().wait
+    gateway = Gateway(harness, "gateway", 0)
+    await gateway.auditor.start()
+    await gateway.writer.start()
+    gateway.task = asyncio.create_task(run_together(gateway.writer.run(), gateway.auditor.run()))
+    cooperative.nodes.append(gateway)
+    return gateway
+
+
 @pytest.mark.parametrize("seed", range(4))
 @pytest.mark.parametrize("has_checkpoint", [False, True])
-def test_racing_and_interrupted_migrations_keep_balances_and_payers(tmp_path, monkeypatch, has_checkpoint, seed):
+def test_racing_and_interrupted_migrations_keep_balances_and_payers(tmp_path, monkeypatch, model, has_checkpoint, seed):  # noqa: F811
     async def run_test(cooperative):
         store_version_1_ledger(cooperative, has_checkpoint)
         with pytest.raises(UnavailableError, match="until a coordinator migrates it"):
             await cooperative.get_balance()
         for index in range(3):
             cooperative.start_coordinator(f"coordinator-{index}").store.timeout_probability = 0.05 * seed
-        gateway = await cooperative.start_gateway("gateway")
+        gateway = await start_audited_gateway(cooperative, model, tmp_path)
         await asyncio.sleep(60)
         members = await cooperative.reader.list_members()
         credits = {member_id: (view.pending_credit, view.voided_credit) for member_id, view in members.items()}
         assert credits == {"convicted": (0, 20), "fined": (0, 0), "follower": (30, 0)}
         assert await cooperative.get_balance() == 70
-        assert gateway.open_jobs
-        for job in gateway.open_jobs:  # As the auditor does, since no gateway has their edges.
-            gateway.writer.resolve(create_resolution(job, Outcome.EXCUSED))
-        await asyncio.sleep(5)
+        assert +gateway.auditor._checker.excuse_counts == {ExcuseCause.LOST_EDGE: 1}
+        assert not gateway.writer._appender.open_checks.entries
         assert (await cooperative.reader.get_audit_totals()).oldest_unresolved_s == 0
         await cooperative.convictions.put("follower", "reason")
         await asyncio.sleep(60)
