@@ -1,15 +1,19 @@
 """Each rule of each checker, on a history that is correct but for one event."""
 
 import pytest
+from blake3 import blake3
 from msgspec.structs import replace
 
+from shardex.audit.rates import derive_rates
 from shardex.errors import InvalidInputError
+from shardex.ledger.request_id import create_request_id
 from shardex.ledger.views import JobState, JobView
 from shardex.model.job import Sampling
 from shardex.model.reference import ReferenceModel
 from shardex.model.standin import write_standin
 from shardex.testing.faults import history as events
 from shardex.testing.faults.checkers import MIN_COMPLETED_COUNT, run_checkers
+from shardex.testing.faults.credit_checker import check_credit
 from shardex.testing.faults.history import FaultKind, History, MemberAccount, create_history, read_history
 from shardex.testing.faults.report import create_report
 from shardex.testing.faults.schedule import NODE_ROLES, ROLES_BY_KIND, create_schedule
@@ -175,3 +179,29 @@ def test_subsidy_needs_a_gateway_fault_and_costs_the_requester_nothing(
         "kill": events.Fault(FaultKind.KILL, Role.GATEWAY, "gateway", fault_at_s, fault_at_s + 1),
     }
     assert list_failed_checks(changed_events.values()) == expected
+
+
+@pytest.mark.parametrize(
+    ("screened_indexes", "is_on_probation", "valid_fees"),
+    [([0, 1], False, [20]), ([1], False, [10]), ([], False, [0]), ([1], True, range(10, 101))],
+)
+def test_screen_fee_is_recomputed_from_the_epoch_and_the_stakes(screened_indexes, is_on_probation, valid_fees):
+    """Each of two blocks has 100 positions, of which 9.68% are screened, or 99.68% during probation."""
+    jobs = [events.PaidJob(member_id, index, 100) for index, member_id in enumerate("ab")]
+    request_id = create_request_id(blake3(b"gateway").hexdigest(8), 0, 100.0)
+    arrival = replace(ARRIVAL, prompt_tokens=99)
+    request = events.Request("model", arrival, 0.0, 100.0, "url", 200, request_id, [1, 2], 101.0, 101.0, jobs)
+    history_events = [
+        events.Model("model", "manifest", "signer", "", 1024, 2),
+        events.Epoch("gateway", 0.0, derive_rates(0.005), {"manifest": screened_indexes}),
+        *[events.LedgerSnapshot(0.0, [], 0, 0, 0.0, [])] * 2,
+        *[replace(request, request_id="", ended_at_s=1.0)] * (0 if is_on_probation else 20),
+        request,
+    ]
+
+    def is_valid(fee):
+        job_views = [JobView(job.member_id, job.block_index, job.credit, JobState.PENDING) for job in jobs]
+        history = History([*history_events, events.RequestLookup(request_id, job_views, fee=fee)])
+        return not any(violation and "has fee=" in violation for violation in check_credit(history))
+
+    assert list(filter(is_valid, range(202))) == list(valid_fees)

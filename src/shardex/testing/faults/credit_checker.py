@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from shardex.ledger.views import JobState
 from shardex.testing.faults import history as events
 from shardex.testing.faults.history import History, LedgerSnapshot, MemberAccount, PaidJob, Request, RequestLookup
+from shardex.testing.faults.screen_fees import ScreenFees
 from shardex.trust.identity import Role
 
 MAX_UNRESOLVED_S = 30.0
@@ -30,7 +31,7 @@ def check_credit(history: History) -> Iterator[str | None]:
             lookup = lookups.get(request.request_id) or RequestLookup(request.request_id, None, error="not looked up")
             violation = _find_request_violation(request, lookup, convicted_ids)
             yield violation and f"acknowledged {request.request_id} {violation}"
-    yield from _check_prices(history, lookups, last.screen_count > first.screen_count)
+    yield from _check_prices(history, lookups)
     yield from _check_totals(history, first, last, lookups)
 
 
@@ -55,13 +56,13 @@ def _find_request_violation(request: Request, lookup: RequestLookup, convicted_i
     return None
 
 
-def _check_prices(history: History, lookups: dict[str, RequestLookup], has_screens: bool) -> Iterator[str]:
+def _check_prices(history: History, lookups: dict[str, RequestLookup]) -> Iterator[str]:
     """Each delivered position is paid once. Only a broken connection leaves the delivered count unknown.
 
     Only a prompt with a repeated seed may have a discount. A failed request does not report whether it had one.
-    Only a paid request in screen mode has a fee, of at most the price of all its positions.
     """
     prices = {model.name: model.credit_per_token for model in history.list_events(events.Model)}
+    screen_fees = ScreenFees(history)
     seed_counts = collections.Counter((each.model_name, each.arrival.seed) for each in history.list_events(Request))
     for request in history.list_events(Request):
         if lookup := lookups.get(request.request_id):
@@ -79,9 +80,11 @@ def _check_prices(history: History, lookups: dict[str, RequestLookup], has_scree
                 for cached_count in (request.cached_token_count, max_cached_count)
             )
             credit = sum(job.credit for job in lookup.jobs or [])
-            max_fee = _get_max_price(request, prices) if has_screens and credit else 0
-            if lookup.fee > max_fee or credit > price or (is_exact and credit < min_price):
-                yield f"{request.request_id} has {credit=} and fee={lookup.fee}, expected {price} and at most {max_fee}"
+            if credit > price or (is_exact and credit < min_price):
+                yield f"{request.request_id} has credit={credit}, expected {price}"
+            min_fee, max_fee = screen_fees.compute_range(request) if credit and not lookup.is_subsidized else (0, 0)
+            if not min_fee <= lookup.fee <= max_fee:
+                yield f"{request.request_id} has fee={lookup.fee}, expected {min_fee} to {max_fee}"
 
 
 def _may_be_subsidized(request: Request, history: History) -> bool:
@@ -91,10 +94,6 @@ def _may_be_subsidized(request: Request, history: History) -> bool:
         and request.sent_at_s <= fault.ended_at_s + MAX_CONFIRMATION_DELAY_S
         for fault in history.list_events(events.Fault)
     )
-
-
-def _get_max_price(request: Request, prices: dict[str, int]) -> int:
-    return prices[request.model_name] * (request.arrival.prompt_tokens + request.arrival.output_tokens)
 
 
 def _count_billed_positions(request: Request, output_count: int, cached_count: int) -> int:
@@ -141,7 +140,7 @@ def _bound_unknown_credit(history: History) -> int:
     """Bound the cost of the requests that a gateway received and then answered with neither an ID nor a refusal."""
     prices = {model.name: model.credit_per_token for model in history.list_events(events.Model)}
     return sum(
-        _get_max_price(request, prices)
+        prices[request.model_name] * (request.arrival.prompt_tokens + request.arrival.output_tokens)
         for request in history.list_events(Request)
         if request.api_url and not request.request_id and request.status in (0, 200)
     )

@@ -10,6 +10,7 @@ from typing import Any, Literal, Self, TypeVar
 import msgspec
 from msgspec import Struct
 
+from shardex.audit.rates import AuditRates
 from shardex.errors import InvalidInputError
 from shardex.ledger.views import JobView
 from shardex.testing.workloads import Arrival
@@ -140,6 +141,7 @@ class MemberAccount(Struct, frozen=True):
     pending_credit: int
     settled_credit: int
     voided_credit: int
+    is_disputed: bool = False
 
 
 class LedgerSnapshot(Event):
@@ -151,6 +153,15 @@ class LedgerSnapshot(Event):
     screen_count: int
     oldest_unresolved_s: float
     conservation_violations: list[str]
+
+
+class Epoch(Event):
+    """A gateway's audit modes, from `started_at_s` until its next epoch."""
+
+    gateway_id: str
+    started_at_s: float
+    screen_mode_rates: AuditRates
+    screened_blocks: dict[str, list[int]]  # Block indices by manifest ID.
 
 
 class RequestLookup(Event):
@@ -185,6 +196,7 @@ _decoder = msgspec.json.Decoder(
     | CacheScan
     | Download
     | LedgerSnapshot
+    | Epoch
     | RequestLookup
 )
 

@@ -124,7 +124,13 @@ class Recorder:
                     await asyncio.sleep(0.5)
         retry_deadline_s = time.monotonic() + QUERY_TIMEOUT_S + len(self._request_ids) / _MIN_LOOKUPS_PER_S
         await asyncio.gather(*(self._record_lookups(retry_deadline_s) for _ in range(LOOKUP_CONCURRENCY)))
+        await self._record_epochs()
         await self.record_ledger()
+
+    async def _record_epochs(self) -> None:
+        for gateway_id in (await self._query("/v1/audits/epochs"))["gateway_ids"]:
+            for epoch in (await self._query(f"/v1/audits/epochs?gateway_id={gateway_id}"))["data"]:
+                self._record_event(msgspec.convert(epoch | {"gateway_id": gateway_id}, history.Epoch))
 
     async def _record_lookups(self, retry_deadline_s: float) -> None:
         """The deadline is shared, so that many lost requests do not each take a timeout."""
