@@ -32,6 +32,7 @@ class Reservation:
 
     account_id: str
     credit: int
+    rollback_count: int = 0  # Of the writer's log, before the request's first record.
 
 
 class _Waiter(NamedTuple):

@@ -16,7 +16,7 @@ from shardex.clock import get_monotonic_s
 from shardex.errors import FencedError, UnavailableError
 from shardex.ledger.batch import Batch, OpenChecks
 from shardex.ledger.encoding import decode_value, encode_value
-from shardex.store.interface import Entry, Selector, Store
+from shardex.store.interface import ROLLBACK_KEY, Selector, Snapshot, Store
 
 logger = logging.getLogger(__name__)
 
@@ -27,7 +27,7 @@ MAX_ENDED_INCARNATION_COUNT = 16
 
 
 class AppendFencedError(FencedError):
-    """`is_applied` is None only if the gateway's log was claimed over MAX_ENDED_INCARNATION_COUNT times meanwhile."""
+    """`is_applied` is None only if the gateway's log lost this incarnation, or has too many later ones."""
 
     is_applied: bool | None = None
     revision: int = 0  # The ledger revision of the applied batch; 0 if another process has claimed the log since.
@@ -53,10 +53,12 @@ class LogAppender:
     def __init__(self, store: Store, writer_id: str, cell: int | str) -> None:
         self.head = layout.Head(cell)
         self.head_revision = 0
+        self.rollback_count = 0  # Rises when a claim finds that the store may have lost batches of this log.
         self.open_checks = OpenChecks()
         self.recalled_account_ids: tuple[str, ...] = ()  # Published with the next head.
         self._store = store
         self._revision_offset = 0
+        self._rollback_revision = 0  # Of ROLLBACK_KEY, at the latest claim.
         self._write_error: UnavailableError | None = None  # Set while an append has failed for too long.
         self._started_at_s = 0.0  # Of the latest append.
         self._unfinished_append: _Append | None = None  # Remains set if its caller is cancelled.
@@ -87,11 +89,14 @@ class LogAppender:
                 await self._handle_failure("claim", error)
 
     async def _claim_log_once(self) -> None:
-        snapshot = await self._store.read(Selector(self._head_key), Selector(layout.REVISION_OFFSET_KEY))
+        snapshot = await self._store.read(*map(Selector, (self._head_key, layout.REVISION_OFFSET_KEY, ROLLBACK_KEY)))
         self._revision_offset = layout.decode_entry(snapshot, layout.REVISION_OFFSET_KEY, int)
         entry = snapshot.entries.get(self._head_key)
-        head = decode_value(entry.value, layout.Head) if entry else self.head
+        head = decode_value(entry.value, layout.Head) if entry else layout.Head(self.head.cell)
         self.open_checks = await replay_open_checks(self._store, self._writer_id, head)
+        rollback_revision = layout.get_revision(snapshot, ROLLBACK_KEY)
+        self.rollback_count += head.sequence < self.head.sequence or rollback_revision != self._rollback_revision
+        self._rollback_revision = rollback_revision
         self._unfinished_append = None
         self.head = replace(
             head,
@@ -130,7 +135,7 @@ class LogAppender:
         if any(request.is_reversal for request in batch.requests):
             head = replace(head, last_reversal_sequence=sequence)
         conditions = {key: update.expected_revision for key, update in updates.items()}
-        conditions[self._head_key] = self.head_revision
+        conditions |= {self._head_key: self.head_revision, ROLLBACK_KEY: self._rollback_revision}
         puts = {key: encode_value(update.value) for key, update in updates.items()}
         puts[self._head_key] = encode_value(head)
         if not is_empty:
@@ -158,18 +163,18 @@ class LogAppender:
     async def _transact_once(self, conditions: dict[str, int], puts: dict[str, bytes], head: layout.Head) -> int | None:
         """Repeat the identical transaction until its outcome is known.
 
-        A revision never recurs, so once the conditions have failed, no delayed attempt can be applied.
+        A revision recurs only after a rollback, so once the conditions have failed, no delayed attempt can be applied.
         """
         self._started_at_s = get_monotonic_s()
         while True:
             try:
                 if revision := await self._store.transact(conditions, puts):
                     return revision
-                snapshot = await self._store.read(Selector(self._head_key))
+                snapshot = await self._store.read(Selector(self._head_key), Selector(ROLLBACK_KEY))
             except UnavailableError as error:
                 await self._handle_failure(f"append of sequence={head.sequence}", error)
             else:
-                return self._interpret_conflict(snapshot.entries.get(self._head_key), head)
+                return self._interpret_conflict(snapshot, head)
 
     async def _handle_failure(self, operation_name: str, error: UnavailableError) -> None:
         logger.warning("ledger %s will be retried: %s", operation_name, error)
@@ -177,8 +182,10 @@ class LogAppender:
             self._write_error = error
         await asyncio.sleep(RETRY_DELAY_S)
 
-    def _interpret_conflict(self, entry: Entry | None, head: layout.Head) -> int | None:
-        if entry is not None and entry.revision == self.head_revision:
+    def _interpret_conflict(self, snapshot: Snapshot, head: layout.Head) -> int | None:
+        entry = snapshot.entries.get(self._head_key)
+        is_rolled_back = layout.get_revision(snapshot, ROLLBACK_KEY) != self._rollback_revision
+        if entry is not None and entry.revision == self.head_revision and not is_rolled_back:
             return None
         error = AppendFencedError(f"ledger writer_id={self._writer_id} was fenced at sequence={head.sequence}")
         if entry is not None:

@@ -22,7 +22,7 @@ from shardex.errors import TooLargeError, UnavailableError
 from shardex.ledger.accounts import Account
 from shardex.ledger.state import LedgerState
 from shardex.registry.registry import create_dispute_table
-from shardex.store.interface import Selector, Snapshot, Store
+from shardex.store.interface import ROLLBACK_KEY, Selector, Snapshot, Store
 from shardex.store.table import Table, Transaction
 
 logger = logging.getLogger(__name__)
@@ -60,6 +60,7 @@ class Settler:
         self._state: LedgerState | None = None  # Equal to the checkpoint at `_summary_revision`.
         self._stored_values: dict[str, bytes] = {}
         self._summary_revision = -1
+        self._rollback_revision = 0  # Of ROLLBACK_KEY. After a rollback, `_summary_revision` can recur.
         self._summary_changed_at_s = self._idle_at_s = self._paused_until_s = 0.0
         self._unrefunded_member_ids: set[str] = set()
         self._payer_ids: list[str] = []  # Of the checkpoint that `_unrefunded_member_ids` is from.
@@ -93,7 +94,7 @@ class Settler:
 
     async def _run_round(self, max_size_bytes: int) -> bool:
         """Apply batches until they total `max_size_bytes`, and return whether any remain."""
-        roots = Selector(layout.SUMMARY_KEY), Selector(layout.ARCHIVE_KEY)
+        roots = Selector(layout.SUMMARY_KEY), Selector(layout.ARCHIVE_KEY), Selector(ROLLBACK_KEY)
         snapshot = await self._store.read(HEADS_SELECTOR, *roots)
         await self._convictions.refresh()
         if self._suspended_member_ids:
@@ -154,6 +155,9 @@ class Settler:
         now_s = get_monotonic_s()
         summary = layout.decode_entry(snapshot, layout.SUMMARY_KEY, layout.Summary)
         summary_revision = layout.get_revision(snapshot, layout.SUMMARY_KEY)
+        if (rollback_revision := layout.get_revision(snapshot, ROLLBACK_KEY)) != self._rollback_revision:
+            self._rollback_revision, self._summary_revision = rollback_revision, -1
+            self._refunds, self._unrefunded_member_ids = {}, set()
         if summary_revision != self._summary_revision:
             self._state, self._summary_revision, self._summary_changed_at_s = None, summary_revision, now_s
         self.is_leader = summary.settler_id in (self._settler_id, "")
@@ -187,7 +191,7 @@ class Settler:
 
     async def _write_checkpoint(self, state: LedgerState, transaction: Transaction) -> None:
         values = encode_state(state, self._settler_id, len(self._convictions.rows))
-        transaction.conditions[layout.SUMMARY_KEY] = self._summary_revision
+        transaction.conditions |= {layout.SUMMARY_KEY: self._summary_revision, ROLLBACK_KEY: self._rollback_revision}
         puts = select_writes(values, self._stored_values)
         transaction.puts |= puts
         transaction.puts[layout.SUMMARY_KEY] = values[layout.SUMMARY_KEY]

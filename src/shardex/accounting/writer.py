@@ -68,6 +68,7 @@ class _QueuedRequest:
     record: RequestRecord
     future: asyncio.Future[int] | None
     is_sent: asyncio.Future[bool | None] | None = None  # Of a provisional record.
+    reservation: Reservation | None = None
     revision: int = 0  # Once it is durable.
     funding_task: asyncio.Task[Reservation | None] | None = None  # Reserves the record's cost again after a fence.
 
@@ -179,7 +180,9 @@ class LedgerWriter:
         self._appender.require_writable()
         if len(self._queue) + len(self._unfunded_queue) >= MAX_QUEUED_REQUEST_COUNT:
             raise OverloadedError(f"{MAX_QUEUED_REQUEST_COUNT} requests are waiting for the ledger store")
-        return await self._allowances.reserve(account_id, credit)
+        reservation = await self._allowances.reserve(account_id, credit)
+        reservation.rollback_count = self._appender.rollback_count
+        return reservation
 
     def release(self, reservation: Reservation) -> None:
         """Free `reservation`, unless it was already committed or released."""
@@ -210,9 +213,9 @@ class LedgerWriter:
         # The records of one request must stay in order.
         if is_funded and all(each.record.request_id != record.request_id for each in self._unfunded_queue):
             self._allowances.charge_request(record)
-            self._queue.append(_QueuedRequest(record, future, is_sent))
+            self._queue.append(_QueuedRequest(record, future, is_sent, reservation))
         else:
-            self._unfunded_queue.append(_QueuedRequest(record, future, is_sent))
+            self._unfunded_queue.append(_QueuedRequest(record, future, is_sent, reservation))
         return await future
 
     def get_failure_duration_s(self) -> float:
@@ -413,6 +416,8 @@ class LedgerWriter:
             job_count += len(queued.record.jobs) or 1
             if job_count > MAX_BATCH_JOB_COUNT:
                 break
+            if queued.reservation and queued.reservation.rollback_count != self._appender.rollback_count:
+                queued.record.prior_revision = 0  # The store may have lost any earlier record of this request.
             batch.requests.append(queued.record)
         entries = self._appender.open_checks.entries
         batch.carried_checks = self._select_carried_checks()
