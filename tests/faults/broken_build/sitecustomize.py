@@ -96,7 +96,8 @@ def acknowledge_before_commit():
         await commit(writer, record, None)
 
     async def return_at_once(writer, record, reservation, is_sent=None):
-        if any(job.disposition.opens_check for job in record.jobs):  # A resolution must follow its commit.
+        # A resolution must follow its commit, and a request's records must stay in order.
+        if record.is_interim or any(job.disposition.opens_check for job in record.jobs):
             return await commit(writer, record, reservation, is_sent)
         start_task(commit_later(writer, record))
         return 0
