@@ -11,6 +11,7 @@ from shardex.coordinator.placement.service import PlacementService
 from shardex.errors import UnauthorizedError
 from shardex.gateway.api.model_routes import ModelRoutes
 from shardex.manifest.signing import sign_manifest
+from shardex.node.messages import PublishManifest
 from shardex.node.runtime import create_service_record
 from shardex.registry.manifest_use import MAX_AGE_S, ManifestUseRecord, open_use_table
 from shardex.registry.records import BlockId, MemberRecord
@@ -103,3 +104,15 @@ async def test_republished_name_resolves_whichever_mirror_is_refreshed_first(pla
     await node.registry.publish(third, is_immediate)
     await registry.models.refresh()
     assert registry.get_model(first.content.name) == third
+
+
+@pytest.mark.parametrize("holder_count", [3, 4])
+async def test_third_version_replaces_the_one_that_does_not_answer(plane, republished, holder_count):
+    node, (first, second, third) = republished
+    await plane.stop_node("coordinator-0")
+    for index in range(holder_count):
+        block = BlockId(second.manifest_id, index)
+        await node.registry.members.put(str(index), MemberRecord(CAPACITY, 0, block, (), (block,), is_online=True))
+    service = catalog.CatalogService(mock.Mock(), node.registry)
+    connection, request = mock.Mock(peer_id=third.content.signer_id), PublishManifest(third.signed)
+    assert await service._publish_manifest(connection, request) == (second if holder_count == 4 else first).manifest_id

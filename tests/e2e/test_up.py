@@ -173,3 +173,19 @@ def test_revoked_weights_stay_out_although_their_manifest_id_changes(tmp_path, i
         assert "--allow-revoked-weights" in run_shardex("publish", model_directory, *option, expected_status=1)
         run_shardex("publish", model_directory, "--allow-revoked-weights", *option)
         run_shardex("publish", model_directory, "--credit-per-token", "2", *option)
+
+
+async def test_resuming_keeps_a_republished_name_and_replaces_a_revoked_service(tmp_path):
+    directories, data_directory = [tmp_path / "model", tmp_path / "next"], tmp_path / "co-op"
+    for seed, directory in zip((0, 5), directories, strict=True):
+        write_standin(directory, "tiny", seed)
+    with run_up_command(data_directory, "--model", directories[0], "--members", "4") as first:
+        option, model = ("--cluster", first.cluster_path), first.description.models[0]
+        (gateway_id,) = (node.id for node in first.description.nodes if node.role == Role.GATEWAY)
+        run_shardex("publish", directories[1], "--name", model.name, "--immediate", *option)
+        run_shardex("revoke", "--service", gateway_id, *option)
+    with run_up_command(data_directory) as second:
+        assert gateway_id not in {node.id for node in second.description.nodes}
+        async with create_client(second.description) as client:
+            response = await client.post_json("/v1/completions", BODY | {"model": model.name})
+        assert response["shardex"]["manifest_id"] != model.manifest_id

@@ -110,6 +110,14 @@ def test_manifest_of_an_earlier_release_keeps_its_id_and_its_weights_still_match
     assert pack_manifest(tmp_path, previous=previous).content.architecture == current.architecture
 
 
+def test_manifest_of_an_earlier_release_keeps_its_id_with_a_yarn_draft_model(tmp_path):
+    write_checkpoint(tmp_path, create_config("llama", rope_scaling=dict(YARN)))
+    current = pack_manifest(tmp_path, draft_directory=tmp_path).content
+    draft = replace(current.draft_model, architecture=replace(current.draft_model.architecture, context_length=512))
+    previous = replace(current, draft_model=draft)
+    assert pack_manifest(tmp_path, draft_directory=tmp_path, previous=previous).content == previous != current
+
+
 @pytest.mark.parametrize("rms", [1e-40, 1e-33, 1e-26, 1e-24, 1.0])
 def test_token_of_a_nearly_tied_tiny_state_does_not_depend_on_drift(tmp_path, rms):
     model = write_checkpoint(tmp_path, create_config("llama", rms_norm_eps=1e-5))

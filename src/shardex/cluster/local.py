@@ -28,8 +28,9 @@ from shardex.cluster.members import list_member_settings, needs_invitation, star
 from shardex.cluster.operator import Operator
 from shardex.cluster.options import LocalClusterOptions, save_options
 from shardex.cluster.processes import NodeGroup, PortAllocator, open_node_group
+from shardex.cluster.published_models import PublishedModels
 from shardex.cluster.readiness import find_unmet_condition, find_unreached_service
-from shardex.cluster.services import OPERATOR_DIRECTORY_NAME, provision_services, start_store
+from shardex.cluster.services import OPERATOR_DIRECTORY_NAME, provision_services, replace_revoked_services, start_store
 from shardex.coordinator.placement.model import MIN_HOLDER_COUNT
 from shardex.errors import InvalidInputError, RevokedError, UnavailableError
 from shardex.model.hub import resolve_model_directory
@@ -115,6 +116,7 @@ class LocalCluster:
             await asyncio.sleep(max(_POLL_INTERVAL_S, now_s - started_at_s))
 
     async def _start(self, services: dict[Path, ServiceRecord], model_directories: dict[str, Path]) -> None:
+        services = replace_revoked_services(self.operator, self.registry, services)
         await self._initialize_store(list(services.values()))
         for directory, service in services.items():
             self._group.start_node(service.address.node_id, service.role, directory)
@@ -162,18 +164,17 @@ class LocalCluster:
         async with open_node(await provision_publisher(self.operator, self.registry, directory), directory) as node:
             await self.registry.refresh()
             logger.info("Publishing %d model(s)", len(model_directories))
+            published = PublishedModels(self.options.data_directory, self.registry, node)
             results = await asyncio.gather(
-                *(self._publish_model(node, name, path) for name, path in model_directories.items())
+                *(self._publish_model(node, published, name, path) for name, path in model_directories.items())
             )
         self.description.models = [model for model in results if model]
         await self.registry.refresh()
 
-    async def _publish_model(self, node: Node, name: str, directory: Path) -> ModelDescription | None:
+    async def _publish_model(
+        self, node: Node, published: PublishedModels, name: str, directory: Path
+    ) -> ModelDescription | None:
         previous = self.registry.get_model(name)
-        stored_manifests = filter(None, map(self.registry.get_manifest, self.registry.manifests.rows))
-        if previous is None and any(manifest.content.name == name for manifest in stored_manifests):
-            logger.warning("Not serving %s: it was unpublished; `shardex publish` publishes it again", name)
-            return None
         # Another contract would give another manifest.
         wire_dtype = previous.content.contract.wire_dtype if previous else None
         options = PackingOptions(
@@ -186,11 +187,15 @@ class LocalCluster:
                 resolve_model_directory, self.options.get_model_source(self.options.draft_model)
             )
             options = options._replace(draft_directory=draft_directory)
+        if reason := await published.find_skip_reason(name, directory, options):
+            logger.warning("Not serving %s as %s: %s; `shardex publish` publishes it again", directory, name, reason)
+            return None
         try:
             manifest = await publish_model(node, directory, name, options, is_immediate=True)
         except RevokedError as error:
             logger.warning("Not serving %s: %s", name, error)
             return None
+        published.record_manifest(manifest)
         return ModelDescription(name, manifest.manifest_id, str(directory), manifest.content.signer_id)
 
     def _count_members(self) -> int:

@@ -1,5 +1,6 @@
 """Sets up and starts the trusted nodes of a local co-op."""
 
+import logging
 from pathlib import Path
 from typing import Any
 
@@ -9,13 +10,18 @@ from shardex.cluster.options import LocalClusterOptions
 from shardex.cluster.processes import LOOPBACK_HOST, NodeGroup, PortAllocator
 from shardex.errors import InvalidInputError
 from shardex.node.config import CONFIG_FILE_NAME, create_config, format_address, read_config_file
+from shardex.node.directory import NodeDirectory
 from shardex.node.runtime import create_service_record
 from shardex.registry.records import ServiceRecord
+from shardex.registry.registry import Registry
 from shardex.store.server.config import CLUSTER_SIZE, StoreNodeAddress
 from shardex.store.server.process import find_etcd
 from shardex.store.server.provisioning import create_store_cluster, load_store_cluster
 from shardex.transport.messages import NodeAddress
 from shardex.trust.identity import Role
+from shardex.trust.revocation import Revocation, RevocationKind
+
+logger = logging.getLogger(__name__)
 
 OPERATOR_DIRECTORY_NAME = "operator"
 
@@ -70,12 +76,25 @@ def provision_services(
         if role == Role.COORDINATOR
     ]
     operator = Operator.create(options.data_directory / OPERATOR_DIRECTORY_NAME, coordinators, store_url)
-    services = {}
-    for role, directory, settings in plans:
-        node_id, config = operator.provision_node(directory, role, settings)
-        address = NodeAddress(node_id, config.get_advertised_host(), config.listen_port)
-        services[directory] = create_service_record(config, address)
-    return operator, services
+    return operator, {path: _provision_service(operator, path, role, settings) for role, path, settings in plans}
+
+
+def replace_revoked_services(
+    operator: Operator, registry: Registry, services: dict[Path, ServiceRecord]
+) -> dict[Path, ServiceRecord]:
+    """Return `services`, with a new identity for each revoked one, which could not start."""
+    replacements = {}
+    for directory, service in services.items():
+        if registry.has_revocation(Revocation(RevocationKind.SERVICE, service.address.node_id)):
+            logger.warning("%s was revoked; creating a new identity", directory.name)
+            NodeDirectory(directory).identity_path.unlink()
+            replacements[directory] = _provision_service(operator, directory, service.role, {})
+    return services | replacements
+
+
+def _provision_service(operator: Operator, directory: Path, role: Role, settings: dict[str, Any]) -> ServiceRecord:
+    node_id, config = operator.provision_node(directory, role, settings)
+    return create_service_record(config, NodeAddress(node_id, config.get_advertised_host(), config.listen_port))
 
 
 def _read_saved_config(directory: Path) -> dict[str, Any]:

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from shardex.clock import get_monotonic_s
 from shardex.errors import NotFoundError, UnauthorizedError
-from shardex.manifest.schema import SignedManifest
+from shardex.manifest.schema import SignedManifest, VerifiedManifest
 from shardex.manifest.signing import verify_manifest
 from shardex.node.messages import GetManifest, ListReplicas, PublishManifest, ResolveModel, UnpublishModel
 from shardex.registry.coverage import Coverage
@@ -55,10 +55,9 @@ class CatalogService:
         registry = self._registry
         if not model.previous_manifest_id or not (manifest := registry.get_unrevoked_manifest(model.manifest_id)):
             return None
-        self._coverage.refresh()
-        if not (previous := registry.get_previous_manifest(model)) or self._coverage.find_cells(manifest):
+        if not (previous := registry.get_previous_manifest(model)) or self._is_servable(manifest):
             return RETIREMENT_DELAY_S
-        if self._coverage.find_cells(previous):
+        if self._is_servable(previous):
             return None
         blocks = {member.block for member in registry.members.rows.values() if member.is_admitted}
         has_holders = all(
@@ -93,7 +92,12 @@ class CatalogService:
         manifest = verify_manifest(request.signed)
         if manifest.content.signer_id != connection.peer_id:
             raise UnauthorizedError(f"signer_id={manifest.content.signer_id} is not the caller {connection.peer_id}")
-        return await self._registry.publish(manifest, request.is_immediate)
+        await self._registry.members.refresh()
+        return await self._registry.publish(manifest, request.is_immediate, self._is_servable)
+
+    def _is_servable(self, manifest: VerifiedManifest) -> bool:
+        self._coverage.refresh()
+        return bool(self._coverage.find_cells(manifest))
 
     async def _unpublish_model(self, connection: Connection, request: UnpublishModel) -> None:
         await self._registry.unpublish(request.name, connection.peer_id)

@@ -129,6 +129,14 @@ def pack_model(
     )
     if (previous := options.previous) and _list_defining_files(previous) == _list_defining_files(manifest):
         manifest = msgspec.structs.replace(manifest, architecture=previous.architecture, contract=previous.contract)
+    earlier_draft, draft = previous and previous.draft_model, manifest.draft_model
+    if (
+        earlier_draft
+        and draft
+        and earlier_draft.file == draft.file
+        and _is_same_except_context(earlier_draft.architecture, draft.architecture)
+    ):
+        manifest = msgspec.structs.replace(manifest, draft_model=earlier_draft)
     return PackedModel(sign_manifest(manifest, identity), files, leaves)
 
 
@@ -137,11 +145,7 @@ def read_block_file(directory: Path, manifest: Manifest, block_index: int) -> me
     block = manifest.blocks[block_index]
     checkpoint = open_checkpoint(directory)
     error = VerificationError(f"{directory} does not hold the weights of block_index={block_index} of the manifest")
-    architecture = checkpoint.config.architecture
-    # Earlier releases derived a shorter context from the same config.json, and with it the window.
-    if architecture != msgspec.structs.replace(
-        manifest.architecture, context_length=architecture.context_length, window=architecture.window
-    ):
+    if not _is_same_except_context(manifest.architecture, checkpoint.config.architecture):
         raise error
     file = _create_block_file(checkpoint, range(block.start_layer, block.stop_layer), manifest.contract)
     if file.size_bytes != block.file.size_bytes:
@@ -158,6 +162,11 @@ def read_block_file(directory: Path, manifest: Manifest, block_index: int) -> me
         ):
             raise error
     return content
+
+
+def _is_same_except_context(earlier: Architecture, current: Architecture) -> bool:
+    """Earlier releases derived a shorter context from the same config.json, and with it the window."""
+    return current == msgspec.structs.replace(earlier, context_length=current.context_length, window=current.window)
 
 
 def _list_defining_files(manifest: Manifest) -> list[FileEntry]:

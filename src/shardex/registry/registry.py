@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from collections.abc import Callable
 from typing import Any
 
 from msgspec.structs import replace
@@ -154,10 +155,16 @@ class Registry:
             Revocation(RevocationKind.SIGNER, model.signer_id)
         )
 
-    async def publish(self, manifest: VerifiedManifest, is_immediate: bool = False) -> str:
+    async def publish(
+        self,
+        manifest: VerifiedManifest,
+        is_immediate: bool = False,
+        is_servable: Callable[[VerifiedManifest], bool] = lambda _: False,
+    ) -> str:
         """Store `manifest` and make its name refer to it. A name belongs to its signer until that is revoked.
 
         Return the ID of the manifest that answers until this one is servable, or "". `is_immediate` keeps none.
+        Of a moving name's two manifests, that is the later one if it `is_servable`.
         """
         name = manifest.content.name
         model = ModelRecord(manifest.manifest_id, manifest.content.signer_id, time.time())
@@ -176,7 +183,8 @@ class Registry:
                 raise UnauthorizedError(f"model name={name!r} belongs to signer_id={current.signer_id}")
             if current.manifest_id == model.manifest_id:
                 return replace(current, previous_manifest_id="") if is_immediate else None
-            previous = self.get_previous_manifest(current) or self.get_unrevoked_manifest(current.manifest_id)
+            latest = self.get_unrevoked_manifest(current.manifest_id)
+            previous = latest if latest and is_servable(latest) else self.get_previous_manifest(current) or latest
             if is_immediate or previous is None or previous.manifest_id == model.manifest_id:
                 return model
             return replace(model, previous_manifest_id=previous.manifest_id)
