@@ -17,8 +17,7 @@ end at each compaction.
 another from replacing it. That was found by reading; a run with such a gateway and coordinator showed no stall. After a failed confirmation, a client now sends no write until two nodes answer
 (`test_client_that_reaches_one_node_stops_writing`).
 
-**Remains.** Reads are not confirmed. Until the next comparison, the damaged node can answer one with the wrong revision, or with a value that
-only it has applied or missed.
+**Reads** were [confirmed later](bug-damaged-revision-answers-read.md).
 
 **Cost.** One more linearizable read per transaction; its latency was not measured. A client that reaches only one of several voters cannot
 write, as if it reached none.

@@ -1,19 +1,23 @@
 """Real store nodes with a disk that is corrupt, or from another store."""
 
+import asyncio
+import contextlib
 import re
+from unittest import mock
 
 import pytest
 from aetcd import rpc
 
 from shardex.errors import UnavailableError, VerificationError
-from shardex.store import checksums
-from shardex.store.etcd import EtcdStore, _decode_write, create_put_operation, open_channel
+from shardex.store import checksums, etcd
+from shardex.store.etcd import EtcdStore, _decode_write, create_comparison, create_put_operation, open_channel
 from shardex.store.etcd_database import EtcdDatabase
 from shardex.store.interface import ROLLBACK_KEY, Selector
 from shardex.store.server import inspection
 from shardex.store.server.guard import DiskSummary
 from shardex.transport.dispatcher import Dispatcher
 from tests.store.test_etcd_faults import cluster, copy_disk, damage_disk, read_keys, wait_for_log, write_key
+from tests.support import wait_until
 
 __all__ = ["cluster"]
 
@@ -163,19 +167,81 @@ async def test_damaged_revision_on_one_node_does_not_decide_a_transaction(cluste
     assert await read_value(cluster, 1) == expected_entry[0]
 
 
-@pytest.mark.xfail(
-    raises=AssertionError, reason="damaged-revision-answers-read: no second node confirms a read between comparisons"
-)
 async def test_damaged_revision_on_one_node_is_not_read(cluster):
     await write_value(cluster)
     store = cluster.open_store(timeout_s=60)
     revision = (await store.read(Selector("balance"))).entries["balance"].revision
     records = [b"balance\x10%c\x18%c" % (revision, each) for each in (revision, revision ^ 1)]
     await flip_bit_of_running_node(cluster, 0, *records)
-    store._preferred_index = 0
-    entries = (await store.read(Selector("balance"))).entries
+    for confirming_index in (1, 2):
+        store._preferred_index, store._confirming_index = 0, confirming_index
+        assert (await store.read(Selector("balance"))).entries == {"balance": (VALUE, revision)}
     await store.close()
-    assert entries == {"balance": (VALUE, revision)}
+
+
+@pytest.mark.parametrize("is_applied_by_damaged_node", [True, False])
+async def test_state_of_a_diverged_node_is_not_read_watched_or_exported(
+    cluster, is_applied_by_damaged_node, monkeypatch
+):
+    watch_node, node_events = etcd._watch_node, []
+
+    async def record_events(*arguments):
+        async for event in watch_node(*arguments):
+            node_events.append(event)
+            yield event
+
+    monkeypatch.setattr(etcd, "_watch_node", record_events)
+    await write_value(cluster)
+    store = cluster.open_store(timeout_s=60)
+    revision = (await store.read(Selector("balance"))).entries["balance"].revision
+    records = [b"balance\x10%c\x18%c" % (revision, each) for each in (revision, revision ^ 1)]
+    await flip_bit_of_running_node(cluster, 0, *records)
+    store._preferred_index = 0
+    async with asyncio.timeout(60), contextlib.aclosing(store.watch_prefixes(["grant"])) as writes:
+        assert await anext(writes) is None
+        await wait_until(lambda: node_events.count(True) == 3)
+        # The other branch writes nothing, so node 0 is also one revision ahead of its peers, or behind them.
+        transaction = rpc.TxnRequest(
+            compare=[create_comparison(b"balance", revision ^ is_applied_by_damaged_node)],
+            success=[create_put_operation(b"grant", b"1")],
+        )
+        await store._stubs[0].Txn(transaction, timeout=60)
+        await rpc.MaintenanceStub(store._channels[0]).Hash(rpc.HashRequest(), timeout=60)  # Commits to the file.
+        flip_bit(get_database_path(cluster, 0), *reversed(records))  # As if the record were replaced and compacted.
+        expected_keys = {"balance", "later"} | (set() if is_applied_by_damaged_node else {"grant"})
+        for confirming_index in (1, 2):
+            store._preferred_index, store._confirming_index = 0, confirming_index
+            assert (await store.read(Selector("", is_prefix=True))).entries.keys() == expected_keys
+        await store._stubs[1].Txn(rpc.TxnRequest(success=[create_put_operation(b"grant", b"2")]), timeout=60)
+        write = await anext(write async for write in writes if write)
+        assert write.puts.entries["grant"].value == (b"2" if is_applied_by_damaged_node else b"1")
+    expected_entries = (await store.read(Selector("", is_prefix=True))).entries
+    store._preferred_index, store._confirming_index = 0, 1
+    store.read = mock.AsyncMock()  # It would select other nodes than 0.
+    async with store.export_entries(cluster.directory) as export:
+        assert dict(export.entries) == expected_entries
+    await store.close()
+
+
+@pytest.mark.parametrize("fault", ["kill", "suspend"])
+async def test_reads_watches_and_exports_continue_without_one_node(cluster, fault):
+    await write_value(cluster)
+    follower = (await cluster.find_leader() + 1) % 3
+    cluster.get_etcd_processes(follower)[0].suspend()
+    if fault == "kill":
+        cluster.kill_nodes(follower)
+    store = cluster.open_store(timeout_s=15)
+    store._preferred_index, store._confirming_index = follower, (follower + 1) % 3
+    async with asyncio.timeout(60), contextlib.aclosing(store.watch_prefixes(["balance"])) as writes:
+        assert (await store.read(Selector("balance"))).entries["balance"].value == VALUE
+        assert follower not in (store._preferred_index, store._confirming_index)
+        async for write in writes:
+            if write:
+                break
+            await store.transact({}, {"balance": b"new"})
+    async with store.export_entries(cluster.directory) as export:
+        assert dict(export.entries)["balance"].value == write.puts.entries["balance"].value == b"new"
+    await store.close()
 
 
 async def test_client_that_reaches_one_node_stops_writing(shared_etcd_cluster, etcd_store, monkeypatch):
@@ -262,3 +328,9 @@ async def test_sole_voter_acknowledges_a_write_alone(cluster):
     cluster.start_nodes(0, arguments=["--override-guard", "reset-membership"])
     await write_key(cluster, "later")
     assert {"earlier", "later"} <= await read_keys(cluster, 0)
+    store = cluster.open_store(timeout_s=60)
+    for _ in range(2):  # The second read starts at the known voter.
+        assert (await store.read(Selector("later"))).entries
+    async with store.export_entries(cluster.directory) as export:
+        assert "later" in dict(export.entries)
+    await store.close()

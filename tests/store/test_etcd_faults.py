@@ -238,7 +238,7 @@ async def test_quota_refuses_writes_until_an_exempt_client_frees_space(tmp_path)
 
 
 async def test_burst_of_calls_is_queued_instead_of_sent_at_once(etcd_store, monkeypatch):
-    send, running_calls, running_counts = EtcdStore._send, set(), []
+    send, running_calls, running_counts = EtcdStore._read_confirmed, set(), []
 
     async def count_running_calls(*arguments):
         running_calls.add(asyncio.current_task())
@@ -248,6 +248,6 @@ async def test_burst_of_calls_is_queued_instead_of_sent_at_once(etcd_store, monk
         finally:
             running_calls.remove(asyncio.current_task())
 
-    monkeypatch.setattr(EtcdStore, "_send", count_running_calls)
+    monkeypatch.setattr(EtcdStore, "_read_confirmed", count_running_calls)
     await asyncio.gather(*(etcd_store.read() for _ in range(200)))
     assert max(running_counts) == MAX_CONCURRENT_READ_COUNT

@@ -4,7 +4,8 @@ A request that is not answered soon is also sent to the next node, and the first
 therefore reach etcd several times, late and in any order. To apply it at most once, each copy is conditional on the
 revision of a sequence key that only this client writes, and the copy that runs records its outcome in that key.
 An answer with a value that fails its checksum counts as that node's failure. No checksum covers a revision, and each
-node evaluates conditions on its own disk, so an outcome counts only once two nodes have recorded it.
+node evaluates conditions on its own disk, so a read, a watched write, an export and a transaction's outcome each count
+only once two nodes agree.
 """
 
 import asyncio
@@ -31,8 +32,9 @@ from shardex.store.checksums import (
     remove_checksum,
     verify_pair,
 )
+from shardex.store.confirmed_watch import NodeWatch, merge_watches
 from shardex.store.credentials import StoreCredentials
-from shardex.store.etcd_database import download_database
+from shardex.store.etcd_database import download_confirmed_database
 from shardex.store.interface import Entry, Export, Selector, Snapshot, Write, get_key_range, validate_transaction
 
 logger = logging.getLogger(__name__)
@@ -105,19 +107,12 @@ class EtcdStore:
             self._idle_sequences.put_nowait(_Sequence(SEQUENCE_KEY_PREFIX + os.urandom(16)))
 
     async def read(self, *selectors: Selector) -> Snapshot:
-        # etcd orders a transaction as a linearizable read only if it has a range.
-        operations = [_create_range_operation(selector) for selector in selectors or [Selector("")]]
         await self._wait_for_turn(self._read_slots.acquire())
         try:
-            _, response = await self._send(rpc.TxnRequest(success=operations), self._get_deadline_s())
+            # etcd orders a transaction as a linearizable read only if it has a range.
+            return await self._read_confirmed(selectors or [Selector("")], self._get_deadline_s())
         finally:
             self._read_slots.release()
-        entries = {
-            pair.key.decode(errors="replace"): _decode_entry(pair)
-            for result in response.responses
-            for pair in result.response_range.kvs
-        }
-        return Snapshot(response.header.revision, entries)
 
     async def transact(
         self, conditions: Mapping[str, int], puts: Mapping[str, bytes], deletes: Sequence[str] = ()
@@ -132,43 +127,33 @@ class EtcdStore:
         finally:
             self._idle_sequences.put_nowait(sequence)
 
-    async def watch_prefixes(self, prefixes: Sequence[str]) -> AsyncIterator[Write | None]:
+    def watch_prefixes(self, prefixes: Sequence[str]) -> AsyncIterator[Write | None]:
         requests = list(map(_create_watch_request, prefixes))
-        while True:
-            with contextlib.suppress(grpc.aio.AioRpcError):
-                stub = rpc.WatchStub(self._channels[self._preferred_index])
-                call = stub.Watch(iter(requests), metadata=REQUIRE_LEADER)
-                async for response in call:
-                    if response.canceled:  # The watch fell behind a compaction.
-                        call.cancel()
-                        break
-                    if response.created:
-                        yield None
-                    for revision, events in itertools.groupby(response.events, lambda event: event.kv.mod_revision):
-                        yield _decode_write(revision, list(events))
-            yield None  # The caller's read then selects a node that works.
-            await asyncio.sleep(_WATCH_RETRY_DELAY_S)
+        return merge_watches([_watch_node(channel, requests) for channel in self._channels])
 
     @contextlib.asynccontextmanager
     async def export_entries(self, scratch_directory: Path) -> AsyncIterator[Export]:
         # Compaction ends a revision after 5 s, and a response is limited to 2 GiB, so ranges cannot read a large store.
-        await self.read()  # Selects a node that answers.
+        await self.read()  # Selects two nodes that answer, or the only voter.
+        groups = [tuple({self._preferred_index, self._confirming_index})]
+        groups += [pair for pair in itertools.combinations(range(len(self._channels)), 2) if {*pair} != {*groups[0]}]
         failures = []
-        for offset in range(len(self._channels)):
-            index = (self._preferred_index + offset) % len(self._channels)
+        for indexes in groups:
+            channels = [self._channels[index] for index in indexes]
             async with contextlib.AsyncExitStack() as resources:
                 try:
-                    await read_store_id(self._channels[index], self._timeout_s)
-                    download = download_database(self._channels[index], scratch_directory)
+                    revision = max([(await read_store_id(channel, self._timeout_s))[1] for channel in channels])
+                    await read_store_id(channels[0], self._timeout_s)  # Waits until it has applied `revision`.
+                    download = download_confirmed_database(channels, scratch_directory, revision)
                     database = await resources.enter_async_context(download)
                 except (grpc.aio.AioRpcError, VerificationError) as error:
                     reason = error if isinstance(error, VerificationError) else error.details()
-                    failures.append(f"{self._addresses[index]}: {reason}")
+                    failures.append(f"{' and '.join(self._addresses[index] for index in indexes)}: {reason}")
                     continue
                 pairs = (pair for pair in database.iterate_pairs() if pair.key >= b" ")
                 yield Export(database.revision, ((pair.key.decode(), _decode_entry(pair)) for pair in pairs))
                 return
-        raise UnavailableError(f"no store node supplied an intact copy: {'; '.join(failures)}")
+        raise UnavailableError(f"no two store nodes supplied equal, intact copies: {'; '.join(failures)}")
 
     async def close(self) -> None:
         for channel in self._channels:
@@ -181,6 +166,71 @@ class EtcdStore:
                 return await acquisition
         except TimeoutError:
             raise UnavailableError(f"store call was queued for {self._timeout_s} s behind earlier calls") from None
+
+    async def _read_confirmed(self, selectors: Sequence[Selector], deadline_s: float) -> Snapshot:
+        """Return entries that two nodes hold at the later of their current revisions.
+
+        A damaged node may have missed a write, so the earlier revision could be stale on both.
+        """
+        snapshots: dict[int, Snapshot] = {}  # By node index, the latest answer last.
+
+        async def read_and_compare(index: int, timeout_s: float) -> tuple[int, Snapshot] | str:
+            if snapshots.keys() == {index}:
+                is_sole_voter = await self._is_sole_voter(index, timeout_s)
+                return (index, snapshots[index]) if is_sole_voter else "no second node confirms"
+            snapshot = await self._read_node(index, selectors, 0, timeout_s)
+            if isinstance(snapshot, str):
+                return snapshot
+            snapshots.pop(index, None)
+            other_answers, snapshots[index] = list(snapshots.items()), snapshot
+            if not other_answers:
+                was_sole_voter = index == self._preferred_index == self._confirming_index
+                if len(self._stubs) == 1 or (was_sole_voter and await self._is_sole_voter(index, timeout_s)):
+                    return index, snapshot
+                await asyncio.Future()  # The next node's attempt compares; an error here would start a needless third.
+            for other_answer in reversed(other_answers):
+                if confirmed := await self._compare_answers([other_answer, (index, snapshot)], selectors, timeout_s):
+                    return other_answer[0], confirmed
+            return "no two nodes agree on a read"
+
+        pair = self._preferred_index, self._confirming_index
+        first_index = pair[0] if (pair[0] + 1) % len(self._stubs) == pair[1] else pair[1]  # The other follows it.
+        index, (other_index, snapshot) = await self._call_any_node(
+            read_and_compare, first_index, deadline_s, min(2, len(self._stubs))
+        )
+        pair = (index, other_index) if index == self._preferred_index else (other_index, index)
+        self._preferred_index, self._confirming_index = pair
+        return cast(Snapshot, snapshot)
+
+    async def _compare_answers(
+        self, answers: list[tuple[int, Snapshot]], selectors: Sequence[Selector], timeout_s: float
+    ) -> Snapshot | None:
+        """`answers` are two nodes' indexes and snapshots. Return the later snapshot if the other node confirms it."""
+        (index, earlier), (later_index, later) = sorted(answers, key=lambda answer: answer[1].revision)
+        is_same_revision = earlier.revision == later.revision
+        result = earlier if is_same_revision else await self._read_node(index, selectors, later.revision, timeout_s)
+        if isinstance(result, str):
+            return None
+        if result.entries != later.entries:
+            addresses = self._addresses[index], self._addresses[later_index]
+            logger.warning("store nodes %s and %s disagree on a read at revision=%d", *addresses, later.revision)
+            return None
+        return later
+
+    async def _read_node(
+        self, index: int, selectors: Sequence[Selector], revision: int, timeout_s: float
+    ) -> Snapshot | str:
+        """Return one node's entries at `revision` (0: its latest), or the text of the error."""
+        request = rpc.TxnRequest(success=[_create_range_operation(selector, revision) for selector in selectors])
+        response = await self._call_node(index, request, timeout_s)
+        if isinstance(response, str):
+            return response
+        entries = {
+            pair.key.decode(errors="replace"): _decode_entry(pair)
+            for result in response.responses
+            for pair in result.response_range.kvs
+        }
+        return Snapshot(revision or response.header.revision, entries)
 
     async def _transact_once(
         self, sequence: _Sequence, comparisons: list[Any], operations: list[Any], deadline_s: float
@@ -254,9 +304,16 @@ class EtcdStore:
         return self._preferred_index, response
 
     async def _call_any_node(
-        self, call: Callable[[int, float], Coroutine[Any, Any, Any]], index: int, deadline_s: float
+        self,
+        call: Callable[[int, float], Coroutine[Any, Any, Any]],
+        index: int,
+        deadline_s: float,
+        min_attempt_count: int = 1,
     ) -> tuple[int, Any]:
-        """Run `call(index, timeout_s)` on each node in turn, from `index`, until one returns no error text."""
+        """Run `call(index, timeout_s)` on each node in turn, from `index`, until one returns no error text.
+
+        At least `min_attempt_count` calls run at once.
+        """
         loop = asyncio.get_running_loop()
         attempts: dict[asyncio.Task[Any], int] = {}
         error_count, last_error = 0, "timed out"
@@ -264,6 +321,8 @@ class EtcdStore:
             while (remaining_s := deadline_s - loop.time()) > 0:
                 attempts[asyncio.create_task(call(index, remaining_s))] = index
                 index = (index + 1) % len(self._stubs)
+                if len(attempts) < min_attempt_count:
+                    continue
                 delay_s = min(remaining_s, self._timeout_s / MAX_ATTEMPT_COUNT)
                 finished, _ = await asyncio.wait(attempts, timeout=delay_s, return_when=asyncio.FIRST_COMPLETED)
                 for attempt in finished:
@@ -314,11 +373,31 @@ class EtcdStore:
         return asyncio.get_running_loop().time() + self._timeout_s
 
 
-def _create_range_operation(selector: Selector) -> Any:
+async def _watch_node(channel: Any, requests: list[Any]) -> NodeWatch:
+    while True:
+        with contextlib.suppress(grpc.aio.AioRpcError, grpc.aio.UsageError):
+            call, created_count = rpc.WatchStub(channel).Watch(iter(requests), metadata=REQUIRE_LEADER), 0
+            try:
+                async for response in call:
+                    if response.canceled:  # The watch fell behind a compaction.
+                        break
+                    created_count += response.created
+                    if response.created and created_count == len(requests):
+                        yield True
+                    for revision, events in itertools.groupby(response.events, lambda event: event.kv.mod_revision):
+                        yield _decode_write(revision, list(events))
+            finally:
+                call.cancel()
+        yield False
+        await asyncio.sleep(_WATCH_RETRY_DELAY_S)
+
+
+def _create_range_operation(selector: Selector, revision: int) -> Any:
     start_key, end_key = get_key_range(selector)
     request = rpc.RangeRequest(
         key=start_key.encode() or b"\0",
         range_end=end_key.encode() if selector.is_prefix else b"",
+        revision=revision,
         min_mod_revision=selector.min_revision,
         limit=selector.limit,
         keys_only=selector.keys_only,

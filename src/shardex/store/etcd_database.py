@@ -1,9 +1,10 @@
 """The verified content of an etcd database file, at one revision. Memory grows with the keys, not with the values."""
 
+import asyncio
 import shutil
 import tempfile
-from collections.abc import AsyncIterator, Iterator
-from contextlib import asynccontextmanager
+from collections.abc import AsyncIterator, Iterator, Sequence
+from contextlib import AsyncExitStack, asynccontextmanager
 from pathlib import Path
 from typing import IO, Any
 
@@ -96,18 +97,49 @@ def _decode_record(content: bytes) -> Any:
 
 @asynccontextmanager
 async def download_database(
-    channel: Any, directory: Path, revision: int = 0, timeout_s: float | None = None
+    channel: Any, directory: Path, revision: int = 0, timeout_s: float | None = None, copy_count: int = 1
 ) -> AsyncIterator[EtcdDatabase]:
-    """Copy a running node's database to a temporary file in `directory`. Raise AioRpcError if it does not answer."""
+    """Copy a running node's database to a temporary file in `directory`. Raise AioRpcError if it does not answer.
+
+    `directory` must have room for `copy_count` copies.
+    """
     with tempfile.TemporaryFile(dir=directory) as file:
+        free_bytes = shutil.disk_usage(directory).free
         call = rpc.MaintenanceStub(channel).Snapshot(rpc.SnapshotRequest(), timeout=timeout_s)
         try:
             async for response in call:
-                required_bytes = response.remaining_bytes + MIN_FREE_DISK_BYTES
-                if not file.tell() and shutil.disk_usage(directory).free < required_bytes:
+                required_bytes = copy_count * response.remaining_bytes + MIN_FREE_DISK_BYTES
+                if not file.tell() and free_bytes < required_bytes:
                     raise UnavailableError(f"a copy of the store needs free_bytes={required_bytes} in {directory}")
                 file.write(response.blob)
         finally:
             call.cancel()  # An open call keeps etcd from reusing pages.
         file.flush()
         yield await run_in_thread_to_completion(lambda: EtcdDatabase(file, revision))
+
+
+@asynccontextmanager
+async def download_confirmed_database(
+    channels: Sequence[Any], directory: Path, revision: int
+) -> AsyncIterator[EtcdDatabase]:
+    """Like `download_database` from the first of `channels`. Raise VerificationError if another node's differs."""
+    async with AsyncExitStack() as kept_copy:
+        async with AsyncExitStack() as other_copies:
+            # They start together, because compaction soon ends `revision`.
+            downloads = [
+                asyncio.create_task(
+                    (other_copies if index else kept_copy).enter_async_context(
+                        download_database(channel, directory, revision, copy_count=len(channels))
+                    )
+                )
+                for index, channel in enumerate(channels)
+            ]
+            try:
+                digests = {database.digest for database in await asyncio.gather(*downloads)}
+            finally:
+                for download in downloads:
+                    download.cancel()
+                await asyncio.gather(*downloads, return_exceptions=True)
+        if len(digests) > 1:
+            raise VerificationError(f"the copies differ at revision={revision}")
+        yield downloads[0].result()
