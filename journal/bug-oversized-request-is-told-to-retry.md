@@ -17,6 +17,8 @@ random. A default `max_tokens` is not lowered to fit.
 **Faults of the first version,** found by a model-run review: the restart of the only large holder gave 400, another
 cell's large holder was not tried, and a job that waited for one held up its model's route queue for 10 s. Absent
 members now count, the request is forwarded, and smaller jobs overtake it. Each has a test in `tests/gateway` or `tests/api`.
+A later model-run review read that absent members counted for ever, since they keep their blocks. A request that fitted only a member that had left
+for good was then told to retry. They now count for 5 minutes, also after a gateway's start; `tests/gateway/test_directory.py` shows it.
 
 **Test.** `test_request_that_no_member_can_hold_gets_400_before_any_work` in `tests/api/test_capacity.py`;
 `test_job_is_routed_to_the_only_member_that_can_hold_it` in `tests/gateway/test_router.py`. The test in

@@ -7,12 +7,13 @@ import pytest
 
 from shardex.chain.layout import JobSize
 from shardex.errors import OverloadedError, UnavailableError
-from shardex.gateway.admission.control import AdmissionControl
+from shardex.gateway.admission.control import MAX_IDLE_REQUEST_COUNT, AdmissionControl
 from shardex.gateway.admission.schedule import Deadlines
 from shardex.gateway.request import GenerationRequest
 from shardex.gateway.routing.directory import MemberState
 from shardex.gateway.routing.router import MAX_LINK_WAIT_S
 from shardex.gateway.running.chains import (
+    IDLE_WINDOW_TIMEOUT_S,
     MAX_BATCH_INTERVAL_S,
     MAX_OVERLOAD_BATCH_INTERVAL_S,
     MAX_SHORT_OUTPUT_TOKEN_COUNT,
@@ -34,10 +35,11 @@ class FakeAttempt:
 
 
 def create_chains(data_directory, router, is_saturated=False):
-    admission = mock.Mock(is_saturated=is_saturated)
+    admission = mock.Mock(is_saturated=is_saturated, is_idle=False)
     admission.get_reservation().schedule.base_latency_s = 0.0
     admission.compute_route_slack_s.return_value = 0.0
     auditor = mock.Mock(open_attempt=mock.Mock(side_effect=itertools.count()))
+    auditor.replica_prober.unresponsive_ids = set()
     node = mock.Mock(data_directory=data_directory, config=NodeConfig(role=Role.GATEWAY, drafting="off"))
     return Chains(node, mock.Mock(), router, auditor, admission)
 
@@ -78,36 +80,78 @@ async def test_only_the_first_request_of_an_overload_waits_for_a_route(model, tm
     assert durations_s == pytest.approx([NEW_REQUEST_ROUTE_TIMEOUT_S] + [0] * 19, abs=0.01)
 
 
+@pytest.fixture
+def create_full_chains(model, tmp_path, monkeypatch):
+    """Return a function that creates chains whose window is full for `duration_s`, and a function to send requests."""
+    monkeypatch.setattr("shardex.gateway.running.chains.Attempt", FakeAttempt)
+
+    def create(duration_s):
+        loop, request_ids = asyncio.get_running_loop(), itertools.count()
+        free_at_s = loop.time() + duration_s
+
+        def select_route(*_, **__):
+            if loop.time() < free_at_s:
+                raise OverloadedError("lag bound")
+            return mock.Mock(members=[MemberState("member")], linked_by_s=0.0)
+
+        async def send_request(delay_s=0.0, previous_members=(), **options):
+            """Return the time until its attempt started, or the negative time until it was refused."""
+            await asyncio.sleep(delay_s)
+            request = GenerationRequest(str(next(request_ids)), "account", model.manifest, [1] * 16, 1, Sampling())
+            started_at_s = loop.time()
+            chains.admission.admit_request(request, model, 1)
+            try:
+                await chains.start_attempt(model, request, [], previous_members, 0, None, **options)
+            except OverloadedError:
+                return started_at_s - loop.time()
+            finally:
+                chains.admission.release_request(request)
+            return loop.time() - started_at_s
+
+        chains = create_chains(tmp_path, mock.Mock(select_route=select_route))
+        chains.admission = AdmissionControl(Deadlines())
+        return chains, send_request
+
+    return create
+
+
+@pytest.mark.parametrize("previous_members", [(), [MemberState("lost")]], ids=["new", "failover"])
+@pytest.mark.parametrize("duration_s", [1.5, 5, 25])
+@run_in_virtual_time
+async def test_request_on_an_idle_chain_waits_for_a_full_window(create_full_chains, duration_s, previous_members):
+    _, send_request = create_full_chains(duration_s)
+    assert await send_request(previous_members=previous_members) == pytest.approx(duration_s, abs=0.01)
+
+
+@run_in_virtual_time
+async def test_requests_that_wait_for_a_window_do_not_close_their_model(create_full_chains):
+    _, send_request = create_full_chains(20)
+    delays_s = range(0, 20, 2)
+    assert await asyncio.gather(*map(send_request, delays_s)) == pytest.approx([20 - s for s in delays_s], abs=0.01)
+
+
 @pytest.mark.parametrize(
-    "full_duration_s",
-    [
-        1.5,
-        pytest.param(
-            5,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=OverloadedError,
-                reason="window-refusals: a sole holder takes no job while a check of several seconds fills its window",
-            ),
-        ),
-    ],
+    ("request_count", "expected_s"), [(MAX_IDLE_REQUEST_COUNT, 20), (MAX_IDLE_REQUEST_COUNT + 1, -1.7)]
 )
 @run_in_virtual_time
-async def test_request_on_an_idle_chain_waits_for_a_full_window(model, tmp_path, monkeypatch, full_duration_s):
-    monkeypatch.setattr("shardex.gateway.running.chains.Attempt", FakeAttempt)
+async def test_only_an_idle_gateway_waits_past_the_deadline_for_a_window(create_full_chains, request_count, expected_s):
+    _, send_request = create_full_chains(20)
+    durations_s = await asyncio.gather(*(send_request() for _ in range(request_count)))
+    assert durations_s[0] == pytest.approx(expected_s, abs=0.05)
+    assert all(duration_s > -2 for duration_s in durations_s)
+
+
+@run_in_virtual_time
+async def test_wait_for_a_window_ends_at_its_timeout_an_abort_or_an_outage_of_replicas(create_full_chains, monkeypatch):
+    chains, send_request = create_full_chains(math.inf)
+    assert await send_request() == pytest.approx(-IDLE_WINDOW_TIMEOUT_S, abs=0.01)
     loop = asyncio.get_running_loop()
-    free_at_s = loop.time() + full_duration_s
-
-    def select_route(*_, **__):
-        if loop.time() < free_at_s:
-            raise OverloadedError("lag bound")
-        return mock.Mock(members=[MemberState("member")], linked_by_s=0.0)
-
-    chains = create_chains(tmp_path, mock.Mock(select_route=select_route))
-    chains.admission = AdmissionControl(Deadlines())
-    request = GenerationRequest("request", "account", model.manifest, [1] * 16, 1, Sampling())
-    chains.admission.admit_request(request, model, 1)
-    assert (await chains.start_attempt(model, request, [], (), 0, None)).ticket.member_ids == ["member"]
+    aborted_at_s = loop.time() + 5
+    assert await send_request(is_aborted=lambda: loop.time() > aborted_at_s) == pytest.approx(-5, abs=0.01)
+    monkeypatch.setattr("shardex.gateway.running.chains.list_holders", lambda *_: ["first", "second"])
+    chains.auditor.replica_prober.unresponsive_ids = unresponsive_ids = {"first"}
+    loop.call_later(5, unresponsive_ids.add, "second")
+    assert await send_request() == pytest.approx(-5, abs=0.01)
 
 
 @pytest.mark.parametrize("is_failover", [False, True])
@@ -200,20 +244,6 @@ async def test_failover_reserves_no_spool_for_drafts(start_drafting_job):
     assert (await start_drafting_job(1 << 30, [2])).max_rejected_count == 0
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="drafts-refuse-request-that-fits: gateways know no spool's free space"
-)
-async def test_drafts_leave_room_for_a_second_job_that_fits(model, start_drafting_job):
-    limit_bytes = 4 * compute_spool_bytes(model)
-    tickets = [await start_drafting_job(limit_bytes) for _ in range(2)]
-    assert sum(compute_spool_bytes(model, ticket.max_rejected_count) for ticket in tickets) <= limit_bytes
-
-
-@pytest.mark.xfail(
-    strict=True,
-    raises=UnavailableError,
-    reason="failover-outgrows-member-limit: a failover reserves its generated tokens as prompt rows too",
-)
 @run_in_virtual_time
 async def test_job_that_every_member_can_hold_can_fail_over(model, tmp_path, monkeypatch):
     monkeypatch.setattr("shardex.gateway.running.chains.Attempt", FakeAttempt)

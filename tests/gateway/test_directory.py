@@ -4,6 +4,7 @@ from msgspec.structs import replace
 
 from shardex.chain.layout import JobSize
 from shardex.chain.messages import MemberStatus
+from shardex.clock import get_monotonic_s
 from shardex.coordinator.members import _set_capacity
 from shardex.gateway.routing.directory import Directory, MemberState
 from shardex.registry.records import BlockId, Capacity, MemberRecord
@@ -58,7 +59,7 @@ def test_relayed_job_count_doubles_only_while_delays_recur(monkeypatch):
     assert job_counts == [1, 2, 4, 8, 16, 32, 64, 100, 1]
 
 
-def test_absent_member_counts_toward_the_largest_job_until_it_loses_its_block():
+def test_absent_member_counts_toward_the_largest_job_until_it_loses_its_block_or_stays_away():
     block, key, job_size = BlockId("model", 0), ("model", 0), JobSize(100, 100)
     rows = dict.fromkeys(("small", "large"), MemberRecord(Capacity(1, 1), 0, block, admitted_blocks=(block,)))
     registry = mock.Mock(members=mock.Mock(rows=rows), convictions=mock.Mock(rows={}))
@@ -72,5 +73,9 @@ def test_absent_member_counts_toward_the_largest_job_until_it_loses_its_block():
     directory._close_session(large_member.connection)
     assert not directory.is_oversized(key, job_size)
     assert directory.is_oversized(key, JobSize(101, 100))
+    with mock.patch("shardex.gateway.routing.directory.get_monotonic_s", return_value=get_monotonic_s() + 301):
+        assert directory.is_oversized(key, job_size)
+        with mock.patch.object(large_member, "connection", mock.Mock()):  # It is back, and loads its block.
+            assert not directory.is_oversized(key, job_size)
     rows["large"] = MemberRecord(Capacity(1, 1), 0)
     assert directory.is_oversized(key, job_size)

@@ -173,6 +173,20 @@ async def test_tokens_and_evidence_are_those_of_a_plain_job(create_chain, model,
         assert not verdict.is_mismatch
 
 
+@pytest.mark.parametrize("seed", range(12))
+async def test_member_can_stop_the_drafts_of_a_running_job(create_chain, model, expected_ids, seed):
+    generator, index = random.Random(seed), seed % 4
+    relayed_edges = [True, *[generator.random() < 0.3 for _ in range(3)], True]
+    chain = create_chain(lambda: True, 100, relayed_edges)
+    job, stop_count = chain.jobs[index], seed // 4 * 3
+    chain.run_until(lambda: len(chain.token_ids) >= stop_count and generator.random() < 0.02, generator)
+    kept_count = 1000 - job.stop_drafts() // sum(model.layout.row_sizes_bytes[index : index + 2])
+    assert kept_count <= job._rejected_count + 64
+    chain.run_until(lambda: False, generator)
+    assert chain.token_ids == expected_ids
+    assert job._rejected_count <= kept_count
+
+
 def run_until_rollback(chain, index):
     """Return the first rollback step for member `index`, which has not received it."""
     queue = chain.to_member[index]

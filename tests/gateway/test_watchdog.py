@@ -74,8 +74,18 @@ STEADY_PROGRESS = create_progress(50)
 
 @pytest.fixture
 def paced_chain(monkeypatch):
-    """Its prompts fail over as soon as a ping expires."""
+    """Under load, its prompts fail over as soon as a ping expires."""
     monkeypatch.setattr(WaitingAttempt.ticket, "batch_interval_s", 0.06)
+    monkeypatch.setattr(AdmissionControl, "is_idle", False)
+
+
+@pytest.fixture(params=["paced", "unpaced"])
+def margin_s(request):
+    """Run a test on both kinds of chain. Return how much longer than the ping timeout an attempt waits."""
+    if request.param == "unpaced":
+        return 0.75
+    request.getfixturevalue("paced_chain")
+    return 0.0
 
 
 def measure_failover_delays(model, routes, report_progress=STEADY_PROGRESS, timeout_s=5, committed_count=0):
@@ -122,41 +132,36 @@ def test_slow_prefill_that_progresses_does_not_fail_over(model):
     assert measure_failover_delays(model, [[0.001] * BLOCK_COUNT], timeout_s=150) == [None]
 
 
-@pytest.mark.usefixtures("paced_chain")
-def test_attempt_fails_over_only_if_a_member_does_not_answer(model):
+def test_attempt_fails_over_only_if_a_member_does_not_answer(model, margin_s):
     routes = [[0.001] * BLOCK_COUNT, [0.001] * (BLOCK_COUNT - 1) + [10.0]]
     healthy_delay_s, paused_delay_s = measure_failover_delays(model, routes)
     assert healthy_delay_s is None
-    assert 0.4 <= paused_delay_s < 0.55
+    assert 0.4 <= paused_delay_s - margin_s < 0.55
 
 
-@pytest.mark.usefixtures("paced_chain")
-def test_member_whose_answer_follows_an_upload_does_not_fail_over(model, monkeypatch):
+def test_member_whose_answer_follows_an_upload_does_not_fail_over(model, monkeypatch, margin_s):
     monkeypatch.setattr(FakeConnection, "received_at_s", property(lambda _: asyncio.get_running_loop().time() - 0.1))
-    assert measure_failover_delays(model, [[0.001] * (BLOCK_COUNT - 1) + [0.9]]) == [None]
+    assert measure_failover_delays(model, [[0.001] * (BLOCK_COUNT - 1) + [0.9 + margin_s]]) == [None]
 
 
-@pytest.mark.usefixtures("paced_chain")
-def test_ping_timeout_adapts_to_a_minority_of_slow_members(model):
+def test_ping_timeout_adapts_to_a_minority_of_slow_members(model, margin_s):
     routes = [[0.001] * (BLOCK_COUNT - 2) + [0.4] * 2] * 20
     delays_s = measure_failover_delays(model, routes)
-    assert delays_s[0] is not None
+    assert (delays_s[0] is None) == (margin_s > 0)
     assert delays_s[-1] is None
 
 
-@pytest.mark.usefixtures("paced_chain")
-def test_fast_answers_shorten_the_timeout_of_a_ping_sent_after_congestion(model):
+def test_fast_answers_shorten_the_timeout_of_a_ping_sent_after_congestion(model, margin_s):
     routes = [[0.5] * BLOCK_COUNT] * 5 + [[0.001] * 80 + [10.0]]
-    assert measure_failover_delays(model, routes)[-1] < 0.6
+    assert measure_failover_delays(model, routes)[-1] < 0.6 + margin_s
 
 
-@pytest.mark.usefixtures("paced_chain")
-def test_answers_after_an_outage_do_not_delay_the_next_failover(model):
+def test_answers_after_an_outage_do_not_delay_the_next_failover(model, margin_s):
     delays_s = measure_failover_delays(model, [[10.0] * BLOCK_COUNT] * 5)
-    assert max(delays_s) < 0.55
+    assert max(delays_s) < 0.55 + margin_s
 
 
-@pytest.mark.usefixtures("paced_chain")
+@pytest.mark.usefixtures("margin_s")
 def test_ping_timeout_adapts_to_round_trips_of_seconds(model):
     assert measure_failover_delays(model, [[2.5] * BLOCK_COUNT] * 10)[-1] is None
 
@@ -169,6 +174,7 @@ def test_paced_stream_that_is_ahead_of_its_deadlines_outwaits_a_short_pause(mode
     assert 1.5 <= delay_s < 2.6
 
 
+@pytest.mark.usefixtures("paced_chain")
 def test_older_paced_streams_fail_over_later(model, monkeypatch):
     monkeypatch.setattr(WaitingAttempt.ticket, "batch_interval_s", 0.12)
     delays_s = []
@@ -179,7 +185,12 @@ def test_older_paced_streams_fail_over_later(model, monkeypatch):
     assert delays_s == pytest.approx([0.45, 1.25, 3.0], abs=0.1)
 
 
-def test_unpaced_attempt_outwaits_a_member_on_a_busy_machine_but_not_a_paused_one(model):
+@pytest.mark.parametrize(("batch_interval_s", "is_idle"), [(0.0, False), (0.06, True)], ids=["unpaced", "idle"])
+def test_attempt_outwaits_a_member_on_a_busy_machine_but_not_a_paused_one(
+    model, monkeypatch, batch_interval_s, is_idle
+):
+    monkeypatch.setattr(WaitingAttempt.ticket, "batch_interval_s", batch_interval_s)
+    monkeypatch.setattr(AdmissionControl, "is_idle", is_idle)
     routes = [[0.001] * (BLOCK_COUNT - 1) + [delay_s] for delay_s in (10.0, 0.9)]
     paused_delay_s, busy_delay_s = measure_failover_delays(model, routes)
     assert 1.1 <= paused_delay_s < 1.3
@@ -199,7 +210,7 @@ def test_sustained_silence_is_measured_from_the_ping_and_not_from_the_step(model
 @pytest.mark.xfail(
     strict=True,
     raises=AssertionError,
-    reason="busy-volunteer: a paced chain's prompt fails over after one ping timeout",
+    reason="busy-volunteer: under load, a paced chain's prompt fails over after one ping timeout",
 )
 @pytest.mark.usefixtures("paced_chain")
 def test_paced_attempt_outwaits_a_member_on_a_busy_machine(model):

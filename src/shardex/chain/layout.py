@@ -57,17 +57,25 @@ class ChainLayout:
         attention_count = query_count * (position + token_count // 2) * self._attention_counts[block_index]
         return token_count * self.parameter_counts[block_index] + attention_count
 
-    def compute_job_memory_bytes(self, block_index: int, token_count: int, prompt_token_count: int) -> int:
-        """Return the size of a job's full KV cache, and of its prompt, which may arrive before any of it has run."""
-        kv_size_bytes = -(-token_count // PAGE_LENGTH) * PAGE_LENGTH * self._kv_sizes_bytes[block_index]
-        return kv_size_bytes + prompt_token_count * self.row_sizes_bytes[block_index]
+    def compute_job_memory_bytes(self, block_index: int, token_count: int, waiting_count: int) -> int:
+        """Return the peak size of a KV cache of `token_count` positions, of which `waiting_count` may arrive at once.
+
+        A position is either a waiting input row or in the cache. Only the step that is being computed is both.
+        """
+        kv_size_bytes, row_size_bytes = self._kv_sizes_bytes[block_index], self.row_sizes_bytes[block_index]
+        return (
+            -(-token_count // PAGE_LENGTH) * PAGE_LENGTH * kv_size_bytes
+            + waiting_count * max(0, row_size_bytes - kv_size_bytes)
+            + min(waiting_count, self.prefill_step_token_count) * row_size_bytes
+        )
 
     def compute_job_size(
         self, block_index: int, token_count: int, prompt_token_count: int, max_rejected_count: int = 0
     ) -> JobSize:
+        """The memory does not depend on `prompt_token_count`, because a failover's prompt may be all positions."""
         counts = token_count + max_rejected_count, prompt_token_count
         return JobSize(
-            _JOB_OVERHEAD_BYTES + self.compute_job_memory_bytes(block_index, token_count, prompt_token_count),
+            _JOB_OVERHEAD_BYTES + self.compute_job_memory_bytes(block_index, token_count, token_count),
             self.get_edge_size_bytes(block_index, *counts) + self.get_edge_size_bytes(block_index + 1, *counts),
         )
 

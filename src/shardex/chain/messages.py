@@ -35,6 +35,7 @@ class Step(Struct, array_like=True, omit_defaults=True, gc=False):
     branch: Count = 0
     rollback_tags: _Digests = b""  # With the first step of a branch.
     job_count: Count = 0  # The most running jobs at any earlier block's member, as they report it.
+    stops_drafts: bool = False  # An earlier block's member has no spool space for further drafts of this job.
 
 
 class Steps(Message, gc=False):

@@ -106,6 +106,10 @@ class Spool:
         if size_bytes >= MIN_PRIVATE_RESERVATION_BYTES:
             self._private_ids.add(ticket_id)
 
+    def reduce_reservation(self, ticket_id: bytes, size_bytes: int) -> None:
+        self._entries[ticket_id].reserved_bytes -= size_bytes
+        self.used_bytes -= size_bytes
+
     def append_parts(self, parts: Sequence[EdgePart]) -> None:
         """Write parts of reserved tickets. Raise UnavailableError if the disk fails; their jobs must then end."""
         if self._private_ids:
@@ -131,8 +135,7 @@ class Spool:
         """Remove an edge's last `size_bytes`, which still count against its reservation. Raise like `append_parts`."""
         self._private_ids.discard(ticket_id)
         self._append_shared_record([(ticket_id, edge_index, -size_bytes)], [])
-        self._entries[ticket_id].reserved_bytes -= size_bytes
-        self.used_bytes -= size_bytes
+        self.reduce_reservation(ticket_id, size_bytes)
 
     def _require_room(self, size_bytes: int) -> None:
         if not self.has_room(size_bytes):

@@ -31,6 +31,7 @@ from shardex.member.prefixes import Prefixes
 from shardex.member.rebuilding import rebuild_cache
 from shardex.member.speculative_job import SpeculativeJob
 from shardex.model.block import KvCache
+from shardex.node.memory import trim_heap
 from shardex.node.runtime import Node
 from shardex.tasks import start_task
 from shardex.transport.connection import Connection
@@ -39,6 +40,7 @@ from shardex.trust.identity import Role
 logger = logging.getLogger(__name__)
 
 _MAX_CANCELLED_COUNT = 4096
+_MAX_UNTRIMMED_BYTES = 16 << 20
 
 
 class GatewaySession(NamedTuple):
@@ -70,6 +72,7 @@ class JobRunner:
         self._links = links
         self._spool = spool
         self._outbox = StepOutbox()
+        self._untrimmed_bytes = 0  # Of the input rows that left a queue since the heap was last trimmed.
         batcher_type = LockstepBatcher if node.config.lockstep_batches else Batcher
         self._batcher = batcher_type(self._forward_outputs, self._fail_batch, self._outbox.flush, self._list_gateways)
         # Jobs that were ended before their first step arrived; an ordered set.
@@ -91,6 +94,14 @@ class JobRunner:
         """End every job. Its gateway pays for the committed positions, and fails over."""
         for job in list(self.jobs.values()):
             job.fail(FailureCause.BUSY, "the member is stopping")
+
+    def _reclaim_draft_space(self, size_bytes: int) -> None:
+        """Stop the drafts of running jobs until the spool can reserve `size_bytes`."""
+        for ticket_id, job in self.jobs.items():
+            if self._spool.has_room(size_bytes):
+                return
+            if isinstance(job, SpeculativeJob):
+                self._spool.reduce_reservation(ticket_id, job.stop_drafts())
 
     def _handle_steps(self, connection: Connection, message: Steps) -> bool:
         """Return whether a running job expected any of the steps."""
@@ -221,6 +232,9 @@ class JobRunner:
         if self.prefixes.size_bytes:
             free_bytes = limit_bytes - self.reserved_bytes - size_bytes
             self.prefixes.make_room(free_bytes, spool_size_bytes, ticket.prefix_ticket_id)
+        if isinstance(job, SpeculativeJob) and not self._spool.has_room(spool_size_bytes):
+            spool_size_bytes -= job.stop_drafts()
+        self._reclaim_draft_space(spool_size_bytes)
         self._spool.reserve(ticket.ticket_id, spool_size_bytes)
         self.reserved_bytes += size_bytes
 
@@ -247,6 +261,8 @@ class JobRunner:
                 job.complete_cached_step()
                 continue
             step_input = job.pending_steps[0].step.payload
+            if len(job.pending_steps) > 1:
+                self._count_dequeued_input(len(step_input))
             output = behavior.alter_output(job, step_input, computed_output)
             if output is None or not job.pending_steps:
                 job.end()
@@ -276,6 +292,13 @@ class JobRunner:
                     self._outbox.add_step(job.destination, job.loaded.block_index + 1, altered, is_prefill)
             if job.computed_count == job.ticket.max_token_count and not job.ticket.max_rejected_count:
                 job.end()
+
+    def _count_dequeued_input(self, size_bytes: int) -> None:
+        """The cache takes over the reservation of computed rows, but is not on the heap, where they stay resident."""
+        self._untrimmed_bytes += size_bytes
+        if self._untrimmed_bytes >= _MAX_UNTRIMMED_BYTES:
+            self._untrimmed_bytes = 0
+            trim_heap()
 
     def _list_gateways(self) -> list[Connection]:
         return [session.connection for session in self._sessions.values()]

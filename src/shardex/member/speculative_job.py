@@ -36,7 +36,22 @@ class SpeculativeJob(Job):
         self._rollback_hashers: list[RollbackHasher] = []  # Once the prompt is computed.
         self._is_computing = False  # A thread may be computing the oldest pending step.
         self._rejected_count = 0
+        self._max_rejected_count = ticket.max_rejected_count
+        self._stops_drafts = False
         self._discarded_count = 0  # Positions that have left the cache, but not yet the digests and the spool.
+
+    def stop_drafts(self) -> int:
+        """Ask the gateway for no further drafts, and return the spool bytes that the job then no longer needs.
+
+        The request travels with the next output. One rollback may precede it, and that output may cause another.
+        """
+        has_output = self.computed_count >= self.ticket.prompt_token_count
+        max_count = self._rejected_count + (2 * MAX_UNCOMMITTED_COUNT if has_output else 0)
+        row_count = max(0, self._max_rejected_count - max_count)
+        self._max_rejected_count -= row_count
+        self._stops_drafts = True
+        block_index = self.loaded.block_index
+        return row_count * sum(self.loaded.layout.row_sizes_bytes[block_index : block_index + 2])
 
     def accept_step(self, step: Step) -> None:
         if self.received_count < self.ticket.prompt_token_count:
@@ -86,6 +101,7 @@ class SpeculativeJob(Job):
                 return []
         for row, result in zip(rows, results, strict=True):
             result.branch, result.job_count = self.branch, max(row.job_count, len(self._running_jobs))
+            result.stops_drafts = row.stops_drafts or self._stops_drafts
             if self.destination is not self.gateway:
                 result.rollback_tags = row.rollback_tags
         return results
@@ -96,7 +112,7 @@ class SpeculativeJob(Job):
         if not (
             step.branch == position > self.branch
             and position <= self.computed_count
-            and rejected_count <= min(MAX_UNCOMMITTED_COUNT, self.ticket.max_rejected_count - self._rejected_count)
+            and rejected_count <= min(MAX_UNCOMMITTED_COUNT, self._max_rejected_count - self._rejected_count)
             and is_rollback_authentic(self.job_key, self.loaded.block_index, position, step.rollback_tags)
         ):
             raise InvalidInputError(

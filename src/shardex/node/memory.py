@@ -30,13 +30,16 @@ def limit_heap_arenas() -> None:
         mallopt(_M_ARENA_MAX, _MAX_ARENA_COUNT)
 
 
+def trim_heap() -> None:
+    if malloc_trim := getattr(ctypes.CDLL(None), "malloc_trim", None):  # Other C libraries lack it.
+        malloc_trim(ctypes.c_size_t(0))
+
+
 async def trim_heap_periodically() -> NoReturn:
     """glibc keeps the heap's high-water mark resident, so RSS would creep upward; see journal/memory.md."""
-    malloc_trim = getattr(ctypes.CDLL(None), "malloc_trim", None)  # Other C libraries lack it.
     while True:
         await asyncio.sleep(TRIM_INTERVAL_S)
-        if malloc_trim:
-            malloc_trim(ctypes.c_size_t(0))
+        trim_heap()
 
 
 async def collect_garbage_periodically() -> NoReturn:

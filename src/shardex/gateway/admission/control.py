@@ -18,6 +18,7 @@ MAX_LOOP_DELAY_S = 0.045
 SATURATED_LOOP_DELAY_S = 0.02
 SATURATION_DURATION_S = 1.0  # After a refusal.
 MIN_LOOP_DELAYING_COUNT = 48  # Fewer running requests are not the cause of a delayed event loop.
+MAX_IDLE_REQUEST_COUNT = 16  # With so few running requests, a full audit window is no overload.
 CONGESTED_LOAD_SHARE = 0.25
 # One slow machine in 15 delays a third of all chains, and refusing requests for the others would not relieve it.
 REMOTE_CONGESTED_LOAD_SHARE = 0.75
@@ -39,6 +40,10 @@ class AdmissionControl:
     @property
     def running_count(self) -> int:
         return len(self._reservations)
+
+    @property
+    def is_idle(self) -> bool:
+        return self.running_count <= MAX_IDLE_REQUEST_COUNT
 
     @property
     def is_saturated(self) -> bool:
@@ -96,6 +101,10 @@ class AdmissionControl:
     def compute_route_slack_s(self, request: GenerationRequest) -> float:
         reservation = self.get_reservation(request)
         return reservation.schedule.compute_route_slack_s(reservation, get_monotonic_s())
+
+    def postpone_deadlines(self, request: GenerationRequest) -> None:
+        """Count the request's time from now, because it has waited for a replica and not for its members."""
+        self.get_reservation(request).admitted_at_s = get_monotonic_s()
 
     def record_route(self, request: GenerationRequest, members: list[MemberState]) -> None:
         self.get_reservation(request).schedule.record_route([member.round_trip_s for member in members])

@@ -28,6 +28,7 @@ RELAYED_JOB_COUNT = 100
 WITNESSED_JOB_COUNT = 200  # They include a skipped one with probability 0.99996 if the member skips 5%.
 DELAY_MEMORY_S = 120.0
 MAX_BACKOFF_S = 64.0
+MAX_RESTART_S = 300.0  # A member that is absent for longer keeps its block, but may never return.
 
 
 class MemberState:
@@ -36,6 +37,7 @@ class MemberState:
     def __init__(self, member_id: str) -> None:
         self.member_id = member_id
         self.connection: Connection | None = None
+        self.absent_since_s = get_monotonic_s()  # Only meaningful without `connection`.
         self.session_key = b""
         self.round_trip_s = 0.0  # Of the network alone.
         self.last_sequence = 0
@@ -139,15 +141,16 @@ class Directory:
         return self.members[member_id]
 
     def is_oversized(self, key: BlockKey, job_size: JobSize) -> bool:
-        """Return whether the block has members, and none could hold the job even when idle. Absent ones count."""
+        """Return whether the block has members, and none could hold the job even when idle. Restarting ones count."""
         loaders = self.loaders[key]
         if not loaders or any(job_size.is_within(member.max_job_size) for member in loaders):
             return False
-        block = BlockId(*key)
+        block, oldest_s = BlockId(*key), get_monotonic_s() - MAX_RESTART_S
         return not any(
             record.cell == self._cell and block in record.admitted_blocks
             for member in self.members.values()
             if job_size.is_within(member.max_job_size)
+            and (member.connection or member.absent_since_s > oldest_s)
             and not member.is_convicted
             and (record := self._registry.members.rows.get(member.member_id))
         )
@@ -187,7 +190,7 @@ class Directory:
     def _close_session(self, connection: Connection) -> None:
         member = self.members[connection.peer_id]
         if member.connection is connection:
-            member.connection = None
+            member.connection, member.absent_since_s = None, get_monotonic_s()
             if member.lag.running_count:  # It may be back before its jobs fail over.
                 member.back_off()
             self._apply_status(member, MemberStatus(None, [], [], member.max_job_size))

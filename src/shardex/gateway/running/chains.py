@@ -27,12 +27,14 @@ from shardex.gateway.running.resumption import Resumption
 from shardex.gateway.running.selecting_attempt import SelectingAttempt, SelectToken
 from shardex.gateway.running.speculative_attempt import SpeculativeAttempt
 from shardex.node.runtime import Node
+from shardex.registry.replicas import list_holders
 from shardex.transport.connection import Connection
 from shardex.trust.identity import Role
 
 NEW_REQUEST_ROUTE_TIMEOUT_S = 0.5  # Longer if its first token would still be on time.
 ROUTE_TIMEOUT_MEMORY_S = 0.5  # After a model's request has found no route, its new requests do not wait for one.
 FAILOVER_ROUTE_TIMEOUT_S = 10.0
+IDLE_WINDOW_TIMEOUT_S = 30.0  # An idle gateway's requests wait this long for room in an audit window.
 _MAX_FAILURE_COUNT_PER_ROUTE = 3
 _MAX_PREFIX_MISS_COUNT = 1  # A shorter prefix, such as the system prompt, may still be held.
 # A few busy chains form batches by queueing. Load that is spread over many models does not, and costs one process
@@ -89,6 +91,7 @@ class Chains:
         handle_token: Callable[[Attempt, int], bool],
         source: Attempt | None = None,
         select_token: SelectToken | None = None,
+        is_aborted: Callable[[], bool] = lambda: False,
     ) -> Attempt:
         """Continue `request` after `generated_ids`. The caller must call `close_attempt` once it has ended.
 
@@ -98,6 +101,7 @@ class Chains:
         manifest_id = model.manifest.manifest_id
         is_failover = bool(previous_members)
         deadline_s = link_deadline_s = get_monotonic_s()
+        window_deadline_s = deadline_s + IDLE_WINDOW_TIMEOUT_S
         is_small = max(model.layout.parameter_counts) <= MAX_PACED_PARAMETER_COUNT
         if is_small and request.max_tokens > MAX_SHORT_OUTPUT_TOKEN_COUNT:
             link_deadline_s += MAX_LINK_WAIT_S  # A relayed edge would add a hop to every token.
@@ -109,10 +113,10 @@ class Chains:
             deadline_s += max(NEW_REQUEST_ROUTE_TIMEOUT_S, self.admission.compute_route_slack_s(request))
         prompt_token_count = len(request.prompt_token_ids) + len(generated_ids)
         job_sizes = model.layout.list_job_sizes(request.max_position_count, prompt_token_count)
-        needs_larger_member = False
+        can_be_overtaken = False
 
         def start_if_routed() -> Attempt | None:
-            nonlocal needs_larger_member
+            nonlocal can_be_overtaken
             self._node.trust.require(model.manifest)
             can_reuse = not generated_ids and failure_count <= _MAX_PREFIX_MISS_COUNT
             prefix = self.prefixes.find_prefix(model, request) if can_reuse else None
@@ -126,7 +130,15 @@ class Chains:
                 if not (is_failover or self._router.is_servable(manifest_id, model.layout.block_count)):
                     raise
                 needs_larger_member = not self._router.has_unavailable_block(manifest_id, model.layout.block_count)
-                if (now_s := get_monotonic_s()) >= deadline_s:
+                now_s = get_monotonic_s()
+                awaits_window = (
+                    isinstance(error, OverloadedError) and not is_aborted() and self._can_await_checks(model)
+                )
+                can_be_overtaken = needs_larger_member or awaits_window  # Later waiters must postpone theirs too.
+                if awaits_window and now_s < window_deadline_s:
+                    if not generated_ids:
+                        self.admission.postpone_deadlines(request)
+                elif now_s >= deadline_s:
                     if not needs_larger_member:
                         self._route_timed_out_at_s[manifest_id] = now_s
                     raise
@@ -144,7 +156,7 @@ class Chains:
             return attempt
 
         return await self._route_queues[manifest_id, is_failover].start_in_order(
-            start_if_routed, lambda: needs_larger_member
+            start_if_routed, lambda: can_be_overtaken
         )
 
     def close_attempt(self, attempt: Attempt, request: GenerationRequest, generated_ids: list[int]) -> None:
@@ -170,6 +182,16 @@ class Chains:
         self.auditor.end_attempt(ticket.ticket_id)
         if not attempt.committed_count:
             self.auditor.discard_attempt(ticket.ticket_id)
+
+    def _can_await_checks(self, model: Model) -> bool:
+        """Return whether a full audit window is caused by neither this gateway's load nor an outage of replicas."""
+        if not self.admission.is_idle:
+            return False
+        unresponsive_ids, manifest_id = self.auditor.replica_prober.unresponsive_ids, model.manifest.manifest_id
+        return not unresponsive_ids or not any(
+            unresponsive_ids.issuperset(list_holders(self._node.registry, manifest_id, index))
+            for index in range(model.layout.block_count)
+        )
 
     def _select_route(
         self,

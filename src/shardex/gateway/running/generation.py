@@ -344,5 +344,5 @@ class Generation:
         except ShardexError as error:
             self.abort(error)  # Further work could not be paid.
             return
-        if record.subsidized_job_count:
+        if record.subsidized_job_count or record.loan_credit:
             self.abort(InsufficientCreditError(f"account_id={record.account_id} has spent this request's reservation"))

@@ -35,11 +35,13 @@ class SpeculativeAttempt(Attempt):
         self._rejected_count = 0
         self._stale_counts = [0] * (len(members) + 1)  # Steps of earlier branches that may still arrive, by edge index.
         self._job_count = 1  # The most jobs that a member reported with the last token.
+        self._stops_drafts = False
 
     def _accept_step(self, edge_index: int, step: Step) -> None:
         if step.branch == self.branch:
             if edge_index == len(self.members):
                 self._job_count = max(1, step.job_count)
+                self._stops_drafts |= step.stops_drafts
             super()._accept_step(edge_index, step)
         elif self._stale_counts[edge_index]:
             self._stale_counts[edge_index] -= 1
@@ -75,7 +77,7 @@ class SpeculativeAttempt(Attempt):
         ticket = self.ticket
         max_draft_count = min(MAX_UNCOMMITTED_COUNT - 1, ticket.max_rejected_count - self._rejected_count)
         stop_count = min(ticket.max_token_count, self.committed_count + 1 + max_draft_count)
-        while self.issued_count < stop_count and not self.ended.done():
+        while self.issued_count < stop_count and not (self._stops_drafts or self.ended.done()):
             token_id = self._drafter.take_draft(self._job_count, self._issue_drafts)
             if token_id is None:
                 return

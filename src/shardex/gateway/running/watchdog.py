@@ -22,7 +22,7 @@ SWEEP_INTERVAL_S = 0.05
 MIN_PING_AFTER_S = 0.15
 MIN_PING_TIMEOUT_S = 0.25
 # A member yields to its volunteer's programs, which stretch one pass to most of a second. New requests avoid it after
-# the ping timeout, but an attempt waits this much longer. A paced chain's queues have already used that time.
+# the ping timeout, but an attempt waits this much longer. The queues of a paced chain under load use that time.
 UNPACED_SILENCE_MARGIN_S = 0.75
 DISCONNECT_AFTER_S = 30.0
 SLOW_STEP_S = 0.5  # New requests then avoid the member.
@@ -87,10 +87,11 @@ class Watchdog:
         if waited_s < self._ping_after_s or attempt.ended.done():
             return
         can_wait = waited_s < _compute_slack_s(attempt)
+        has_margin = not attempt.ticket.batch_interval_s or self._admission.is_idle
         for block_index, member in enumerate(attempt.members):
             key = (attempt.ticket.manifest_id, block_index)
             is_lost = member.is_unresponsive and (
-                attempt.ticket.batch_interval_s or self._is_silent(member, now_s - UNPACED_SILENCE_MARGIN_S)
+                not has_margin or self._is_silent(member, now_s - UNPACED_SILENCE_MARGIN_S)
             )
             if is_lost and not can_wait and self._router.has_alternative(key, attempt.members):
                 attempt.end(UnavailableError(f"member_id={member.member_id} does not answer"))

@@ -1,0 +1,123 @@
+"""The memory and the spool space that a member reserves for its jobs."""
+
+import asyncio
+import contextlib
+from unittest import mock
+
+import pytest
+
+from shardex.chain.layout import ChainLayout
+from shardex.chain.messages import FailureCause, JobFailed, Step, Steps
+from shardex.chain.spool import Spool
+from shardex.chain.ticket import Ticket, TicketVerifier, seal_ticket
+from shardex.member import runner
+from shardex.member.behavior import Behavior
+from shardex.member.job import LoadedBlock
+from shardex.model.block import Block
+from shardex.model.job import JobInput, Sampling
+from shardex.model.reference import open_model
+from shardex.model.standin import write_standin
+from shardex.node.config import NodeConfig
+from shardex.trust.identity import Role
+
+SESSION_KEY = bytes(32)
+
+
+@pytest.fixture(scope="module")
+def model(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("standin")
+    write_standin(directory, "tiny", 0)
+    content, tensors = open_model(directory, 4)
+    return content, [Block(content, index, tensors) for index in range(2)]
+
+
+class SecondMember:
+    """Runs block 1 for one gateway."""
+
+    def __init__(self, model, spool):
+        content, blocks = model
+        self.layout, self.gateway, self.spool = ChainLayout(content), mock.Mock(peer_id="gateway"), spool
+        node = mock.Mock(config=NodeConfig(role=Role.MEMBER, coordinators=["host:1"]))
+        node.identity.node_id = "member"
+        loaded = LoadedBlock(mock.Mock(content=content), 1, blocks[1], self.layout)
+        sessions = {"gateway": runner.GatewaySession(self.gateway, TicketVerifier(SESSION_KEY), set())}
+        self.runner = runner.JobRunner(node, Behavior(), {("model", 1): loaded}, sessions, mock.Mock(), spool)
+        self.row = blocks[0].replay([JobInput(bytes(4), 1, Sampling())])[0]
+        self.sequence = 0
+
+    def start_job(self, prompt_token_count, max_token_count, max_rejected_count=0):
+        """Send the whole prompt at once. Return the job, or None if it was refused."""
+        self.sequence += 1
+        ticket_id, counts = bytes([self.sequence]), (prompt_token_count, max_token_count)
+        route = ["first", "member"], [self.sequence] * 2, [True] * 3
+        ticket = Ticket(ticket_id, "model", *counts, Sampling(), *route, max_rejected_count=max_rejected_count)
+        sealed, _ = seal_ticket(ticket, "gateway", [SESSION_KEY] * 2)
+        step_count = self.layout.prefill_step_token_count
+        steps = [
+            Step(ticket_id, start, self.row * min(step_count, prompt_token_count - start), ticket=sealed)
+            for start in range(0, prompt_token_count, step_count)
+        ]
+        self.runner._handle_steps(self.gateway, Steps(1, steps))
+        return self.runner.jobs.get(ticket_id)
+
+
+@pytest.fixture
+def create_member(model, tmp_path):
+    with contextlib.ExitStack() as stack:
+
+        def create(spool_bytes=1 << 30):
+            stack.callback((spool := Spool(tmp_path / "spool", spool_bytes)).close_segment)
+            return SecondMember(model, spool)
+
+        yield create
+
+
+async def compute_prompt(job):
+    async with asyncio.timeout(60):
+        while job.pending_steps:
+            await asyncio.sleep(0)
+
+
+@pytest.mark.parametrize("token_count", [1, 129, 1000])
+async def test_waiting_rows_and_cache_stay_within_the_reservation(create_member, token_count):
+    member, sizes_bytes = create_member(), []
+    job = member.start_job(token_count, token_count + 1)
+    complete_step = job.complete_step
+
+    def measure_step(*arguments):
+        cache_bytes = len(job.cache._pages) * job.cache.pool._page_size_bytes
+        sizes_bytes.append(cache_bytes + sum(len(pending.step.payload) for pending in job.pending_steps))
+        return complete_step(*arguments)
+
+    job.complete_step = measure_step
+    await compute_prompt(job)
+    assert job.computed_count == token_count
+    assert max(sizes_bytes) <= member.layout.compute_job_memory_bytes(1, token_count, token_count)
+    assert member.runner.reserved_bytes == member.layout.compute_job_size(1, token_count + 1, 1).memory_bytes
+
+
+async def test_computed_rows_of_a_queued_prompt_leave_the_heap(create_member, monkeypatch):
+    member = create_member()
+    monkeypatch.setattr(runner, "_MAX_UNTRIMMED_BYTES", 256 * len(member.row))
+    monkeypatch.setattr(runner, "trim_heap", trim_heap := mock.Mock())
+    await compute_prompt(member.start_job(1000, 1000))
+    assert trim_heap.call_count == 3
+
+
+@pytest.mark.parametrize("has_output", [False, True])
+async def test_drafts_leave_room_for_every_job_that_fits(create_member, model, has_output):
+    job_bytes = ChainLayout(model[0]).compute_job_size(1, 1000, 1).spool_bytes
+    member = create_member(int(4.2 * job_bytes))
+    for _ in range(4):
+        job = member.start_job(1, 1000, max_rejected_count=1500)
+        assert job
+        if has_output:
+            await compute_prompt(job)
+    assert member.start_job(1, 1000, max_rejected_count=1500) is None
+    messages = [call.args[0] for call in member.gateway.send.call_args_list]
+    assert [message.cause for message in messages if isinstance(message, JobFailed)] == [FailureCause.FULL]
+    for job in list(member.runner.jobs.values()):
+        job.end()
+        member.spool.release_ticket(job.ticket.ticket_id)
+    member.spool.close_segment()
+    assert member.spool.used_bytes == 0
