@@ -6,19 +6,36 @@ the allowance that the fence had returned, and the treasury paid 8,008 for the w
 **Cause.** A fence returns reservations with the rest of an allowance, although the fenced gateway may continue their requests. It then
 served them to the end, whether or not it could charge.
 
-**Fix.**
+**First fix.**
 
 - For 10 minutes, credit that a fence has returned cannot be transferred.
 - If it was spent on other requests instead, an unsent answer fails with 402, and costs nobody anything.
-- A stream then ends with 402 at its next record, and the treasury pays for that record alone.
+- A stream then ends with 402 at its next record, and the treasury paid for that record alone.
 
-**Cost.** After a gateway's crash, a transfer of `all` leaves that gateway's allowance behind for 10 minutes.
+That left more than it claimed. The treasury paid the whole record if the account lacked 1 credit of it. It also paid if the credit was
+only reserved at another gateway for 8 s, so a requester could cancel that request and keep its whole balance. And it never got anything back.
 
-**Remainder, and why.** The tokens of that one record are delivered, so their members must be paid. A silent gateway cannot be told from a dead
-one, whose allowance must return within 4 s, or a client with a small balance could not retry elsewhere. So either the account is
-overdrawn or the treasury pays. A debt would look better, but an abandoned account never repays it, and `check-ledger` would lose its rule that no
-account is overdrawn. A requester cannot cause a fence, and must spend its whole balance on real work during one.
+**Second fix.** The requester is charged for that record too. The record names what the gateway could not withdraw as `loan_credit`, which
+reduces the account's deposits. Any later credit therefore repays it before it can be reserved or transferred: a returned allowance, a
+refund, pay or a grant. Queries count what is still missing as a grant from the treasury, so no balance is negative. Members are paid at
+once, and a conviction refunds the requester.
+
+**Cost.** After a gateway's crash, a transfer of `all` leaves that gateway's allowance behind for 10 minutes. Ledger version 3 has one more
+field in a record and in an account.
+
+**Remainder, and why it cannot be closed.** An account that has really spent everything, and never receives credit again, never repays.
+
+Take two runs in which a gateway reserves the account's whole balance, sends tokens and falls silent. In one it has crashed, and in the other it
+is paused. The store sees the same writes in both, for as long as the pause lasts, so it must treat them alike.
+
+- If it never returns the reservation, the first run strands the requester's credit for good.
+- If it returns it after any timeout, a longer pause lets the requester spend it. When the gateway resumes, two sets of members have delivered
+  work against one balance. Either one set goes unpaid for a gateway's fault, or somebody else pays.
+
+Charging before each token is sent only moves the loss: after a crash, the requester or the treasury then pays for tokens that may not have
+been sent. So the treasury carries the remainder. It is at most one record interval of each stream, and a client cannot cause a fence.
 
 **Tests.** `tests/accounting/test_fenced_gateway.py`, where an expected failure shows the remainder, and
-`test_stream_whose_credit_was_spent_elsewhere_ends_at_its_next_record` in
-`tests/api/test_billing.py`. The script on real processes passes: the requester pays 8,008, and the treasury 0.
+`test_stream_whose_credit_was_spent_elsewhere_ends_at_its_next_record` in `tests/api/test_billing.py`. The random schedules of
+`test_open_request_schedules.py` now require every account to pay exactly. The script on real processes passes: the requester pays 8,008,
+and the treasury 0.

@@ -196,7 +196,7 @@ class Scenario:
     async def check_history(self):
         reader = self.cooperative.reader
         balances, pending_credit = self.grants.copy(), collections.Counter()
-        state_counts = collections.Counter()
+        state_counts, loans = collections.Counter(), collections.Counter()
         for record in self.records:
             try:
                 states = await self.cooperative.get_job_states(record.request_id)
@@ -205,6 +205,7 @@ class Scenario:
                 continue
             state_counts.update(states)
             balances[record.account_id] -= record.fee
+            loans[record.account_id] += record.loan_credit
             for job_index, (job, state) in enumerate(zip(record.jobs, states, strict=True)):
                 self.check_job_state(job, state)
                 if state in ("pending", "settled"):
@@ -214,11 +215,11 @@ class Scenario:
                     )
         for view in await reader.list_balances():
             if view.account_id != TREASURY_ACCOUNT_ID:
+                assert balances[view.account_id] >= -loans[view.account_id]
                 assert (view.balance, view.pending_credit) == (
-                    balances[view.account_id],
+                    max(balances[view.account_id], 0),
                     pending_credit[view.account_id],
                 )
-                assert view.balance >= 0
         assert (await reader.get_audit_totals()).job_count == state_counts.total()
         assert len(state_counts) == 3 and min(state_counts.values()) >= 10, "the run had too little traffic"
         await self.check_nothing_remains_open()

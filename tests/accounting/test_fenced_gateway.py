@@ -36,7 +36,7 @@ async def test_credit_that_a_fence_returned_cannot_be_transferred_until_the_time
     assert await transfer_credit(cooperative.store, "requester", "savings", None) == 400
     fenced.store.is_partitioned = False
     await fenced.writer.commit(create_record(fenced), reservation)
-    assert (await cooperative.reader.get_balance(TREASURY_ACCOUNT_ID)).spent_credit == 0
+    assert await cooperative.get_balance(TREASURY_ACCOUNT_ID) == -1000
     await asyncio.sleep(FENCED_CREDIT_TIMEOUT_S)
     assert await transfer_credit(cooperative.store, "requester", "savings", None) == 100
 
@@ -48,19 +48,69 @@ async def test_unsent_answer_is_refused_if_its_credit_was_spent_elsewhere(cooper
     fenced.store.is_partitioned = False
     with pytest.raises(InsufficientCreditError):
         await fenced.writer.commit(create_record(fenced), reservation, asyncio.get_running_loop().create_future())
-    assert (await cooperative.reader.get_balance(TREASURY_ACCOUNT_ID)).spent_credit == 0
+    assert await cooperative.get_balance(TREASURY_ACCOUNT_ID) == -1000
+
+
+async def commit_sent_tokens(cooperative, spent_credit):
+    """Spend `spent_credit` elsewhere during a fence, and then record sent tokens that cost 500."""
+    fenced, adopter, reservation = await fence_gateway(cooperative)
+    await adopter.commit_request([create_job("other", spent_credit)])
+    fenced.store.is_partitioned = False
+    await fenced.writer.commit(create_record(fenced), reservation)
+    await asyncio.sleep(3)
+    return adopter
+
+
+async def get_balances(cooperative):
+    """Return the balances of the requester and of the treasury, which must be those of a conserved ledger."""
+    report = await cooperative.reader.check_conservation()
+    balances = await cooperative.get_balance(), await cooperative.get_balance(TREASURY_ACCOUNT_ID)
+    assert (report.violations, report.totals["treasury"]) == ([], balances[1])
+    return balances
+
+
+@simulate
+async def test_next_credit_repays_the_sent_tokens_that_the_account_could_not_pay(cooperative):
+    adopter = await commit_sent_tokens(cooperative, 900)
+    assert await get_balances(cooperative) == (0, -1400)
+    assert (await cooperative.reader.list_members())["member"].pending_credit == 500
+    await grant_credit(cooperative.store, "requester", 430)
+    assert await get_balances(cooperative) == (30, -1430)
+    with pytest.raises(InsufficientCreditError):
+        await adopter.writer.reserve("requester", 31)
+    await asyncio.sleep(FENCED_CREDIT_TIMEOUT_S)
+    assert await transfer_credit(cooperative.store, "requester", "savings", None) == 30
+    assert await get_balances(cooperative) == (0, -1430)
+
+
+@simulate
+async def test_reservation_elsewhere_does_not_make_the_treasury_pay_for_sent_tokens(cooperative):
+    fenced, adopter, reservation = await fence_gateway(cooperative)
+    other_reservation = await adopter.writer.reserve("requester", 1000)
+    fenced.store.is_partitioned = False
+    await fenced.writer.commit(create_record(fenced), reservation)
+    assert await get_balances(cooperative) == (500, -1000)
+    adopter.writer.release(other_reservation)
+    await asyncio.sleep(FENCED_CREDIT_TIMEOUT_S)
+    assert await transfer_credit(cooperative.store, "requester", "savings", None) == 500
+    assert await get_balances(cooperative) == (0, -1000)
+
+
+@simulate
+async def test_conviction_cancels_the_debt_for_its_job(cooperative):
+    await commit_sent_tokens(cooperative, 900)
+    await cooperative.convictions.put("member", "reason")
+    await asyncio.sleep(10)
+    assert await get_balances(cooperative) == (100, -1000)
 
 
 @pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="transfer-after-fence: the treasury pays for a stream's last record"
+    strict=True, raises=AssertionError, reason="transfer-after-fence: an account without further credit never repays"
 )
 @simulate
 async def test_sent_tokens_cost_the_treasury_nothing_if_their_credit_was_spent_elsewhere(cooperative):
-    fenced, adopter, reservation = await fence_gateway(cooperative)
-    await adopter.commit_request([create_job("member", 1000)])
-    fenced.store.is_partitioned = False
-    await fenced.writer.commit(create_record(fenced), reservation)
-    assert (await cooperative.reader.get_balance(TREASURY_ACCOUNT_ID)).spent_credit == 0
+    await commit_sent_tokens(cooperative, 1000)
+    assert await cooperative.get_balance(TREASURY_ACCOUNT_ID) == -1000
 
 
 @simulate

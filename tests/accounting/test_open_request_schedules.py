@@ -73,8 +73,7 @@ class OpenRequestScenario(Scenario):
         for account_id, max_credit in max_spent_credits.items():
             balance = await reader.get_balance(account_id)
             spent_credit = balance.spent_credit - balance.refunded_credit
-            # Only the large account can always pay again after a fence.
-            assert spent_credit == max_credit if account_id == "large" else spent_credit <= max_credit
+            assert spent_credit == max_credit
         assert min(counts[True, False], counts[False, False], counts[None, True]) >= 10, "too little traffic"
         await self.check_nothing_remains_open()
 

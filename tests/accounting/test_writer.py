@@ -165,7 +165,7 @@ async def test_paused_gateway_is_adopted_once_and_fenced_when_it_wakes(cooperati
     paused.writer.resolve(create_resolution(jobs[1], Outcome.CONVICTED))
     record = RequestRecord(paused.writer.create_request_id(), "requester", time.time(), [create_job("member")])
     paused.store.is_partitioned = False
-    await paused.writer.commit(record, reservation)  # The requester has no credit left, so the treasury pays.
+    await paused.writer.commit(record, reservation)  # The requester has no credit left, so it borrows.
     assert (await cooperative.reader.list_members())["member"].pending_credit == 10_010
     await paused.commit_request([create_job("member")], TREASURY_ACCOUNT_ID)
     assert (paused.fenced_count, paused.open_jobs, await cooperative.get_balance()) == (1, [], 0)

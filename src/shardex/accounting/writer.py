@@ -382,6 +382,7 @@ class LedgerWriter:
                 message = f"account_id={queued.record.account_id} has spent this request's reservation"
                 queued.complete_commit(InsufficientCreditError(message))
                 continue
+            queued.record.loan_credit = 0 if reservation else queued.record.added_credit
             self._allowances.charge_request(queued.record)
             self._queue.append(queued)
         for queued in itertools.islice(self._unfunded_queue, MAX_FUNDING_TASK_COUNT):
