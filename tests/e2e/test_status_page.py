@@ -1,5 +1,6 @@
 """The status page in Chromium, on a desktop's and a phone's screen."""
 
+import asyncio
 import contextlib
 import json
 import os
@@ -162,26 +163,41 @@ async def test_cost_is_that_of_the_final_record_with_its_fee_and_refunds(cluster
         await expect(footer).to_contain_text(f" · {expected} · balance")
 
 
+async def stop_before_the_headers(page, cluster, on_request):
+    """Press Stop once `on_request` has handled the chat request, which gets no response. Return the footer's text."""
+    is_handled = asyncio.Event()
+
+    async def hold_request(route):
+        await on_request(route)
+        is_handled.set()
+
+    await page.route("**/v1/chat/completions", hold_request)
+    await enter_key(page, cluster.description.api_key)
+    await send_message(page, "Hello")
+    await asyncio.wait_for(is_handled.wait(), TIMEOUT_MS / 1000)
+    await page.click("#chat-stop")
+    footer = await page.locator("#transcript small", has_text="balance").inner_text()
+    await page.unroute_all(behavior="ignoreErrors")
+    return footer
+
+
 async def test_stop_before_the_headers_does_not_imply_that_the_request_was_free(cluster, pages):
-    await pages[0].route("**/v1/chat/completions", lambda _: None)
-    await enter_key(pages[0], cluster.description.api_key)
-    await send_message(pages[0], "Hello")
-    await pages[0].click("#chat-stop")
-    await expect(pages[0].locator("#transcript small")).to_contain_text("stopped · cost unknown")
-    await pages[0].unroute_all(behavior="ignoreErrors")
+    await script_responses(pages[0], "**/v1/balance", (503, {}))
+    footer = await stop_before_the_headers(pages[0], cluster, lambda _: pages[0].unroute("**/v1/balance"))
+    assert "stopped · cost unknown" in footer
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="page-omits-cost-of-early-stop: the request ID is in the headers"
-)
-async def test_stop_before_the_headers_shows_the_cost(cluster, pages):
-    await pages[0].route("**/v1/chat/completions", lambda _: None)
-    await enter_key(pages[0], cluster.description.api_key)
-    await send_message(pages[0], "Hello")
-    await pages[0].click("#chat-stop")
-    footer = await pages[0].locator("#transcript small", has_text="balance").inner_text()
-    await pages[0].unroute_all(behavior="ignoreErrors")
-    assert " 0 credit" in footer
+@pytest.mark.parametrize(("spent_credit", "expected"), [(100, "0"), (2**60, f"{2**60 - 100:,}")])
+async def test_stop_before_the_headers_shows_the_cost(cluster, pages, spent_credit, expected):
+    account = {"account_id": "alice", "balance": 5, "pending_credit": 0, "spent_credit": 100, "refunded_credit": 7}
+
+    async def charge_request(_):
+        account["spent_credit"] = spent_credit
+
+    # A busy machine must not make the first query of the balance time out.
+    await pages[0].evaluate("AbortSignal.timeout = () => new AbortController().signal; 0")
+    await script_responses(pages[0], "**/v1/balance", (200, account))
+    assert f"stopped · {expected} credit spent" in await stop_before_the_headers(pages[0], cluster, charge_request)
 
 
 async def test_tables_show_exact_and_net_credit(cluster, pages):

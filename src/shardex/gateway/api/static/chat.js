@@ -5,6 +5,7 @@ import { addCredits, callApi, createElement, fetchJson, formatNumber, getApiKey,
 const TEMPERATURE = 0.7;
 const COST_ATTEMPT_COUNT = 20;
 const COST_RETRY_DELAY_MS = 250;
+const INITIAL_BALANCE_TIMEOUT_MS = 1000;
 
 let messages = [];
 let revokedNames = new Set();
@@ -41,8 +42,14 @@ function describeModelProblem(name) {
   return `${name} ${revokedNames.has(name) ? "was revoked" : "is no longer published"}. Choose another model.`;
 }
 
+async function fetchSpentCredit(timeoutMs) {
+  const account = await fetchJson("v1/balance", timeoutMs);
+  return addCredits(account.spent_credit, -account.refunded_credit);
+}
+
 // Fills `reply` as events arrive, so that it is complete up to any failure.
 async function streamReply(body, reply, replyElement, signal) {
+  reply.initialSpentCredit = await fetchSpentCredit(INITIAL_BALANCE_TIMEOUT_MS).catch(() => null);
   const response = await callApi("v1/chat/completions", { method: "POST", body: JSON.stringify(body), signal });
   reply.requestId = response.headers.get("X-Request-Id");
   for await (const event of readEvents(response)) {
@@ -71,6 +78,19 @@ async function fetchRecord(reply) {
   }
 }
 
+// Without the headers there is no request ID, so the account's spending shows the charge. It ends at the next message.
+async function describeSpending(reply) {
+  if (reply.initialSpentCredit === null) return " · cost unknown, at most that of the prompt and its first tokens";
+  let credit = 0n;
+  for (let attemptIndex = 0; attemptIndex < COST_ATTEMPT_COUNT; attemptIndex++) {
+    const previousCredit = credit;
+    credit = (await fetchSpentCredit()) - reply.initialSpentCredit;
+    if (activeController || (credit && credit === previousCredit)) break;
+    await new Promise((resolve) => setTimeout(resolve, COST_RETRY_DELAY_MS));
+  }
+  return ` · ${formatNumber(credit)} credit spent by this account since the message was sent`;
+}
+
 function describeCost({ jobs, fee = 0, interim, subsidized }) {
   const credit = subsidized ? 0 : addCredits(fee, ...jobs.filter((job) => job.state !== "voided").map((job) => job.credit));
   return ` · ${jobs.length} jobs, ${interim ? "at least " : ""}${formatNumber(credit)} credit`;
@@ -80,11 +100,11 @@ async function showCost(reply, element) {
   try {
     const record = reply.record ?? (reply.requestId ? await fetchRecord(reply) : null);
     if (record) element.append(describeCost(record));
-    else if (reply.isStopped) element.append(" · cost unknown, at most that of the prompt and its first tokens");
+    else if (reply.isStopped) element.append(await describeSpending(reply));
     element.append(` · balance ${formatNumber((await fetchJson("v1/balance")).balance)}`);
     document.dispatchEvent(new Event("balancechange"));
   } catch (error) {
-    if (reply.requestId) element.append(` · cost or balance unknown: ${error.message}`);
+    if (reply.requestId || reply.isStopped) element.append(` · cost or balance unknown: ${error.message}`);
   }
 }
 
