@@ -77,7 +77,7 @@ async def run_full_verification(report: Report, directory: Path, seed: int) -> N
         for index in range(120):
             body = create_body(generator, "standin-0", 16, 8, verification="full", stream=index % 2 == 0)
             await client.send_completion(body)
-        report.check_condition("at most one request fails", len(client.list_errors()) <= 1, client.list_errors())
+        report.check_violations("no request fails", client.list_errors())
         await check_history(report, client, cheater_ids)
         members = await client.get_members()
         report.check_violations(

@@ -32,15 +32,17 @@ async def run_lost_gateway(report: Report, directory: Path, seed: int) -> None:
     behavior = f"8:promise_check.plugins:EvidenceLogger={directory}"
     coop = Coop(directory / "coop", "--store", "etcd", "--gateways", 2, "--members", 8, "--behavior", behavior)
     async with coop, Client(coop) as client:
-        fault_times_s = []
+        fault_times_s, crashes = [], []
         for signal_number, duration_s in [*GATEWAY_FAULTS, (signal.SIGKILL, 0)]:  # The restart reveals the last seed.
             for _ in range(3):
                 bodies = [create_body(generator, "standin-0", 4, 2) for _ in range(30)]
                 await asyncio.gather(*(client.send_completion(body, 1) for body in bodies))
             fault_times_s.append(time.monotonic())
+            if signal_number == signal.SIGKILL:  # After a short pause or SIGTERM, the gateway confirms its charges.
+                crashes.append((fault_times_s[-1], fault_times_s[-1]))
             await _interrupt_gateway(client, signal_number, duration_s)
         report.check_violations("no request fails", client.list_errors())
-        await check_history(report, client, cheater_ids=(), loses_gateways=True)
+        await check_history(report, client, cheater_ids=(), gateway_outages=crashes)
         epochs = (await client.get_json("/v1/audits/epochs", 1))["data"]
     events = [json.loads(line) for line in (directory / "evidence.jsonl").read_text().splitlines()]
     _check_drawn_jobs(report, events, epochs, fault_times_s)

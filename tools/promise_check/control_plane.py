@@ -170,4 +170,4 @@ async def run_service_revocation(
         if cheater_ids:
             await run_load_until_convicted(client, generator, cheater_ids)
             check_convictions(report, await client.get_members(), cheater_ids)
-        await check_history(report, client, cheater_ids, loses_gateways=role == "gateway")
+        await check_history(report, client, cheater_ids)

@@ -10,7 +10,7 @@ from pathlib import Path
 from promise_check.client import VOCABULARY_SIZE, Client, Exchange, create_body
 from promise_check.coop import Coop, Json, create_load_condition, run_shardex, wait_until
 from promise_check.credit import check_tamperer_refund, fetch_credit, list_credit_changes
-from promise_check.history import REFUND_DELAY_S, check_convictions, check_history
+from promise_check.history import REFUND_DELAY_S, check_convictions, check_history, check_screen_fees
 from promise_check.report import Report
 from promise_check.revocation import check_revocation
 from shardex.testing.workloads import Arrival, create_request_body
@@ -46,9 +46,15 @@ async def run_faults(report: Report, directory: Path, seed: int, replica_budget:
             skipper_ids = [member_id for member_id, behavior in behaviors.items() if behavior.startswith("skip")]
             requests = [event for event in events if event["event"] == "Request" and "api_url" in event]
             client.exchanges = [_create_exchange(request, coop.description["api_urls"]) for request in requests]
-            _check_availability(report, client, [event for event in events if event["event"] == "Fault"])
+            faults = [event for event in events if event["event"] == "Fault"]
+            _check_availability(report, client, faults)
+            if has_screens := replica_budget < 0.08:
+                names = [model["name"] for model in coop.description["models"]]
+                bodies = [create_body(generator, name, length, 2) for name in names for length in range(4, 40)]
+                await check_screen_fees(report, client, bodies)
             await run_load_until_convicted(client, generator, skipper_ids)
-            await check_history(report, client, behaviors, has_screens=replica_budget < 0.08, loses_gateways=True)
+            outages = [(each["started_at_s"], each["ended_at_s"]) for each in faults if each["role"] == "gateway"]
+            await check_history(report, client, behaviors, has_screens, outages)
             check_convictions(report, await client.get_members(), skipper_ids)
             earlier_credit = await fetch_credit(client)
             await _check_caches(report, coop, shard_digests)

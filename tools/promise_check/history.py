@@ -3,7 +3,8 @@
 import asyncio
 import collections
 import json
-from collections.abc import Container
+import math
+from collections.abc import Container, Sequence
 
 from promise_check.client import Client, Exchange
 from promise_check.coop import Json, wait_until
@@ -12,9 +13,11 @@ from promise_check.report import Report
 
 FULL_VERIFICATION_PRICE_FACTOR = 4
 MAX_CONVICTION_JOB_COUNT = 2000
+PROBATION_FACTOR = 14  # A stake of this many times a job's credit ends probation in screen mode.
 PAID_STATES = ("pending", "settled")
 _QUIESCENCE_TIMEOUT_S = 40
 REFUND_DELAY_S = 4
+MAX_CONFIRMATION_DELAY_S = 2  # From a buffered answer to the ledger batch that confirms its charge.
 
 
 async def wait_for_checks(report: Report, client: Client) -> None:
@@ -39,22 +42,37 @@ async def fetch_records(client: Client) -> dict[str, Json]:
 
 
 async def check_history(
-    report: Report, client: Client, cheater_ids: Container[str], has_screens: bool = False, loses_gateways: bool = False
+    report: Report,
+    client: Client,
+    cheater_ids: Container[str],
+    has_screens: bool = False,
+    gateway_outages: Sequence[tuple[float, float]] = (),
 ) -> None:
+    """`gateway_outages` holds the start and end of each loss of a gateway, by the clock of the exchanges."""
     await wait_for_checks(report, client)
     records, members = await fetch_records(client), await client.get_members()
     await check_answers(report, client, records, cheater_ids)
     await check_requests(report, client, records, members, has_screens)
-    buffered_ids = {each.request_id for each in client.exchanges if loses_gateways and not each.body.get("stream")}
+    unconfirmed_ids = {
+        each.request_id
+        for each in client.exchanges
+        for start_s, end_s in gateway_outages
+        if start_s - MAX_CONFIRMATION_DELAY_S <= each.ended_at_s and each.started_at_s <= end_s
+        if not each.body.get("stream")
+    }
     report.check_violations(
-        "P5: the treasury pays only for the buffered answers of a lost gateway",
-        [key for key, record in records.items() if record["subsidized"] and key not in buffered_ids],
+        "P5: the treasury pays only for the buffered answers that a gateway was sending when it was lost",
+        [key for key, record in records.items() if record["subsidized"] and key not in unconfirmed_ids],
     )
     await check_balances(report, client, records, members, has_screens)
     honest = [member for member in members.values() if member["id"] not in cheater_ids]
     report.check_violations(
-        "P4: no honest member is convicted, stays suspended or has voided credit",
-        [member for member in honest if member["state"] in ("convicted", "suspended") or member["voided_credit"]],
+        "P4: no honest member is convicted, stays suspended or disputed, or has voided credit",
+        [
+            member
+            for member in honest
+            if member["state"] in ("convicted", "suspended") or member["is_disputed"] or member["voided_credit"]
+        ],
     )
     report.check_violations("no node logs an unhandled exception", client.coop.list_tracebacks())
 
@@ -131,13 +149,34 @@ def _get_price_factor(exchange: Exchange) -> int:
 
 
 def _is_fee_valid(exchange: Exchange, record: Json, screened_block_count: int) -> bool:
-    """In screen mode, a paid request's fee is at most the price of all its positions."""
+    """In screen mode, a paid request's fee is at most the price of all its positions; see `check_screen_fees`."""
     if record["subsidized"]:
         return not record["fee"]
     if screened_block_count and _get_price_factor(exchange) == 1 and any(job["credit"] for job in record["jobs"]):
         position_count = len(exchange.body["prompt"]) + exchange.body["max_tokens"] - 1
         return bool(0 <= record["fee"] <= screened_block_count * position_count)
     return bool(record["fee"] == (_get_price_factor(exchange) - 1) * sum(job["credit"] for job in record["jobs"]))
+
+
+async def check_screen_fees(report: Report, client: Client, bodies: list[Json]) -> None:
+    """Recompute the fees of `bodies` on an idle co-op, where the epoch and each member's stake are known."""
+    members, epoch = await client.get_members(), (await client.get_json("/v1/audits/epochs"))["data"][-1]
+    manifest_ids = {model["id"]: model["manifest_id"] for model in (await client.get_json("/v1/models"))["data"]}
+    await asyncio.sleep(REFUND_DELAY_S)  # The gateway then knows these stakes.
+    rates, fees = epoch["screen_mode_rates"], []
+    for body in bodies:
+        exchange = await client.send_completion(body)
+        jobs, credit = exchange.jobs or [], _count_positions(exchange)
+        is_current = (await client.get_json("/v1/audits/epochs"))["data"][-1]["id"] == epoch["id"]
+        screened_indexes = epoch["screened_blocks"].get(manifest_ids[body["model"]], [])
+        screened = [members[job["member_id"]] for job in jobs if job["block_index"] in screened_indexes]
+        is_raised = any(each["is_disputed"] or each["pending_credit"] < PROBATION_FACTOR * credit for each in screened)
+        if is_current and {job["credit"] for job in jobs} == {credit} and not is_raised:
+            expected_fee = math.ceil(len(screened) * (rates["total_rate"] - rates["replica_rate"]) * credit)
+            fees.append(((await client.get_json(f"/v1/requests/{exchange.request_id}"))["fee"], expected_fee))
+    screened_count = sum(expected_fee > 0 for _, expected_fee in fees)
+    report.check_condition(f"the load is sufficient: {screened_count} screen fees are known", screened_count)
+    report.check_violations("P5: a fee is the screens' expected pay", [each for each in fees if each[0] != each[1]])
 
 
 def _is_priced_once(exchange: Exchange, jobs: list[Json], block_count: int) -> bool:
