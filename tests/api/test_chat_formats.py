@@ -1,5 +1,7 @@
 """What a chat template or a client asks for is applied, or refused by name."""
 
+import contextlib
+
 import pytest
 from tokenizers import Tokenizer
 
@@ -52,3 +54,22 @@ async def test_option_of_transformers_is_refused(client, name):
     with pytest.raises(ApiError, match=rf"{name}` is not supported.*400"):
         await client.post_json(PATH, BODY | {"chat_template_kwargs": {name: True}})
     await client.post_json(PATH, BODY | {"chat_template_kwargs": {name: False}})
+
+
+@pytest.mark.parametrize(
+    ("start_tag", "is_read"),
+    [("", True), ("[TOOL_CALLS]", True), ("<think></think><tool_call>\n", True), ("<TOOLCALL>", False)],
+)
+async def test_json_calls_are_refused_after_an_unknown_tag(install_template, client, start_tag, is_read):
+    await install_template(start_tag + "[{{ call.function | tojson }}]")
+    with contextlib.nullcontext() if is_read else pytest.raises(ApiError, match=r"cannot be 'auto'.*400"):
+        await client.post_json(PATH, BODY | {"tools": TOOLS})
+
+
+async def test_strict_tool_is_refused_unless_a_grammar_enforces_it(install_template, client):
+    await install_template("{{ call.function | tojson }}")
+    body = BODY | {"tools": [{"type": "function", "function": {"name": "add", "strict": True}}]}
+    with pytest.raises(ApiError, match=r"`function.strict` is not supported.*400"):
+        await client.post_json(PATH, body)
+    for fields in ({"tool_choice": "none"}, {"tool_choice": "required"}, {"response_format": {"type": "json_object"}}):
+        await client.post_json(PATH, body | fields)

@@ -8,13 +8,17 @@ import itertools
 import json
 import random
 
+import msgspec
 import pytest
 from tokenizers import Tokenizer, decoders, models, normalizers, pre_tokenizers, processors
 from transformers import AutoTokenizer
 
 from shardex.errors import InvalidInputError
+from shardex.gateway.api.logprobs import LogprobEncoder
+from shardex.gateway.api.parameters import ChatMessage
 from shardex.model.detokenizer import Detokenizer
 from shardex.model.packing import list_metadata_paths
+from shardex.model.text_parts import join_unread_parts
 from shardex.model.tokenizer import ModelTokenizer, select_tokenizer_files
 from tests.api.test_tokenizer import detokenize
 
@@ -206,3 +210,61 @@ def test_tokens_that_end_inside_characters_decode_as_a_whole(seed):
     )
     for count in (64, 65, 127, 300):
         assert detokenize(Detokenizer(tokenizer), token_ids[:count]) == base.decode(token_ids[:count])
+
+
+def render_client_messages(tokenizer, messages):
+    converted = [msgspec.convert(message, ChatMessage).convert_for_template() for message in messages]
+    return tokenizer.render_chat(join_unread_parts(tokenizer, converted, {}))
+
+
+PARTS_MESSAGE = {"role": "user", "content": [{"type": "text", "text": text} for text in ("a", " b ")]}
+PARTS_LOOP = "{% for part in m.content %}{{ part.text | trim }}{% endfor %}"
+
+
+@pytest.mark.parametrize(
+    ("source", "message"),
+    [
+        ("{% if m.content is string %}{{ m.content }}{% else %}" + PARTS_LOOP + "{% endif %}", PARTS_MESSAGE),
+        *(
+            ("{{ m.reasoning_content }},{{ m.thinking }},{{ m.reasoning }}", {"role": "assistant", name: "why"})
+            for name in ("reasoning_content", "thinking", "reasoning")
+        ),
+    ],
+)
+def test_client_message_is_rendered_as_by_transformers(load_tokenizers, source, message):
+    tokenizer, oracle = load_tokenizers({"chat_template": "{% for m in messages %}" + source + "{% endfor %}"})
+    assert render_client_messages(tokenizer, [message]) == oracle.apply_chat_template([message], tokenize=False)
+
+
+@pytest.mark.parametrize("source", ["m.content", "'' + m.content", "m.content if m.content is string else 'a b'"])
+def test_parts_are_joined_for_a_template_that_does_not_read_them(load_tokenizers, source):
+    tokenizer, _ = load_tokenizers({"chat_template": "{% for m in messages %}{{ " + source + " }}{% endfor %}"})
+    assert render_client_messages(tokenizer, [PARTS_MESSAGE]) == "a\n b "
+
+
+@pytest.mark.parametrize("load_tokenizers", ["byte_level"], indirect=True)
+@pytest.mark.parametrize("name", ["GPT2Tokenizer", "Qwen2TokenizerFast", "GemmaTokenizer", None])
+@pytest.mark.parametrize("model_type", ["llama", "phi3", "qwen2", "qwen3", "mistral", "gemma3_text"])
+def test_default_tokens_of_the_class_match(load_tokenizers, name, model_type):
+    config = {"chat_template": "{{ [bos_token, eos_token, unk_token, pad_token, mask_token] | join(',') }}"}
+    config |= {"tokenizer_class": name} if name else {}
+    tokenizer, oracle = load_tokenizers(config, config={"model_type": model_type})
+    assert tokenizer.render_chat(MESSAGES) == oracle.apply_chat_template(MESSAGES, tokenize=False)
+
+
+@pytest.mark.parametrize("load_tokenizers", ["byte_level"], indirect=True)
+def test_qwen_class_composes_characters(load_tokenizers):
+    tokenizer, oracle = load_tokenizers({}, config={"model_type": "qwen2"})
+    assert tokenizer.encode_text("cafe\u0301") == oracle.encode("cafe\u0301")
+
+
+@pytest.mark.parametrize("prompt", ["a a", "a</s> a"])
+def test_text_offsets_count_only_what_the_text_holds(load_tokenizers, prompt):
+    tokenizer, _ = load_tokenizers({})
+    prompt_ids, (*_, word_id) = tokenizer.encode_text(prompt), tokenizer.encode_text("a a")
+    token_ids = [*prompt_ids, word_id, prompt_ids[0], word_id]
+    logprobs = LogprobEncoder(tokenizer, {}, False, len(prompt_ids), prompt).encode_tokens(0, token_ids)
+    offsets, text = logprobs["text_offset"], prompt + " a a"
+    pieces = [text[start:stop] for start, stop in itertools.pairwise([*offsets, len(text)])]
+    assert [piece.strip() for piece in pieces] == [each.replace("<s>", "").strip() for each in logprobs["tokens"]]
+    assert pieces[-3:] == [" a", "", " a"]

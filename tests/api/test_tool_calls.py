@@ -98,3 +98,12 @@ def test_text_may_surround_a_call_whose_tag_is_a_special_token():
     parser.begin_call()
     content, calls = parser.finish_reply(f"[{VALUE}] Wait.")
     assert (content, len(calls)) == ("[Step 1] Look. Wait.", 1)
+
+
+def test_every_special_tag_begins_a_call():
+    parser = ToolCallParser(["f"])
+    for text in (f"[{VALUE}] And", " then.", f" [{VALUE}]"):
+        parser.begin_call()
+        assert parser.filter_text(text) == ""
+    content, calls = parser.finish_reply("")
+    assert (content, len(calls)) == ("And then.", 2)

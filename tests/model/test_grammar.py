@@ -107,7 +107,7 @@ def test_random_schema_is_refused_or_gives_valid_outputs(sampler):
         ({"pattern": "(?s)^.+$"}, r'"\r"', '""'),
         ({"pattern": r"^\W$"}, '"-"', '"é"'),
         ({"pattern": r"^[\w\W]$"}, '"é"', '"ab"'),
-        ({"pattern": r"^\p{L}[[:digit:]]$"}, '"é1"', '"11"'),
+        ({"pattern": r"^\p{L}[0-9]$"}, '"é1"', '"11"'),
         ({"enum": [SPECIAL_TEXT]}, f'"{SPECIAL_TEXT}"', '"'),
         ({"const": "e\u0301"}, '"e\u0301"', '"é"'),
         ({"enum": [2**53, 0.1]}, str(2**53), str(2**53 + 1)),
@@ -214,9 +214,20 @@ def test_finite_pattern_may_match_a_name_of_another_object(sampler):
     assert sampler.is_accepted(schema, '{"id": 1, "texts": {"en": 2}}')
 
 
-@pytest.mark.parametrize(
-    ("pattern", "names"), [("^[[:digit:]]$", "0123456789"), ("^a()*$", "a"), ("^a{1, 1}$", "a"), (r"^[^\s\S]*$", [""])]
-)
+@pytest.mark.parametrize("pattern", ["^[[:digit:]]$", "[^a[:^alpha:]]", r"^\d{1, 3}$", "a{,2}", "a++a", "a{2}{3}"])
+@pytest.mark.parametrize("keyword", ["pattern", "patternProperties"])
+def test_pattern_that_only_rust_reads_so_is_refused(sampler, keyword, pattern):
+    with pytest.raises(InvalidInputError, match="unsupported pattern"):
+        sampler.cache.check_grammar(
+            create_json_grammar({keyword: pattern if keyword == "pattern" else {pattern: {}}}, {})
+        )
+
+
+def test_lazy_quantifiers_and_escaped_brackets_are_served(sampler):
+    assert sampler.is_accepted({"pattern": r"^(?:a+?b{1,2}?c??)\{[\[:a:]$"}, '"abb{:"')
+
+
+@pytest.mark.parametrize(("pattern", "names"), [("^a()*$", "a"), (r"^[^\s\S]*$", [""])])
 def test_exhausted_pattern_in_rare_syntax_is_refused(sampler, pattern, names):
     schema = {"properties": {name: {} for name in names}, "patternProperties": {pattern: {}}}
     with pytest.raises(InvalidInputError, match="is finite"):

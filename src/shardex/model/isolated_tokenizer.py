@@ -2,12 +2,14 @@
 
 import asyncio
 import functools
+import os
 import re
 from collections.abc import Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
 from shardex.errors import InvalidInputError
 from shardex.model.generation_config import SamplingDefaults
+from shardex.model.text_parts import join_unread_parts
 from shardex.model.tokenizer import ContextLengthError, ModelTokenizer, select_tokenizer_files
 from shardex.model.vocabulary import TokenTable, Vocabulary
 from shardex.model.worker import Limits
@@ -44,14 +46,16 @@ class IsolatedTokenizer(Vocabulary):
     async def check_chat_template(self) -> None:
         await self._pool.run_function("", RENDER_LIMITS, ModelTokenizer.check_chat_template)
 
-    async def require_json_tool_calls(self, account_id: str) -> None:
+    async def require_json_tool_calls(self, account_id: str, start_tags: Sequence[str]) -> None:
         """Raise InvalidInputError if the chat template teaches the model another format for its calls."""
         if self._has_json_tool_calls is None:
-            self._has_json_tool_calls = await self._pool.run_function(account_id, RENDER_LIMITS, _has_json_tool_calls)
+            self._has_json_tool_calls = await self._pool.run_function(
+                account_id, RENDER_LIMITS, _has_json_tool_calls, start_tags
+            )
         if not self._has_json_tool_calls:
             raise InvalidInputError(
-                "the model's chat template does not write tool calls as JSON, so `tool_choice` cannot be 'auto'; "
-                "use 'required', a function's name or 'none'"
+                "the model's chat template does not write tool calls as JSON, alone or after a known tag, so "
+                "`tool_choice` cannot be 'auto'; use 'required', a function's name or 'none'"
             )
 
     async def encode_texts(
@@ -86,10 +90,10 @@ def _create_tokenizer(files: Mapping[str, bytes]) -> tuple[ModelTokenizer, tuple
 def _render_chat(
     tokenizer: ModelTokenizer, messages: Sequence[Mapping[str, object]], variables: Mapping[str, object]
 ) -> str:
-    return tokenizer.render_chat(messages, **variables)
+    return tokenizer.render_chat(join_unread_parts(tokenizer, messages, variables), **variables)
 
 
-def _has_json_tool_calls(tokenizer: ModelTokenizer) -> bool:
+def _has_json_tool_calls(tokenizer: ModelTokenizer, start_tags: Sequence[str]) -> bool:
     """Render a call. A template that omits or refuses it shows no format, and gets True."""
     call = {"id": "a12345678", "type": "function", "function": {"name": "called_tool", "arguments": {"x": 1}}}
     messages: list[dict[str, object]] = [
@@ -98,11 +102,20 @@ def _has_json_tool_calls(tokenizer: ModelTokenizer) -> bool:
         {"role": "tool", "content": "1", "tool_call_id": call["id"]},
     ]
     function = {"name": "listed_tool", "description": "", "parameters": {"type": "object", "properties": {}}}
+    tools = [{"type": "function", "function": function}]
     try:
-        text = tokenizer.render_chat(messages, tools=[{"type": "function", "function": function}])
+        text = tokenizer.render_chat(messages, tools=tools)
+        answered_text = tokenizer.render_chat([messages[0], {"role": "assistant", "content": "Answer"}], tools=tools)
     except InvalidInputError:
         return True
-    return "called_tool" not in text or re.search(r"""name["']:\s*["']called_tool""", text) is not None
+    if not (name := re.search(r"""name["']:\s*["']called_tool""", text)):
+        return "called_tool" not in text
+    turn = text[: name.start()].rpartition("Hello")[2]
+    if re.search(rf"(?:{'|'.join(map(re.escape, start_tags))})\s*[{{\[]", turn):
+        return True
+    reply_index = len(os.path.commonprefix([text, answered_text]))  # noqa: RUF071
+    reply_ids = tokenizer.encode_text(text[reply_index:], add_special_tokens=False)
+    return re.match(r"[\s\[]*{", tokenizer.decode_tokens(reply_ids)) is not None
 
 
 def _encode_texts(

@@ -12,9 +12,11 @@ _ECMA_CLASSES = {"d": "0-9", "w": "0-9A-Za-z_", "s": r"\t-\r\x{FEFF}\p{Z}"}
 _RUST_CLASSES = {"d": r"\p{Nd}", "w": r"\p{Alphabetic}\p{M}\p{Nd}\p{Pc}\p{Join_Control}", "s": r"\p{White_Space}"}
 _PYTHON_CLASSES = _RUST_CLASSES | {"w": r"\p{L}\p{N}_"}
 _ESCAPE = r"\\(?:[pPxuU]\{[^}]*\}|[pP].|x..|u....|U.{8}|.)"
-_POSIX_CLASS = r"\[:\^?[a-z]+:\]"
-_CLASS_ITEM_PATTERN = re.compile(rf"{_ESCAPE}|{_POSIX_CLASS}|.", re.DOTALL)
-_ATOM_PATTERN = re.compile(rf"\[(?:{_POSIX_CLASS}|\\.|[^\]\\])*+\]|{_ESCAPE}|\(\?[a-zA-Z-]+[:)]|.", re.DOTALL)
+_QUANTIFIER = r"(?:[*+?]|\{[0-9]+(?:,[0-9]*)?\})\??"
+_CLASS_ITEM_PATTERN = re.compile(rf"{_ESCAPE}|.", re.DOTALL)
+_ATOM_PATTERN = re.compile(rf"\[(?:\\.|[^\]\\])*+\]|{_ESCAPE}|\(\?[a-zA-Z-]+[:)]|(?:{_QUANTIFIER})+|.", re.DOTALL)
+# Only Rust reads these as a quantifier, as nested quantifiers, and as a POSIX class.
+_RUST_ATOM_PATTERN = re.compile(rf"\{{|(?>{_QUANTIFIER}).+|\[(?:\\.|[^\\])*\[:\^?[a-z]+:\]", re.DOTALL)
 
 
 def translate_pattern(pattern: str, is_complemented: bool) -> str:
@@ -25,7 +27,7 @@ def translate_pattern(pattern: str, is_complemented: bool) -> str:
     dialects = [_ECMA_CLASSES] if is_complemented else [_ECMA_CLASSES, _RUST_CLASSES, _PYTHON_CLASSES]
     atoms = _ATOM_PATTERN.findall(pattern)
     flags = "".join(atom for atom in atoms if atom.startswith("(?"))
-    if "x" in flags or "u" in flags or "[" in atoms or "\\" in atoms:
+    if "x" in flags or "u" in flags or "[" in atoms or "\\" in atoms or any(map(_RUST_ATOM_PATTERN.fullmatch, atoms)):
         raise InvalidInputError(f"the JSON schema has a malformed or unsupported pattern={pattern[:200]!r}")
     parts = []
     for atom in atoms:

@@ -4,13 +4,18 @@ import json
 from collections.abc import Mapping
 from typing import Any
 
-from tokenizers import AddedToken, Tokenizer, decoders, pre_tokenizers
+from tokenizers import AddedToken, Tokenizer, decoders, normalizers, pre_tokenizers
 
 TEMPLATE_DIRECTORY_NAME = "additional_chat_templates"
 # A manifest's path is one component, so a file of that directory is published under this prefix.
 TEMPLATE_PATH_PREFIX = f"{TEMPLATE_DIRECTORY_NAME}."
 _SPACE_MARK = "\u2581"
 _LLAMA_TOKENS = {"bos_token": "<s>", "eos_token": "</s>", "unk_token": "<unk>"}
+_CLASS_TOKENS = {
+    "GPT2Tokenizer": dict.fromkeys(("bos_token", "eos_token", "unk_token"), "<|endoftext|>"),
+    "Qwen2Tokenizer": dict.fromkeys(("eos_token", "unk_token", "pad_token"), "<|endoftext|>"),
+    "GemmaTokenizer": {f"{name}_token": f"<{name}>" for name in ("bos", "eos", "unk", "pad", "mask")},
+}
 _STANDARD_TOKEN_NAMES = ("bos_token", "eos_token", "unk_token", "sep_token", "pad_token", "cls_token", "mask_token")
 _TOKEN_OPTIONS = ("single_word", "lstrip", "rstrip", "normalized", "special")
 
@@ -43,8 +48,8 @@ class TokenizerConfig:
         self._is_legacy = config.get("legacy") and not self._is_code_llama
         self._adds_prefix_space = config.get("add_prefix_space")
         self._is_byte_level_class = class_name in ("GPT2Tokenizer", "Qwen2Tokenizer")
-        if self._is_llama:
-            config = _LLAMA_TOKENS | config
+        self._is_qwen = class_name == "Qwen2Tokenizer"
+        config = (_LLAMA_TOKENS if self._is_llama else _CLASS_TOKENS.get(class_name, {})) | config
         if "added_tokens_decoder" in config:  # It supersedes the other two files.
             token_map, added_ids = {}, {}
         extra_tokens = config.get("extra_special_tokens") or config.get("additional_special_tokens")
@@ -76,6 +81,8 @@ class TokenizerConfig:
     def configure_tokenizer(self, tokenizer: Tokenizer) -> None:
         """Set the spacing, and add the tokens that tokenizer.json lacks or declares with other options."""
         self._configure_spaces(tokenizer)
+        if self._is_qwen:
+            tokenizer.normalizer = normalizers.NFC()
         existing = tokenizer.get_added_tokens_decoder().values()
         existing_reprs = set(map(repr, existing))
         tokens = [token for token in self._declared_tokens if repr(token) not in existing_reprs]
@@ -110,6 +117,8 @@ def _select_class_name(config: dict[str, Any], model_config: dict[str, Any]) -> 
     name = str(config.get("tokenizer_class") or model_config.get("tokenizer_class") or "").removesuffix("Fast")
     if model_type == "qwen2" or (model_type in ("qwen3", "qwen3_moe") and not name):
         return "Qwen2Tokenizer"
+    if model_type in ("gemma3", "gemma3_text") and not name:
+        return "GemmaTokenizer"
     return "" if model_type in ("mistral", "mixtral", "phi3") else name
 
 

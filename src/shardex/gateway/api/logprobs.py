@@ -11,11 +11,20 @@ from shardex.model.vocabulary import Vocabulary
 class LogprobEncoder:
     """Encodes consecutive ranges of one choice's tokens."""
 
-    def __init__(self, tokenizer: Vocabulary, tokens: Mapping[int, SelectedToken], is_chat: bool) -> None:
+    def __init__(
+        self,
+        tokenizer: Vocabulary,
+        tokens: Mapping[int, SelectedToken],
+        is_chat: bool,
+        prompt_token_count: int,
+        echo_text: str,
+    ) -> None:
         """`tokens` is by position. The first token of a prompt has no entry."""
         self._tokenizer = tokenizer
         self._tokens = tokens
         self._is_chat = is_chat
+        self._prompt_token_count = prompt_token_count
+        self._echo_text = echo_text
         self._text_offset = 0
         self._decoder = codecs.getincrementaldecoder("utf-8")("replace")
 
@@ -23,10 +32,7 @@ class LogprobEncoder:
         positions = range(first_position, first_position + len(token_ids))
         if self._is_chat:
             return {"content": [self._encode_chat_token(self._tokens[position]) for position in positions]}
-        texts, offsets = list(map(self._get_text, token_ids)), []
-        for token_id in token_ids:  # The tokens of one character share its offset.
-            offsets.append(self._text_offset)
-            self._text_offset += len(self._decoder.decode(self._tokenizer.get_token_bytes(token_id)))
+        texts, offsets = list(map(self._get_text, token_ids)), list(map(self._advance_offset, positions, token_ids))
         tokens = list(map(self._tokens.get, positions))
         return {
             "tokens": texts,
@@ -34,6 +40,19 @@ class LogprobEncoder:
             "top_logprobs": [token and self._encode_alternatives(token) for token in tokens],
             "text_offset": offsets,
         }
+
+    def _advance_offset(self, position: int, token_id: int) -> int:
+        """Return the token's offset in the choice's text. The tokens of one character share its offset."""
+        if position == self._prompt_token_count:
+            self._text_offset = len(self._echo_text)
+        offset, text = self._text_offset, self._decoder.decode(self._tokenizer.get_token_bytes(token_id))
+        if not self._echo_text.startswith(text, offset):
+            if token_id in self._tokenizer.special_texts:  # The text has it only if the client's prompt spelled it.
+                text = ""
+            elif position < self._prompt_token_count:  # The tokenizer may have added a space.
+                text = text.removeprefix(" ")
+        self._text_offset += len(text)
+        return offset
 
     def _encode_chat_token(self, token: SelectedToken) -> dict[str, Any]:
         def describe_token(token_id: int, log_probability: float) -> dict[str, Any]:

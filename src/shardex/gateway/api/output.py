@@ -47,7 +47,13 @@ class OutputBuffer:
         self._echo_text = echo_text
         self._logprobs: LogprobEncoder | None = None
         if request.selector and parameters.get_top_logprob_count() is not None:
-            self._logprobs = LogprobEncoder(tokenizer, request.selector.tokens, isinstance(parameters, ChatParameters))
+            self._logprobs = LogprobEncoder(
+                tokenizer,
+                request.selector.tokens,
+                isinstance(parameters, ChatParameters),
+                len(request.prompt_token_ids),
+                echo_text,
+            )
 
     def add_token(self, token_id: int) -> bool:
         """Return whether generation continues. It never raises: the caller is handling a member's message."""

@@ -144,6 +144,10 @@ class Parameters(Struct, forbid_unknown_fields=True, kw_only=True):
             if self.is_constrained and "parameters" not in tool["function"]:
                 for name in _SCHEMA_KEYS & {*tool, *tool["function"]}:
                     raise ValueError(f"a tool has its schema in `{name}`; expected it in `function.parameters`")
+            if tool["function"].get("strict") and self.tool_choice != "none" and not self.is_constrained:
+                raise ValueError(
+                    "`function.strict` is not supported with `tool_choice` 'auto'; omit it, or require a call"
+                )
         if self.tools and not isinstance(self, ChatParameters):
             raise ValueError("`tools` requires /v1/chat/completions")
         if self._is_tool_call_required and not self.get_callable_tool_names():
@@ -268,6 +272,8 @@ class ChatMessage(Struct):
     content: str | list[TextPart] | None = None
     name: _Name | None = None
     reasoning_content: str | None = None
+    thinking: str | None = None  # Transformers takes this and the next as other names of `reasoning_content`.
+    reasoning: str | None = None
     tool_calls: list[ToolCall] | None = None
     tool_call_id: _Name | None = None
     audio: None = None
@@ -278,12 +284,17 @@ class ChatMessage(Struct):
             raise ValueError(f"a message with role={self.role!r} needs `content`")
 
     def convert_for_template(self) -> dict[str, Any]:
-        content = self.content or ""
+        content, reasonings = self.content or "", (self.reasoning_content, self.thinking, self.reasoning)
+        reasoning = next((each for each in reasonings if each is not None), None)
         message = {
             "role": "system" if self.role == "developer" else self.role,
-            "content": content if isinstance(content, str) else "\n".join(part.text for part in content),
+            "content": content
+            if isinstance(content, str)
+            else [{"type": "text", "text": part.text} for part in content],
             "name": self.name,
-            "reasoning_content": self.reasoning_content,
+            "reasoning_content": reasoning,
+            "thinking": reasoning if self.thinking is None else self.thinking,
+            "reasoning": self.reasoning,
             "tool_calls": [call.convert_for_template() for call in self.tool_calls] if self.tool_calls else None,
             "tool_call_id": self.tool_call_id,
         }

@@ -7,6 +7,7 @@ from shardex.gateway.api.parameters import (
     ChatParameters,
     CompletionParameters,
 )
+from shardex.gateway.api.tool_calls import START_TAGS
 from shardex.gateway.request import MAX_FULLY_VERIFIED_TOKEN_COUNT
 from shardex.manifest.schema import Architecture
 from shardex.model.isolated_tokenizer import IsolatedTokenizer
@@ -36,7 +37,7 @@ async def encode_prompts(
             if (parameters.chat_template_kwargs or {}).get(name):
                 raise InvalidInputError(f"`chat_template_kwargs.{name}` is not supported")
         if parameters.get_callable_tool_names() and not parameters.is_constrained:
-            await tokenizer.require_json_tool_calls(account_id)
+            await tokenizer.require_json_tool_calls(account_id, START_TAGS)
         messages = [message.convert_for_template() for message in parameters.messages]
         variables = {**(parameters.chat_template_kwargs or {}), "tools": parameters.tools or None}
         text = await tokenizer.render_chat(account_id, messages, variables)

@@ -5,6 +5,7 @@ Hermes, Mistral, Phi), and a reply that is only objects or an array of them (Lla
 """
 
 import contextlib
+import itertools
 import json
 import re
 import secrets
@@ -39,14 +40,13 @@ class ToolCallParser:
         self._tool_names = tool_names
         self._withheld_text = ""
         self._has_content = False
-        self._hidden_tag_index: int | None = None  # In `_withheld_text`.
+        self._hidden_tag_indexes: list[int] = []  # In `_withheld_text`.
         self.is_in_call = False
 
     def begin_call(self) -> None:
         """Report one of START_TAGS that is a special token, and so is missing from the text."""
         self.is_in_call = True
-        if self._hidden_tag_index is None:
-            self._hidden_tag_index = len(self._withheld_text)
+        self._hidden_tag_indexes.append(len(self._withheld_text))
 
     def filter_text(self, new_text: str) -> str:
         """Return the text that is certainly content."""
@@ -65,11 +65,12 @@ class ToolCallParser:
     def finish_reply(self, last_text: str) -> tuple[str, list[dict[str, Any]]]:
         """Return the remaining content, and the calls in OpenAI's format."""
         content = self.filter_text(last_text)
-        text, index = self._withheld_text, self._hidden_tag_index
+        text = self._withheld_text
+        indexes = [0, *self._hidden_tag_indexes, len(text)]
+        first_part, *parts = (text[start:stop] for start, stop in itertools.pairwise(indexes))
+        tagged_parts = (_START_TAG + part if part.lstrip().startswith(("{", "[")) else part for part in parts)
         try:
-            calls, later_content = self._split_reply(
-                text if index is None else text[:index] + _START_TAG + text[index:]
-            )
+            calls, later_content = self._split_reply(first_part + "".join(tagged_parts))
         except (ValueError, RecursionError):
             calls = []
         if not calls:
