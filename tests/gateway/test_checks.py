@@ -300,6 +300,16 @@ async def test_probation_weighs_computed_positions_against_the_stake_from_every_
 
 
 @simulate
+async def test_interim_credit_of_a_job_is_no_stake_in_its_own_draws(harness, gateway):
+    request = await gateway.open_request()
+    for token_count, is_running in ((90, True), (95, True), (100, False)):
+        await request.commit_record(token_count, "", is_running)
+        assert request.min_rates == [1] * 4
+        await asyncio.sleep(10)
+        assert gateway.writer.get_standing("a").stake_credit > 0
+
+
+@simulate
 async def test_treasury_pays_for_no_screen_of_an_unpaid_job(harness, gateway):
     """Otherwise a requester that owns screeners earns credit by disconnecting before its answer."""
     for cached_token_count, is_delivered, expected_screen_count in [(0, True, 1), (99, True, 1), (0, False, 0)]:
