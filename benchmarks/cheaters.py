@@ -4,7 +4,7 @@
     python benchmarks/cheaters.py report --output-dir DIR
 
 `run` starts one co-op with two gateways per strategy and mode, and saves one result per co-op.
-`report` exits with status 1 if a co-op broke an invariant.
+`report` exits with status 1 if a co-op broke an invariant, or if over 1% of the cheaters that P4 covers were missed.
 """
 
 import argparse
@@ -21,6 +21,7 @@ from shardex.node.config import parse_assignments
 from shardex.testing.cheater_trial import CONTROL_BEHAVIOR, MemberOutcome, TrialResult, list_violations, run_trial
 
 JOB_HORIZON = 2000  # From P4.
+MAX_MISSED_SHARE = 0.01  # Likewise.
 MIN_SKIPPED_SHARE = 0.025  # Five standard deviations below 5% of JOB_HORIZON. P4 does not cover rarer skips.
 REPLICA_BUDGETS = {"replica": 0.08, "screen": 0.005}
 GATEWAY_COUNT = 2
@@ -34,7 +35,7 @@ SKIPPING_STRATEGIES = (
     *("one-mlp", "int8", "int8=1", "cached", "wrong-token", "frame", "withhold-evidence", "withhold-receipt"),
     *("forge-evidence", "forge-receipt", "break-link", "abort", "stall", "restart", "vouch", "collude", "collude-nan"),
     *("burst", "one-channel", "float16", "truncate-evidence", "reconnect"),
-    *("collude-token", "collude-int8", "collude-burst"),
+    *("collude-token", "collude-int8", "collude-burst", "collude-persist"),
 )
 # The accomplices of these replace the honest members, which is the best case for a coalition.
 COALITION_STRATEGIES = ("repeat", "repeat=1", "repeat-late=1", "repeat-unsigned", "repeat-withhold", "repeat-quit=1")
@@ -44,12 +45,14 @@ STRATEGIES = (*SKIPPING_STRATEGIES, *COALITION_STRATEGIES)
 
 def is_decided(member: MemberOutcome) -> bool:
     """A member that finds no occasion to skip, such as a colluder without a neighbour, is not waited for."""
-    return member.is_excluded or (member.job_count_from_first_skip or member.job_count) > JOB_HORIZON
+    return member.state == "convicted" or (member.job_count_from_first_skip or member.job_count) > JOB_HORIZON
 
 
 def classify_cheater(member: MemberOutcome) -> str:
     if member.job_count_from_first_skip <= JOB_HORIZON:
-        return member.state if member.is_excluded else "undecided"
+        return "convicted" if member.state == "convicted" else "undecided"
+    if member.state == "disputed" and not member.disputed_skip_count:
+        return "stopped"
     return "missed" if member.skipped_count >= MIN_SKIPPED_SHARE * member.job_count_from_first_skip else "rare"
 
 
@@ -107,7 +110,7 @@ def describe_skipping(name: str, trials: list[TrialResult]) -> list[object]:
     outcomes = collections.Counter(map(classify_cheater, cheaters))
     job_counts = [member.job_count_from_first_skip for member in cheaters]
     return [
-        *(name, len(cheaters), *(outcomes[each] for each in ("convicted", "suspended", "missed", "rare", "undecided"))),
+        *(name, len(cheaters), *(outcomes[each] for each in ("convicted", "stopped", "missed", "rare", "undecided"))),
         f"{statistics.median(job_counts):.0f} / {max(job_counts):,}",
         format_values([member.wrong_answer_count - member.late_wrong_count for member in cheaters]),
         format_values([member.late_wrong_count for member in cheaters if member.state == "convicted"]),
@@ -124,7 +127,7 @@ def describe_coalition(name: str, trials: list[TrialResult]) -> list[object]:
     members, leaders = [member for trial in trials for member in trial.members], list_cheaters(trials)
     gain_credit = sum(member.kept_credit - member.computed_tokens for member in members)
     job_credit = sum(member.acknowledged_credit for member in members) / sum(member.job_count for member in members)
-    excluded_count = sum(member.is_excluded for member in members)
+    excluded_count = sum(member.has_failed_check for member in members)
     return [name, len(leaders), excluded_count, f"{gain_credit / job_credit / len(leaders):+.0f}"]
 
 
@@ -143,15 +146,18 @@ def print_report(arguments: argparse.Namespace) -> None:
             groups[name].append(trial)
     names = (*SKIPPING_STRATEGIES, "replica mode", "screen mode", "all")
     print_table(
-        "Strategy | Cheaters | Convicted | Suspended | Missed | Under 2.5% | Undecided | Jobs, median / max | "
-        "Wrong answers up to the draw, mean / max | Later | Seconds from the draw to the last job",
+        "Strategy | Cheaters | Convicted | Stopped at a dispute | Missed | Under 2.5% | Undecided | "
+        "Jobs, median / max | Wrong answers up to the draw, mean / max | Later | Seconds from the draw to the last job",
         [describe_skipping(name, groups[name]) for name in names if list_cheaters(groups[name])],
     )
     print_table(
-        "Coalition | Leaders | Members convicted or suspended | Gain per leader, in mean jobs",
+        "Coalition | Leaders | Members convicted or disputed | Gain per leader, in mean jobs",
         [describe_coalition(name, groups[name]) for name in COALITION_STRATEGIES if list_cheaters(groups[name])],
     )
     violations = [f"{stem}: {violation}" for stem, trial in trials.items() for violation in list_violations(trial)]
+    outcomes = collections.Counter(map(classify_cheater, list_cheaters(groups["all"])))
+    if outcomes["missed"] > MAX_MISSED_SHARE * (outcomes["missed"] + outcomes["convicted"]):
+        violations.append(f"P4: {outcomes['missed']} cheaters were missed, and {outcomes['convicted']} convicted")
     print(
         f"{len(trials)} co-ops; {sum(trial.completed_count for trial in trials.values()):,} requests completed, "
         f"{sum(trial.refused_count for trial in trials.values()):,} refused and "

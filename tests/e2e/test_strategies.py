@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 
 from shardex.accounting.operations import grant_credit
+from shardex.audit.rates import JOB_HORIZON
 from shardex.cluster.api_client import ApiClient, ApiError
 from shardex.model.block import Block
 from shardex.model.job import JobInput, Sampling
@@ -26,7 +27,7 @@ CONVICTED = (
     *("skip", "evade", "sleeper", "long-jobs", "one-token", "decode-only", "one-layer", "one-mlp", "int8", "cached"),
     *("frame", "forge-receipt", "one-channel", "float16", "vouch", "lazy-screen", "lying-screen"),
 )
-# These are only suspended if a neighbour withholds the same edge.
+# These are disputed first if a neighbour withholds the same edge. They continue, so they must be convicted.
 WITHHOLDING = (
     "withhold-evidence",
     "withhold-receipt",
@@ -53,7 +54,7 @@ def has_expected_progress(member):
     name = member.behavior.partition("=")[0]
     if name in NOT_CONVICTED:
         return member.skipped_count > 0 or name.endswith("-direct")  # These depend on the block.
-    return member.state == "convicted" if name in CONVICTED else member.is_excluded
+    return member.state == "convicted"
 
 
 @pytest.fixture(scope="module")
@@ -80,19 +81,21 @@ def test_every_built_in_behavior_is_in_a_test():
 @pytest.mark.parametrize("name", [*CONVICTED, *WITHHOLDING])
 def test_strategy_with_wrong_outputs_is_excluded(mixed_trial, name):
     member = get_member(mixed_trial, name)
-    is_suspended = name in WITHHOLDING and member.state == "suspended"
-    assert is_suspended or (member.state, member.kept_credit, member.skipped_count > 0) == ("convicted", 0, True)
+    assert (member.state, member.kept_credit, member.skipped_count > 0) == ("convicted", 0, True)
 
 
 @pytest.mark.parametrize("name", NOT_CONVICTED)
 def test_strategy_without_a_wrong_commitment_is_not_convicted(mixed_trial, name):
-    assert not get_member(mixed_trial, name).is_excluded
+    assert not get_member(mixed_trial, name).has_failed_check
 
 
 def test_no_strategy_harms_an_honest_member_or_the_requester(mixed_trial):
     assert list_violations(mixed_trial) == []
     assert mixed_trial.audits.screen_count > 0
     assert any(member.wrong_answer_count for member in mixed_trial.members)
+
+
+UNDECIDED_STATES = {"suspended", "disputed"}  # A suspension may end while the trial waits for the other checks.
 
 
 @pytest.mark.parametrize(
@@ -102,12 +105,12 @@ def test_no_strategy_harms_an_honest_member_or_the_requester(mixed_trial):
         ("repeat-unsigned", {"convicted"}),
         ("nan", {"convicted"}),
         ("collude-nan", {"convicted"}),
-        ("collude", {"suspended"}),
-        ("collude-token", {"suspended"}),
-        *(pytest.param(name, {"suspended"}, marks=pytest.mark.slow) for name in ("collude-int8", "collude-burst")),
-        ("break-link", {"convicted", "suspended"}),
+        ("collude", UNDECIDED_STATES),
+        ("collude-token", UNDECIDED_STATES),
+        *(pytest.param(name, UNDECIDED_STATES, marks=pytest.mark.slow) for name in ("collude-int8", "collude-burst")),
+        ("break-link", {"convicted", *UNDECIDED_STATES}),
         *(
-            pytest.param(name, {"convicted", "suspended"}, marks=pytest.mark.slow)
+            pytest.param(name, {"convicted", *UNDECIDED_STATES}, marks=pytest.mark.slow)
             for name in ("abort", "stall", "relayed-only", "repeat", "repeat-late", "repeat-leave", "repeat-withhold")
         ),
     ],
@@ -115,10 +118,21 @@ def test_no_strategy_harms_an_honest_member_or_the_requester(mixed_trial):
 async def test_chain_of_cheaters_loses_a_member(start_cluster, name, expected_states):
     cluster = await start_cluster(member_count=4, behaviors=((4, f"{name}=0.5"),))
     result = await run_trial(
-        cluster.description, lambda members: any(member.is_excluded for member in members), TIMEOUT_S
+        cluster.description, lambda members: any(member.has_failed_check for member in members), TIMEOUT_S
     )
-    states = {member.state for member in result.members if member.is_excluded}
+    states = {member.state for member in result.members if member.has_failed_check}
     assert states and states <= expected_states
+    assert list_violations(result) == []
+
+
+@pytest.mark.slow
+async def test_colluder_that_continues_after_its_dispute_is_convicted(start_cluster):
+    cluster = await start_cluster(member_count=4, behaviors=((4, "collude-persist=0.5"),))
+    result = await run_trial(
+        cluster.description, lambda members: any(member.state == "convicted" for member in members), TIMEOUT_S
+    )
+    job_counts = [member.job_count_from_first_skip for member in result.members if member.state == "convicted"]
+    assert job_counts and max(job_counts) <= JOB_HORIZON
     assert list_violations(result) == []
 
 

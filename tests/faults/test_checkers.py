@@ -83,6 +83,7 @@ def test_correct_history_passes_after_a_round_trip(correct_events, tmp_path):
         ("P4", "last", {"members": [HONEST, CHEATER, replace(CHEATER, id="another honest member")]}),
         ("P4", "last", {"members": [HONEST, replace(CHEATER, job_count=2001)]}),
         ("P4", "last", {"members": [replace(HONEST, state="suspended")]}),
+        ("P4", "last", {"members": [replace(HONEST, is_disputed=True)]}),
         ("P5", "lookup 0", {"fee": 1}),
         ("P5", "lookup 0", {"is_subsidized": True}),
         ("P5", "request 0", {"cached_token_count": 2}),

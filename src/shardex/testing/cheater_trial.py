@@ -3,6 +3,8 @@
 import asyncio
 import collections
 import itertools
+import math
+import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Any
@@ -41,9 +43,10 @@ class MemberOutcome(Struct):
     false_screen_count: int
     repeated_count: int  # Jobs whose right output it knew without computing it.
     job_count_from_first_skip: int
+    disputed_skip_count: int  # Since it was first readmitted with a dispute.
     computed_tokens: float  # The positions of its jobs and screens, less those that its strategy saves.
     # From the co-op:
-    state: str  # "suspended" includes a member that works again with a disputed job.
+    state: str  # "disputed" if it works again with a disputed job.
     kept_credit: int  # Pending and settled.
     voided_credit: int
     # From the responses:
@@ -57,6 +60,10 @@ class MemberOutcome(Struct):
     @property
     def is_excluded(self) -> bool:
         return self.state in ("convicted", "suspended")
+
+    @property
+    def has_failed_check(self) -> bool:
+        return self.is_excluded or self.state == "disputed"
 
 
 class _Answer(Struct):
@@ -90,6 +97,8 @@ class _Trial:
         self.is_stopping = False
         self._description = description
         self._admin = admin
+        self._polled_at_s = 0.0  # Unix time.
+        self._disputed_after_s: dict[str, float] = {}  # By member ID. A suspended member has no job meanwhile.
         self._arrivals = _iterate_arrivals(len(description.models), seed)
 
     async def send_requests(self, api_url: str) -> None:
@@ -179,10 +188,22 @@ class _Trial:
         return audits
 
     async def read_outcomes(self) -> list[MemberOutcome]:
+        previous_poll_s, self._polled_at_s = self._polled_at_s, time.time()
         rows = {row["id"]: row for row in (await self._admin.get_json("/v1/members"))["data"]}
+        for member_id, row in rows.items():
+            if row["is_disputed"]:
+                self._disputed_after_s.setdefault(member_id, previous_poll_s)
         nodes = [node for node in self._description.nodes if node.role == Role.MEMBER]
         return await asyncio.to_thread(
-            lambda: [_create_outcome(node, rows[node.id], self.acknowledged_credits[node.id]) for node in nodes]
+            lambda: [
+                _create_outcome(
+                    node,
+                    rows[node.id],
+                    self.acknowledged_credits[node.id],
+                    self._disputed_after_s.get(node.id, math.inf),
+                )
+                for node in nodes
+            ]
         )
 
 
@@ -230,11 +251,13 @@ def list_violations(result: TrialResult) -> list[str]:
         violations.append("credit is not conserved")
     for member in result.members:
         has_lost_credit = member.voided_credit or member.kept_credit < member.acknowledged_credit
-        if member.behavior == CONTROL_BEHAVIOR and member.is_excluded:
+        if member.behavior == CONTROL_BEHAVIOR and member.has_failed_check:
             violations.append(f"an honest member is {member.state}: {member}")
         if has_lost_credit and member.state != "convicted":
             violations.append(f"a member lost credit without a conviction: {member}")
-        if member.is_excluded and member.untainted_count:
+        # A dispute taints no later request, and a wrong answer among those waits for the conviction.
+        untainted_limit = member.disputed_skip_count if member.state == "disputed" else 0
+        if member.has_failed_check and member.untainted_count > untainted_limit:
             violations.append(f"a wrong answer of a {member.state} member is not tainted: {member}")
     return violations
 
@@ -248,7 +271,9 @@ def _iterate_arrivals(model_count: int, first_seed: int) -> Iterator[Arrival]:
         yield from generate_arrivals("short", _ARRIVAL_BATCH_SIZE, 1, model_count, CONTEXT_LENGTH, seed)
 
 
-def _create_outcome(node: NodeDescription, row: dict[str, Any], acknowledged_credit: int) -> MemberOutcome:
+def _create_outcome(
+    node: NodeDescription, row: dict[str, Any], acknowledged_credit: int, disputed_after_s: float
+) -> MemberOutcome:
     entries = read_entries(Path(node.data_dir))
     from_first_skip = itertools.dropwhile(lambda entry: not entry.is_skipped, entries)
     return MemberOutcome(
@@ -259,8 +284,9 @@ def _create_outcome(node: NodeDescription, row: dict[str, Any], acknowledged_cre
         false_screen_count=sum(entry.is_skipped and entry.is_screen for entry in entries),
         repeated_count=sum(entry.saved_share > 0 and not entry.is_skipped for entry in entries),
         job_count_from_first_skip=sum(not entry.is_screen for entry in from_first_skip),
+        disputed_skip_count=sum(entry.is_skipped and entry.time_s > disputed_after_s for entry in entries),
         computed_tokens=sum(entry.token_count * (1 - entry.saved_share) for entry in entries),
-        state="suspended" if row["is_disputed"] and row["state"] != "convicted" else row["state"],
+        state="disputed" if row["is_disputed"] and row["state"] not in ("convicted", "suspended") else row["state"],
         kept_credit=row["pending_credit"] + row["settled_credit"],
         voided_credit=row["voided_credit"],
         acknowledged_credit=acknowledged_credit,

@@ -56,6 +56,7 @@ BUILT_IN_BEHAVIORS = {
     "collude-token": "collusion:TokenColluder",
     "collude-int8": "collusion:QuantizingColluder",
     "collude-burst": "collusion:BurstColluder",
+    "collude-persist": "collusion:PersistentColluder",
     "vouch": "collusion:Voucher",
     "repeat": "coalition:Repeater",
     "repeat-late": "coalition:LateRepeater",

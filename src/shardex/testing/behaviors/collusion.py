@@ -65,6 +65,20 @@ class BurstColluder(AdjacentColluder):
         return result
 
 
+class PersistentColluder(AdjacentColluder):
+    """Skips on relayed edges too once it has withheld one, so it continues through its dispute."""
+
+    _has_withheld = False
+
+    def should_skip(self, job: Job) -> bool:
+        return super().should_skip(job) or (self._has_withheld and self.is_below_share)
+
+    def alter_evidence(self, request: FetchEdge, tensor: bytes) -> bytes | None:
+        result = super().alter_evidence(request, tensor)
+        self._has_withheld |= result is None
+        return result
+
+
 class NanColluder(AdjacentColluder):
     """Skips only before another colluder. Both commit to NaN on that edge and supply it, so that a replay may fail."""
 

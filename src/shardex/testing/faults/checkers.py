@@ -87,19 +87,21 @@ def iterate_uses_after_revocation(history: History) -> Iterator[tuple[float, boo
 
 
 def check_convictions(history: History) -> Findings:
-    """P4: no honest member is convicted or stays suspended, and one that skips 5% is convicted within 2,000 jobs."""
+    """P4: no honest member ends convicted, suspended or disputed, and one that skips 5% is convicted in 2,000 jobs.
+
+    A cheater with fewer jobs and no conviction is no observation.
+    """
     dishonest_ids, skipper_ids = history.list_member_ids(bool), history.list_member_ids(_has_minimum_skip_share)
     for snapshot in history.list_events(events.LedgerSnapshot)[-1:]:
         for member in snapshot.members:
             if member.id not in dishonest_ids:
-                yield (
-                    f"honest member {member.id[:12]} is {member.state}"
-                    if member.state in ("convicted", "suspended")
-                    else None
-                )
-            elif member.id in skipper_ids:
-                is_late = member.job_count > CONVICTION_JOB_COUNT
-                yield f"cheater {member.id[:12]} ran {member.job_count} jobs" if is_late else None
+                state = "disputed" if member.is_disputed else member.state
+                is_blamed = state in ("convicted", "suspended", "disputed")
+                yield f"honest member {member.id[:12]} is {state}" if is_blamed else None
+            elif member.id in skipper_ids and member.job_count > CONVICTION_JOB_COUNT:
+                yield f"cheater {member.id[:12]} ran {member.job_count} jobs"
+            elif member.id in skipper_ids and member.state == "convicted":
+                yield None
 
 
 def check_answers(history: History) -> Findings:
