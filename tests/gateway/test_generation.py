@@ -136,7 +136,7 @@ async def test_mass_failover_is_spread_over_the_time_that_streams_can_spare(mode
 async def test_requests_that_wait_for_a_replica_do_not_close_their_model(model, tmp_path):
     admission, spool = AdmissionControl(Deadlines()), Spool(tmp_path, 1 << 20)
 
-    async def start_attempt(_model, _request, _token_ids, _members, _failure_count, _handle_token, _source, select):
+    async def start_attempt(_model, _request, _token_ids, _members, _failure_count, _handle_token, _source, select, *_):
         chain = Chain(model, spool, False, select_token=select)
         asyncio.get_running_loop().call_later(0.01, chain.run_step)
         return chain.attempt

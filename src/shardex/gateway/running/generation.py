@@ -4,12 +4,13 @@ import asyncio
 import contextlib
 import functools
 import logging
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Sequence
 
 from shardex.clock import get_monotonic_s
 from shardex.errors import InsufficientCreditError, OverloadedError, ShardexError, UnavailableError, VerificationError
 from shardex.gateway.committed import Model
 from shardex.gateway.request import GenerationRequest, OutputSink
+from shardex.gateway.routing.directory import MemberState
 from shardex.gateway.running.attempt import Attempt
 from shardex.gateway.running.billing import Billing
 from shardex.gateway.running.chains import Chains
@@ -47,6 +48,8 @@ class Generation:
         self.token_ids: list[int] = []
         self._confirmed_count = 0  # The leading tokens that are the replicas' own, after a mismatch.
         self._mismatch_count = 0
+        # The route of each attempt whose tokens are buffered and unverified, by the index of its first token.
+        self._buffered_routes: dict[int, Sequence[MemberState]] = {}
         self._model = model
         self._chains = chains
         self._sink = sink
@@ -125,6 +128,8 @@ class Generation:
 
     async def _charge_buffered_output(self, billing: Billing) -> RequestRecord:
         """An abort before the record is sent to the store replaces it with one that charges nothing."""
+        if self._find_convicted_index() is not None:
+            self._policy.abort(UnavailableError("a member was convicted while its output waited for other choices"))
         if not self._policy.abort_error:
             self._withdraw_record = billing.withdraw_record
             try:
@@ -183,6 +188,7 @@ class Generation:
     async def _run_attempt(self, billing: Billing) -> None:
         policy = self._policy
         policy.start_attempt()
+        first_index = len(self.token_ids)
         previous_members = self._chains.resumption.get_preferred_members(self._attempt) if self._attempt else []
         self._attempt = attempt = await self._chains.start_attempt(
             self._model,
@@ -193,6 +199,7 @@ class Generation:
             self._handle_token,
             policy.source,
             self._select_token if self.request.selector else None,
+            lambda: policy.abort_error is not None,
         )
         self._chains.admission.record_route(self.request, attempt.members)
         reservation_timer = self._schedule_reservation(attempt)
@@ -205,9 +212,26 @@ class Generation:
             if attempt.committed_count:
                 billing.update_attempt(attempt.get_committed(), False, policy.needs_replay)
             self._chains.close_attempt(attempt, self.request, self.token_ids)
+        if self._sink.is_buffered and not self.request.is_fully_verified and len(self.token_ids) > first_index:
+            self._buffered_routes[first_index] = attempt.members
+        if (convicted_index := self._find_convicted_index()) is not None:
+            self._discard_tokens(convicted_index)
+            error = error or UnavailableError("a member was convicted before its output was sent")
         policy.end_attempt(error, attempt.committed_count > 0, attempt if self._is_resumable(attempt) else None)
         if policy.state is RequestState.REPLAYING:
             policy.end_replay(await self._verify_tokens(attempt))
+
+    def _find_convicted_index(self) -> int | None:
+        """Return the index of the first buffered token that a convicted member has computed."""
+        routes = self._buffered_routes.items()
+        return next((index for index, members in routes if any(member.is_convicted for member in members)), None)
+
+    def _discard_tokens(self, first_index: int) -> None:
+        self._buffered_routes = {index: route for index, route in self._buffered_routes.items() if index < first_index}
+        self.token_ids, self._policy.source = self.token_ids[:first_index], None
+        self._sink.discard_tokens()
+        for token_id in self.token_ids:
+            self._sink.add_token(token_id)
 
     def _schedule_reservation(self, attempt: Attempt) -> asyncio.TimerHandle:
         is_early = self._chains.admission.get_reservation(self.request).prompt_cost >= MIN_EARLY_RESERVATION_COST

@@ -1,0 +1,75 @@
+"""A buffered answer whose member is convicted before it is sent."""
+
+import asyncio
+from unittest import mock
+
+import pytest
+
+from shardex.errors import UnavailableError
+from shardex.gateway.request import GenerationRequest
+from shardex.gateway.routing.directory import MemberState
+from shardex.gateway.running.generation import Generation
+from shardex.model.job import Sampling
+from tests.gateway.test_generation import create_billing
+from tests.virtual_time import run_in_virtual_time
+
+
+class ConvictedChain:
+    """Attempt `i` has member `i`, and adds two tokens with ID `i`. Attempt 2 has `convicted_index` convicted."""
+
+    def __init__(self, model, convicted_index, is_buffered=True, is_ready=None):
+        self.members, self.sources, self.output_ids, self.convicted_index = [], [], [], convicted_index
+        request = GenerationRequest("request", "account", model.manifest, [1], 6, Sampling())
+        chains = mock.Mock(start_attempt=self.start_attempt, failover_count=0)
+        chains.admission.get_reservation().prompt_cost = 0
+        sink = mock.Mock(is_buffered=is_buffered, is_ready=is_ready, sent_count=0, watch_sent_count=lambda: None)
+        sink.add_token, sink.discard_tokens = self.output_ids.append, self.output_ids.clear
+        self.billing = create_billing()
+        self.task = asyncio.create_task(Generation(request, model, chains, sink).run(self.billing, mock.AsyncMock()))
+
+    async def start_attempt(self, _model, request, token_ids, _members, _failure_count, handle_token, source, *_):
+        index = len(self.members)
+        self.members.append(MemberState(str(index)))
+        self.sources.append(source)
+        attempt = mock.Mock(
+            ended=asyncio.get_running_loop().create_future(), issued_at_s=0.0, members=self.members[-1:]
+        )
+        attempt.ticket.batch_interval_s = 0.0
+        for _ in range(2):
+            handle_token(attempt, index)
+        attempt.committed_count = len(token_ids)
+        if index == 2 and self.convicted_index is not None:
+            self.members[self.convicted_index].is_convicted = True
+        attempt.ended.set_result(UnavailableError("lost") if len(token_ids) < request.max_tokens else None)
+        return attempt
+
+
+@pytest.mark.parametrize(
+    ("convicted_index", "is_buffered", "expected_ids"),
+    [
+        (0, True, [3, 3, 4, 4, 5, 5]),
+        (1, True, [0, 0, 3, 3, 4, 4]),
+        (2, True, [0, 0, 1, 1, 3, 3]),
+        (1, False, [0, 0, 1, 1, 2, 2]),
+    ],
+)
+@run_in_virtual_time
+async def test_buffered_tokens_of_a_convicted_member_are_computed_again(
+    model, convicted_index, is_buffered, expected_ids
+):
+    chain = ConvictedChain(model, convicted_index, is_buffered)
+    await chain.task
+    assert chain.output_ids == expected_ids
+    assert chain.sources[2] and not any(chain.sources[3:4])  # No cache of a discarded token is resumed.
+
+
+@run_in_virtual_time
+async def test_choice_fails_without_a_charge_if_its_member_is_convicted_while_it_waits(model):
+    is_ready = asyncio.Event()
+    chain = ConvictedChain(model, None, is_ready=is_ready)
+    await asyncio.sleep(0.5)
+    chain.members[0].is_convicted = True
+    is_ready.set()
+    with pytest.raises(UnavailableError, match="convicted"):
+        await chain.task
+    chain.billing.commit_record.assert_awaited_once_with(0, is_interim=False)
