@@ -12,7 +12,7 @@ import statistics
 import sys
 from concurrent.futures import ProcessPoolExecutor
 
-from shardex.audit.rates import JOB_HORIZON, MAX_COLLUDING_SHARE, derive_rates
+from shardex.audit.rates import CONVICTION_PROBABILITY, JOB_HORIZON, MAX_COLLUDING_SHARE, derive_rates
 from shardex.testing.audit_simulation.scenario import STRATEGIES, Scenario
 from shardex.testing.audit_simulation.simulation import YEAR_S, compute_mean_token_count, simulate_cooperative
 from shardex.testing.workloads import WORKLOADS
@@ -73,6 +73,7 @@ def run_cheaters(arguments):
                 )
             results = run_scenario(scenario, arguments.count)
             stopped_count = sum(each.cheater_state != "active" and each.job_count <= JOB_HORIZON for each in results)
+            results[0].violations["P4"] += stopped_count < CONVICTION_PROBABILITY * len(results)
             late_counts = [each.late_job_count for each in results]
             follower_count = scenario.block_count - 1 - strategy.block_index
             gain = statistics.mean(

@@ -11,4 +11,9 @@
 now keeps its earlier credit, also for wrong jobs that were not drawn; a suspension used to freeze that. It cannot repeat this, since it stays witnessed.
 The best simulated gain of a coalition rose from 243 to 330 mean jobs at 4 `full` requests/s, and from 574 to 692 at 100 `short` ones.
 
-**Tests.** `test_withholding_pair_that_continues_is_convicted` in `tests/audit/test_simulation.py`, and `tests/gateway/test_disputes.py`.
+At first, the trial counted a disputed cheater as excluded, and the simulator ended at the dispute for most strategies. Both now require the conviction of a
+cheater that continues, and the simulator bounds the window after each of its checks. That showed [a further gap](bug-span-tolerance-delays-conviction.md).
+None of 3,600 simulated persistent pairs, at 0.05 to 4 jobs/s and in both modes, outlasted 2,000 jobs.
+
+**Tests.** `test_colluder_that_continues_after_its_dispute_is_convicted` in `tests/e2e/test_strategies.py`,
+`test_withholding_pair_that_continues_is_convicted` in `tests/audit/test_simulation.py`, and `tests/gateway/test_disputes.py`.

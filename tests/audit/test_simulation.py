@@ -62,7 +62,7 @@ def test_every_strategy_is_stopped_after_few_wrong_answers(mode):
         scenario = replace(CHEATERS, strategy=strategy, holder_count=1, has_faults=False, **mode)
         results, violations = run_scenario(scenario, 8)
         assert not violations, strategy
-        assert strategy.has_accomplice or all(result.cheater_state == "convicted" for result in results)
+        assert not strategy.skips_relayed_jobs or all(result.cheater_state == "convicted" for result in results)
         skip_counts += [result.undrawn_skip_count for result in results]
     assert 2 < statistics.mean(skip_counts) <= 20
 
@@ -74,6 +74,16 @@ def test_withholding_pair_that_continues_is_convicted(monkeypatch):
     assert all(result.cheater_state == "convicted" for result in results)
     monkeypatch.setattr(checks, "SUSPENSION_DURATION_S", math.inf)
     assert "cheater escapes" in run_scenario(replace(scenario, burst_request_count=3000), 3)[1]
+
+
+def test_pair_below_the_span_tolerance_is_convicted_however_few_jobs_a_witness_period_has(monkeypatch):
+    strategy = STRATEGIES["pair withholds, below the span tolerance, skips 5%"]
+    scenario = Scenario(strategy, block_count=2, holder_count=1, requests_per_s=0.002)
+    results, violations = run_scenario(scenario, 20)
+    assert not violations and count_events(results, "checks span_passed") >= 20
+    assert all(result.cheater_state == "convicted" for result in results)
+    monkeypatch.setattr(checks, "WITNESSED_JOB_COUNT", 0)
+    assert "cheater escapes" in run_scenario(scenario, 3)[1]
 
 
 def test_honest_neighbour_of_a_withholder_is_cleared_when_it_returns():

@@ -184,10 +184,10 @@ def test_subsidy_needs_a_gateway_fault_and_costs_the_requester_nothing(
 
 @pytest.mark.parametrize(
     ("screened_indexes", "is_on_probation", "valid_fees"),
-    [([0, 1], False, [20]), ([1], False, [10]), ([], False, [0]), ([1], True, range(10, 101))],
+    [([0, 1], False, [20, 60, 100]), ([1], False, [10, 50]), ([], False, [0]), ([1], True, range(10, 101))],
 )
 def test_screen_fee_is_recomputed_from_the_epoch_and_the_stakes(screened_indexes, is_on_probation, valid_fees):
-    """Each of two blocks has 100 positions, of which 9.68% are screened, or 99.68% during probation."""
+    """Each of two blocks has 100 positions. Screens take 9.68%, 49.68% under suspicion, or 99.68% in probation."""
     jobs = [events.PaidJob(member_id, index, 100) for index, member_id in enumerate("ab")]
     request_id = create_request_id(blake3(b"gateway").hexdigest(8), 0, 100.0)
     arrival = replace(ARRIVAL, prompt_tokens=99)

@@ -6,6 +6,7 @@ from unittest import mock
 from shardex.audit.policy import ExcuseCause
 from shardex.audit.rates import DISPUTED_MEMBER_RATE
 from shardex.gateway.auditing import auditor
+from shardex.gateway.routing.directory import WITNESSED_JOB_COUNT
 from shardex.ledger import accounts
 from shardex.registry.suspensions import MIN_WITNESS_DURATION_S, SUSPENSION_DURATION_S, lift_suspension
 from tests.gateway.audit_harness import simulate
@@ -50,6 +51,22 @@ async def test_disputed_members_stay_witnessed_and_are_drawn_more_often(harness,
     with mock.patch.object(auditor, "compute_probation_rate", return_value=0):
         await request.commit_record(10, "")
     assert request.min_rates == [0, DISPUTED_MEMBER_RATE, DISPUTED_MEMBER_RATE, 0]
+
+
+@simulate
+async def test_members_of_a_matching_span_are_witnessed_and_drawn_more_often_for_a_number_of_jobs(harness, gateway):
+    """A span passes errors that would convict one block, and the witness period may hold no job."""
+    harness.withhold_edge(2)
+    await gateway.run_request("b")
+    await asyncio.sleep(MIN_WITNESS_DURATION_S + 30)
+    for job_count, expected_rate in ((0, DISPUTED_MEMBER_RATE), (WITNESSED_JOB_COUNT, 0)):
+        for _ in range(job_count):
+            gateway.members[1].start_job()
+        assert gateway.members[1].is_witnessed == bool(expected_rate)
+        request = await gateway.open_request()
+        with mock.patch.object(auditor, "compute_probation_rate", return_value=0):
+            await request.commit_record(10, "")
+        assert request.min_rates == [0, expected_rate, DISPUTED_MEMBER_RATE, 0]
 
 
 @simulate

@@ -9,7 +9,9 @@ from shardex.gateway.routing.directory import Directory
 
 @pytest.mark.parametrize("has_job", [False, True])
 def test_member_that_drops_a_job_by_reopening_its_session_is_avoided(has_job):
-    directory = Directory(mock.Mock(), mock.MagicMock(), mock.Mock(), 0)
+    registry = mock.MagicMock()
+    registry.witness_periods.rows = {}
+    directory = Directory(mock.Mock(), registry, mock.Mock(), 0)
     directory._open_session(mock.Mock(peer_id="member"), RequestSession())
     member = directory.get_member("member")
     if has_job:

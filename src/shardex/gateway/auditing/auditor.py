@@ -179,7 +179,7 @@ class Auditor:
             rates = state.epoch.get_rates(ticket.manifest_id, index)
             stake_credit = self._stakes.get_credit(member, now_s, recorded_credit)
             min_rate = compute_probation_rate(state.computed_credit, stake_credit, rates)
-            if member.is_disputed:
+            if member.is_disputed or member.witnessed_job_count:
                 min_rate = max(min_rate, DISPUTED_MEMBER_RATE)
             disposition = Disposition.ESCALATION if is_forced else select_check(draw, rates, min_rate)
             if disposition.opens_check and not is_running:

@@ -55,7 +55,7 @@ class MemberState:
         self.step_times = collections.defaultdict[BlockKey, StepTimes](StepTimes)
         self.is_convicted = False
         self.witnessed_until_s = 0.0  # Unix time.
-        self.witnessed_job_count = 0  # The number of coming jobs that only this gateway witnesses.
+        self.witnessed_job_count = 0  # The number of coming jobs that this gateway witnesses, and draws more often.
         self.is_disputed = False
         self.is_unresponsive = False
         self.backoff_until_s = 0.0
@@ -171,7 +171,10 @@ class Directory:
         self.get_member(member_id).is_disputed = dispute is not None
 
     def _apply_witness_period(self, member_id: str, period: WitnessRecord | None) -> None:
-        self.get_member(member_id).witnessed_until_s = period.ends_at_s if period else 0.0
+        member = self.get_member(member_id)
+        if period and period.ends_at_s > max(member.witnessed_until_s, time.time()):
+            member.witnessed_job_count = WITNESSED_JOB_COUNT  # The period may hold too few jobs for P4.
+        member.witnessed_until_s = period.ends_at_s if period else 0.0
 
     def _open_session(self, connection: Connection, _: RequestSession) -> None:
         member = self.get_member(connection.peer_id)

@@ -10,6 +10,7 @@ from shardex.gateway.auditing.check_batches import compute_batch_interval_s
 from shardex.gateway.auditing.evidence import compute_hedge_delay_s, compute_overdue_delay_s
 from shardex.gateway.auditing.overdue_checks import OVERDUE_CHECK_AGE_S, REPORT_INTERVAL_S
 from shardex.gateway.auditing.relay import compute_fetch_timeout_s
+from shardex.gateway.routing.directory import WITNESSED_JOB_COUNT
 from shardex.ledger.records import Disposition, Outcome
 from shardex.registry.suspensions import SUSPENSION_DURATION_S, compute_witness_period
 from shardex.testing.audit_simulation.world import Attempt, Member, Process, World
@@ -93,8 +94,9 @@ class Check:
                 return self._get_status()
             case policy.WitnessMembers(span):
                 for member in members[span.start : span.stop]:
-                    period = compute_witness_period(member.witness_period, world.now_s)
-                    member.witness_period = period or member.witness_period
+                    if period := compute_witness_period(member.witness_period, world.now_s):
+                        member.witness_period = period
+                        member.witnessed_job_counts = [WITNESSED_JOB_COUNT] * len(member.windows)
             case policy.SetSuspension(block_indices, is_suspended):
                 for index in sorted(block_indices):
                     checks = members[index].suspending_checks

@@ -20,6 +20,10 @@ class Strategy:
     is_below_span_tolerance: bool = False  # Only the check of a single block detects a skip.
     does_persist: bool = False  # It skips on relayed edges too, so only a conviction stops it.
 
+    @property
+    def skips_relayed_jobs(self) -> bool:
+        return self.does_persist or self.is_below_span_tolerance or not self.has_accomplice
+
 
 STRATEGIES = {
     "skips 5%": Strategy(0.05),
@@ -33,6 +37,9 @@ STRATEGIES = {
     "pair withholds and persists, skips 5%": Strategy(0.05, does_withhold=True, has_accomplice=True, does_persist=True),
     "pair withholds, below the span tolerance": Strategy(
         honest_job_count=12, does_withhold=True, has_accomplice=True, is_below_span_tolerance=True
+    ),
+    "pair withholds, below the span tolerance, skips 5%": Strategy(
+        0.05, does_withhold=True, has_accomplice=True, is_below_span_tolerance=True
     ),
 }
 
@@ -69,6 +76,7 @@ class Result:
     cheater_state: str = "active"
     job_count: int = 0  # From its first skip.
     undrawn_skip_count: int = 0  # Before its first drawn one.
-    late_job_count: int = 0  # After its first drawn skip, if no colluding screener passed that, until a dispute.
+    late_job_count: int = 0  # After its first drawn skip, if no colluding screener passed that.
+    max_lag_job_count: int = 0  # After any such skip, until its check has ended and lets the cheater work.
     skipped_credit: int = 0
     computed_credit: int = 0  # Still pending, so its conviction took it.

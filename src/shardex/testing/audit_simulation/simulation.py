@@ -1,5 +1,6 @@
 """Traffic and faults for one simulated co-op, and the promises that its end state must keep."""
 
+import collections
 import math
 from collections.abc import Generator
 
@@ -54,6 +55,7 @@ class _Simulation(World):
         super().__init__(scenario, seed)
         self.ledger = Ledger(self)
         self._running_requests: dict[Request, Process] = {}
+        self._skip_checks: collections.deque[tuple[Check, int]] = collections.deque()  # With `result.job_count`.
 
     def run_traffic(self) -> Process:
         scenario = self.scenario
@@ -98,7 +100,7 @@ class _Simulation(World):
                 result.cheater_state = "convicted" if cheater.is_convicted else "suspended"
             if cheater.is_convicted:
                 result.computed_credit = sum(credit for _, credit, is_skipped in cheater.pending_jobs if not is_skipped)
-            result.violations["window exceeded"] += result.late_job_count > MAX_LAG_JOB_COUNT
+            result.violations["window exceeded"] += result.max_lag_job_count > MAX_LAG_JOB_COUNT
         self.ledger.check_balances()
         result.violations = +result.violations
 
@@ -109,7 +111,7 @@ class _Simulation(World):
         """A cheater that skips only on a direct edge stops once it is suspended, because it stays witnessed."""
         assert self.cheater and self.scenario.strategy
         return self.cheater.is_convicted or bool(
-            self.cheater.suspending_checks and not self.scenario.strategy.does_persist
+            self.cheater.suspending_checks and not self.scenario.strategy.skips_relayed_jobs
         )
 
     def _inject_fault(self) -> Process:
@@ -211,7 +213,9 @@ class _Simulation(World):
         for index, member in enumerate(members):
             member.windows[gateway_index].update_limits(scenario.gateway_count, member.stake_credit, 0)
             member.windows[gateway_index].start_job()
-            if member.disputing_checks or (member.witness_period and self.now_s < member.witness_period.ends_at_s):
+            member.witnessed_job_counts[gateway_index] = max(0, member.witnessed_job_counts[gateway_index] - 1)
+            is_in_period = member.witness_period and self.now_s < member.witness_period.ends_at_s
+            if is_in_period or member.is_suspect(gateway_index):
                 relayed_indices |= {index, index + 1}
         skipped_index = None
         if (strategy := scenario.strategy) and self.cheater is members[strategy.block_index]:
@@ -221,12 +225,7 @@ class _Simulation(World):
             if (
                 self.cheater.job_count >= strategy.honest_job_count
                 and prompt_count >= strategy.min_token_count
-                and (
-                    is_concealed
-                    or strategy.does_persist
-                    or strategy.is_below_span_tolerance
-                    or not strategy.has_accomplice
-                )
+                and (is_concealed or strategy.skips_relayed_jobs)
                 and self.random.random() < strategy.skip_share
             ):
                 skipped_index = strategy.block_index
@@ -248,7 +247,7 @@ class _Simulation(World):
                 draw = compute_draw(self.seeds[attempt.gateway_index], draw_id, index, member.member_id)
                 min_rate = compute_probation_rate(token_count, member.stake_credit, rates)
                 disposition = select_check(
-                    draw, rates, max(min_rate, DISPUTED_MEMBER_RATE * bool(member.disputing_checks))
+                    draw, rates, max(min_rate, DISPUTED_MEMBER_RATE * member.is_suspect(attempt.gateway_index))
                 )
                 attempt.dispositions.append(disposition)
                 if disposition.opens_check:
@@ -266,11 +265,17 @@ class _Simulation(World):
 
     def _count_cheaters_job(self, attempt: Attempt, check: Check | None) -> None:
         result, is_skipped = self.result, attempt.skipped_index is not None
-        result.late_job_count += self._has_detectable_skip and not (self.cheater and self.cheater.disputing_checks)
+        result.late_job_count += self._has_detectable_skip
         self._has_skipped |= is_skipped
         result.job_count += self._has_skipped
+        while self._skip_checks and self._skip_checks[0][0].is_resolved and self.cheater and self.cheater.is_routable:
+            self._skip_checks.popleft()
+        if self._skip_checks:
+            result.max_lag_job_count = max(result.max_lag_job_count, result.job_count - self._skip_checks[0][1])
         if is_skipped:
             result.skipped_credit += attempt.token_count
             self._has_drawn_skip |= check is not None
-            self._has_detectable_skip |= check is not None and not check.is_vouched
+            if check and not check.is_vouched:
+                self._has_detectable_skip = True
+                self._skip_checks.append((check, result.job_count))
             result.undrawn_skip_count += not self._has_drawn_skip

@@ -82,9 +82,9 @@ def _check_prices(history: History, lookups: dict[str, RequestLookup]) -> Iterat
             credit = sum(job.credit for job in lookup.jobs or [])
             if credit > price or (is_exact and credit < min_price):
                 yield f"{request.request_id} has credit={credit}, expected {price}"
-            min_fee, max_fee = screen_fees.compute_range(request) if credit and not lookup.is_subsidized else (0, 0)
-            if not min_fee <= lookup.fee <= max_fee:
-                yield f"{request.request_id} has fee={lookup.fee}, expected {min_fee} to {max_fee}"
+            ranges = screen_fees.list_ranges(request) if credit and not lookup.is_subsidized else [(0, 0)]
+            if not any(min_fee <= lookup.fee <= max_fee for min_fee, max_fee in ranges):
+                yield f"{request.request_id} has fee={lookup.fee}, expected one in the ranges {ranges}"
 
 
 def _may_be_subsidized(request: Request, history: History) -> bool:
