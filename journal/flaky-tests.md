@@ -14,6 +14,8 @@ About one test failed per CI run. The tests that start co-ops therefore ran 16 t
 | Peak memory | 1 run | It needed 8 checks from 6 requests, which was likely only while each gateway ran its own probation. | It repeats its burst up to six times, which is slightly weaker. |
 | Write that survives an old disk | 1 of 32 on 2 cores | It copied a running node's disk, the log before the database. A write in between gave a database newer than its log, which the guard rightly called damaged, not old. No crash leaves that state: 867 scans of nodes suspended under load found no damage. | The node is suspended during the copy. The inconsistent copy is now a case of its own, `short-log`. |
 | Write read with its revision, on etcd | 1 CI run | The leader writes the store's ID after etcd first answers: up to 0.1 s later in 2 of 3 starts. That write followed the first test's last one. The product is right, because a read may be newer than a write. | The shared cluster waits for the ID. Its other writes are those of a full quota and of `reset-membership`, and no test with its own cluster needs a constant revision before the ID. |
+| Name moves without a failed request | 1 CI run | [A product bug](bug-republished-name-is-not-found.md). | The product. |
+| Build with one defect per checker | 1 run on overloaded cores | The defect that acknowledges early also delayed interim records past their successors. That removed a check whose resolution was queued, and the gateway exited. | It delays only final records. |
 
 ## Tests that had been weakened
 

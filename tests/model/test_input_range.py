@@ -66,6 +66,16 @@ def test_chain_answers_as_transformers_and_passes_the_judge(tmp_path, model_type
     assert member.layout.view_output_tokens(payload)[:, 0].tolist() == expected_ids
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="large-activations-of-other-families: only output norms bound the range"
+)
+def test_range_admits_the_massive_activations_of_a_model_without_output_norms(tmp_path):
+    write_model(tmp_path, "llama", lambda model: model.model.layers[0].mlp.down_proj.weight.data[5].mul_(1e7))
+    manifest = pack_manifest(tmp_path).content
+    job = JobInput(np.array(PROMPT_IDS, "<u4").tobytes(), 1, Sampling())
+    assert is_admissible(manifest, 1, *load_block(tmp_path, manifest, 0).replay([job]))
+
+
 @pytest.mark.parametrize("wire_dtype", ["int16", "float32"])
 @pytest.mark.parametrize("model_type", ["llama", "gemma3_text"])
 def test_honest_member_passes_and_a_skip_fails_across_the_widest_range(tmp_path, model_type, wire_dtype):
