@@ -110,6 +110,22 @@ async def test_running_job_of_a_crashed_gateway_settles_only_after_its_adopted_c
     assert await get_credits(cooperative) == (30, 0, 30, 0)
 
 
+@simulate
+async def test_check_of_another_member_does_not_hold_the_running_job_of_a_crashed_gateway(cooperative):
+    """Such a check waits for as long as its gateway is down, if no member supplies an outer edge."""
+    gateway, adopter = await start_gateways(cooperative)
+    other_stream = Stream(gateway)
+    other_stream.job = create_job("other member", 0, Disposition.REPLICA)
+    await other_stream.commit_record(0, is_interim=True)
+    await Stream(gateway).commit_record(30, is_interim=True)
+    gateway.task.cancel()
+    await add_later_jobs(adopter)
+    assert await get_credits(cooperative) == (30, 30, 0, 0)
+    await asyncio.sleep(2 * INTERIM_RECORD_TIMEOUT_S)
+    assert adopter.writer.get_open_check(get_job_check_id(other_stream.job))
+    assert await get_credits(cooperative) == (30, 0, 30, 0)
+
+
 async def commit_provisionally(gateway):
     """Charge 100 for a job and a fee of 7. Return the request ID and `is_sent`."""
     record = RequestRecord(gateway.writer.create_request_id(), "requester", time.time(), [create_job("member", 100)])

@@ -119,7 +119,7 @@ class LogAppender:
         await self.finish_append()
         is_empty = batch == EMPTY_BATCH
         sequence = self.head.sequence + (not is_empty)
-        replay_sequence, oldest_check_opened_at_s = self.open_checks.summarize_after(batch, sequence)
+        replay_sequence, oldest_check_opened_at_s, member_ids = self.open_checks.summarize_after(batch, sequence)
         head = replace(
             self.head,
             write_count=self.head.write_count + 1,
@@ -131,6 +131,7 @@ class LogAppender:
             written_at_s=time.time(),
             recalled_account_ids=self.recalled_account_ids,
             fenced_revision=0,
+            provisional_member_hashes=tuple(sorted(map(layout.hash_account_id, member_ids))),
         )
         if any(request.is_reversal for request in batch.requests):
             head = replace(head, last_reversal_sequence=sequence)

@@ -53,6 +53,8 @@ class Head(Struct, frozen=True, array_like=True):
     first_check_id: CheckId | None = None  # The checks that precede it in batch `replay_sequence` were adopted.
     last_reversal_sequence: int = 0  # No later batch reverses a charge, so a lookup need not read those.
     fenced_revision: int = 0  # Set by an adopter: the store revision of the writer's own last head.
+    # Of the members with an adopted provisional check. Every append writes this, and a collision only delays credit.
+    provisional_member_hashes: tuple[int, ...] = ()
 
     @property
     def has_duties(self) -> bool:
@@ -106,8 +108,12 @@ def get_batch_key(writer_id: str, sequence: int) -> str:
     return f"{BATCH_PREFIX}{writer_id}/{sequence:012}"
 
 
+def hash_account_id(account_id: str) -> int:
+    return zlib.crc32(account_id.encode())
+
+
 def get_partition(account_id: str) -> int:
-    return zlib.crc32(account_id.encode()) % PARTITION_COUNT
+    return hash_account_id(account_id) % PARTITION_COUNT
 
 
 def get_partition_key(prefix: str, account_id: str) -> str:

@@ -125,8 +125,11 @@ class Settler:
         now_s, has_backlog = get_agreed_time_s(snapshot), size_bytes >= max_size_bytes
         applied_until_s = 0.0 if has_backlog else now_s
         transaction.puts.update(encode_subsidized_ids(state.subsidize_orphaned_charges(applied_until_s)))
-        check_times_s = [head.get_evidence_time_s() for head in decode_heads(snapshot).values() if head.has_duties]
-        state.settle_members(now_s, self._suspended_member_ids, min([applied_until_s, *check_times_s]), disputed_jobs)
+        heads = [head for head in decode_heads(snapshot).values() if head.has_duties]
+        checked_until_s = min([applied_until_s, *(head.written_at_s for head in heads)])
+        hashes = {each for head in heads for each in head.provisional_member_hashes}
+        unchecked_ids = {each for each in state.members if layout.hash_account_id(each) in hashes}
+        state.settle_members(now_s, self._suspended_member_ids, checked_until_s, disputed_jobs, unchecked_ids)
         await self._write_checkpoint(state, transaction)
         return has_backlog
 

@@ -161,15 +161,20 @@ class OpenChecks:
                 if check.provisional_request_id in sent_ids:
                     self.entries[check_id] = opened_sequence, replace(check, provisional_request_id="")
 
-    def summarize_after(self, batch: Batch, sequence: int) -> tuple[int, float | None]:
-        """Return the first sequence to replay, and when the oldest check was opened, once `batch` is applied."""
+    def summarize_after(self, batch: Batch, sequence: int) -> tuple[int, float | None, set[str]]:
+        """Describe the checks once `batch` is applied.
+
+        Return the first sequence to replay, when the oldest was opened, and the members of the due provisional ones.
+        """
         result = OpenChecks()
         result.entries = self.entries.copy()
         result.apply_batch(batch, sequence, 0)
         remaining = list(result.entries.values())
         if not remaining:
-            return sequence + 1, None
-        return remaining[0][0], min(check.opened_at_s for _, check in remaining)
+            return sequence + 1, None, set()
+        jobs = (check.job for _, check in remaining if check.job.is_running and check.opened_at_s < math.inf)
+        member_ids = {job.signed_receipt.receipt.member_id for job in jobs}
+        return remaining[0][0], min(check.opened_at_s for _, check in remaining), member_ids
 
     def select_latest(self, check: OpenCheck) -> OpenCheck:
         """An adoption may bring the provisional check of a job whose final check is already here."""

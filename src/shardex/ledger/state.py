@@ -97,10 +97,12 @@ class LedgerState:
         suspended_member_ids: Container[str] = (),
         checked_until_s: float = math.inf,
         disputed_jobs: Mapping[str, Mapping[str, DisputedJob]] | None = None,
+        unchecked_member_ids: Container[str] = (),
     ) -> None:
         """Settle the mature credit of every member that is not suspended, except its `disputed_jobs`.
 
-        Every record from before the Unix time `checked_until_s` must be applied, and its checks resolved.
+        Every record from before the Unix time `checked_until_s` must be applied, and its provisional checks resolved,
+        except those of `unchecked_member_ids`.
         """
         held_revisions: dict[str, float] = collections.defaultdict(lambda: math.inf)
         for charges in self.provisional_charges.values():
@@ -112,7 +114,8 @@ class LedgerState:
             if member_id in suspended_member_ids:
                 continue
             previous_revision, jobs = member.settled_revision, (disputed_jobs or {}).get(member_id, {})
-            credit = member.settle_batches(now_s, checked_until_s, held_revisions[member_id])
+            until_s = 0.0 if member_id in unchecked_member_ids else checked_until_s
+            credit = member.settle_batches(now_s, until_s, held_revisions[member_id])
             if jobs or member.held_jobs:
                 credit = member.hold_disputed_jobs(jobs, credit, previous_revision)
             if credit:
