@@ -5,7 +5,7 @@ Which of the README's limits cannot be removed, and which have a change that is 
 | Limit | Why it stays | Untried |
 |---|---|---|
 | Wrong answers precede a conviction. | An answer that nobody recomputed before its release can be wrong. Recomputing all of them is `"verification": "full"`. | |
-| An error below the tolerance passes. | Honest drift produces the same bytes, so convicting them would break P4. Only bit-exact arithmetic on every machine avoids drift. | Ties that leave a screener's check or a last span undecided ([expert routing](expert-routing.md)). |
+| An error below the tolerance passes. | Honest drift produces the same bytes, so convicting them would break P4. Only bit-exact arithmetic on every machine avoids drift. | |
 | A convicted leader's followers keep their credit. | Their outputs are right for their inputs, as an honest follower's are. Voiding them would make honest members pay. | |
 | Abandoned work is free. | A disconnect cannot be told from a network fault, and an error must cost nothing. Paying members from the treasury would let a coalition farm it. Every [limit per account](abandoned-work.md) refuses an honest client, or bounds nothing. | |
 | Near ties differ between routes. | Routes differ in hardware and in the positions that are batched, so their rounding differs. | |

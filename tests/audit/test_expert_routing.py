@@ -13,18 +13,22 @@ from shardex.audit.judge import judge_jobs, judge_tokens, replay_job
 from shardex.audit.probe import create_probe_input
 from shardex.audit.score import compute_token_scores, do_outputs_agree
 from shardex.audit.span import judge_span_states
-from shardex.chain.checks import JudgeTokens
+from shardex.chain.checks import JudgeTokens, RunScreen
 from shardex.chain.layout import ChainLayout
 from shardex.chain.ticket import Ticket
 from shardex.errors import VerificationError
 from shardex.gateway.auditing.judges import Judges
+from shardex.gateway.auditing.screens import _call_screener
 from shardex.ledger.receipt import Receipt, compute_digest
 from shardex.member.job import Job, LoadedBlock
+from shardex.member.recomputation import Recomputer
 from shardex.member.selftest import check_block
 from shardex.model.block import Block, BlockStep
 from shardex.model.job import JobInput, Sampling
+from shardex.model.job_layout import BlockLayout
 from shardex.model.reference import encode_tokens, open_model
 from shardex.model.routing import Router, select_largest
+from shardex.trust.identity import Identity
 from tests.model.checkpoints import VOCABULARY_SIZE, create_config, write_checkpoint
 
 PROMPT_LENGTH, POSITION_COUNT = 270, 290
@@ -174,6 +178,29 @@ def test_screen_of_a_last_block_ignores_the_trace(model):
     trace = block.layout.create_trace(bytes(POSITION_COUNT * block.layout.routing_size_bytes), PROMPT_LENGTH)
     assert len(trace + output) == ChainLayout(model[0]).get_edge_size_bytes(4, POSITION_COUNT, PROMPT_LENGTH)
     assert do_outputs_agree(model[0], 3, job, trace + output, output)
+
+
+@pytest.mark.parametrize("is_lazy", [False, True])
+async def test_screen_of_a_prompt_with_many_ties_is_decided(model, is_lazy):
+    block, job, layout = Block(model[0], 3, model[1], drift=1e-6), create_job(model, 3), ChainLayout(model[0])
+    judge = Block(model[0], 3, model[1])
+    inputs = create_tied_states(judge, judge.embed_input(job.payload), PROMPT_LENGTH - 1, 2 * routing.MAX_SWAP_COUNT)
+    job = replace(job, payload=BlockLayout(model[0], 2).replace_output_states(job.payload, inputs))
+    garbage = block.encode_output(
+        job, inputs[PROMPT_LENGTH - 1 :], bytes(POSITION_COUNT * block.layout.routing_size_bytes)
+    )
+    node, manifest = mock.Mock(identity=Identity.generate()), mock.Mock(content=model[0])
+    behavior = mock.Mock(alter_screen=lambda _loaded, _request, output: garbage if is_lazy else output)
+    recomputer = Recomputer(node, behavior, {("manifest", 3): LoadedBlock(manifest, 3, block, layout)})
+    screener = mock.Mock(
+        member_id=node.identity.node_id, call=lambda request, *_: recomputer._run_screen(None, request)
+    )
+    receipt = Receipt(b"", "", 3, "", POSITION_COUNT, PROMPT_LENGTH, job.sampling, b"", b"")
+    request, chain_model = RunScreen(bytes(16), "manifest", 3, job), SimpleNamespace(manifest=manifest, layout=layout)
+    evidence = await _call_screener(screener, chain_model, request, receipt)
+    (verdict,) = judge_jobs(judge, [(job, evidence.output)])
+    assert (verdict.is_mismatch, verdict.has_unverified_token) == (is_lazy, False)
+    assert do_outputs_agree(model[0], 3, job, evidence.output, evidence.output)
 
 
 async def test_token_check_of_a_span_ignores_the_trace(model):

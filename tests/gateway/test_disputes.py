@@ -5,6 +5,7 @@ from unittest import mock
 
 from shardex.audit.policy import ExcuseCause
 from shardex.audit.rates import DISPUTED_MEMBER_RATE
+from shardex.audit.verdict import Verdict
 from shardex.gateway.auditing import auditor
 from shardex.gateway.routing.directory import WITNESSED_JOB_COUNT
 from shardex.ledger import accounts
@@ -67,6 +68,18 @@ async def test_members_of_a_matching_span_are_witnessed_and_drawn_more_often_for
         with mock.patch.object(auditor, "compute_probation_rate", return_value=0):
             await request.commit_record(10, "")
         assert request.min_rates == [0, expected_rate, DISPUTED_MEMBER_RATE, 0]
+
+
+@simulate
+async def test_span_without_a_verdict_is_not_paid_until_its_edge_arrives(harness, gateway):
+    harness.judges.judge_span = mock.AsyncMock(return_value=Verdict(False, True, 1.0, "ill-conditioned"))
+    harness.withhold_edge(2)
+    await gateway.run_request("b")
+    await asyncio.sleep(SUSPENSION_DURATION_S + 10)
+    assert await harness.list_ids("disputes") == ["b", "c"]
+    harness.members[2].withheld_indices, gateway.members[2].session_key = set(), b"reconnected"
+    await asyncio.sleep(3)
+    assert (await harness.list_unresolved_ids(), await harness.list_ids("convictions")) == ([], [])
 
 
 @simulate

@@ -208,7 +208,7 @@ class CheckPolicy:
             self._set_outcome(span, Outcome.CONVICTED if verdict.is_mismatch else Outcome.PASSED)
         else:
             yield WitnessMembers(span)
-            if verdict.is_mismatch:
+            if verdict.is_mismatch or verdict.has_unverified_token:  # Its blocks alone may get a verdict.
                 yield from self._suspend_members(span)
             else:
                 self._set_outcome(span, Outcome.SPAN_PASSED)

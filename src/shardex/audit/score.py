@@ -80,12 +80,10 @@ def do_outputs_agree(manifest: Manifest, block_index: int, job: JobInput, output
     This needs no weights. False convicts nobody: it sends both outputs to the judge.
     """
     layout = BlockLayout(manifest, block_index)
-    offset = layout.get_output_offset(job, output, layout.count_positions(job.payload))
-    if not (
-        is_job_admissible(manifest, block_index, job)
-        and layout.has_output_size(job, screen_output)
-        and len(output) - offset == len(screen_output)
-    ):
+    position_count = layout.count_positions(job.payload)
+    sizes_bytes = {len(each) - layout.get_output_offset(job, each, position_count) for each in (output, screen_output)}
+    expected_size_bytes = layout.count_output_rows(job) * layout.output_row_size_bytes
+    if not (is_job_admissible(manifest, block_index, job) and sizes_bytes == {expected_size_bytes}):
         return False
     floor, rounded_count = manifest.contract.tolerance_floor, 2 * layout.is_output_rounded
     for inputs, tiles in iterate_job_tiles(layout, layout.count_output_rows(job), job.payload, output, screen_output):

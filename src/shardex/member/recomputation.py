@@ -33,9 +33,11 @@ class Recomputer:
         loaded = self._get_block(request.manifest_id, request.block_index)
         if not is_job_admissible(loaded.manifest.content, loaded.block_index, request.job):  # Signing it would convict.
             raise InvalidInputError(f"the screen's input is inadmissible for block_index={loaded.block_index}")
-        output = self._behavior.alter_screen(loaded, request, await self._replay_job(loaded, request.job))
-        if output is None:
+        trace, correct_rows = await self._replay_job(loaded, request.job)
+        rows = self._behavior.alter_screen(loaded, request, correct_rows)
+        if rows is None:
             raise UnavailableError("the screen was withheld")
+        output = trace + rows
         input_digest = compute_digest(request.job.payload, SCREEN_SALT)
         receipt = request.create_receipt(self._node.identity.node_id, loaded.layout, input_digest, output)
         return ScreenResult(output, sign_receipt(receipt, self._node.identity).signature)
@@ -43,7 +45,7 @@ class Recomputer:
     async def _run_probe(self, _: Connection, request: RunProbe) -> bytes:
         loaded = self._get_block(request.manifest_id, request.block_index)
         job = create_probe_input(loaded.manifest.content, loaded.block_index, request.seed)
-        return await self._replay_job(loaded, job)
+        return (await self._replay_job(loaded, job))[1]
 
     def _get_block(self, manifest_id: str, block_index: int) -> LoadedBlock:
         loaded = self._blocks.get((manifest_id, block_index))
@@ -52,11 +54,11 @@ class Recomputer:
         self._node.trust.require(loaded.manifest)
         return loaded
 
-    async def _replay_job(self, loaded: LoadedBlock, job: JobInput) -> bytes:
+    async def _replay_job(self, loaded: LoadedBlock, job: JobInput) -> tuple[bytes, bytes]:
         manifest, block_index, block, layout = loaded
         token_count = len(job.payload) // layout.row_sizes_bytes[block_index]
         if token_count * layout.parameter_counts[block_index] <= MAX_INLINE_COST:
-            return block.replay([job])[0]
+            return block.replay_with_trace(job)
         async with self._thread_limiter.hold_slot():
             self._node.trust.require(manifest)
-            return (await asyncio.to_thread(block.replay, [job]))[0]
+            return await asyncio.to_thread(block.replay_with_trace, job)

@@ -148,6 +148,12 @@ class Block:
         """Return the output of each whole job, in the layout of its concatenated steps."""
         return [self.encode_output(job, *result) for job, result in zip(jobs, self._run_jobs(jobs), strict=True)]
 
+    def replay_with_trace(self, job: JobInput) -> tuple[bytes, bytes]:
+        """Return the trace that precedes a last block's output on its edge, and the result of `replay`."""
+        ((states, digests),) = self._run_jobs([job])
+        trace = self.layout.create_trace(digests, job.prompt_token_count) if digests and self.layout.is_last else b""
+        return trace, self.encode_output(job, states, digests)
+
     def encode_output(self, job: JobInput, states: Array, routing_digests: bytes | bytearray = b"") -> bytes:
         """Return a job's output, given the states of its output rows and the digests of all its positions."""
         if self._head is None:

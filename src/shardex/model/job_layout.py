@@ -48,7 +48,7 @@ class BlockLayout:
         return edge[:offset], edge[offset:]
 
     def get_output_offset(self, job: JobInput, edge: bytes, position_count: int) -> int:
-        """Return the offset at which `split_edge` splits. The output of a screen or a probe has no trace."""
+        """Return the offset at which `split_edge` splits. The output of a probe or an old screen has no trace."""
         first_position = self.get_first_output_position(job)
         offset = first_position * self.output_row_size_bytes
         if self.is_last:

@@ -18,7 +18,6 @@ from shardex.gateway.committed import Model
 from shardex.gateway.edges import compute_edge_digest
 from shardex.gateway.routing.directory import Directory, MemberState
 from shardex.ledger.receipt import Receipt, SignedReceipt, verify_receipt
-from shardex.model.job_layout import BlockLayout
 from shardex.transport.connection import MIN_BYTES_PER_S
 from shardex.transport.file_buffer import cast_to_field
 
@@ -78,24 +77,22 @@ async def load_screen(relay: Relay, model: Model, signed: SignedReceipt) -> Evid
 
 
 async def _fetch_screen(relay: Relay, model: Model, signed: SignedReceipt) -> Evidence | None:
-    receipt, row_sizes_bytes = signed.receipt, model.layout.row_sizes_bytes
+    receipt = signed.receipt
 
-    async def fetch_edge(edge_index: int, row_count: int, digest: bytes) -> bytes:
-        edge = await relay.fetch_saved_edge(receipt.ticket_id, edge_index, row_count * row_sizes_bytes[edge_index])
+    async def fetch_edge(edge_index: int, digest: bytes) -> bytes:
+        size_bytes = model.layout.get_edge_size_bytes(edge_index, receipt.token_count, receipt.prompt_token_count)
+        edge = await relay.fetch_saved_edge(receipt.ticket_id, edge_index, size_bytes)
         return cast_to_field(edge) if edge and await compute_edge_digest(edge, receipt.salt) == digest else b""
 
-    if not (input_edge := await fetch_edge(receipt.block_index, receipt.token_count, receipt.input_digest)):
+    if not (input_edge := await fetch_edge(receipt.block_index, receipt.input_digest)):
         return None
-    job = Evidence(signed, input_edge, b"").create_job_input()
-    row_count = BlockLayout(model.manifest.content, receipt.block_index).count_output_rows(job)
-    output_edge = await fetch_edge(receipt.block_index + 1, row_count, receipt.output_digest)
+    output_edge = await fetch_edge(receipt.block_index + 1, receipt.output_digest)
     return Evidence(signed, input_edge, output_edge) if output_edge else None
 
 
 async def _call_screener(screener: MemberState, model: Model, request: RunScreen, receipt: Receipt) -> Evidence:
     layout, index = model.layout, receipt.block_index
-    row_count = BlockLayout(model.manifest.content, index).count_output_rows(request.job)
-    size_bytes = row_count * layout.row_sizes_bytes[index + 1]
+    size_bytes = layout.get_edge_size_bytes(index + 1, receipt.token_count, receipt.prompt_token_count)
     compute_s = receipt.token_count * layout.parameter_counts[index] / MIN_MULTIPLICATIONS_PER_S
     transfer_s = (len(request.job.payload) + size_bytes) / MIN_BYTES_PER_S
     result = await screener.call(request, MIN_SCREEN_TIMEOUT_S + compute_s + transfer_s, size_bytes)
