@@ -1,8 +1,10 @@
 import asyncio
 from unittest import mock
 
+from shardex.errors import UnavailableError
 from shardex.member import assignment
 from shardex.node.messages import Assignment
+from shardex.registry.records import BlockId
 from shardex.transport.messages import NodeAddress
 from tests.support import wait_until
 
@@ -27,3 +29,26 @@ async def test_member_leaves_its_former_gateway_only_after_its_jobs_are_released
     assert dialled_gateways[-1] == {former, current}
     is_released.set()
     await wait_until(lambda: dialled_gateways[-1] == {current})
+
+
+async def test_new_block_does_not_wait_for_the_download_of_a_standby(monkeypatch):
+    monkeypatch.setattr(assignment, "measure_capacity", mock.Mock())
+    monkeypatch.setattr(assignment, "RETRY_DELAY_S", 0)
+    slow, urgent = BlockId("slow", 0), BlockId("urgent", 0)
+    follower, started_blocks = assignment.AssignmentFollower(mock.Mock(), mock.Mock()), []
+
+    async def load_block(block):
+        started_blocks.append(block)
+        if block == slow:
+            await asyncio.Event().wait()
+        if started_blocks.count(urgent) == 1:
+            raise UnavailableError("the first attempt fails")
+        follower.loaded_blocks.add(block)
+
+    follower._load_block = load_block
+    follower._apply_assignment(Assignment(slow))
+    await wait_until(lambda: started_blocks)
+    follower._apply_assignment(Assignment(urgent, (slow,)))
+    await wait_until(lambda: len(started_blocks) == 4, 5)
+    assert started_blocks == [slow, urgent, urgent, slow]
+    follower._apply_assignment(Assignment())

@@ -1,6 +1,7 @@
 import asyncio
 import weakref
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 
@@ -39,9 +40,8 @@ def live_counts(monkeypatch):
 
 
 def create_pool(size_gib, *arguments):
-    return block_pool.BlockPool(
-        SimpleNamespace(trust=SimpleNamespace(require=lambda _: None)), size_gib * GIB, *arguments
-    )
+    node = SimpleNamespace(trust=SimpleNamespace(require=lambda _: None), swarm=mock.AsyncMock())
+    return block_pool.BlockPool(node, size_gib * GIB, *arguments)
 
 
 async def use_block(pool, manifest, block_index, working_bytes=0):
@@ -55,6 +55,24 @@ async def test_concurrent_first_uses_keep_the_memory_limit(manifest, live_counts
     await asyncio.gather(*(use_block(pool, manifest, index) for index in range(1, 7)))
     await use_block(pool, manifest, 6)
     assert (len(live_counts), max(live_counts), len(pool)) == (6, expected_count, expected_count)
+
+
+async def test_block_that_is_still_downloading_reserves_no_memory(manifest, live_counts):
+    free_sizes_bytes, is_fetching = [], asyncio.Event()
+    pool = create_pool(1, free_sizes_bytes.append)
+
+    async def fetch_files(_, files):
+        if files == [manifest.content.blocks[1].file]:
+            is_fetching.set()
+            await asyncio.Event().wait()
+
+    pool._node.swarm.fetch = fetch_files
+    stalled = asyncio.create_task(use_block(pool, manifest, 1))
+    async with asyncio.timeout(5):
+        await is_fetching.wait()
+        assert not free_sizes_bytes
+        await use_block(pool, manifest, 2)
+    stalled.cancel()
 
 
 async def test_concurrent_holders_share_one_load(manifest, live_counts):

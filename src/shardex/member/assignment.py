@@ -49,7 +49,7 @@ class AssignmentFollower:
         self._capacity = measure_capacity(node)
         self._unloadable_blocks: set[BlockId] = set()  # Their latest load failed for lack of disk space or memory.
         self._load_tasks: dict[BlockId, asyncio.Task[None]] = {}
-        self._load_lock = asyncio.Lock()  # One block at a time, in order of assignment.
+        self._load_lock = asyncio.Lock()  # One block at a time; the one that runs in chains is first.
         self._dialled_gateways: set[NodeAddress] = set()
         self._leave_task: asyncio.Task[None] | None = None
         self._must_report = asyncio.Event()
@@ -114,6 +114,9 @@ class AssignmentFollower:
         for block in self._load_tasks.keys() - set(blocks):
             self._load_tasks.pop(block).cancel()
             self._unload_block(block)
+        if assignment.block != previous.block and assignment.block not in self.loaded_blocks:
+            for block in self._load_tasks.keys() - self.loaded_blocks:  # Their downloads resume after the new block's.
+                self._load_tasks.pop(block).cancel()
         for block in blocks:
             if block not in self._load_tasks:
                 self._load_tasks[block] = start_task(self._load_until_success(block))
@@ -151,6 +154,8 @@ class AssignmentFollower:
     async def _load_until_success(self, block: BlockId) -> None:
         delay_s = RETRY_DELAY_S
         while True:
+            while self.assignment.block not in (None, block, *self.loaded_blocks):
+                await asyncio.sleep(RETRY_DELAY_S)
             try:
                 async with self._load_lock:
                     await self._load_block(block)

@@ -10,7 +10,7 @@ from shardex.clock import get_monotonic_s
 from shardex.manifest.schema import VerifiedManifest
 from shardex.model.block import Block
 from shardex.model.layout import compute_loaded_size_bytes
-from shardex.node.loading import load_block
+from shardex.node.loading import get_block_file, load_block
 from shardex.node.runtime import Node
 
 IDLE_TIMEOUT_S = 900.0
@@ -53,6 +53,8 @@ class BlockPool:
         """Wait for memory, and provide the block even if it is not in this replica's share. Holders share it."""
         self._node.trust.require(manifest)
         key, content = (manifest.manifest_id, block_index), manifest.content
+        if key not in self._entries:  # A download may take hours or stall, so it precedes the reservation.
+            await self._node.swarm.fetch(manifest, [get_block_file(manifest, block_index)])
         entry = self._entries.get(key)
         size_bytes = (
             entry.size_bytes if entry else compute_loaded_size_bytes(content.architecture, content.blocks[block_index])
