@@ -14,6 +14,10 @@ input, and can look for one where rounding flips a steep function. The honest me
 each run flips with probability 1/2, that is 1 in 256 inputs with 8 runs, and 2e-10 with 32. No such input was constructed. The runs also decide which
 choices of experts count as ties. A faster conviction is not worth weakening the promise that no honest member is convicted.
 
+**Examined by arithmetic.** Runs with 256 times the noise would match today's 1.5e-16 with 5 runs, where the error is linear in the noise. A steep function
+needs each with both signs, which makes 10, and large noise can pass over a narrow region that honest rounding hits. That is a weaker argument for a gain of three
+times, which leaves minutes. Pausing the member after the first replay would need a second verdict in the protocol, and would let a neighbour pause an honest member.
+
 **Not tried.** Leaving the prompt's rows out of the last layer, as the kernels do, helps only a last block, and by one layer in about ten at real size. It also
 changes the seeded noise, and so possibly the verdict on saved evidence. Noisy runs in the compiled kernels would make a kernel's defect convict.
 

@@ -3,6 +3,8 @@
 import asyncio
 from unittest import mock
 
+import pytest
+
 from shardex.audit.policy import ExcuseCause
 from shardex.audit.rates import DISPUTED_MEMBER_RATE
 from shardex.audit.verdict import Verdict
@@ -12,7 +14,7 @@ from shardex.ledger import accounts
 from shardex.registry.suspensions import MIN_WITNESS_DURATION_S, SUSPENSION_DURATION_S, lift_suspension
 from tests.gateway.audit_harness import simulate
 from tests.gateway.test_adopted_checks import get_excuse_counts
-from tests.gateway.test_checks import suspend_pair
+from tests.gateway.test_checks import ADOPTION_DELAY_S, suspend_pair
 
 
 async def dispute_pair(harness, gateway):
@@ -165,3 +167,27 @@ async def test_dispute_follows_the_records_of_its_job(harness, gateway):
     for delivered_count, is_interim in ((3, True), (10, False)):
         record = await request.billing.commit_record(delivered_count, is_interim)
         assert await get_disputed_credits() == [record.jobs[1].credit]
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="dispute-misses-fenced-records: it holds the credit at the adoption"
+)
+@simulate
+async def test_adopters_dispute_follows_the_later_records_of_a_fenced_gateway(harness, gateway):
+    await harness.start_gateway("adopter")
+    await harness.register_gateways()
+    harness.members[1].is_wrong = True
+    harness.withhold_edge(2)
+    request = await gateway.open_request()
+    await request.commit_record(10, "b", is_running=True)
+    gateway.store.is_partitioned = True
+    await asyncio.sleep(ADOPTION_DELAY_S)
+    gateway.store.is_partitioned = False
+    record = await request.commit_record(30, "")
+    await asyncio.sleep(2 * SUSPENSION_DURATION_S)
+    with mock.patch.object(accounts, "SETTLEMENT_AGE_S", 1):
+        await asyncio.sleep(65)
+    if await harness.list_ids("disputes") != ["b", "c"]:
+        pytest.fail("the adopter did not dispute the job")
+    member = (await harness.cooperative.reader.list_members())["b"]
+    assert (member.pending_credit, member.settled_credit) == (record.jobs[1].credit, 0)
