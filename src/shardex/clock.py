@@ -10,10 +10,30 @@ if sys.platform == "linux":
 else:
     _CLOCK_ID = time.CLOCK_MONOTONIC
 
+_MIN_CLOCK_STEP_S = 1.0  # A smaller difference between two clocks' readings is jitter or slewing.
+
 
 def get_monotonic_s() -> float:
     """Return seconds on a monotonic clock that counts suspension."""
     return time.clock_gettime(_CLOCK_ID)
+
+
+class LeaseClock:
+    """A monotonic clock that also advances by each forward step of the wall clock.
+
+    A frozen virtual machine's monotonic clock omits the pause, which only the correction of its wall clock shows.
+    """
+
+    def __init__(self) -> None:
+        self._wall_offset_s = time.time() - get_monotonic_s()
+        self._step_sum_s = 0.0
+
+    def get_time_s(self) -> float:
+        monotonic_s = get_monotonic_s()
+        previous_offset_s, self._wall_offset_s = self._wall_offset_s, time.time() - monotonic_s
+        if (step_s := self._wall_offset_s - previous_offset_s) >= _MIN_CLOCK_STEP_S:
+            self._step_sum_s += step_s
+        return monotonic_s + self._step_sum_s
 
 
 def get_tick_delay_s(interval_s: float, time_s: float) -> float:

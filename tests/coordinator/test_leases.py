@@ -122,7 +122,7 @@ async def test_node_with_an_old_or_damaged_disk_has_the_revocation_by_its_first_
 
 
 @pytest.mark.parametrize("skew_s", [-86400, 86400])
-async def test_wall_clock_does_not_affect_a_lease(short_leases, plane, monkeypatch, skew_s):
+async def test_lease_is_renewed_and_expires_after_a_wall_clock_step(short_leases, plane, monkeypatch, skew_s):
     node = await plane.start_node("member")
     get_time_s = time.time
     monkeypatch.setattr(time, "time", lambda: get_time_s() + skew_s)

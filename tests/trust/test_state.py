@@ -46,6 +46,22 @@ def test_lease_expires_without_any_timer(trust, clock):
         trust.require(create_manifest())
 
 
+@pytest.mark.parametrize("step_s", [-86400, 86400])
+def test_lease_expires_by_either_clock_and_one_renewal_restores_it(clock, monkeypatch, step_s):
+    clock.unix_s = 1.8e9
+    monkeypatch.setattr("shardex.clock.get_monotonic_s", lambda: clock.now_s)
+    monkeypatch.setattr("shardex.clock.time", SimpleNamespace(time=lambda: clock.unix_s))
+    trust = TrustState()
+    trust.extend_lease(requested_at_s := trust.get_time_s())
+    clock.unix_s += step_s  # Forward, as when a frozen virtual machine's time is corrected.
+    trust.extend_lease(requested_at_s)  # A grant that was in flight.
+    assert trust.has_lease == (step_s < 0)
+    trust.extend_lease(trust.get_time_s())
+    assert trust.lease_remaining_s == LEASE_DURATION_S
+    clock.now_s += LEASE_DURATION_S
+    assert not trust.has_lease
+
+
 def test_delayed_grant_does_not_revive_a_paused_node(trust, clock):
     requested_at_s = clock.now_s
     clock.now_s += 60

@@ -141,7 +141,8 @@ class CoordinatorLink:
     async def _keep_lease(self) -> None:
         while True:
             self._has_connected.clear()
-            delay_s = RENEWAL_INTERVAL_S if await self._renew_with_any() else RETRY_DELAY_S
+            is_renewed = await self._renew_with_any() and self._trust.has_lease  # A clock step can void a grant.
+            delay_s = RENEWAL_INTERVAL_S if is_renewed else RETRY_DELAY_S
             await wait_for_event(self._has_connected, delay_s * random.uniform(0.8, 1.0))
 
     async def _renew_with_any(self) -> bool:
@@ -161,7 +162,7 @@ class CoordinatorLink:
         self._renewing_connections.add(connection)
         requested_at_s = get_monotonic_s()
         try:
-            await self._renew_lease(connection, requested_at_s)
+            await self._renew_lease(connection, self._trust.get_time_s())
         except UnavailableError as error:
             self.last_error = str(error)
             # The connection stays open: redialling an overloaded coordinator would add a handshake to its load.

@@ -3,7 +3,7 @@
 import math
 from collections.abc import Callable, Iterable
 
-from shardex.clock import get_monotonic_s
+from shardex.clock import LeaseClock
 from shardex.errors import LeaseExpiredError, RevokedError
 from shardex.manifest.schema import VerifiedManifest
 from shardex.trust.revocation import (
@@ -23,10 +23,10 @@ class TrustState:
     A new instance has no lease, so it refuses every manifest until `extend_lease` is called.
     """
 
-    def __init__(self, get_time_s: Callable[[], float] = get_monotonic_s) -> None:
+    def __init__(self, get_time_s: Callable[[], float] | None = None) -> None:
         self.revocations: dict[Revocation, SignedRevocation] = {}
         self.set_digest = EMPTY_SET_DIGEST
-        self._get_time_s = get_time_s
+        self.get_time_s = get_time_s or LeaseClock().get_time_s
         self._lease_expiry_s = -math.inf
         self._is_lease_loss_announced = True
         self._revoked_ids: dict[RevocationKind, set[str]] = {kind: set() for kind in RevocationKind}
@@ -41,7 +41,7 @@ class TrustState:
             raise RevokedError(f"manifest_id={manifest.manifest_id} is revoked")
         if manifest.content.signer_id in self._revoked_signer_ids:
             raise RevokedError(f"signer_id={manifest.content.signer_id} is revoked")
-        if self._get_time_s() >= self._lease_expiry_s:
+        if self.get_time_s() >= self._lease_expiry_s:
             raise LeaseExpiredError(f"no coordinator has granted a trust lease in the last {LEASE_DURATION_S:g} s")
 
     def is_revoked(self, manifest: VerifiedManifest) -> bool:
@@ -57,11 +57,11 @@ class TrustState:
 
     @property
     def lease_remaining_s(self) -> float:
-        return max(0.0, self._lease_expiry_s - self._get_time_s())
+        return max(0.0, self._lease_expiry_s - self.get_time_s())
 
     @property
     def has_lease(self) -> bool:
-        return self._get_time_s() < self._lease_expiry_s
+        return self.get_time_s() < self._lease_expiry_s
 
     def add_listener(self, callback: Callable[[], None]) -> None:
         """Call `callback()` after a new revocation, a new conviction or the loss of the lease."""
@@ -80,7 +80,7 @@ class TrustState:
             self._notify_listeners()
 
     def extend_lease(self, requested_at_s: float) -> None:
-        """Record a lease whose request was sent at `requested_at_s`. Apply its revocations first."""
+        """Record a lease whose request was sent at `requested_at_s`, by `get_time_s`. Apply its revocations first."""
         self._lease_expiry_s = max(self._lease_expiry_s, requested_at_s + LEASE_DURATION_S)
         if self.has_lease:
             self._is_lease_loss_announced = False
