@@ -152,7 +152,8 @@ async def test_cost_is_that_of_the_final_record_with_its_fee_and_refunds(cluster
     interim, final = {"jobs": jobs[:1], "fee": 0, "interim": True}, {"jobs": jobs, "fee": 3, "interim": False}
     await enter_key(page, cluster.description.api_key)
     for stream, lookups, expected in [
-        (encode_stream(["a"], shardex={"jobs": [{"credit": 10}], "fee": 30}), [(500, {})], "1 jobs, 40 credit"),
+        (encode_stream(["a"], shardex={"jobs": [{"credit": 10}], "fee": 30}), [(500, {})], "1 jobs, at most 40 credit"),
+        (encode_stream(["a"], shardex={"jobs": [{"credit": 10}, {"credit": 20}]}), [(200, final)], "2 jobs, 13 credit"),
         (encode_stream(["a"]), [(200, interim), (200, final)], "2 jobs, 13 credit"),
         (encode_stream(["a"]), [(200, final | {"subsidized": True})], "2 jobs, 0 credit"),
         ("", [(404, {})], "0 jobs, 0 credit"),

@@ -1,5 +1,6 @@
 """`shardex chat`."""
 
+import asyncio
 import re
 import sys
 from typing import Annotated, Any
@@ -9,7 +10,9 @@ import typer
 from shardex.cli.options import ApiKeyOption, ClusterOption, run_async
 from shardex.cluster.api_client import ApiClient
 from shardex.cluster.description import read_cluster_file
-from shardex.errors import NotFoundError, UnavailableError
+from shardex.errors import NotFoundError, ShardexError, UnavailableError
+
+LOOKUP_TIMEOUT_S = 15.0
 
 
 def run_chat(
@@ -76,10 +79,18 @@ async def _stream_reply(client: ApiClient, parameters: dict[str, Any]) -> str:
     typer.echo()
     if provenance is None:
         raise UnavailableError("the stream ended before its last event")
-    jobs = provenance["jobs"]
-    credit = sum(job["credit"] for job in jobs) + provenance.get("fee", 0)
-    typer.secho(f"[{parameters['model']}: {len(jobs)} jobs, {credit:,} credit]", dim=True, err=True)
+    typer.secho(f"[{parameters['model']}: {await _describe_cost(client, event['id'], provenance)}]", dim=True, err=True)
     return "".join(texts)
+
+
+async def _describe_cost(client: ApiClient, request_id: str, provenance: dict[str, Any]) -> str:
+    """The last event says what was charged. Only the ledger knows what a conviction has refunded since."""
+    try:
+        record, qualifier = await asyncio.wait_for(client.get_json(f"/v1/requests/{request_id}"), LOOKUP_TIMEOUT_S), ""
+    except (ShardexError, TimeoutError):
+        record, qualifier = provenance, "at most "
+    credit = sum(job["credit"] for job in record["jobs"] if job.get("state") != "voided") + record.get("fee", 0)
+    return f"{len(record['jobs'])} jobs, {qualifier}{0 if record.get('subsidized') else credit:,} credit"
 
 
 def remove_control_characters(text: str) -> str:

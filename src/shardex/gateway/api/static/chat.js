@@ -65,6 +65,8 @@ async function streamReply(body, reply, replyElement, signal) {
 
 // The gateway writes an interrupted request's final record a moment after the connection closes, and none if no job ran.
 async function fetchRecord(reply) {
+  // The last event says what was charged. Only the ledger knows what a conviction has refunded since.
+  if (reply.record) return fetchJson(`v1/requests/${reply.requestId}`).catch(() => ({ ...reply.record, mayBeRefunded: true }));
   for (let attemptIndex = 1; ; attemptIndex++) {
     const isLastAttempt = attemptIndex === COST_ATTEMPT_COUNT;
     try {
@@ -91,14 +93,14 @@ async function describeSpending(reply) {
   return ` · ${formatNumber(credit)} credit spent by this account since the message was sent`;
 }
 
-function describeCost({ jobs, fee = 0, interim, subsidized }) {
+function describeCost({ jobs, fee = 0, interim, subsidized, mayBeRefunded }) {
   const credit = subsidized ? 0 : addCredits(fee, ...jobs.filter((job) => job.state !== "voided").map((job) => job.credit));
-  return ` · ${jobs.length} jobs, ${interim ? "at least " : ""}${formatNumber(credit)} credit`;
+  return ` · ${jobs.length} jobs, ${interim ? "at least " : mayBeRefunded ? "at most " : ""}${formatNumber(credit)} credit`;
 }
 
 async function showCost(reply, element) {
   try {
-    const record = reply.record ?? (reply.requestId ? await fetchRecord(reply) : null);
+    const record = reply.requestId ? await fetchRecord(reply) : null;
     if (record) element.append(describeCost(record));
     else if (reply.isStopped) element.append(await describeSpending(reply));
     element.append(` · balance ${formatNumber((await fetchJson("v1/balance")).balance)}`);
