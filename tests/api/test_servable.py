@@ -6,6 +6,7 @@ from unittest import mock
 
 import pytest
 
+from shardex.clock import get_monotonic_s
 from shardex.errors import UnavailableError
 from shardex.gateway.api.shared_query import SharedQuery
 from shardex.gateway.routing.directory import MemberState
@@ -43,6 +44,17 @@ async def test_full_window_without_a_replica_is_unavailable(
     member.lag = mock.Mock(has_room=lambda: has_room)
     gateway.engine.auditor.replica_prober.unresponsive_ids = {"replica"} if is_replica_down else set()
     assert await is_servable(client) == (has_room or not is_replica_down)
+
+
+async def test_model_whose_only_holder_fails_its_jobs_is_unavailable(gateway, client, packed_model):
+    await client.post_json("/v1/completions", {"model": MODEL_NAME, "prompt": [5], "max_tokens": 1})
+    gateway.engine.directory.loaders[packed_model.manifest.manifest_id, 1] = [member := MemberState("member")]
+    assert await is_servable(client)
+    for age_s in (100, 80, 60):
+        member.failures.record_failure(get_monotonic_s() - age_s)
+    assert await is_servable(client)  # It may have recovered.
+    member.failures.record_failure(get_monotonic_s())
+    assert not await is_servable(client)
 
 
 async def test_revocation_keeps_its_model_name_after_the_name_is_gone(client, registry, packed_model):

@@ -25,6 +25,7 @@ class Simulation:
         self.records, self.demand = {}, {}
         self.absent_ids, self.convicted_ids, self.failing_ids = set(), set(), set()
         self.suspended_ids, self.unobtainable_names = set(), set()
+        self.refusing_ids = set()
         self.cells, self.uses_screens = list(range(cell_count)), uses_screens
         self.now_s = 0.0
         self.move_count = 0
@@ -58,6 +59,7 @@ class Simulation:
                 self.cells,
                 self.uses_screens,
                 self.suspended_ids,
+                self.refusing_ids,
             )
             for member_id, record in self.planner.plan_round(state, self.now_s).items():
                 previous = self.records[member_id]
@@ -69,7 +71,7 @@ class Simulation:
         return self
 
     def count_holders(self):
-        working_ids = self.records.keys() - self.absent_ids - self.failing_ids - self.suspended_ids
+        working_ids = self.records.keys() - self.absent_ids - self.failing_ids - self.suspended_ids - self.refusing_ids
         return collections.Counter(self.records[member_id].block for member_id in working_ids)
 
     def get_min_holder_count(self):
@@ -158,6 +160,16 @@ def test_unobtainable_model_does_not_keep_the_spare_members_of_another(elapsed_s
     simulation.add_members(16, memory_bytes=COST.memory_bytes)
     counts = simulation.run_for(elapsed_s).count_holders()
     assert [counts[BlockId("model-0", index)] for index in range(4)] == [2] * 4
+
+
+def test_holder_that_fails_its_jobs_is_joined_by_another_and_keeps_its_block():
+    simulation = Simulation([4], 7).run_for(10)
+    (member_id,) = min((simulation.list_holders("model-0", index) for index in range(4)), key=len)
+    simulation.refusing_ids, record = {member_id}, simulation.records[member_id]
+    assert simulation.run_for(4).get_min_holder_count() == 1
+    assert simulation.run_for(600).records[member_id] == record
+    simulation.refusing_ids = set()
+    assert simulation.run_for(600).move_count == 1
 
 
 def test_suspended_holders_are_replaced_and_keep_their_cell():

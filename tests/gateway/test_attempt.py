@@ -13,6 +13,7 @@ from shardex.chain.spool import Spool
 from shardex.chain.ticket import Ticket, TicketVerifier
 from shardex.errors import OverloadedError
 from shardex.gateway.routing.directory import MemberState
+from shardex.gateway.routing.failures import FAILURE_MEMORY_S, FailureHistory
 from shardex.gateway.running.attempt import Attempt
 from shardex.gateway.running.selecting_attempt import SelectingAttempt
 from shardex.ledger.receipt import compute_digest
@@ -181,6 +182,41 @@ async def test_refusal_of_an_input_avoids_the_member_only_if_the_edge_was_relaye
     chain = create_chain(is_relayed)
     chain.attempt.handle_failure("member-1", JobFailed(TICKET_ID, FailureCause.INPUT, "invalid input"))
     assert [index for index, member in enumerate(chain.members) if member.backoff_until_s] == expected_indices
+
+
+@pytest.mark.parametrize(
+    ("cause", "is_relayed", "interval_s", "expected_indices"),
+    [
+        (FailureCause.INPUT, True, 6, [1]),
+        (FailureCause.INPUT, False, 6, []),
+        (FailureCause.BUSY, False, 6, [1]),
+        (FailureCause.BUSY, False, 1, []),
+        (FailureCause.BUSY, False, 400, []),
+        (FailureCause.FULL, False, 200, []),
+        (FailureCause.FULL, False, 290, [1]),
+    ],
+)
+async def test_member_is_failing_from_lasting_failures_until_a_complete_job(
+    create_chain, monkeypatch, cause, is_relayed, interval_s, expected_indices
+):
+    histories = [FailureHistory() for _ in range(BLOCK_COUNT)]
+
+    def create_next_chain():
+        chain = create_chain(is_relayed)
+        for member, history in zip(chain.members, histories, strict=True):
+            member.failures = history
+        return chain
+
+    for now_s in range(0, (4 if interval_s == 290 else 3) * interval_s, interval_s):
+        monkeypatch.setattr("shardex.gateway.running.attempt.get_monotonic_s", lambda now_s=now_s: now_s)
+        create_next_chain().attempt.handle_failure("member-1", JobFailed(TICKET_ID, cause, ""))
+    assert [index for index, history in enumerate(histories) if history.is_failing(now_s)] == expected_indices
+    assert not histories[1].is_failing(now_s + FAILURE_MEMORY_S)
+    chain = create_next_chain()
+    for _ in range(3):
+        assert histories[1].is_failing(now_s) == bool(expected_indices)
+        chain.run_step()
+    assert not histories[1].is_failing(now_s)
 
 
 async def test_full_member_is_an_overload(create_chain):

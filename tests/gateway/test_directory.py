@@ -79,3 +79,22 @@ def test_absent_member_counts_toward_the_largest_job_until_it_loses_its_block_or
             assert not directory.is_oversized(key, job_size)
     rows["large"] = MemberRecord(Capacity(1, 1), 0)
     assert directory.is_oversized(key, job_size)
+
+
+def test_holder_that_offers_no_block_is_reported_unless_most_do_not(monkeypatch):
+    block, key = BlockId("model", 0), ("model", 0)
+    rows = dict.fromkeys("abcd", MemberRecord(Capacity(1, 1), 0, block, admitted_blocks=(block,)))
+    rows |= {"offline": replace(rows["a"], is_online=False), "other cell": replace(rows["a"], cell=1)}
+    registry = mock.Mock(members=mock.Mock(rows=rows), convictions=mock.Mock(rows={}))
+    registry.suspensions.rows = registry.disputes.rows = registry.witness_periods.rows = {}
+    directory = Directory(mock.Mock(), registry, mock.Mock(is_convicted=lambda _: False), cell=0)
+
+    def find_failing_holders(now_s, offering_ids):
+        monkeypatch.setattr("shardex.gateway.routing.directory.get_monotonic_s", lambda: now_s)
+        for member in map(directory.get_member, "abcd"):
+            blocks = [key] if member.member_id in offering_ids else []
+            directory._apply_status(member, MemberStatus(None, blocks, [], JobSize(1, 1)))
+        return directory.find_failing_holders()
+
+    steps = [(0, "bcd"), (59, "bcd"), (60, "d"), (120, "d"), (125, "abcd")]
+    assert [find_failing_holders(*step) for step in steps] == [[], [], ["a"], [], []]

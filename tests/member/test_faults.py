@@ -67,6 +67,15 @@ async def test_full_disk_withdraws_the_block_until_there_is_room(member, monkeyp
         assert (status.state, "free disk space" in status.reason) == (("idle", True) if is_full else ("active", False))
 
 
+async def test_memory_limit_that_fits_no_job_is_a_fault(member):
+    for gateway in GATEWAYS:
+        open_session(member, gateway)
+    member.node.config = NodeConfig(role=Role.MEMBER, coordinators=["host:1"], max_job_memory_bytes=8192)
+    assert await get_reported_faults(member) == MemberFaults(is_local=True)
+    status = describe_member(member)
+    assert (status.state, "raise max_job_memory_bytes" in status.reason) == ("idle", True)
+
+
 async def test_unreachable_gateways_are_reported_and_named(member):
     assert await get_reported_faults(member) == MemberFaults(False, frozenset({"first", "second"}))
     assert describe_member(member).list_lines()["State"].startswith("idle: cannot reach the gateway at host:1, host:2")

@@ -208,4 +208,4 @@ class Engine:
     async def _report_demand(self) -> None:
         tokens_per_s = {manifest_id: count / DEMAND_REPORT_INTERVAL_S for manifest_id, count in self._demand.items()}
         self._demand.clear()
-        await self._node.registry.report_demand(self._node.node_id, tokens_per_s)
+        await self._node.registry.report_demand(self._node.node_id, tokens_per_s, self.directory.find_failing_holders())

@@ -82,7 +82,8 @@ class AssignmentFollower:
         is_due = block in self.assignment.admitted_blocks or block in self._unloadable_blocks
         is_unloaded = is_due and block not in self.loaded_blocks
         gateways = self.list_unreachable_gateways()[:MAX_REPORTED_GATEWAY_COUNT]
-        return MemberFaults(is_unloaded or bool(self._worker.spool_fault), frozenset(each.node_id for each in gateways))
+        is_local = is_unloaded or bool(self._worker.describe_job_fault(block))
+        return MemberFaults(is_local, frozenset(each.node_id for each in gateways))
 
     def _handle_connect(self, connection: Connection) -> None:
         if connection.peer_role == Role.COORDINATOR:

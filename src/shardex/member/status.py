@@ -59,8 +59,8 @@ def _describe_state(member: "Member") -> tuple[str, str]:
         return "fetching", f"{progress.verified_bytes / max(progress.total_bytes, 1):.0%}" if progress else ""
     if assignment.block not in assignment.admitted_blocks:
         return "idle", assignment.notice or "waiting for the admission probe"
-    if member.worker.spool_fault:
-        return "idle", member.worker.spool_fault
+    if fault := member.worker.describe_job_fault(assignment.block):
+        return "idle", fault
     if assignment.gateways and len(follower.list_unreachable_gateways()) == len(assignment.gateways):
         return "idle", _describe_unreachable_gateways(member)
     return "active", ""

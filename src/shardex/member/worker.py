@@ -21,6 +21,7 @@ from shardex.model.block import Block
 from shardex.model.layout import compute_loaded_size_bytes
 from shardex.node.config import WEIGHT_SHARE_OF_MEMORY
 from shardex.node.runtime import Node
+from shardex.registry.records import BlockId
 from shardex.transport.connection import Connection
 from shardex.transport.messages import NodeAddress
 from shardex.transport.pool import ConnectionPool
@@ -74,6 +75,18 @@ class Worker:
             return f"{self._spool.directory} has no room for a job; free disk space, or raise max_spool_bytes"
         is_recent = get_monotonic_s() < self._runner.write_failed_at_s + _WRITE_FAULT_DURATION_S
         return self._runner.write_error if is_recent else ""
+
+    def describe_job_fault(self, block: BlockId | None) -> str:
+        """Return why a loaded block can take no job, or ""."""
+        limit_bytes = self._node.config.get_job_memory_limit_bytes()
+        if loaded := block and self._blocks.get((block.manifest_id, block.block_index)):
+            size_bytes = loaded.layout.compute_job_size(loaded.block_index, _MIN_SPOOL_TOKEN_COUNT, 1).memory_bytes
+            if size_bytes > limit_bytes:
+                return (
+                    f"a job of {_MIN_SPOOL_TOKEN_COUNT} tokens needs {size_bytes} bytes of memory, and jobs may use "
+                    f"{limit_bytes}; raise max_job_memory_bytes or --memory"
+                )
+        return self.spool_fault
 
     def has_session(self, gateway_id: str) -> bool:
         return gateway_id in self._sessions

@@ -128,6 +128,7 @@ class DemandRecord(Struct, frozen=True):
 
     reported_at_s: float
     tokens_per_s: dict[str, float]  # By manifest ID.
+    failing_member_ids: tuple[str, ...] = ()  # Holders that do not serve the gateway.
 
 
 class Settings(Struct, frozen=True):

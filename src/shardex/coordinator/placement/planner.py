@@ -37,6 +37,7 @@ class PlacementInput(NamedTuple):
     cells: list[int]
     uses_screens: bool
     suspended_ids: Container[str] = ()
+    failing_ids: Container[str] = ()  # As gateways report them.
 
 
 class Planner:
@@ -55,7 +56,7 @@ class Planner:
         members = [self._create_member(member_id, record, now_s) for member_id, record in state.records.items()]
         holders = [member for member in members if self._prepare_member(member, state, now_s)]
         if state.cells:
-            others = set(members).difference(holders)
+            others = {each for each in set(members).difference(holders) if not each.record.is_admitted}
             stalled = [each for each in members if each in others and each.record.is_online and each.record.block]
             self._place_members(holders, stalled, models, state, now_s)
         return {
@@ -95,7 +96,7 @@ class Planner:
         if is_convicted or self._presence.is_lost(member.member_id, now_s):
             return False
         if block is None or member.record.is_admitted:
-            return True
+            return block is None or member.member_id not in state.failing_ids
         size_bytes = state.block_costs[block.manifest_id][block.block_index].disk_bytes
         return not self._presence.is_stalled(member.member_id, size_bytes, now_s)
 

@@ -138,8 +138,10 @@ class PlacementService:
             for manifest in self._list_placed_manifests()
         }
         demand: dict[str, float] = collections.defaultdict(float)
+        failing_ids: set[str] = set()
         for report in registry.demand.rows.values():
             if time.time() - report.reported_at_s < MAX_DEMAND_AGE_S:
+                failing_ids.update(report.failing_member_ids)
                 for manifest_id, tokens_per_s in report.tokens_per_s.items():
                     demand[manifest_id] += tokens_per_s
         return PlacementInput(
@@ -151,6 +153,7 @@ class PlacementService:
             registry.list_cells(),
             derive_rates(registry.get_settings().replica_budget).uses_screens,
             registry.suspensions.rows,
+            failing_ids,
         )
 
     async def _commit_changes(self, changes: dict[str, MemberRecord]) -> None:

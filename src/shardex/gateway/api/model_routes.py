@@ -4,6 +4,7 @@ from typing import Any
 
 from aiohttp import web
 
+from shardex.clock import get_monotonic_s
 from shardex.errors import NotFoundError
 from shardex.gateway.api.forwarding import Forwarder
 from shardex.gateway.api.responses import create_json_response
@@ -15,6 +16,8 @@ from shardex.registry.coverage import Coverage
 from shardex.registry.manifest_use import ManifestUseReporter
 from shardex.registry.records import ApiKeyRecord
 from shardex.registry.replicas import list_holders
+
+MAX_FAILURE_AGE_S = 10.0  # Only a request shows that a member has recovered, and clients may wait for `is_servable`.
 
 
 class ModelRoutes:
@@ -75,8 +78,13 @@ class ModelRoutes:
         last_holder_ids = list_holders(self._node.registry, manifest_id, len(manifest.content.blocks) - 1)
         if self._tokenizers.has_default_penalty(manifest) and unresponsive_ids.issuperset(last_holder_ids):
             return True
+        failed_since_s = get_monotonic_s() - MAX_FAILURE_AGE_S
         for index in range(len(manifest.content.blocks)) if engine.is_servable(manifest_id) else ():
-            members = [each for each in engine.directory.loaders[manifest_id, index] if not each.is_unresponsive]
+            members = [
+                each
+                for each in engine.directory.loaders[manifest_id, index]
+                if not (each.is_unresponsive or each.failures.has_lasting_failures(failed_since_s))
+            ]
             if not any(member.lag.has_room() for member in members) and (
                 not members or unresponsive_ids.issuperset(list_holders(self._node.registry, manifest_id, index))
             ):

@@ -14,6 +14,7 @@ from shardex.chain.messages import MemberStatus, OpenSession, RequestSession
 from shardex.chain.ticket import SESSION_KEY_SIZE_BYTES
 from shardex.clock import get_monotonic_s
 from shardex.errors import ProtocolError, UnavailableError
+from shardex.gateway.routing.failures import FailureHistory
 from shardex.gateway.routing.speed import StepTimes
 from shardex.registry.records import BlockId, DisputeRecord, SuspensionRecord, WitnessRecord
 from shardex.registry.registry import Registry
@@ -50,6 +51,7 @@ class MemberState:
         self.linked_ids: frozenset[str] = frozenset()
         self.link_requested_at_s = 0.0
         self.context_token_count = 0  # In the prompts of this gateway's running jobs.
+        self.failures = FailureHistory()
         self.lag = LagWindow()
         self.stake = StakeWindow()
         self.step_times = collections.defaultdict[BlockKey, StepTimes](StepTimes)
@@ -155,6 +157,19 @@ class Directory:
             and (record := self._registry.members.rows.get(member.member_id))
         )
 
+    def find_failing_holders(self) -> list[str]:
+        """Return the cell's holders that do not serve this gateway. If most do not, the gateway itself is at fault."""
+        now_s, holder_count, failing_ids = get_monotonic_s(), 0, []
+        for member_id, record in self._registry.members.rows.items():
+            member = self.get_member(member_id)
+            is_holder = record.cell == self._cell and record.is_online and record.is_admitted
+            is_usable = member.chain_block is not None and not member.is_unresponsive
+            member.failures.record_usability(is_usable or not is_holder, now_s)
+            holder_count += is_holder
+            if is_holder and member.failures.is_failing(now_s):
+                failing_ids.append(member_id)
+        return failing_ids if 2 * len(failing_ids) <= holder_count else []
+
     def mark_convicted(self, member_id: str) -> None:
         member = self.get_member(member_id)
         member.is_convicted = True
@@ -196,6 +211,7 @@ class Directory:
             member.connection, member.absent_since_s = None, get_monotonic_s()
             if member.lag.running_count:  # It may be back before its jobs fail over.
                 member.back_off()
+                member.failures.record_failure(member.absent_since_s)
             self._apply_status(member, MemberStatus(None, [], [], member.max_job_size))
             self.handle_loss(member)
 

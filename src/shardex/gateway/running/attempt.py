@@ -21,6 +21,7 @@ from shardex.errors import NotFoundError, OverloadedError, ProtocolError, Sharde
 from shardex.gateway.committed import CommittedAttempt, Model
 from shardex.gateway.edges import Edge, collect_edge
 from shardex.gateway.routing.directory import WITNESSED_JOB_COUNT, MemberState
+from shardex.gateway.routing.failures import MIN_FAILURE_DURATION_S, MIN_FULL_DURATION_S
 from shardex.gateway.routing.speed import MIN_TIMED_PARAMETER_COUNT, StepTimer
 from shardex.model.admissibility import is_admissible
 from shardex.model.job import TOKEN_SIZE_BYTES, get_trace_size_bytes
@@ -194,6 +195,8 @@ class Attempt:
             member.relay_edges(1)
         elif failure.cause != FailureCause.NO_PREFIX or self.committed_count or not self.ticket.cached_token_count:
             member.back_off()
+            min_duration_s = MIN_FULL_DURATION_S if failure.cause == FailureCause.FULL else MIN_FAILURE_DURATION_S
+            member.failures.record_failure(get_monotonic_s(), min_duration_s)
         if failure.cause == FailureCause.FULL:
             self.end(OverloadedError(f"the member with block_index={block_index} is full: {failure.reason}"))
         else:
@@ -210,6 +213,8 @@ class Attempt:
                 member.relay_after_delay()
         if first_index == block_index:
             self.members[block_index].back_off()
+            if has_failed:
+                self.members[block_index].failures.record_failure(get_monotonic_s())
 
     def fail_block(self, block_index: int, reason: str) -> None:
         member_id = self.ticket.member_ids[block_index]
@@ -309,4 +314,6 @@ class Attempt:
         if self._handle_token(self, token_id) and self.committed_count < self.ticket.max_token_count:
             self._continue_after(row[-TOKEN_SIZE_BYTES:])
         else:
+            for member in self.members:
+                member.failures.clear_failures()
             self.end(None)
