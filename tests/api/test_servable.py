@@ -8,6 +8,7 @@ import pytest
 
 from shardex.clock import get_monotonic_s
 from shardex.errors import UnavailableError
+from shardex.gateway.api.forwarding import Forwarder
 from shardex.gateway.api.shared_query import SharedQuery
 from shardex.gateway.routing.directory import MemberState
 from shardex.model.generation_config import SamplingDefaults
@@ -44,6 +45,16 @@ async def test_full_window_without_a_replica_is_unavailable(
     member.lag = mock.Mock(has_room=lambda: has_room)
     gateway.engine.auditor.replica_prober.unresponsive_ids = {"replica"} if is_replica_down else set()
     assert await is_servable(client) == (has_room or not is_replica_down)
+
+
+@pytest.mark.parametrize("is_replica_down", [False, True])
+async def test_forwarded_model_needs_a_replica(gateway, client, registry, monkeypatch, is_replica_down):
+    await registry.services.put("replica", ServiceRecord(Role.REPLICA, NodeAddress("replica", "host", 1)))
+    await registry.refresh()
+    gateway.engine.has_chain = False
+    monkeypatch.setattr(Forwarder, "list_target_urls", lambda *_: ["http://other-cell"])
+    gateway.engine.auditor.replica_prober.unresponsive_ids = {"replica"} if is_replica_down else set()
+    assert await is_servable(client) != is_replica_down
 
 
 async def test_model_whose_only_holder_fails_its_jobs_is_unavailable(gateway, client, packed_model):

@@ -78,8 +78,12 @@ class ModelRoutes:
         last_holder_ids = list_holders(self._node.registry, manifest_id, len(manifest.content.blocks) - 1)
         if self._tokenizers.has_default_penalty(manifest) and unresponsive_ids.issuperset(last_holder_ids):
             return True
+        block_indices = range(len(manifest.content.blocks))
+        if not engine.is_servable(manifest_id):  # Another cell's windows are unknown, but fill without a replica.
+            holder_lists = (list_holders(self._node.registry, manifest_id, index) for index in block_indices)
+            return bool(unresponsive_ids) and any(map(unresponsive_ids.issuperset, holder_lists))
         failed_since_s = get_monotonic_s() - MAX_FAILURE_AGE_S
-        for index in range(len(manifest.content.blocks)) if engine.is_servable(manifest_id) else ():
+        for index in block_indices:
             members = [
                 each
                 for each in engine.directory.loaders[manifest_id, index]
