@@ -13,6 +13,6 @@ from shardex.trust.identity import Role
 def open_node_store(config: NodeConfig, data_directory: Path) -> Store:
     if not config.store_url:
         raise InvalidInputError(f"role={config.role} requires store_url in the configuration of {data_directory}")
-    # Receipts and evidence fill the store. Archiving and revocation must continue when they have.
-    is_quota_exempt = config.role not in (Role.GATEWAY, Role.REPLICA)
+    # Gateways' receipts fill the store. Archiving, which may need a new replica, and revocation must then continue.
+    is_quota_exempt = config.role != Role.GATEWAY
     return open_store(config.store_url, load_store_credentials(data_directory), is_quota_exempt=is_quota_exempt)
