@@ -5,6 +5,7 @@ import pytest
 from shardex.cluster.description import ClusterDescription, read_cluster_file, write_cluster_file
 from shardex.errors import ShardexError, UnauthorizedError, UnavailableError
 from shardex.node.messages import ListReplicas, RenewCertificate
+from shardex.registry.records import ServiceRecord
 from shardex.transport.messages import MessageChunk, Priority
 from shardex.trust.identity import Role
 from shardex.trust.revocation import Revocation, RevocationKind
@@ -67,3 +68,18 @@ async def test_revoked_peer_reaches_only_the_nodes_that_need_it(plane, role, kin
 
 async def test_coordinator_cannot_be_revoked(plane):
     assert "shardex rotate authority" in await revoke_service(plane, plane.coordinators[0], expected_status=1)
+
+
+async def test_restored_revocation_removes_the_row_that_a_backup_returned(plane):
+    gateway = await plane.start_node("gateway", Role.GATEWAY)
+    await revoke_service(plane, gateway)
+    revocation = Revocation(RevocationKind.SERVICE, gateway.node_id)
+    await wait_until(lambda: plane.coordinators[0].directory.load_trust().revocations)
+    await plane.close()
+    plane.erase_store()
+    async with plane.operator.open_registry() as registry:
+        await registry.services.put(gateway.node_id, ServiceRecord(Role.GATEWAY, gateway.address))
+    await plane.start_coordinator(0)
+    await wait_until(lambda: plane.is_stored(revocation))
+    async with plane.operator.open_registry() as registry:
+        assert gateway.node_id not in registry.services.rows

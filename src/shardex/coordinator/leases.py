@@ -165,6 +165,8 @@ class LeaseService:
         missing = {revocation for revocation in revocations if not self._registry.has_revocation(revocation)}
         for revocation in missing:
             logger.warning("the store lacks revocation %s, which a node has seen; restoring it", revocation.key)
+            if revocation.kind == RevocationKind.SERVICE:  # First, so that a retry repeats it.
+                await self._registry.services.delete(revocation.subject_id)
             await self._registry.revoke(revocation, _RESTORED_REASON)
         if missing:
             await self._refresh_revocations()
