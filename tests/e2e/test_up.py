@@ -13,6 +13,8 @@ import pytest
 
 from shardex.cluster.api_client import ApiClient, ApiError
 from shardex.model.standin import write_standin
+from shardex.store.connect import open_store
+from shardex.store.interface import ROLLBACK_KEY
 from shardex.trust.identity import Role
 from tests.support import run_shardex, run_up_command, wait_until
 
@@ -184,7 +186,11 @@ async def test_resuming_keeps_a_republished_name_and_replaces_a_revoked_service(
         (gateway_id,) = (node.id for node in first.description.nodes if node.role == Role.GATEWAY)
         run_shardex("publish", directories[1], "--name", model.name, "--immediate", *option)
         run_shardex("revoke", "--service", gateway_id, *option)
+    store = open_store(f"sqlite://{data_directory}/store.sqlite")
+    await store.transact({}, {ROLLBACK_KEY: b"random"})  # As an accepted loss of writes leaves it.
+    await store.close()
     with run_up_command(data_directory) as second:
+        assert second.description.admin_key != first.description.admin_key
         assert gateway_id not in {node.id for node in second.description.nodes}
         async with create_client(second.description) as client:
             response = await client.post_json("/v1/completions", BODY | {"model": model.name})

@@ -52,6 +52,11 @@ class EtcdCluster:
     def __exit__(self, *_):
         self.kill_nodes(*self.processes)
 
+    def move_node(self, index):
+        """Give a stopped cluster's node new ports, as `store init` with another host does."""
+        self.addresses[index] = StoreNodeAddress("127.0.0.1", *(self._allocator.allocate_port() for _ in range(3)))
+        self.cluster = create_store_cluster(self.directory / "config", self.addresses)
+
     def get_data_directory(self, index):
         return self.directory / f"data-{index}"
 

@@ -6,17 +6,24 @@ import subprocess
 import time
 
 import grpc
+import msgspec
 import psutil
 import pytest
 from aetcd import rpc
 
 from shardex.errors import UnavailableError, VerificationError
+from shardex.node.config import NodeConfig
+from shardex.node.store_access import open_node_store
 from shardex.store.connect import open_store
-from shardex.store.credentials import StoreCredentials
+from shardex.store.credentials import CREDENTIALS_FILE_NAME, StoreCredentials
 from shardex.store.etcd import MAX_CONCURRENT_READ_COUNT, EtcdStore
-from shardex.store.interface import Selector
+from shardex.store.interface import ROLLBACK_KEY, Selector
+from shardex.store.server.guard import Action
+from shardex.store.server.inspection import Inspector
 from shardex.store.server.provisioning import create_store_cluster
+from shardex.store.server.service import StoreNode
 from shardex.store.server.wal import read_log_position, verify_log
+from shardex.trust.identity import Role
 from tests.store.etcd_cluster import START_TIMEOUT_S, EtcdCluster
 
 
@@ -129,6 +136,37 @@ async def test_operator_rebuilds_the_cluster_from_its_only_disk(cluster):
         assert "acknowledged" in await read_keys(cluster, index)
 
 
+async def test_interrupted_reset_marks_the_rollback_at_the_next_start(cluster, monkeypatch):
+    await write_key(cluster, "acknowledged", 0)
+    await write_key(cluster, "later", 0)
+    cluster.kill_nodes(0, 1, 2)
+    damage_disk(cluster, 1, "empty")
+    damage_disk(cluster, 2, "empty")
+
+    async def interrupt_once_reset(inspector):
+        await read_keys(cluster, 0)
+        raise InterruptedError
+
+    monkeypatch.setattr(Inspector, "replace_store_id", interrupt_once_reset)
+    with pytest.raises(InterruptedError):
+        await StoreNode(cluster.cluster.config_directories[0], cluster.get_data_directory(0)).run(
+            Action.RESET_MEMBERSHIP
+        )
+    cluster.start_nodes(0, 1, 2)
+    await wait_for_log(cluster, 0, "store node is serving")
+    assert {"acknowledged", ROLLBACK_KEY} <= await read_keys(cluster, 0)
+
+
+async def test_node_on_a_new_host_replaces_the_member_of_the_old_one(cluster):
+    await write_key(cluster, "acknowledged")
+    await cluster.wait_for_store_id()
+    cluster.kill_nodes(0, 1, 2)
+    damage_disk(cluster, 2, "empty")
+    cluster.move_node(2)
+    cluster.start_nodes(0, 1, 2)
+    assert await read_keys(cluster, 2) == {"acknowledged"}
+
+
 async def test_paused_leader_fails_and_repeats_no_transaction(cluster):
     store = cluster.open_store(timeout_s=15)
 
@@ -230,6 +268,10 @@ async def test_quota_refuses_writes_until_an_exempt_client_frees_space(tmp_path)
                 await store.transact({}, {keys[-1]: bytes(256 << 10)})
                 await asyncio.sleep(0.05)  # etcd measures its size once per second.
         assert len((await store.read(Selector("key-", is_prefix=True, keys_only=True))).entries) >= len(keys) - 1
+        (tmp_path / CREDENTIALS_FILE_NAME).write_bytes(msgspec.json.encode(cluster.cluster.credentials))
+        replica_store = open_node_store(NodeConfig(role=Role.REPLICA, store_url=cluster.cluster.url), tmp_path)
+        assert await replica_store.transact({}, {"registration": b""})  # Archiving may need a new replica.
+        await replica_store.close()
         assert await exempt_store.transact({}, {"cursor": b"1"}, keys)
         await write_key(cluster, "after recovery")
         await store.close()

@@ -9,7 +9,7 @@ import pytest
 
 from shardex.errors import InvalidInputError, ShardexError, UnavailableError
 from shardex.store.connect import open_store
-from shardex.store.interface import Selector
+from shardex.store.interface import ROLLBACK_KEY, Selector
 from shardex.store.table import Table
 
 INCREMENT_PROGRAM = """
@@ -91,7 +91,13 @@ async def test_damaged_write_ahead_log_is_an_error_instead_of_an_earlier_state(t
     store = open_store(f"sqlite://{tmp_path}/crashed.db")
     with pytest.raises(UnavailableError, match="damaged"):
         await store.read(Selector("balance"))
+    (tmp_path / "crashed.db.revision").unlink()  # The operator accepts the loss.
+    entries = (await store.read(Selector("balance"), Selector(ROLLBACK_KEY))).entries
     await store.close()
+    assert entries["balance"].value == b"earlier" and entries[ROLLBACK_KEY].revision > entries["balance"].revision
+    reopened_store = open_store(f"sqlite://{tmp_path}/crashed.db")
+    assert (await reopened_store.read(Selector("balance"), Selector(ROLLBACK_KEY))).entries == entries
+    await reopened_store.close()
 
 
 async def test_deleted_store_can_be_created_again_for_a_restore(tmp_path, sqlite_store):

@@ -39,7 +39,7 @@ from shardex.model.packing import PackingOptions
 from shardex.model.standin import get_standin_name, write_standin
 from shardex.node.publishing import publish_model
 from shardex.node.runtime import Node, open_node
-from shardex.registry.access import add_api_key, find_api_key, generate_api_key
+from shardex.registry.access import add_api_key, expire_uncertain_access, find_api_key, generate_api_key
 from shardex.registry.records import ServiceRecord
 from shardex.registry.registry import Registry
 from shardex.tasks import run_together
@@ -142,6 +142,8 @@ class LocalCluster:
         await registry.services.write(rows, registry.services.rows.keys() - rows.keys())
         if self.options.replica_budget is not None:
             await registry.save_settings(replace(registry.get_settings(), replica_budget=self.options.replica_budget))
+        await expire_uncertain_access(registry)  # A coordinator would otherwise expire the keys after this check.
+        await registry.refresh()
         description.api_key = await self._ensure_api_key(description.api_key, USER_ACCOUNT_ID)
         description.admin_key = await self._ensure_api_key(description.admin_key, ADMIN_ACCOUNT_ID)
         _save_keys(self.operator.path, description)

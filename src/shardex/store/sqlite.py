@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import fcntl
 import os
+import secrets
 import sqlite3
 from collections.abc import AsyncIterator, Callable, Iterator, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -11,8 +12,9 @@ from pathlib import Path
 from typing import Any, TypeVar
 
 from shardex.errors import InvalidInputError, UnavailableError, VerificationError
+from shardex.files import sync_directory, write_atomically
 from shardex.store.checksums import compute_checksum
-from shardex.store.interface import Entry, Export, Selector, Snapshot, get_key_range, validate_transaction
+from shardex.store.interface import ROLLBACK_KEY, Entry, Export, Selector, Snapshot, get_key_range, validate_transaction
 
 SCHEMA_VERSION = 2
 WATCH_INTERVAL_S = 0.1
@@ -126,11 +128,13 @@ def _connect(path: Path, timeout_s: float) -> sqlite3.Connection:
         fcntl.flock(lock_file, fcntl.LOCK_EX)
         if not path.exists():  # Closing a descriptor of an open database would drop this process's POSIX locks.
             _get_revision_path(path).unlink(missing_ok=True)
+            _get_loss_marker_path(path).unlink(missing_ok=True)
             path.touch(0o600)
         connection = sqlite3.connect(path, timeout=timeout_s, isolation_level=None)
         try:
             _initialize_schema(connection, path)
             _require_recorded_revision(connection, path)
+            _record_accepted_loss(connection, path)
         except BaseException:
             connection.close()
             raise
@@ -151,6 +155,10 @@ def _get_revision_path(path: Path) -> Path:
     return Path(f"{path}.revision")
 
 
+def _get_loss_marker_path(path: Path) -> Path:
+    return Path(f"{path}.lost-writes")
+
+
 def _record_revision(path: Path, revision: int) -> None:
     """Record a lower bound of the store's revision. It need not be durable, or the latest."""
     with contextlib.suppress(OSError):
@@ -166,9 +174,20 @@ def _require_recorded_revision(connection: sqlite3.Connection, path: Path) -> No
     revision_path = _get_revision_path(path)
     recorded_revision = int.from_bytes(revision_path.read_bytes()) if revision_path.exists() else 0
     if (revision := _read_revision(connection)) < recorded_revision:
+        write_atomically(_get_loss_marker_path(path), b"")
         raise VerificationError(
             f"it has revision={revision}, but had {recorded_revision}; to accept the loss, delete {revision_path}"
         )
+
+
+def _record_accepted_loss(connection: sqlite3.Connection, path: Path) -> None:
+    """The lost writes may have deleted an API key, so clients must treat them as a restore."""
+    if (marker_path := _get_loss_marker_path(path)).exists():
+        with connection:
+            connection.execute("BEGIN IMMEDIATE")
+            _apply_transaction(connection, {}, {ROLLBACK_KEY: secrets.token_bytes(16)}, ())
+        marker_path.unlink()
+        sync_directory(path.parent)
 
 
 def _compute_row_checksum(key: str, revision: int, value: bytes) -> bytes:

@@ -15,7 +15,7 @@ import grpc
 from aetcd import rpc
 
 from shardex.errors import InvalidInputError, UnavailableError
-from shardex.files import sync_directory
+from shardex.files import sync_directory, write_atomically
 from shardex.store.credentials import StoreCredentials
 from shardex.store.etcd import open_channel, read_store_id
 from shardex.store.server import config
@@ -58,6 +58,7 @@ class StoreNode:
         self._config = config.load_store_node_config(config_directory)
         self._data_directory = data_directory
         self._etcd_directory = data_directory / "etcd"
+        self._reset_marker_path = data_directory / "reset-in-progress"  # Exists until the store records the rollback.
         # etcd listens only on IP addresses.
         self._listen_host = str(socket.getaddrinfo(listen_host or self._config.address.host, None)[0][4][0])
         self._flags = create_flags(self._config, config_directory, self._listen_host, quota_bytes)
@@ -89,29 +90,31 @@ class StoreNode:
                 await self._endpoint.listen(self._listen_host, self._config.address.guard_port)
                 if override and await self._is_override_applicable(override):
                     if is_reset := override == Action.RESET_MEMBERSHIP:
+                        write_atomically(self._reset_marker_path, b"")
                         commit_whole_log(self._etcd_directory)
-                    await self._run_etcd({"force-new-cluster": str(is_reset).lower()}, is_reset)
+                    await self._run_etcd({"force-new-cluster": str(is_reset).lower()})
                 while True:
                     await self._run_etcd(await self._wait_for_guard())
             finally:
                 await self._stop()
 
-    async def _run_etcd(self, start_flags: dict[str, object], is_reset: bool = False) -> None:
+    async def _run_etcd(self, start_flags: dict[str, object]) -> None:
         self._process = process = start_etcd({**self._flags, "data-dir": self._etcd_directory, **start_flags})
-        await run_together(_wait_for_exit(process), self._maintain_etcd(is_reset))
+        await run_together(_wait_for_exit(process), self._maintain_etcd())
         logger.error("etcd exited with status=%d", process.returncode)
         self._is_disk_scanned.clear()
         self._process = None
         await asyncio.sleep(RESTART_DELAY_S)
 
-    async def _maintain_etcd(self, is_reset: bool) -> None:
+    async def _maintain_etcd(self) -> None:
         channel, store_id = self._channels[self._config.index], ""
         while not store_id:
             await asyncio.sleep(POLL_INTERVAL_S)
             with contextlib.suppress(grpc.aio.AioRpcError):
-                if is_reset:
+                if self._reset_marker_path.exists():
                     await self._inspector.replace_store_id()
-                    is_reset = False
+                    self._reset_marker_path.unlink()
+                    sync_directory(self._data_directory)
                     logger.warning(
                         "deletions may be lost, so every API key and unused invitation expires; reissue them"
                     )
@@ -195,7 +198,8 @@ class StoreNode:
         """Replace this node's member with a new, empty one. Every step can be repeated after a crash."""
         stub, peer_url = rpc.ClusterStub(self._channels[peer_index]), self._config.address.peer_url
         for member in (await stub.MemberList(rpc.MemberListRequest(), timeout=ETCD_CALL_TIMEOUT_S)).members:
-            if peer_url in member.peerURLs:
+            # A member of a replaced host can never vote, and etcd refuses to join a cluster with an unknown member.
+            if peer_url in member.peerURLs or not self._get_node_indexes(set(member.peerURLs)):
                 await stub.MemberRemove(rpc.MemberRemoveRequest(ID=member.ID), timeout=ETCD_CALL_TIMEOUT_S)
         await asyncio.to_thread(self._discard_etcd_directory, store_id)
         self._disk = DiskSummary(store_id)
