@@ -37,7 +37,7 @@ Examined in the code, and not built. etcd can map a certificate's name to a user
 
 - `store init` discards the store authority's key, so that nobody can issue another certificate. Users per service need that key kept, and etcd's
   user table rebuilt by each restore and `reset-membership`; a backup has only keys and values.
-- A gateway must write batches, withdrawals, API keys, suspensions and convictions. One that is compromised can thus add an admin key or move
-  credit before anyone revokes it, and removing its user undoes neither.
+- A gateway must write batches, withdrawals, grants and transfers, and a replica convictions. One that is compromised can thus create credit or
+  convict a member before anyone revokes it, and removing its user undoes neither.
 - The only gain is that a revocation would need no `rotate store-credentials`, which stops the co-op. That command already ends the access, and
   `revoke --service` names it.
