@@ -38,7 +38,8 @@ async def test_streamed_choices_have_every_token(client):
 @pytest.mark.parametrize("reply", [f"Yes.\n<tool_call>\n{CALL}\n</tool_call>", CALL, f" [{CALL}]"])
 async def test_streamed_tool_call_returns_as_history(monkeypatch, gateway, model_directory, reply):
     vocabulary = (model_directory / "tokenizer.json").read_bytes()
-    files = {"tokenizer.json": vocabulary, "chat_template.jinja": b"{{ tools }}{{ messages }}"}
+    template = b"{{ tools }}{% for message in messages %}{{ message.content }}{{ message.tool_calls }}{% endfor %}"
+    files = {"tokenizer.json": vocabulary, "chat_template.jinja": template}
     tokenizer, isolated_tokenizer = ModelTokenizer(files), await IsolatedTokenizer.load_files(files)
 
     async def get_tokenizer(*_):

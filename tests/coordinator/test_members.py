@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from shardex.audit.verdict import Verdict
 from shardex.chain.checks import JudgeProbe, RunProbe
 from shardex.coordinator import leases, members
+from shardex.coordinator.admission import AdmissionService
 from shardex.coordinator.placement import presence
 from shardex.coordinator.placement import service as placement
 from shardex.errors import RevokedError, TooLargeError, UnauthorizedError
@@ -118,6 +119,17 @@ async def test_only_a_correct_probe_of_the_assigned_block_admits(plane, create_m
     honest, faulty = await report_honest(), await report_faulty()
     assert honest.admitted_blocks == (honest.block,)
     assert (faulty.admitted_blocks, registry.convictions.rows) == ((), {})
+
+
+async def test_failed_probe_delays_only_the_admission_to_its_manifest():
+    service = AdmissionService(mock.Mock(), mock.Mock(), mock.Mock())
+    service._writer.submit_update().wait = mock.AsyncMock()
+    service._judge_probe = mock.AsyncMock(side_effect=lambda probe: Verdict(probe.manifest_id == "bad", False, 0.0, ""))
+    connection = mock.AsyncMock(peer_id="member", is_closed=False)
+    for manifest_id in ("bad", "bad", "good"):
+        service.request_admission(connection, [BlockId(manifest_id, 0)])
+        await wait_until(lambda: not service._pending_blocks)
+    assert (service.mismatch_count, service.admitted_count) == (1, 1)
 
 
 async def test_deposed_placement_leader_cannot_write(plane, monkeypatch):

@@ -149,3 +149,15 @@ def test_quantized_family_passes_its_selftest(tmp_path, model_type):
         file = packed.files[manifest.blocks[index].file.path]
         blocks = [Block(manifest, index, read_tensors(file.read(0, file.size_bytes)), drift) for drift in (1e-6, 0)]
         assert not check_block(*blocks, first_seed=0).failure
+
+
+@pytest.mark.parametrize("type_key", ["rope_type", "type"])
+@pytest.mark.parametrize("has_parameters", [False, True])
+def test_gemma_merges_rope_scaling_into_its_parameters(tmp_path, has_parameters, type_key):
+    write_checkpoint(tmp_path, create_config("gemma3_text"))
+    config = json.loads((tmp_path / "config.json").read_text()) | {"rope_scaling": {type_key: "linear", "factor": 2.0}}
+    config["rope_parameters"]["full_attention"] = {"rope_type": "default", "rope_theta": 500.0}
+    if not has_parameters:
+        del config["rope_parameters"]
+    (tmp_path / "config.json").write_text(json.dumps(config))
+    assert_logits_match(tmp_path, AutoModelForCausalLM.from_pretrained(tmp_path))

@@ -207,6 +207,20 @@ async def test_stalling_sources_cannot_renew_a_claim_by_reconnecting(network, sa
     await task
 
 
+async def test_links_that_stall_inside_a_chunk_do_not_exclude_the_origin(network, sample, monkeypatch):
+    monkeypatch.setattr(peers, "TARGET_LINK_COUNT", 1)
+    member = await network.add_peer()
+    task = asyncio.create_task(member.fetch(sample, stall_timeout_s=30))
+    await wait_until(lambda: member.swarm.exchange.transfers)
+    streams = [(await open_link(create_connector(network)[1], member.address, sample))[0] for _ in range(3)]
+    for stream in streams:
+        stream.send(Chunk(0, bytes(32), b""), memoryview(b"12"))
+        stream._queued_parts.pop()  # The payload.
+    await wait_until(lambda: sum(link.stream.is_receiving_chunk for link in member.swarm.exchange.peers.links) == 3)
+    origin = await network.add_source(sample, Role.REPLICA)
+    assert (await task).source_ids == {origin.node_id}
+
+
 async def test_peer_that_never_answers_cannot_block_uploads(network, sample):
     source = await network.add_source(sample, Role.REPLICA)
     for _ in range(4):

@@ -38,15 +38,16 @@ class AdmissionService:
         self._writer = writer
         self._replicas = replicas
         self._pending_blocks: dict[str, list[BlockId]] = {}
-        self._next_probe_at_s: dict[str, float] = {}
+        self._next_probe_at_s: dict[tuple[str, str], float] = {}  # By member and manifest; either may be at fault.
         self._judgement_slots = asyncio.Semaphore(MAX_CONCURRENT_JUDGEMENT_COUNT)
 
     def request_admission(self, connection: Connection, blocks: list[BlockId]) -> None:
         """Probe `blocks`, in order, in place of those that the member requested before."""
-        member_id = connection.peer_id
+        member_id, now_s = connection.peer_id, get_monotonic_s()
+        blocks = [block for block in blocks if now_s >= self._next_probe_at_s.get((member_id, block.manifest_id), 0.0)]
         if member_id in self._pending_blocks:
             self._pending_blocks[member_id][:] = blocks
-        elif blocks and get_monotonic_s() >= self._next_probe_at_s.get(member_id, 0.0):
+        elif blocks:
             self._pending_blocks[member_id] = blocks
             start_task(self._admit_blocks(connection, blocks))
 
@@ -80,7 +81,7 @@ class AdmissionService:
             logger.warning("member %s failed the probe of %s: %s", member_id, block, verdict.reason)
             self.mismatch_count += 1
             self.notices[member_id] = f"the admission probe failed ({verdict.reason}); run `shardex selftest`"
-            self._next_probe_at_s[member_id] = get_monotonic_s() + MISMATCH_RETRY_DELAY_S
+            self._next_probe_at_s[member_id, block.manifest_id] = get_monotonic_s() + MISMATCH_RETRY_DELAY_S
             return False
         await self._writer.submit_update(member_id, "admission", lambda row: _add_admitted_block(row, block)).wait()
         self.admitted_count += 1

@@ -190,15 +190,15 @@ def _check_settings(settings: dict[str, Any], family: Family) -> None:
 
 
 def _create_architecture(config: _Config, family: Family) -> Architecture:
-    parameters, local_theta = config.rope_parameters or {}, None
+    parameters, local_theta = config.rope_scaling or config.rope_parameters or {}, None
     if family.has_local_rope:
-        by_layer_type = msgspec.convert(parameters, dict[str, dict[str, Any]])
+        by_layer_type = msgspec.convert(config.rope_parameters or {}, dict[str, dict[str, Any]])
         local_rope = _parse_rope_parameters(by_layer_type.get("sliding_attention", {}), config, family)
         if _create_rope_scaling(local_rope, config):
             raise InvalidInputError("RoPE scaling of sliding_attention layers is not supported")
-        parameters = by_layer_type.get("full_attention", {})
+        parameters = by_layer_type.get("full_attention", {"rope_type": "default"}) | (config.rope_scaling or {})
         local_theta = local_rope.rope_theta or config.rope_local_base_freq
-    rope = _parse_rope_parameters(config.rope_scaling or parameters, config, family)
+    rope = _parse_rope_parameters(parameters, config, family)
     max_length = _get_max_length(rope, config)
     window = _create_window(config, family, local_theta, max_length)
     experts, intermediate_size = None, config.intermediate_size

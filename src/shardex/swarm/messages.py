@@ -45,7 +45,7 @@ class PeerList(Struct, array_like=True):
 
 class FindPeers(Request[PeerList]):
     file_id: FileId
-    peer_count: Annotated[int, Meta(ge=1, le=MAX_PEER_COUNT)]
+    peer_count: Annotated[int, Meta(ge=0, le=MAX_PEER_COUNT)]  # Of members; an origin is additional.
     excluded_ids: Annotated[frozenset[NodeId], Meta(max_length=MAX_EXCLUDED_COUNT)]
     needs_origin: bool
 

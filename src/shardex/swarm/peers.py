@@ -97,10 +97,11 @@ class PeerManager:
         target_count = min(TARGET_LINK_COUNT, transfer.chunk_map.chunk_count)
         target_count = max(1, min(target_count, DOWNLOAD_LINK_COUNT // self._search_count))
         peer_count = min(DIALS_PER_SEARCH, target_count - link_count)
-        if peer_count <= 0 and is_starved and (link_count < target_count + 2 or self._close_idlest_link(transfer)):
-            peer_count = 1
         if peer_count <= 0:
-            return
+            if not is_starved:
+                return
+            # Members can keep every link inside a chunk, so the search for an origin needs no free link.
+            peer_count = int(link_count < target_count + 2 or self._close_idlest_link(transfer))
         try:
             self._trust.require(transfer.manifest)
             request = FindPeers(transfer.file_id, peer_count, self._get_excluded_ids(transfer), needs_origin)
