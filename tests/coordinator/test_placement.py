@@ -145,6 +145,16 @@ def test_absence_of_every_member_moves_nobody():
     assert simulation.run_for(300).move_count == 0
 
 
+def test_lost_member_that_offers_too_little_for_its_block_loses_it():
+    simulation = Simulation([4], 4)
+    simulation.run_for(10)
+    simulation.absent_ids.add("member-0")
+    simulation.run_for(2 * LOST_AFTER_S)
+    simulation.records["member-0"] = replace(simulation.records["member-0"], capacity=Capacity(1000, 9))
+    simulation.run_for(2)
+    assert simulation.records["member-0"].block is None
+
+
 def test_lost_member_is_replaced_and_keeps_its_block():
     simulation = Simulation([4], 9).run_for(10)
     lost_id = simulation.list_holders("model-0", 3)[0]

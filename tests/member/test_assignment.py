@@ -1,10 +1,10 @@
 import asyncio
 from unittest import mock
 
-from shardex.errors import UnavailableError
+from shardex.errors import OverloadedError, UnavailableError
 from shardex.member import assignment
 from shardex.node.messages import Assignment
-from shardex.registry.records import BlockId
+from shardex.registry.records import BlockId, Capacity
 from shardex.transport.messages import NodeAddress
 from tests.support import wait_until
 
@@ -52,3 +52,18 @@ async def test_new_block_does_not_wait_for_the_download_of_a_standby(monkeypatch
     await wait_until(lambda: len(started_blocks) == 4, 5)
     assert started_blocks == [slow, urgent, urgent, slow]
     follower._apply_assignment(Assignment())
+
+
+async def test_member_offers_less_disk_until_its_block_would_fit(monkeypatch):
+    monkeypatch.setattr(assignment, "measure_capacity", lambda _: Capacity(1000, 1000))
+    monkeypatch.setattr(assignment, "get_block_file", lambda *_: mock.Mock(size_bytes=500))
+    node = mock.Mock(link=mock.AsyncMock(), get_manifest=mock.AsyncMock())
+    node.swarm.fetch.side_effect = OverloadedError("the disk is full")
+    node.cache.measure_disk_capacity_bytes.return_value = 300
+    follower = assignment.AssignmentFollower(node, mock.Mock())
+    task = asyncio.create_task(follower._load_until_success(BlockId("large", 0)))
+    await wait_until(follower._must_report.is_set, 5)
+    task.cancel()
+    for disk_bytes, expected_bytes in ((300, 300), (499, 300), (500, 1000), (300, 1000)):
+        node.cache.measure_disk_capacity_bytes.return_value = disk_bytes
+        assert await follower._get_offered_capacity() == Capacity(1000, expected_bytes)

@@ -118,6 +118,20 @@ def test_sanitized_control_tokens_are_refused(directory):
         pack_directory(directory)
 
 
+def test_alternative_tokenizer_files_are_refused(directory):
+    update_json(directory / "tokenizer_config.json", fast_tokenizer_files=["tokenizer.4.0.json"])
+    with pytest.raises(InvalidInputError, match="fast_tokenizer_files"):
+        pack_directory(directory)
+
+
+def test_replaced_pattern_is_refused_only_for_mistral(directory):
+    update_json(directory / "tokenizer_config.json", fix_mistral_regex=True)
+    pack_directory(directory)
+    update_json(directory / "config.json", model_type="mistral", architectures=["MistralForCausalLM"])
+    with pytest.raises(InvalidInputError, match="fix_mistral_regex"):
+        pack_directory(directory)
+
+
 def test_adapter_is_refused(directory):
     update_json(directory / "adapter_config.json", peft_type="LORA")
     with pytest.raises(InvalidInputError, match="adapter_config"):

@@ -79,6 +79,12 @@ class ShardCache:
                 if key in self._shards and self._is_idle(key):
                     self._evict_shard(key)
 
+    def measure_disk_capacity_bytes(self) -> int:
+        """Return the size of the shards that the disk could hold in place of the present ones, whatever the quota."""
+        min_free_bytes, free_bytes = self._measure_disk()
+        with self._lock:
+            return max(0, free_bytes - min_free_bytes + sum(map(self._count_written_bytes, self._shards)))
+
     def read_file(self, manifest: VerifiedManifest, file_entry: FileEntry, thread_count: int = 1) -> memoryview:
         """Return the file in private, page-aligned memory, which is hashed after it is filled.
 
@@ -168,8 +174,7 @@ class ShardCache:
 
     def _free_disk_space(self) -> None:
         """Make room on the disk for the rest of every pinned shard, or raise OverloadedError."""
-        total_bytes, free_bytes = self._measure_disk()
-        min_free_bytes = min(MIN_FREE_DISK_BYTES, int(MIN_FREE_DISK_SHARE * total_bytes))
+        min_free_bytes, free_bytes = self._measure_disk()
         unwritten_bytes = self._count_unwritten_bytes(self._pin_counts)
         idle_sizes = {key: self._count_written_bytes(key) for key in self._shards if self._is_idle(key)}
         if unwritten_bytes + min_free_bytes > free_bytes + sum(idle_sizes.values()):
@@ -183,10 +188,10 @@ class ShardCache:
                 free_bytes += size_bytes
 
     def _measure_disk(self) -> tuple[int, int]:
-        """Return the disk's total and free bytes."""
+        """Return the bytes that must stay free on the disk, and those that are."""
         with translate_disk_errors(self.layout.cache_directory):
             usage = shutil.disk_usage(self.layout.cache_directory)
-        return usage.total, usage.free
+        return min(MIN_FREE_DISK_BYTES, int(MIN_FREE_DISK_SHARE * usage.total)), usage.free
 
     def _count_written_bytes(self, key: ShardKey) -> int:
         if (shard := self._shards.get(key)) is None:

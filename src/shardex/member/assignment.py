@@ -5,6 +5,8 @@ import logging
 import random
 from typing import NoReturn
 
+from msgspec.structs import replace
+
 from shardex.errors import OverloadedError, ShardexError, UnavailableError
 from shardex.manifest.schema import VerifiedManifest
 from shardex.member.worker import Worker
@@ -47,6 +49,7 @@ class AssignmentFollower:
         self._node = node
         self._worker = worker
         self._capacity = measure_capacity(node)
+        self.disk_shortage: tuple[int, int] | None = None  # The disk's capacity, and the size of a block above it.
         self._unloadable_blocks: set[BlockId] = set()  # Their latest load failed for lack of disk space or memory.
         self._load_tasks: dict[BlockId, asyncio.Task[None]] = {}
         self._load_lock = asyncio.Lock()  # One block at a time; the one that runs in chains is first.
@@ -92,10 +95,31 @@ class AssignmentFollower:
             connection.on_close(lambda _: self._must_report.set())
             self._must_report.set()
 
+    async def _get_offered_capacity(self) -> Capacity:
+        """Offer less disk until the block that exceeded it would fit, so that placement assigns a smaller one."""
+        if shortage := self.disk_shortage:
+            if await self._measure_disk_bytes() < shortage[1]:
+                return replace(self._capacity, disk_bytes=min(shortage[0], self._capacity.disk_bytes))
+            self.disk_shortage = None
+        return self._capacity
+
+    async def _measure_disk_bytes(self) -> int:
+        try:
+            return await asyncio.to_thread(self._node.cache.measure_disk_capacity_bytes)
+        except ShardexError:
+            return 0
+
+    async def _record_disk_shortage(self, block: BlockId) -> None:
+        if manifest := self.manifests.get(block):
+            size_bytes = get_block_file(manifest, block.block_index).size_bytes
+            if (disk_bytes := await self._measure_disk_bytes()) < size_bytes:
+                self.disk_shortage = disk_bytes, size_bytes
+                self._must_report.set()
+
     async def _send_report(self) -> float:
         """Return the delay until the next report."""
         self._reported_faults = faults = self._find_faults()
-        report = ReportMember(self._capacity, list(self.loaded_blocks), faults)
+        report = ReportMember(await self._get_offered_capacity(), list(self.loaded_blocks), faults)
         try:
             assignment = await self._node.call_coordinator(report)
         except UnavailableError as error:
@@ -165,6 +189,7 @@ class AssignmentFollower:
                 self.load_error = str(error) or type(error).__name__
                 if isinstance(error, OverloadedError | OSError | MemoryError):
                     self._unloadable_blocks.add(block)
+                    await self._record_disk_shortage(block)
                 logger.warning("cannot load %s: %s", block, self.load_error)
             await asyncio.sleep(delay_s)
             delay_s = min(2 * delay_s, MAX_RETRY_DELAY_S)

@@ -50,6 +50,8 @@ def _describe_state(member: "Member") -> tuple[str, str]:
         return "idle", f"no trust lease ({member.node.link.last_error}); check this machine's network"
     if assignment.is_suspended:
         return "suspended", "a check awaits this member's tensors; stay online, and jobs resume within a minute"
+    if assignment.block is None and follower.disk_shortage and follower.load_error:
+        return "idle", follower.load_error
     if assignment.block is None:
         return "idle", assignment.notice or "waiting for an assignment"
     if assignment.block not in follower.loaded_blocks:

@@ -89,7 +89,8 @@ class Planner:
         """Return whether the member counts as a holder. A lost member keeps its block for its return."""
         block = member.record.block
         is_convicted = member.member_id in state.convicted_ids
-        if block and (is_convicted or block.manifest_id not in state.block_costs):
+        costs = state.block_costs.get(block.manifest_id) if block else None
+        if block and (is_convicted or not costs or not member.can_hold(costs[block.block_index])):
             member.set_blocks(member.record.cell, block := None)
         if member.member_id in state.suspended_ids and state.cells and member.record.cell not in state.cells:
             member.set_blocks(state.cells[0], block := None)  # It can supply its edges only through a gateway.
