@@ -13,7 +13,7 @@ import pytest
 from shardex.accounting.service import create_reader
 from shardex.chain.ticket import Ticket
 from shardex.cluster.api_client import ApiClient
-from shardex.errors import InsufficientCreditError, InvalidInputError, RevokedError, UnavailableError
+from shardex.errors import InsufficientCreditError, InvalidInputError, LeaseExpiredError, RevokedError, UnavailableError
 from shardex.gateway.api import delivery_reports, server
 from shardex.gateway.api.batch import MAX_RUNNING_CHOICE_COUNT
 from shardex.gateway.committed import CommittedAttempt
@@ -74,6 +74,7 @@ class Exchange:
 
     def create_engine(self, node):
         self.config = node.config  # Of the gateway that the client connects to.
+        self.trust = node.trust
         node = SimpleNamespace(**vars(node), store=node.registry.store)
         with mock.patch("shardex.gateway.engine.Chains"), mock.patch("shardex.gateway.engine.Auditor"):
             self.engine = engine = Engine(node)
@@ -185,6 +186,20 @@ async def test_slow_client_gets_and_pays_for_every_token_and_holds_no_capacity(e
     response = await exchange.read_response()
     assert count_tokens(response) == await exchange.wait_for_paid_count() == TOKEN_COUNT
     assert (b"revoked" if error else b"[DONE]") in response.split(b"\n\n")[-2]
+
+
+@pytest.mark.parametrize("is_complete", [False, True])
+@pytest.mark.parametrize("error", [RevokedError("untrusted"), LeaseExpiredError("untrusted")])
+async def test_queued_tokens_of_an_untrusted_model_are_neither_sent_nor_charged(exchange, error, is_complete):
+    attempt = await exchange.start_stream()
+    attempt.emit_tokens(TOKEN_COUNT - 2 + is_complete)
+    if is_complete:
+        await wait_until(lambda: not exchange.engine.admission.running_count)
+    with mock.patch.object(exchange.trust, "require", side_effect=error):
+        exchange.trust._notify_listeners()
+    response = await exchange.read_response()
+    assert count_tokens(response) == await exchange.wait_for_paid_count() < TOKEN_COUNT / 2
+    assert b"untrusted" in response.split(b"\n\n")[-2]
 
 
 @pytest.mark.parametrize("is_forwarded", [False, True])

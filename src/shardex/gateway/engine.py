@@ -62,6 +62,7 @@ class Engine:
         self._models: dict[str, Model] = {}
         self._demand: collections.Counter[str] = collections.Counter()  # Tokens since the last report.
         node.registry.services.add_listener(lambda *_: self._update_gateways())
+        node.trust.add_listener(self._abort_untrusted_requests)
         self._update_gateways()
 
     async def start(self) -> None:
@@ -169,6 +170,14 @@ class Engine:
         for generation in self._waiters:
             generation.abort(error)
         asyncio.get_running_loop().call_later(ABORT_RECORD_TIMEOUT_S, self._fail_requests, error)
+
+    def _abort_untrusted_requests(self) -> None:
+        """A request without a running attempt may still hold output, for a slow client or for other choices."""
+        for generation in self._waiters:
+            try:
+                self._node.trust.require(generation.request.manifest)
+            except ShardexError as error:
+                generation.abort(error)
 
     async def _fail_stalled_requests(self) -> None:
         """Answer 503 instead of waiting for a full or absent store. Tokens that were sent are paid when it recovers."""
