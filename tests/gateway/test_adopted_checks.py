@@ -20,7 +20,7 @@ from shardex.gateway.auditing.screens import Screen
 from shardex.ledger.batch import OpenCheck
 from shardex.ledger.receipt import SignedReceipt, compute_digest
 from shardex.ledger.records import Disposition, Outcome
-from shardex.registry.suspensions import lift_suspension
+from shardex.registry.suspensions import SUSPENSION_DURATION_S, lift_suspension
 from tests.gateway.audit_harness import MEMBER_IDS, simulate
 from tests.gateway.test_checks import ADOPTION_DELAY_S, RELEASE_TIMEOUT_S, suspend_pair
 from tests.ledger.builders import create_job
@@ -298,3 +298,28 @@ async def test_check_whose_record_waited_for_the_store_holds_expiry_from_the_end
     await asyncio.sleep(100)  # The request's interim record is stalled meanwhile.
     await request.billing.commit_record(10, is_interim=False)
     assert await gateway.writer.read_oldest_check_time_s() == pytest.approx(ended_at_s, abs=1)
+
+
+@simulate
+async def test_suspension_that_returns_to_the_gateway_of_its_running_job_keeps_an_owner(harness, gateway):
+    adopter = await harness.start_gateway("adopter")
+    await harness.register_gateways()
+    harness.members[1].is_wrong = True
+    harness.withhold_edge(2)
+    request = await gateway.open_request()
+    await request.commit_record(10, "c", is_running=True)
+    gateway.store.is_partitioned = True
+    await asyncio.sleep(ADOPTION_DELAY_S + 8)
+    assert await harness.list_ids("suspensions") == ["b", "c"]
+    adopter.kill()
+    gateway.store.is_partitioned = False
+    await asyncio.sleep(2 * ADOPTION_DELAY_S)
+    await request.commit_record(20, "c", is_running=True)
+    await request.commit_record(30, "")
+    await asyncio.sleep(2 * SUSPENSION_DURATION_S)
+    assert (await harness.list_ids("suspensions"), await harness.list_ids("disputes")) == ([], ["b", "c"])
+    gateway.kill()
+    harness.members[2].withheld_indices = set()
+    await restart_gateway(harness)
+    await asyncio.sleep(20)
+    assert (await harness.list_unresolved_ids(), await harness.list_ids("convictions")) == ([], ["b"])

@@ -146,9 +146,13 @@ class OpenChecks:
             self._append_check(check, sequence)
         for request in batch.requests:
             for job in request.jobs:
-                if job.was_running:
-                    self.entries.pop(get_job_check_id(job), None)
-                if job.disposition and job.disposition.opens_check and job.has_new_draw:
+                is_drawn = job.disposition and job.disposition.opens_check and job.has_new_draw
+                if job.was_running and (entry := self.entries.get(get_job_check_id(job))):
+                    if entry[1].job.disposition.opens_check:
+                        del self.entries[get_job_check_id(job)]
+                    elif job.is_running:  # Only a final check can take over the suspensions of a remainder.
+                        is_drawn = False
+                if is_drawn:
                     self._append_check(_create_open_check(request, job, revision), sequence)
                 elif job.disposition and (entry := self.entries.get(get_job_check_id(job))):
                     # A dispute holds the job's current credit, and refunds it after a conviction.

@@ -246,7 +246,7 @@ class Auditor:
         checks_by_ticket: dict[bytes, list[OpenCheck]] = collections.defaultdict(list)
         for check in checks:
             ticket_id = check.job.signed_receipt.receipt.ticket_id
-            if ticket_id not in self._attempts:
+            if ticket_id not in self._attempts or not check.job.disposition.opens_check:  # Or it is a remainder.
                 checks_by_ticket[ticket_id].append(check)
         for ticket_checks in checks_by_ticket.values():
             if manifest := self._node.registry.get_manifest(ticket_checks[0].job.signed_receipt.receipt.manifest_id):
