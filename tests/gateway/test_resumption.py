@@ -12,6 +12,7 @@ from shardex.errors import NotFoundError, UnavailableError
 from shardex.gateway.routing.directory import MemberState
 from shardex.gateway.running.resumption import Resumption
 from shardex.model.job import Sampling
+from tests.gateway.test_chains import create_chains
 
 TICKET_ID = b"t" * 16
 
@@ -119,3 +120,16 @@ async def test_handover_prepares_no_member_that_holds_evidence_of_the_ticket(mod
     await hand_over(attempt, members, members)
     attempt.end.assert_called_once()
     assert [member.connection.call.call_count for member in members] == [0, 0, 1, 0]
+
+
+async def test_conviction_of_a_predecessor_ends_the_attempts_that_inherited_its_rows(model, tmp_path):
+    failover, chains = Failover(model), create_chains(tmp_path, mock.Mock())
+    predecessor, members = failover.source.members[1], [*failover.members[:3], create_member("s")]
+    successor, unrelated = mock.Mock(members=members), mock.Mock(members=members)
+    failover.resumption.start_resumed(failover.attempt, successor)
+    chains.resumption, chains.attempts = failover.resumption, {b"successor": successor, b"unrelated": unrelated}
+    for is_convicted in (False, True):  # A disconnection ends neither.
+        predecessor.is_convicted = is_convicted
+        chains._fail_member_attempts(predecessor)
+        assert (successor.end.called, unrelated.end.called) == (is_convicted, False)
+        assert failover.resumption.can_resume(successor, members) != is_convicted

@@ -316,6 +316,10 @@ class Chains:
             for attempt in self.attempts.values():
                 if member in attempt.members:
                     attempt.end(UnavailableError(f"member_id={member.member_id} disconnected or was convicted"))
+        if member.is_convicted:
+            for attempt in self.attempts.values():
+                if self.resumption.has_convicted_predecessor(attempt):
+                    attempt.end(UnavailableError("the attempt inherited the outputs of a convicted member"))
 
     def _fail_untrusted_attempts(self) -> None:
         for attempt in self.attempts.values():

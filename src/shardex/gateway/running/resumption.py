@@ -46,6 +46,8 @@ class Resumption:
         self._grants: list[_Grant] = []
         # The attempts whose handover has started, and the route that it prepared.
         self._handovers = weakref.WeakKeyDictionary[Attempt, Sequence[MemberState]]()
+        # The members of the attempts that each one resumes, directly or not.
+        self._predecessors = weakref.WeakKeyDictionary[Attempt, set[MemberState]]()
         node.endpoint.on_request(FetchPrefix, self._fetch_prefix, Role.MEMBER)
 
     def get_preferred_members(self, previous: Attempt) -> Sequence[MemberState]:
@@ -55,9 +57,15 @@ class Resumption:
         """A convicted member's outputs must not be reused, and the gateway must see every byte of a witnessed one."""
         if any(member.is_convicted or member.is_witnessed for member in (*previous.members, *members)):
             return False
+        if self.has_convicted_predecessor(previous):
+            return False
         return all(_list_holders(previous, edge_index, members) for edge_index in range(1, len(members)))
 
+    def has_convicted_predecessor(self, attempt: Attempt) -> bool:
+        return any(member.is_convicted for member in self._predecessors.get(attempt, ()))
+
     def start_resumed(self, previous: Attempt, attempt: Attempt) -> None:
+        self._predecessors[attempt] = {*self._predecessors.get(previous, ()), *previous.members}
         self.resumed_count += 1
         revoke_grant = self._add_grant(previous, attempt.members)
         attempt.ended.add_done_callback(lambda _: revoke_grant())
