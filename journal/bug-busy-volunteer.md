@@ -19,7 +19,7 @@ The reproduction passes, but on those cores it also passed once before the fix.
 
 The tests still run members at niceness 0. Beside 9 busy loops on 3 cores, one run of `tests/e2e/test_resumption.py` had
 not finished after 165 s at the default, and one at 0 passed in 89 s. Presumably a member that yields its core is too slow for
-these tests. They again count every failover from the co-op's start. `tests/e2e/test_families.py` still allows
+these tests. Beside 6 busy loops, one run at the default passed in 353 s, which is too slow for CI. They again count every failover from the co-op's start. `tests/e2e/test_families.py` still allows
 several resumptions, which has another cause: a neighbour may report a broken link first.
 
 **Tests.** `test_attempt_outwaits_a_member_on_a_busy_machine_but_not_a_paused_one` in

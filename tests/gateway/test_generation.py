@@ -159,15 +159,8 @@ async def test_requests_that_wait_for_a_replica_do_not_close_their_model(model, 
     assert [str(result) for result in await results] == ["disconnected"] * 2
 
 
-@pytest.mark.parametrize(
-    ("mismatch_interval", "stop_index", "max_attempt_count", "max_replay_count"),
-    [(1, None, 140, 2000), (1, 777, 60, 778), (100, None, 20, 20)],
-)
-@run_in_virtual_time
-async def test_full_verification_completes_however_many_tokens_are_replaced(
-    model, mismatch_interval, stop_index, max_attempt_count, max_replay_count
-):
-    """The replicas' token at each index is that index."""
+async def run_full_verification(model, mismatch_interval, stop_index=None, replay_duration_s=0.0):
+    """The replicas' token at each index is that index. Return the output, and the mocked chains."""
     request = GenerationRequest("request", "account", model.manifest, [1], 2000, Sampling(), is_fully_verified=True)
     output_ids = []
 
@@ -184,6 +177,7 @@ async def test_full_verification_completes_however_many_tokens_are_replaced(
         return attempt
 
     async def replay_tokens(_model, _prompt_ids, token_ids, _sampling):
+        await asyncio.sleep(replay_duration_s)
         return list(range(len(token_ids)))
 
     chains = mock.Mock(start_attempt=mock.AsyncMock(side_effect=start_attempt), failover_count=0)
@@ -192,6 +186,27 @@ async def test_full_verification_completes_however_many_tokens_are_replaced(
     sink = mock.Mock(is_buffered=True, is_ready=None, add_token=add_token, discard_tokens=output_ids.clear)
     sink.watch_sent_count.return_value = None
     await Generation(request, model, chains, sink).run(create_billing(), mock.AsyncMock())
-    assert output_ids == list(range(stop_index + 1 if stop_index else request.max_tokens))
+    return output_ids, chains
+
+
+@pytest.mark.parametrize(
+    ("mismatch_interval", "stop_index", "max_attempt_count", "max_replay_count"),
+    [(1, None, 16, 2000), (1, 777, 15, 778), (100, None, 20, 20)],
+)
+@run_in_virtual_time
+async def test_full_verification_completes_however_many_tokens_are_replaced(
+    model, mismatch_interval, stop_index, max_attempt_count, max_replay_count
+):
+    output_ids, chains = await run_full_verification(model, mismatch_interval, stop_index)
+    assert output_ids == list(range(stop_index + 1 if stop_index else 2000))
     assert chains.start_attempt.call_count <= max_attempt_count
     assert chains.auditor.judges.replay_tokens.call_count <= max_replay_count
+
+
+@run_in_virtual_time
+async def test_replays_that_add_tokens_share_one_timeout(model):
+    started_at_s = asyncio.get_running_loop().time()
+    with pytest.raises(UnavailableError, match="no verdict"):
+        await run_full_verification(model, 1, replay_duration_s=1.0)
+    assert 120 < asyncio.get_running_loop().time() - started_at_s < 140
+    assert len((await run_full_verification(model, 100, replay_duration_s=100.0))[0]) == 2000

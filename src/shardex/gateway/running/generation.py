@@ -48,6 +48,9 @@ class Generation:
         self.token_ids: list[int] = []
         self._confirmed_count = 0  # The leading tokens that are the replicas' own, after a mismatch.
         self._mismatch_count = 0
+        # Added to the replicas' share. It doubles with each use, because each attempt generates all remaining tokens.
+        self._extra_count = 0
+        self._adding_duration_s = 0.0  # The replays that add tokens share one timeout.
         # The route of each attempt whose tokens are buffered and unverified, by the index of its first token.
         self._buffered_routes: dict[int, Sequence[MemberState]] = {}
         self._model = model
@@ -304,9 +307,9 @@ class Generation:
                 break
         return expected_ids
 
-    async def _wait_for_replay(self, token_ids: list[int]) -> list[int]:
+    async def _wait_for_replay(self, token_ids: list[int], waited_s: float = 0.0) -> list[int]:
         try:
-            async with asyncio.timeout(FULL_VERIFICATION_TIMEOUT_S) as self._wait_timeout:
+            async with asyncio.timeout(FULL_VERIFICATION_TIMEOUT_S - waited_s) as self._wait_timeout:
                 expected_ids = await self._replay_tokens(token_ids)
         except TimeoutError:
             error = UnavailableError(f"the replicas gave no verdict in {FULL_VERIFICATION_TIMEOUT_S:g} s")
@@ -328,8 +331,13 @@ class Generation:
         is_continued = all(map(self._sink.add_token, self.token_ids))
         self._mismatch_count += 1
         min_count = MIN_TOKENS_PER_MISMATCH * (self._mismatch_count - FREE_MISMATCH_COUNT)
+        if self._confirmed_count < min_count + self._extra_count:
+            self._extra_count = 2 * self._extra_count + 1
+        min_count += self._extra_count
         while is_continued and self._confirmed_count < min(min_count, self.request.max_tokens):
-            self.token_ids = await self._wait_for_replay([*self.token_ids, 0])  # The last token is not an input.
+            started_at_s, token_ids = get_monotonic_s(), [*self.token_ids, 0]  # The last token is not an input.
+            self.token_ids = await self._wait_for_replay(token_ids, self._adding_duration_s)
+            self._adding_duration_s += get_monotonic_s() - started_at_s
             self._confirmed_count += 1
             is_continued = self._sink.add_token(self.token_ids[-1])
         if not is_continued or len(self.token_ids) == self.request.max_tokens:
