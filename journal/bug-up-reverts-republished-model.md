@@ -7,6 +7,8 @@
 **Fix.** `up` records what it published in `published-models.json`. If the name has moved since, and the directory still gives that
 manifest, it keeps the later version. Without a record, it compares with the name's oldest manifest.
 
+A model-run test of the change found that `--members` then had to cover both versions of a moving name. It now covers the earlier one.
+
 **Cost.** In that case the directory is hashed once more if it has changed.
 
 **Test.** `tests/cluster/test_published_models.py`, and `test_resuming_keeps_a_republished_name_and_replaces_a_revoked_service` in

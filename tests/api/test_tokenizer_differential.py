@@ -268,3 +268,11 @@ def test_text_offsets_count_only_what_the_text_holds(load_tokenizers, prompt):
     pieces = [text[start:stop] for start, stop in itertools.pairwise([*offsets, len(text)])]
     assert [piece.strip() for piece in pieces] == [each.replace("<s>", "").strip() for each in logprobs["tokens"]]
     assert pieces[-3:] == [" a", "", " a"]
+
+
+@pytest.mark.parametrize("load_tokenizers", ["byte_level"], indirect=True)
+def test_text_offsets_follow_composed_characters(load_tokenizers):
+    tokenizer, _ = load_tokenizers({}, config={"model_type": "qwen2"})
+    prompt_ids = tokenizer.encode_text(prompt := "e\u0301 a a a", add_special_tokens=False)
+    logprobs = LogprobEncoder(tokenizer, {}, False, len(prompt_ids), prompt).encode_tokens(0, prompt_ids)
+    assert logprobs["text_offset"] == [0, 0, 2, 4, 6]

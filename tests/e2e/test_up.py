@@ -185,6 +185,7 @@ async def test_resuming_keeps_a_republished_name_and_replaces_a_revoked_service(
         option, model = ("--cluster", first.cluster_path), first.description.models[0]
         (gateway_id,) = (node.id for node in first.description.nodes if node.role == Role.GATEWAY)
         run_shardex("publish", directories[1], "--name", model.name, "--immediate", *option)
+        run_shardex("publish", directories[1], "--name", model.name, "--credit-per-token", "2", *option)
         run_shardex("revoke", "--service", gateway_id, *option)
     store = open_store(f"sqlite://{data_directory}/store.sqlite")
     await store.transact({}, {ROLLBACK_KEY: b"random"})  # As an accepted loss of writes leaves it.

@@ -64,6 +64,6 @@ async def test_member_offers_less_disk_until_its_block_would_fit(monkeypatch):
     task = asyncio.create_task(follower._load_until_success(BlockId("large", 0)))
     await wait_until(follower._must_report.is_set, 5)
     task.cancel()
-    for disk_bytes, expected_bytes in ((300, 300), (499, 300), (500, 1000), (300, 1000)):
+    for disk_bytes, expected_bytes in ((300, 300), (499, 499), (400, 499), (500, 1000), (300, 1000)):
         node.cache.measure_disk_capacity_bytes.return_value = disk_bytes
         assert await follower._get_offered_capacity() == Capacity(1000, expected_bytes)

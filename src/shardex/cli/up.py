@@ -104,7 +104,8 @@ async def _serve_local_cluster(options: LocalClusterOptions) -> None:
 
     async with start_local_cluster(options) as cluster:
         description = cluster.description
-        logger.info("Ready: %d model(s) on %d members", len(description.models), len(cluster.list_nodes(Role.MEMBER)))
+        model_names = {manifest.content.name for manifest in cluster.registry.list_current_manifests()}
+        logger.info("Ready: %d model(s) on %d members", len(model_names), len(cluster.list_nodes(Role.MEMBER)))
         logger.info("API and status page: %s", " ".join(description.api_urls))
         logger.info("Keys and nodes: %s", cluster.cluster_path)
         try:

@@ -202,7 +202,9 @@ class LocalCluster:
 
     def _count_members(self) -> int:
         options = self.options
-        block_count = sum(len(manifest.content.blocks) for manifest in self.registry.list_current_manifests())
+        manifests = [manifest.content for manifest in self.registry.list_current_manifests()]
+        # Of a moving name's two manifests, only the earlier one must be held.
+        block_count = sum({manifest.name: len(manifest.blocks) for manifest in reversed(manifests)}.values())
         if options.member_count is None:
             previous_count = len(self._group.list_directories(Role.MEMBER))
             return max(MIN_HOLDER_COUNT * block_count * options.cell_count, previous_count)

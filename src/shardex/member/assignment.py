@@ -98,8 +98,10 @@ class AssignmentFollower:
     async def _get_offered_capacity(self) -> Capacity:
         """Offer less disk until the block that exceeded it would fit, so that placement assigns a smaller one."""
         if shortage := self.disk_shortage:
-            if await self._measure_disk_bytes() < shortage[1]:
-                return replace(self._capacity, disk_bytes=min(shortage[0], self._capacity.disk_bytes))
+            # The offer only rises, since each change is a write to the store.
+            if (disk_bytes := max(shortage[0], await self._measure_disk_bytes())) < shortage[1]:
+                self.disk_shortage = disk_bytes, shortage[1]
+                return replace(self._capacity, disk_bytes=min(disk_bytes, self._capacity.disk_bytes))
             self.disk_shortage = None
         return self._capacity
 

@@ -1,11 +1,14 @@
 """Log probabilities, in the formats of both completion routes."""
 
 import codecs
+import unicodedata
 from collections.abc import Mapping, Sequence
 from typing import Any
 
 from shardex.model.selection import SelectedToken
 from shardex.model.vocabulary import Vocabulary
+
+_MAX_COMPOSED_COUNT = 16  # The characters that NFC may remove from one token's text.
 
 
 class LogprobEncoder:
@@ -46,13 +49,22 @@ class LogprobEncoder:
         if position == self._prompt_token_count:
             self._text_offset = len(self._echo_text)
         offset, text = self._text_offset, self._decoder.decode(self._tokenizer.get_token_bytes(token_id))
-        if not self._echo_text.startswith(text, offset):
-            if token_id in self._tokenizer.special_texts:  # The text has it only if the client's prompt spelled it.
-                text = ""
-            elif position < self._prompt_token_count:  # The tokenizer may have added a space.
-                text = text.removeprefix(" ")
-        self._text_offset += len(text)
+        length = self._measure_echoed_text(text) if position < self._prompt_token_count else None
+        if length is None:  # The text has a special token only if the client's prompt spelled it.
+            length = 0 if token_id in self._tokenizer.special_texts else len(text)
+        self._text_offset += length
         return offset
+
+    def _measure_echoed_text(self, text: str) -> int | None:
+        """Return the length of the prompt's next `text`. The tokenizer may have added a space, or applied NFC."""
+        offset = self._text_offset
+        for candidate in (text, text.removeprefix(" ")):
+            if self._echo_text.startswith(candidate, offset):
+                return len(candidate)
+            for length in range(len(candidate), len(candidate) + _MAX_COMPOSED_COUNT + 1):
+                if unicodedata.normalize("NFC", self._echo_text[offset : offset + length]) == candidate:
+                    return length
+        return None
 
     def _encode_chat_token(self, token: SelectedToken) -> dict[str, Any]:
         def describe_token(token_id: int, log_probability: float) -> dict[str, Any]:
