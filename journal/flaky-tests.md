@@ -29,6 +29,12 @@ About one test failed per CI run. The tests that start co-ops therefore ran 16 t
 | P4 in screen mode at 99.5% | Kept | It is a computed value. 99.8% needs 12% of jobs screened instead of 10%; the promise is 99%. |
 | Replica outage; full verification among cheaters | Kept | Each follows an intended change; see [protocol-2-testing.md](protocol-2-testing.md). Counting only new, finished draws corrected a double count. |
 | Adoption's longer wait | Kept | A conviction now takes two verdicts, and the test delays each by 3 s. |
-| 429 under `withhold-all`, and from a resumed gateway | Kept, not rerun | The reasons in [protocol-2-testing.md](protocol-2-testing.md) are unchanged. |
-| `long-prompts` at 80 requests/s; one failed full verification in the promise check | Kept, not rerun | The first requires refusals, so its load must exceed the capacity. The second was not examined. |
+| 429 from a resumed gateway | Restored | Three runs had none, one of them with a pause of 25 s. One failed on 34 other 429s, while a browser and a second co-op shared its 3 cores. |
+| 429 under `withhold-all` | Kept | 11 of 11 runs had none. But every holder withholds, and such a member gets no jobs meanwhile, so 429 is a correct answer. |
+| `long-prompts` at 80 requests/s | Kept | At 20 it passed on 3 cores, with 124 refusals. It requires refusals, so a faster machine needs more load, and its other checks get no easier. |
+| One failed full verification in the promise check | Restored | Replicas now add the tokens that failed attempts lack. None of 120 requests failed. |
+| One resumption in the test of experts | Kept | A neighbour may report the broken link first, and the retry then reaches the dead member. Every failover must still resume. |
+| Screen fees in both credit checkers | Recomputed | They had accepted any fee up to the price. The fault harness now derives it from the epochs: one value per job's rate for 3,539 of 4,747 requests, and a range during probation or a gateway's fault. The promise check requires the exact fee of 72 requests on an idle co-op. |
+| Subsidies in the promise check | Tightened | Only a buffered answer that was open within 2 s of a gateway's loss may have one. |
+| Checks of a version 1 ledger | Restored | The real auditor must end them; the test had excused them itself. |
 | The other tests marked slow | Still slow | They were not repeated enough to join CI. The strategies and simulations that were never tried remain so. |

@@ -21,7 +21,6 @@ FAULT_COUNT = 21  # Each kind on each of its roles.
 REQUEST_RATE_PER_S = 25
 MIN_COMPLETE_COUNT = 1000
 MIN_FAILOVER_COUNT = 5
-BACKLOG_DURATION_S = 2  # A gateway that resumes may refuse requests while it runs those that queued in its pause.
 DRIVER_TIMEOUT_S = 900
 RECOVERY_TIMEOUT_S = 40
 CONVICTION_TIMEOUT_S = 60
@@ -89,8 +88,9 @@ def _check_availability(report: Report, client: Client, faults: list[Json]) -> N
     for exchange in client.exchanges:
         api_url = client.coop.description["api_urls"][exchange.gateway_index]
         earlier = [fault for fault in faults if fault["started_at_s"] <= exchange.ended_at_s]
-        started_at_s = exchange.started_at_s - BACKLOG_DURATION_S * (exchange.status == 429)
-        is_excused = any(fault.get("api_url") == api_url and started_at_s <= fault["ended_at_s"] for fault in earlier)
+        is_excused = any(
+            fault.get("api_url") == api_url and exchange.started_at_s <= fault["ended_at_s"] for fault in earlier
+        )
         if not exchange.is_complete and not is_excused:
             last_faults = [(fault["kind"], fault["role"]) for fault in earlier[-1:]]
             failures[*last_faults, exchange.status, exchange.error[:120]] += 1
