@@ -13,7 +13,7 @@ The tokens of a tool call count when the call's event is written, which now prec
 **Rejected.** A provisional charge for the call. Its reversal would refund the screen fee of the text before it, which timed disconnects could farm.
 
 **Cost.** The last event of a forwarded stream waits for one report: up to 20 ms and a round trip. Members are not paid for an unfinished call.
-If reports stop for 20 s, the written tokens are charged, because they may have been delivered.
+For reports that stop, see [the later fix](bug-unreported-forwarded-tokens-are-charged.md).
 
 **Remainder.** The client's own socket, and any proxy, still count as the client: a server cannot see beyond them.
 

@@ -161,6 +161,7 @@ async def exchange(registry, packed_model, certificate_file, uses_tls, is_forwar
             await wait_until(
                 lambda: gateway.node.endpoint.connections and forwarder.api._forwarder._reporter._gateways.connections
             )
+            exchange.server = gateway
             exchange.forwarder, exchange.config, forwarder.engine.has_chain = forwarder, forwarder.node.config, False
         await exchange.engine.writer.start()
         exchange.writing = asyncio.create_task(exchange.engine.writer.run())
@@ -366,6 +367,46 @@ async def test_answer_whose_forwarder_never_reports_is_orphaned(monkeypatch, exc
     (await exchange.send_request(max_tokens=5)).emit_tokens(5)
     await exchange.read_response()
     assert [charge.is_orphaned for charge in await read_provisional_charges(exchange, registry)] == [True]
+
+
+async def start_reported_stream(exchange):
+    """Return the attempt and the serving gateway's delivery, once a first token has been sent and reported."""
+    attempt = await exchange.start_stream()
+    (delivery,) = exchange.server.api._deliveries._deliveries.values()
+    await wait_until(lambda: not delivery.callbacks)
+    return attempt, delivery
+
+
+@pytest.mark.parametrize("is_forwarded", [True])
+async def test_forwarded_tokens_that_are_never_reported_cost_nothing(monkeypatch, exchange):
+    attempt, delivery = await start_reported_stream(exchange)
+    monkeypatch.setattr(delivery, "apply_report", mock.Mock())
+    attempt.emit_tokens(5)
+    await wait_until(lambda: len(delivery.callbacks) == 5)
+    delivery.expire_callbacks()
+    assert await exchange.wait_for_paid_count() == 1
+    assert b"has stopped reporting" in await exchange.read_response()
+
+
+@pytest.mark.parametrize("is_forwarded", [True])
+async def test_forwarder_relays_no_token_after_its_lease(exchange):
+    attempt, _ = await start_reported_stream(exchange)
+    (delivery,) = exchange.forwarder.api._forwarder._reporter._open_deliveries
+    delivery.lease_expiry_s = 0
+    attempt.emit_tokens(TOKEN_COUNT)
+    response = await exchange.read_response()
+    assert b"acknowledged no delivery report" in response
+    assert count_tokens(response) == await exchange.wait_for_paid_count() == 1
+
+
+@pytest.mark.parametrize("is_forwarded", [True])
+async def test_acknowledged_heartbeat_renews_the_lease(exchange):
+    await start_reported_stream(exchange)
+    reporter = exchange.forwarder.api._forwarder._reporter
+    (delivery,) = reporter._open_deliveries
+    previous_expiry_s = delivery.lease_expiry_s
+    await reporter._repeat_reports()
+    await wait_until(lambda: delivery.lease_expiry_s > previous_expiry_s)
 
 
 @pytest.mark.parametrize("is_forwarded", [True])

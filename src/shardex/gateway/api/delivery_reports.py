@@ -5,12 +5,14 @@ import collections
 import contextlib
 import dataclasses
 import logging
+import math
 import secrets
 from collections.abc import Callable, Iterator
 
 from aiohttp import web
 
-from shardex.errors import ShardexError, VerificationError
+from shardex.clock import get_monotonic_s
+from shardex.errors import ShardexError, UnavailableError, VerificationError
 from shardex.node.runtime import Node
 from shardex.tasks import run_periodically, start_task
 from shardex.transport.connection import Connection
@@ -26,6 +28,7 @@ REPORT_TIMEOUT_S = 2.0
 SWEEP_INTERVAL_S = 1.0
 HEARTBEAT_INTERVAL_S = 5.0
 MAX_SILENT_SWEEP_COUNT = 20  # Counted and not timed, so that a pause of the receiver expires nothing.
+LEASE_DURATION_S = 15.0  # From an acknowledged report. It must end before the receiver's last sweep.
 MAX_UNREPORTED_COUNT = 50_000  # Per unreachable gateway; the oldest are dropped.
 CLOSE_TIMEOUT_S = 1.0
 _SIGNATURE_DOMAIN = b"shardex forwarded request 1"
@@ -129,8 +132,16 @@ class ReportedDelivery:
     header: str
     on_change: Callable[["ReportedDelivery"], None]
     delivery_id: str = ""
+    lease_expiry_s: float = math.inf
     sent_size_bytes: int = 0
     is_ended: bool = False
+
+    def require_lease(self) -> None:
+        """Raise UnavailableError if the serving gateway may no longer charge for the events that are relayed."""
+        if get_monotonic_s() >= self.lease_expiry_s:
+            raise UnavailableError(
+                f"the serving gateway has acknowledged no delivery report for {LEASE_DURATION_S:g} s"
+            )
 
     def add_sent_bytes(self, size_bytes: int) -> None:
         self.sent_size_bytes += size_bytes
@@ -151,7 +162,7 @@ class DeliveryReporter:
 
     @contextlib.contextmanager
     def open_delivery(self, gateway_id: str) -> Iterator[ReportedDelivery]:
-        """Promise reports to `gateway_id` only if it is connected, since the treasury pays for those that are lost."""
+        """Promise reports to `gateway_id` only if it is connected, since nobody or the treasury pays without them."""
         node = self._node
         if gateway_id not in self._gateways.connections:
             yield ReportedDelivery(node.node_id, lambda _: None)
@@ -159,6 +170,7 @@ class DeliveryReporter:
         delivery_id = secrets.token_hex(16)
         header = f"{node.node_id} {delivery_id} {node.identity.sign(_SIGNATURE_DOMAIN, delivery_id.encode()).hex()}"
         delivery = ReportedDelivery(header, lambda each: self._add_change(gateway_id, each), delivery_id)
+        delivery.lease_expiry_s = get_monotonic_s() + LEASE_DURATION_S
         self._open_deliveries.add(delivery)
         try:
             yield delivery
@@ -192,6 +204,7 @@ class DeliveryReporter:
         while changes and gateway_id in self._node.registry.services.rows:
             if connection := self._gateways.connections.get(gateway_id):
                 progress = {each: (each.sent_size_bytes, each.is_ended) for each in changes}
+                lease_expiry_s = get_monotonic_s() + LEASE_DURATION_S
                 try:
                     report = ReportDeliveries({each.delivery_id: value for each, value in progress.items()})
                     await connection.call(report, REPORT_TIMEOUT_S)
@@ -199,6 +212,8 @@ class DeliveryReporter:
                     logger.debug("cannot report deliveries to gateway_id=%s: %s", gateway_id, error)
                 else:
                     for each, value in progress.items():
+                        if get_monotonic_s() < each.lease_expiry_s:  # Otherwise its events may have expired meanwhile.
+                            each.lease_expiry_s = lease_expiry_s
                         if value == (each.sent_size_bytes, each.is_ended):
                             changes.pop(each, None)
             await asyncio.sleep(REPORT_INTERVAL_S)

@@ -140,6 +140,7 @@ class Forwarder:
                             delivery.add_sent_bytes(len(events) * is_connection_open(request))
                             stream.send_event(events)
                         else:
+                            delivery.require_lease()
                             stream.send_event(events, functools.partial(delivery.add_sent_bytes, len(events)))
                             await stream.is_flushed.wait()
             except UnavailableError as error:

@@ -3,6 +3,7 @@
 import asyncio
 import collections
 import contextlib
+import functools
 import os
 import select
 from collections.abc import Callable, Coroutine
@@ -136,11 +137,17 @@ class EventStream:
         self._wakeup.set()
 
     def _record_write(self, event: bytes, on_sent: Callable[[], None] | None) -> None:
-        if on_sent and self._remote:  # Without a report, the forwarding gateway counts as the client.
-            self._remote.call_when_sent(self._written_size_bytes, lambda result: None if result is False else on_sent())
+        if on_sent and self._remote:
+            self._remote.call_when_sent(self._written_size_bytes, functools.partial(self._handle_report, on_sent))
         elif on_sent:
             on_sent()
         self._written_size_bytes += len(event)
+
+    def _handle_report(self, on_sent: Callable[[], None], is_sent: bool | None) -> None:
+        if is_sent:
+            on_sent()
+        elif is_sent is None:  # Its lease has expired, so it relays no more events.
+            self.abort(UnavailableError("the forwarding gateway has stopped reporting what it sent"))
 
     async def _send_next_event(self) -> None:
         """Write one queued event, or wait until the queue, the socket or the generation changes."""
