@@ -9,7 +9,6 @@ record's credit.
 an earlier one. The stream continues, and pays for its later tokens. Every append and checkpoint also requires the revision of the rollback
 marker, because a head's or summary's revision can recur after lost writes.
 
-**Cost.** One more comparison per append. The stream's lost records stay unpaid, like all credit that the survivor missed; its request may
-be missing from `/v1/requests/{id}`, whose search begins at a lost sequence.
+**Cost.** One more comparison per append. The stream's lost records stay unpaid, like all credit that the survivor missed.
 
 **Test.** `tests/accounting/test_rollback.py`.

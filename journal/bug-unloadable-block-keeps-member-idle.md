@@ -8,7 +8,8 @@ its fault.
 **Fix.** After such a failure the member offers what its disk can hold, until that block would fit. Placement takes a block from any member
 that offers too little for it, online or not.
 
-The first version measured the disk once, so freed space was not offered; a model-run test of the change found that.
+The first version measured the disk once, so freed space was not offered, and it omitted the standby's size. A model-run test of the
+change found both.
 
 **Cost.** None.
 

@@ -1,5 +1,6 @@
 import asyncio
 import collections
+import copy
 import re
 import shutil
 import sys
@@ -16,9 +17,10 @@ from shardex.accounting.repair import HOST_REPLACEMENT_TIMEOUT_S
 from shardex.accounting.revisions import pin_revisions
 from shardex.errors import NotFoundError, UnavailableError
 from shardex.ledger.accounts import SETTLEMENT_JOB_COUNT
-from shardex.ledger.records import Disposition, Outcome
+from shardex.ledger.records import Disposition, Outcome, RequestRecord
 from shardex.store.interface import Export, Selector
 from tests.accounting.simulation import MemoryStore, simulate
+from tests.accounting.test_rollback import roll_back_store
 from tests.ledger.builders import create_job, create_resolution
 
 
@@ -279,3 +281,43 @@ async def test_job_states_and_refunds_survive_repeated_restores(cooperative):
     assert (await cooperative.get_job_states(drawn_id))[:2] == ["settled", "settled"]
     assert set(await cooperative.get_job_states(last_id)) == {"voided"}
     assert await cooperative.get_balance() == 10**6 - 10 * (2 + 10 + 2002)
+
+
+@simulate
+async def test_segment_whose_batches_the_store_has_lost_is_not_committed(cooperative):
+    await archive_requests(cooperative, 1)
+    coordinator, gateway = cooperative.nodes
+    survivor, is_writing, may_return = copy.deepcopy(cooperative.memory), asyncio.Event(), asyncio.Event()
+    write_segment = archiver.Archiver._write_segment
+
+    async def write_slowly(*arguments):
+        is_writing.set()
+        await may_return.wait()
+        return await write_segment(*arguments)
+
+    with mock.patch.object(archiver.Archiver, "_write_segment", write_slowly):
+        for _ in range(20):
+            await gateway.commit_request([create_job("member")])
+        await is_writing.wait()
+        roll_back_store(cooperative, survivor)
+        await asyncio.sleep(5)
+        request_id = await gateway.commit_request([create_job("member"), create_job("other")])
+        may_return.set()
+        await asyncio.sleep(20)
+    await assert_requests_pending(cooperative, [request_id])
+    assert not coordinator.task.done()
+
+
+@simulate
+async def test_request_that_began_in_lost_batches_is_found(cooperative):
+    await archive_requests(cooperative, 1)
+    gateway, survivor = cooperative.nodes[-1], copy.deepcopy(cooperative.memory)
+    for _ in range(20):
+        await gateway.commit_request([create_job("member")])
+    request_id, reservation = gateway.writer.create_request_id(), await gateway.writer.reserve("requester", 100)
+    roll_back_store(cooperative, survivor)
+    record = RequestRecord(request_id, "requester", time.time(), [create_job("member"), create_job("other")])
+    await gateway.writer.commit(record, reservation)
+    for _ in range(2):  # In the log, then in the archive.
+        await assert_requests_pending(cooperative, [request_id])
+        await asyncio.sleep(20)

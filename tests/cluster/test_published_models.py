@@ -38,6 +38,8 @@ async def test_directory_is_published_again_only_if_that_undoes_no_command(tmp_p
         assert await find_reason(0) is None
         second = await publish_directory(1)
         assert second.manifest_id in await find_reason(0)
+        (tmp_path / "0" / "added_tokens.json").write_text("{}")  # As when a release includes another file.
+        assert second.manifest_id in await find_reason(0)
         assert await find_reason(2) is None
         PublishedModels(tmp_path, registry, node).record_manifest(second)
         assert await find_reason(0) is None

@@ -67,3 +67,13 @@ async def test_member_offers_less_disk_until_its_block_would_fit(monkeypatch):
     for disk_bytes, expected_bytes in ((300, 300), (499, 499), (400, 499), (500, 1000), (300, 1000)):
         node.cache.measure_disk_capacity_bytes.return_value = disk_bytes
         assert await follower._get_offered_capacity() == Capacity(1000, expected_bytes)
+
+
+async def test_disk_shortage_counts_the_standby(monkeypatch):
+    monkeypatch.setattr(assignment, "measure_capacity", lambda _: Capacity(1000, 1000))
+    monkeypatch.setattr(assignment, "get_block_file", lambda *_: mock.Mock(size_bytes=200))
+    follower = assignment.AssignmentFollower(mock.Mock(), mock.Mock())
+    follower._node.cache.measure_disk_capacity_bytes.return_value = 300
+    follower.manifests = {BlockId(name, 0): mock.Mock() for name in ("new", "standby")}
+    await follower._record_disk_shortage()
+    assert await follower._get_offered_capacity() == Capacity(1000, 300)

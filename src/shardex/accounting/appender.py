@@ -98,6 +98,9 @@ class LogAppender:
         self.rollback_count += head.sequence < self.head.sequence or rollback_revision != self._rollback_revision
         self._rollback_revision = rollback_revision
         self._unfinished_append = None
+        if head.sequence < self.head.sequence or head.rewound_at_s < self.head.rewound_at_s:
+            sequence = head.rewound_sequence if head.rewound_at_s else head.sequence
+            head = replace(head, rewound_sequence=sequence, rewound_at_s=time.time())
         self.head = replace(
             head,
             cell=self.head.cell,

@@ -18,7 +18,7 @@ from shardex.ledger.batch import StoredBatch
 from shardex.ledger.encoding import encode_value
 from shardex.ledger.segment import build_segment, merge_spans
 from shardex.registry.machines import MIN_MACHINE_COUNT, spans_machines
-from shardex.store.interface import Selector, Store
+from shardex.store.interface import ROLLBACK_KEY, Selector, Store
 
 # A segment is full at either limit.
 SEGMENT_SIZE_BYTES = 8 << 20
@@ -48,7 +48,8 @@ class Archiver:
 
     async def seal_segments(self) -> bool:
         """Archive the oldest batches that are applied and hold no open check. Return whether more may remain."""
-        snapshot = await self._store.read(HEADS_SELECTOR, Selector(layout.SUMMARY_KEY), Selector(layout.ARCHIVE_KEY))
+        keys = layout.SUMMARY_KEY, layout.ARCHIVE_KEY, ROLLBACK_KEY
+        snapshot = await self._store.read(HEADS_SELECTOR, *map(Selector, keys))
         state = layout.decode_entry(snapshot, layout.ARCHIVE_KEY, layout.ArchiveState)
         applied_sequences = layout.decode_entry(snapshot, layout.SUMMARY_KEY, layout.Summary).sequences
         heads = decode_heads(snapshot)
@@ -71,7 +72,7 @@ class Archiver:
         times_s = [head.written_at_s for key, head in heads.items() if head.is_active or key in writer_ids]
         now_s = max([time.time(), *times_s])
         for segment, batches in zip(segments, groups, strict=True):
-            if not await self._commit_segment(segment, batches, now_s):
+            if not await self._commit_segment(segment, batches, now_s, layout.get_revision(snapshot, ROLLBACK_KEY)):
                 if len(groups) > 1:  # Repeating a small round costs little.
                     self._backoff_until_s = get_monotonic_s() + CONFLICT_BACKOFF_S
                 return False
@@ -118,15 +119,19 @@ class Archiver:
         if not spans_machines(host_ids, self._archive.get_machines()):
             raise UnavailableError(f"receipts stay in the store: fewer than {MIN_MACHINE_COUNT} machines accept them")
 
-    async def _commit_segment(self, segment: layout.Segment, batches: list[StoredBatch], now_s: float) -> bool:
-        """Return False if another archiver has archived any of `batches`. A conflict with a repair is retried."""
+    async def _commit_segment(
+        self, segment: layout.Segment, batches: list[StoredBatch], now_s: float, rollback_revision: int
+    ) -> bool:
+        """Return False if any of `batches` is archived, or may be lost. A conflict with a repair is retried."""
         while True:
-            snapshot = await self._store.read(Selector(layout.ARCHIVE_KEY))
+            snapshot = await self._store.read(Selector(layout.ARCHIVE_KEY), Selector(ROLLBACK_KEY))
+            conditions = {key: layout.get_revision(snapshot, key) for key in (layout.ARCHIVE_KEY, ROLLBACK_KEY)}
+            if conditions[ROLLBACK_KEY] != rollback_revision:
+                return False
             state = layout.decode_entry(snapshot, layout.ARCHIVE_KEY, layout.ArchiveState)
             if any(stored.sequence <= state.sequences.get(stored.writer_id, 0) for stored in batches):
                 return False
-            state_revision = layout.get_revision(snapshot, layout.ARCHIVE_KEY)
-            if await self._append_segment(segment, batches, state, state_revision, now_s):
+            if await self._append_segment(segment, batches, state, conditions, now_s):
                 return True
 
     async def _append_segment(
@@ -134,7 +139,7 @@ class Archiver:
         segment: layout.Segment,
         batches: list[StoredBatch],
         state: layout.ArchiveState,
-        state_revision: int,
+        conditions: dict[str, int],
         now_s: float,
     ) -> int | None:
         """Add `segment` to the catalog and to `state`, and delete its batches. Return the transaction's revision."""
@@ -150,4 +155,4 @@ class Archiver:
         state.sequences.update((stored.writer_id, stored.sequence) for stored in batches)
         puts = {layout.ARCHIVE_KEY: encode_value(state), layout.get_page_key(page): encode_value(segments)}
         deletes = [layout.get_batch_key(stored.writer_id, stored.sequence) for stored in batches]
-        return await self._store.transact({layout.ARCHIVE_KEY: state_revision}, puts, deletes)
+        return await self._store.transact(conditions, puts, deletes)

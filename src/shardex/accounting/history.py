@@ -61,14 +61,16 @@ class History:
         snapshot = await self._store.read(Selector(layout.HEAD_PREFIX + writer_id), Selector(layout.ARCHIVE_KEY))
         state = layout.decode_entry(snapshot, layout.ARCHIVE_KEY, layout.ArchiveState)
         archived_sequence = state.sequences.get(writer_id, 0)
+        head, start_sequence = decode_heads(snapshot).get(writer_id, layout.Head(0)), request_id.sequence
+        if request_id.created_at_ms <= 1000 * head.rewound_at_s:
+            start_sequence = min(start_sequence, head.rewound_sequence)
         newest: LoggedRequest | None = None
         archive_error: UnavailableError | None = None
-        if request_id.sequence < archived_sequence:
+        if start_sequence < archived_sequence:
             try:
                 newest = await self._find_archived_request(state, query)
             except UnavailableError as error:
                 archive_error = error
-        head = decode_heads(snapshot).get(writer_id, layout.Head(0))
 
         def is_last_record(logged: LoggedRequest, sequence: int) -> bool:
             """Return whether no batch after `sequence` can replace `logged`."""
@@ -77,7 +79,7 @@ class History:
 
         if newest is not None and is_last_record(newest, archived_sequence):
             return newest
-        after_sequence = max(request_id.sequence, archived_sequence)
+        after_sequence = max(start_sequence, archived_sequence)
         nearby_sequence = min(after_sequence + NEARBY_BATCH_COUNT, head.sequence)
         for sequences in ((after_sequence, nearby_sequence), (after_sequence + NEARBY_BATCH_COUNT, head.sequence)):
             async for stored in iterate_log(self._store, writer_id, *sequences):

@@ -55,6 +55,9 @@ class Head(Struct, frozen=True, array_like=True):
     fenced_revision: int = 0  # Set by an adopter: the store revision of the writer's own last head.
     # Of the members with an adopted provisional check. Every append writes this, and a collision only delays credit.
     provisional_member_hashes: tuple[int, ...] = ()
+    # The store once lost the batches after this sequence, which request IDs from before this Unix time may name.
+    rewound_sequence: int = 0
+    rewound_at_s: float = 0.0
 
     @property
     def has_duties(self) -> bool:

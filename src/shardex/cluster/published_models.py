@@ -43,4 +43,6 @@ class PublishedModels:
             return None
         options = options._replace(previous=own.content, wire_dtype=own.content.contract.wire_dtype)
         packed = await asyncio.to_thread(pack_model, directory, name, self._node.identity, options)
-        return f"manifest_id={current.manifest_id} has replaced it" if packed.manifest == own else None
+        # Only the weights are compared: another key or release gives the same files another manifest.
+        is_unchanged = packed.manifest.content.blocks == own.content.blocks
+        return f"manifest_id={current.manifest_id} has replaced it" if is_unchanged else None

@@ -49,7 +49,7 @@ class AssignmentFollower:
         self._node = node
         self._worker = worker
         self._capacity = measure_capacity(node)
-        self.disk_shortage: tuple[int, int] | None = None  # The disk's capacity, and the size of a block above it.
+        self.disk_shortage: tuple[int, int] | None = None  # The disk's capacity, and the blocks' size above it.
         self._unloadable_blocks: set[BlockId] = set()  # Their latest load failed for lack of disk space or memory.
         self._load_tasks: dict[BlockId, asyncio.Task[None]] = {}
         self._load_lock = asyncio.Lock()  # One block at a time; the one that runs in chains is first.
@@ -96,7 +96,7 @@ class AssignmentFollower:
             self._must_report.set()
 
     async def _get_offered_capacity(self) -> Capacity:
-        """Offer less disk until the block that exceeded it would fit, so that placement assigns a smaller one."""
+        """Offer less disk until the blocks that exceeded it would fit, so that placement assigns less."""
         if shortage := self.disk_shortage:
             # The offer only rises, since each change is a write to the store.
             if (disk_bytes := max(shortage[0], await self._measure_disk_bytes())) < shortage[1]:
@@ -111,12 +111,11 @@ class AssignmentFollower:
         except ShardexError:
             return 0
 
-    async def _record_disk_shortage(self, block: BlockId) -> None:
-        if manifest := self.manifests.get(block):
-            size_bytes = get_block_file(manifest, block.block_index).size_bytes
-            if (disk_bytes := await self._measure_disk_bytes()) < size_bytes:
-                self.disk_shortage = disk_bytes, size_bytes
-                self._must_report.set()
+    async def _record_disk_shortage(self) -> None:
+        size_bytes = sum(get_block_file(each, block.block_index).size_bytes for block, each in self.manifests.items())
+        if (disk_bytes := await self._measure_disk_bytes()) < size_bytes:
+            self.disk_shortage = disk_bytes, size_bytes
+            self._must_report.set()
 
     async def _send_report(self) -> float:
         """Return the delay until the next report."""
@@ -191,7 +190,7 @@ class AssignmentFollower:
                 self.load_error = str(error) or type(error).__name__
                 if isinstance(error, OverloadedError | OSError | MemoryError):
                     self._unloadable_blocks.add(block)
-                    await self._record_disk_shortage(block)
+                    await self._record_disk_shortage()
                 logger.warning("cannot load %s: %s", block, self.load_error)
             await asyncio.sleep(delay_s)
             delay_s = min(2 * delay_s, MAX_RETRY_DELAY_S)
