@@ -5,9 +5,10 @@ import copy
 
 from shardex.accounting import layout
 from shardex.accounting.operations import grant_credit
+from shardex.ledger.accounts import SETTLEMENT_AGE_S
 from shardex.ledger.records import Disposition
 from shardex.store.interface import ROLLBACK_KEY, Entry
-from tests.accounting.simulation import simulate
+from tests.accounting.simulation import run_simulation, simulate
 from tests.accounting.test_open_requests import GRANTED_CREDIT, Stream, convict_member, get_credits, start_gateways
 from tests.ledger.builders import create_job
 
@@ -75,3 +76,24 @@ async def test_head_revision_that_recurs_after_a_rollback_does_not_leave_a_gap(c
     await gateway.commit_request([create_job("member", 7)])
     await asyncio.sleep(5)
     assert await get_credits(cooperative) == (7, 7, 0, 0)
+
+
+def test_old_credit_waits_after_a_rollback_for_nodes_to_return_convictions(tmp_path, monkeypatch):
+    async def run_test(cooperative):
+        await grant_credit(cooperative.store, "requester", GRANTED_CREDIT)
+        gateway = await cooperative.start_gateway("gateway")
+        coordinator = cooperative.start_coordinator()
+        request_id = await gateway.commit_request([create_job("member", 10), create_job("honest", 7)])
+        await asyncio.sleep(2)
+        coordinator.task.cancel()
+        gateway.task.cancel()
+        await asyncio.sleep(SETTLEMENT_AGE_S + 10)
+        roll_back_store(cooperative, cooperative.memory)
+        await cooperative.start_gateway("gateway")
+        cooperative.start_coordinator()
+        await asyncio.sleep(120)
+        await convict_member(cooperative)
+        await asyncio.sleep(660)
+        assert await cooperative.get_job_states(request_id) == ["voided", "settled"]
+
+    run_simulation(run_test, tmp_path, monkeypatch, timeout_s=2 * SETTLEMENT_AGE_S)

@@ -32,6 +32,8 @@ TAKEOVER_TIMEOUT_S = 3.0
 BACKLOG_TAKEOVER_TIMEOUT_S = 10.0
 BACKLOG_BATCH_COUNT = 1000
 IDLE_CHECKPOINT_INTERVAL_S = 60.0  # Credit also settles by age.
+# After a rollback, no credit settles by age until nodes have had this long to return the lost convictions.
+ROLLBACK_SETTLEMENT_DELAY_S = 600.0
 MAX_ROUND_SIZE_BYTES = 32 << 20
 # A busy co-op rewrites its whole checkpoint in every round, so a large one is followed by a pause.
 CHECKPOINT_BYTES_PER_S = 500_000
@@ -61,6 +63,7 @@ class Settler:
         self._stored_values: dict[str, bytes] = {}
         self._summary_revision = -1
         self._rollback_revision = 0  # Of ROLLBACK_KEY. After a rollback, `_summary_revision` can recur.
+        self._aging_resumes_at_s = 0.0
         self._summary_changed_at_s = self._idle_at_s = self._paused_until_s = 0.0
         self._unrefunded_member_ids: set[str] = set()
         self._payer_ids: list[str] = []  # Of the checkpoint that `_unrefunded_member_ids` is from.
@@ -129,7 +132,8 @@ class Settler:
         checked_until_s = min([applied_until_s, *(head.written_at_s for head in heads)])
         hashes = {each for head in heads for each in head.provisional_member_hashes}
         unchecked_ids = {each for each in state.members if layout.hash_account_id(each) in hashes}
-        state.settle_members(now_s, self._suspended_member_ids, checked_until_s, disputed_jobs, unchecked_ids)
+        aged_until_s = now_s if get_monotonic_s() >= self._aging_resumes_at_s else 0.0
+        state.settle_members(aged_until_s, self._suspended_member_ids, checked_until_s, disputed_jobs, unchecked_ids)
         await self._write_checkpoint(state, transaction)
         return has_backlog
 
@@ -161,6 +165,7 @@ class Settler:
         if (rollback_revision := layout.get_revision(snapshot, ROLLBACK_KEY)) != self._rollback_revision:
             self._rollback_revision, self._summary_revision = rollback_revision, -1
             self._refunds, self._unrefunded_member_ids = {}, set()
+            self._aging_resumes_at_s = now_s + ROLLBACK_SETTLEMENT_DELAY_S
         if summary_revision != self._summary_revision:
             self._state, self._summary_revision, self._summary_changed_at_s = None, summary_revision, now_s
         self.is_leader = summary.settler_id in (self._settler_id, "")
