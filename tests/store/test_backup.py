@@ -2,6 +2,7 @@ import os
 import threading
 import time
 import tracemalloc
+from unittest import mock
 
 import msgspec
 import pytest
@@ -134,3 +135,12 @@ async def test_backup_and_restore_hold_few_values_in_memory(store, tmp_path):
     finally:
         tracemalloc.stop()
     assert peak_bytes < len(body) / 2 < len(body) < summary.size_bytes
+
+
+async def test_restore_transactions_fit_etcds_memory(sqlite_store, tmp_path):
+    body = msgspec.msgpack.encode({str(index): bytes(32 << 10) for index in range(64)})
+    (tmp_path / "backup").write_bytes(MAGIC + blake3(body).digest() + body)
+    with mock.patch.object(sqlite_store, "transact", wraps=sqlite_store.transact) as transact:
+        await restore_backup(sqlite_store, tmp_path / "backup")
+    max_size_bytes = max(sum(map(len, call.args[1].values())) for call in transact.call_args_list)
+    assert 2 * 5500 * max_size_bytes < 4 << 30  # etcd keeps 5,500 transactions, and Go's heap grows to twice its data.

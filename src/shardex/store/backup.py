@@ -20,6 +20,7 @@ MAGIC = b"shardex backup 1\n"
 _DIGEST_SIZE_BYTES = 32
 _BODY_OFFSET = len(MAGIC) + _DIGEST_SIZE_BYTES
 _MAP_32 = b"\xdf"  # MessagePack's header of a map, followed by a 32-bit count.
+_RESTORE_BATCH_SIZE_BYTES = 256 << 10  # etcd keeps its latest 5,500 transactions in memory.
 # Holds the digest of the backup from the first write of a restore until its last.
 RESTORE_MARKER_KEY = "restore-in-progress"
 # A random value that the first backup writes. It tells a store, and every restore of it, from an emptied one.
@@ -78,7 +79,7 @@ async def restore_backup(store: Store, path: Path, is_rollback: bool = True) -> 
     if snapshot.entries and not (marker and marker.value == digest):
         raise InvalidInputError(f"cannot restore {path}: the store is not empty (key={min(snapshot.entries)})")
     await store.transact({}, {RESTORE_MARKER_KEY: digest})
-    for batch in split_into_batches(values):
+    for batch in split_into_batches(values, _RESTORE_BATCH_SIZE_BYTES):
         await store.transact({}, {key: bytes(value) for key, value in batch.items()})
         mapping.madvise(mmap.MADV_DONTNEED)
     await store.transact({}, {ROLLBACK_KEY: secrets.token_bytes(16)} if is_rollback else {}, [RESTORE_MARKER_KEY])

@@ -103,12 +103,14 @@ def get_key_range(selector: Selector) -> tuple[str, str]:
     return selector.key, selector.key + "\x01"
 
 
-def split_into_batches(values: Mapping[str, ValueT]) -> Iterator[dict[str, ValueT]]:
+def split_into_batches(
+    values: Mapping[str, ValueT], max_size_bytes: int = BATCH_SIZE_BYTES
+) -> Iterator[dict[str, ValueT]]:
     """Yield parts of `values` that each fit a small transaction. A larger value is a part by itself."""
     batch: dict[str, ValueT] = {}
     size_bytes = 0
     for key, value in values.items():
-        if batch and (len(batch) == BATCH_KEY_COUNT or size_bytes + len(value) > BATCH_SIZE_BYTES):
+        if batch and (len(batch) == BATCH_KEY_COUNT or size_bytes + len(value) > max_size_bytes):
             yield batch
             batch, size_bytes = {}, 0
         batch[key] = value
