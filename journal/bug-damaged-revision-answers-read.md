@@ -9,9 +9,10 @@ It could also report a write that only it had applied to a watch, which a mirror
 
 **Fix.** Two nodes must agree, unless the client has one address or the store has one voter.
 
-- A read goes to two nodes at once. If their revisions differ, the earlier node reads again at the later revision. If they disagree, or one is
-  late, the third decides. The client keeps the pair that agreed.
-- A watch runs on all three nodes, and yields a write once two have reported it. With fewer than two watches, mirrors poll.
+- A read goes to two nodes at once. If their revisions differ, the earlier node reads again at the later revision. If they disagree, or one
+  lags by 50 ms and takes twice as long, the third decides. The client keeps the pair that agreed, for writes too, and so leaves a slow follower.
+- A watch runs on all three nodes, and yields a write once two have reported it. With fewer than two watches, mirrors poll. A failed watch
+  backs off to 30 s, because gRPC leaks about 400 bytes per failed stream: a review saw services grow while one node was down.
 - A backup downloads two databases at once, and compares their digests at one revision. It deletes the second before it writes its file.
 
 **Rejected.** Repeating the read on a second node at the first node's revision. A damaged node that missed a write is also a revision behind, and

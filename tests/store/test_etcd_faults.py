@@ -1,9 +1,11 @@
 """Real store nodes under process and disk faults."""
 
 import asyncio
+import contextlib
 import shutil
 import subprocess
 import time
+from unittest import mock
 
 import grpc
 import msgspec
@@ -14,6 +16,7 @@ from aetcd import rpc
 from shardex.errors import UnavailableError, VerificationError
 from shardex.node.config import NodeConfig
 from shardex.node.store_access import open_node_store
+from shardex.store import etcd
 from shardex.store.connect import open_store
 from shardex.store.credentials import CREDENTIALS_FILE_NAME, StoreCredentials
 from shardex.store.etcd import MAX_CONCURRENT_READ_COUNT, EtcdStore
@@ -202,6 +205,31 @@ async def test_lost_responses_do_not_turn_success_into_none(etcd_store, monkeypa
     revision = await etcd_store.transact({"key": 0}, {"key": b"first"})
     assert await etcd_store.transact({"key": 0}, {"key": b"second"}) is None
     assert (await etcd_store.read(Selector("key"))).entries == {"key": (b"first", revision)}
+
+
+async def test_read_leaves_a_slow_node_long_before_its_resend_is_due(shared_etcd_cluster, monkeypatch):
+    call_node = EtcdStore._call_node
+
+    async def delay_node_0(client, index, *arguments):
+        await asyncio.sleep(0 if index else 3600)
+        return await call_node(client, index, *arguments)
+
+    monkeypatch.setattr(EtcdStore, "_call_node", delay_node_0)
+    store = shared_etcd_cluster.open_store(timeout_s=3600)
+    store._preferred_index, store._confirming_index = 0, 1
+    async with asyncio.timeout(60):
+        await store.read()
+        await store.transact({}, {"key": b""})
+    await store.close()
+
+
+async def test_watch_of_a_stopped_node_backs_off_and_keeps_reporting_its_failure(monkeypatch):
+    monkeypatch.setattr(etcd, "_WATCH_RETRY_DELAY_S", 0)
+    channel = mock.Mock()
+    channel.stream_stream.return_value.side_effect = grpc.aio.UsageError
+    async with contextlib.aclosing(etcd._watch_node(channel, [])) as watch:
+        assert {await anext(watch) for _ in range(2400)} == {False}
+    assert 20 <= channel.stream_stream.return_value.call_count <= 30
 
 
 async def test_late_copy_of_a_finished_transaction_has_no_effect(etcd_store, monkeypatch):

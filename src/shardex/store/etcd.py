@@ -49,7 +49,9 @@ SEQUENCE_KEY_PREFIX = b"\x01sequence/"
 QUOTA_KEY = b"\x01quota"
 _APPLIED, _REFUSED = b"+", b"-"
 _ERROR_DELAY_S = 0.05
+_MIN_READ_LAG_S = 0.05  # The second node may take twice as long as the first, and at least this much longer.
 _WATCH_RETRY_DELAY_S = 0.25
+_MAX_WATCH_RETRY_INTERVAL_COUNT = 120
 # A node without a leader refuses such a request at once.
 REQUIRE_LEADER = (("hasleader", "true"),)
 ResultT = TypeVar("ResultT")
@@ -187,7 +189,9 @@ class EtcdStore:
                 was_sole_voter = index == self._preferred_index == self._confirming_index
                 if len(self._stubs) == 1 or (was_sole_voter and await self._is_sole_voter(index, timeout_s)):
                     return index, snapshot
-                await asyncio.Future()  # The next node's attempt compares; an error here would start a needless third.
+                # The next node's attempt compares. If it lags, this error starts the third node's.
+                await asyncio.sleep(max(_MIN_READ_LAG_S, timeout_s - (deadline_s - asyncio.get_running_loop().time())))
+                return "no second node confirms"
             for other_answer in reversed(other_answers):
                 if confirmed := await self._compare_answers([other_answer, (index, snapshot)], selectors, timeout_s):
                     return other_answer[0], confirmed
@@ -374,6 +378,7 @@ class EtcdStore:
 
 
 async def _watch_node(channel: Any, requests: list[Any]) -> NodeWatch:
+    interval_count = 1  # Until the next call. gRPC leaks about 400 bytes for each failed stream.
     while True:
         with contextlib.suppress(grpc.aio.AioRpcError, grpc.aio.UsageError):
             call, created_count = rpc.WatchStub(channel).Watch(iter(requests), metadata=REQUIRE_LEADER), 0
@@ -383,13 +388,16 @@ async def _watch_node(channel: Any, requests: list[Any]) -> NodeWatch:
                         break
                     created_count += response.created
                     if response.created and created_count == len(requests):
+                        interval_count = 1
                         yield True
                     for revision, events in itertools.groupby(response.events, lambda event: event.kv.mod_revision):
                         yield _decode_write(revision, list(events))
             finally:
                 call.cancel()
-        yield False
-        await asyncio.sleep(_WATCH_RETRY_DELAY_S)
+        for _ in range(interval_count):
+            yield False
+            await asyncio.sleep(_WATCH_RETRY_DELAY_S)
+        interval_count = min(2 * interval_count, _MAX_WATCH_RETRY_INTERVAL_COUNT)
 
 
 def _create_range_operation(selector: Selector, revision: int) -> Any:
