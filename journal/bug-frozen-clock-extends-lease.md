@@ -5,13 +5,15 @@ serve a manifest that had been revoked meanwhile.
 
 **Cause.** Only the monotonic clock timed the lease, and a hypervisor may leave the pause out of it.
 
-**Fix.** The lease's clock also advances by each forward step of the wall clock of 1 s or more. A backward step changes nothing. A grant that was
-requested before the step is void, and the node then asks again after 1 s instead of 4 s.
+**Fix.** The lease's clock also advances by each forward step of the wall clock, by 12 s at most. A backward step changes nothing. A resumed machine
+that is cut off thus stops within 8 s of its time's correction.
 
-**Remains.** Until its wall clock is corrected, the machine cannot know of the pause.
+**Tried first.** Counting the whole step. A model-run review stepped a connected node's clock by 30 s, and its streams failed.
 
-**Cost.** A forward step of over 16 s ends an honest node's lease until its next renewal, at most 4 s later. Jobs that it runs then fail over, and a
-gateway's requests fail.
+**Remains.** Until its wall clock is corrected, the machine cannot know of the pause. A correction cannot be told from an honest node's step, so it
+must leave time for a renewal.
 
-**Test.** `test_lease_expires_by_either_clock_and_one_renewal_restores_it` in `tests/trust/test_state.py`, on simulated clocks. No virtual machine
+**Cost.** For one renewal after a step, a node tolerates 4 s without a coordinator instead of 16 s.
+
+**Test.** `test_forward_clock_step_leaves_only_the_time_for_a_renewal` in `tests/trust/test_state.py`, on simulated clocks. No virtual machine
 was tried.

@@ -19,12 +19,13 @@ def get_monotonic_s() -> float:
 
 
 class LeaseClock:
-    """A monotonic clock that also advances by each forward step of the wall clock.
+    """A monotonic clock that also advances by each forward step of the wall clock, up to `max_step_s`.
 
     A frozen virtual machine's monotonic clock omits the pause, which only the correction of its wall clock shows.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, max_step_s: float) -> None:
+        self._max_step_s = max_step_s
         self._wall_offset_s = time.time() - get_monotonic_s()
         self._step_sum_s = 0.0
 
@@ -32,7 +33,7 @@ class LeaseClock:
         monotonic_s = get_monotonic_s()
         previous_offset_s, self._wall_offset_s = self._wall_offset_s, time.time() - monotonic_s
         if (step_s := self._wall_offset_s - previous_offset_s) >= _MIN_CLOCK_STEP_S:
-            self._step_sum_s += step_s
+            self._step_sum_s += min(step_s, self._max_step_s)
         return monotonic_s + self._step_sum_s
 
 

@@ -5,6 +5,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from shardex.errors import LeaseExpiredError, RevokedError, VerificationError
+from shardex.node.link import HEDGE_DELAY_S, RENEWAL_INTERVAL_S
 from shardex.trust.identity import Identity
 from shardex.trust.revocation import Revocation, RevocationKind, SignedRevocation, sign_revocation, verify_revocation
 from shardex.trust.state import LEASE_DURATION_S, TrustState
@@ -47,7 +48,7 @@ def test_lease_expires_without_any_timer(trust, clock):
 
 
 @pytest.mark.parametrize("step_s", [-86400, 86400])
-def test_lease_expires_by_either_clock_and_one_renewal_restores_it(clock, monkeypatch, step_s):
+def test_forward_clock_step_leaves_only_the_time_for_a_renewal(clock, monkeypatch, step_s):
     clock.unix_s = 1.8e9
     monkeypatch.setattr("shardex.clock.get_monotonic_s", lambda: clock.now_s)
     monkeypatch.setattr("shardex.clock.time", SimpleNamespace(time=lambda: clock.unix_s))
@@ -55,7 +56,8 @@ def test_lease_expires_by_either_clock_and_one_renewal_restores_it(clock, monkey
     trust.extend_lease(requested_at_s := trust.get_time_s())
     clock.unix_s += step_s  # Forward, as when a frozen virtual machine's time is corrected.
     trust.extend_lease(requested_at_s)  # A grant that was in flight.
-    assert trust.has_lease == (step_s < 0)
+    assert trust.lease_remaining_s == (LEASE_DURATION_S if step_s < 0 else 8)
+    assert trust.lease_remaining_s > RENEWAL_INTERVAL_S + HEDGE_DELAY_S
     trust.extend_lease(trust.get_time_s())
     assert trust.lease_remaining_s == LEASE_DURATION_S
     clock.now_s += LEASE_DURATION_S

@@ -141,8 +141,7 @@ class CoordinatorLink:
     async def _keep_lease(self) -> None:
         while True:
             self._has_connected.clear()
-            is_renewed = await self._renew_with_any() and self._trust.has_lease  # A clock step can void a grant.
-            delay_s = RENEWAL_INTERVAL_S if is_renewed else RETRY_DELAY_S
+            delay_s = RENEWAL_INTERVAL_S if await self._renew_with_any() else RETRY_DELAY_S
             await wait_for_event(self._has_connected, delay_s * random.uniform(0.8, 1.0))
 
     async def _renew_with_any(self) -> bool:

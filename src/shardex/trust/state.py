@@ -15,6 +15,8 @@ from shardex.trust.revocation import (
 )
 
 LEASE_DURATION_S = 20.0
+# A step of the wall clock shortens a lease by at most this, so a connected node renews it before it expires.
+MAX_CLOCK_STEP_S = 12.0
 
 
 class TrustState:
@@ -26,7 +28,7 @@ class TrustState:
     def __init__(self, get_time_s: Callable[[], float] | None = None) -> None:
         self.revocations: dict[Revocation, SignedRevocation] = {}
         self.set_digest = EMPTY_SET_DIGEST
-        self.get_time_s = get_time_s or LeaseClock().get_time_s
+        self.get_time_s = get_time_s or LeaseClock(MAX_CLOCK_STEP_S).get_time_s
         self._lease_expiry_s = -math.inf
         self._is_lease_loss_announced = True
         self._revoked_ids: dict[RevocationKind, set[str]] = {kind: set() for kind in RevocationKind}
