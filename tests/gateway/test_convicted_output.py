@@ -1,4 +1,4 @@
-"""A buffered answer whose member is convicted before it is sent."""
+"""A buffered answer, or a stream's withheld tool call, whose member is convicted before it is sent."""
 
 import asyncio
 from unittest import mock
@@ -17,13 +17,14 @@ from tests.virtual_time import run_in_virtual_time
 class ConvictedChain:
     """Attempt `i` has member `i`, and adds two tokens with ID `i`. Attempt 2 has `convicted_index` convicted."""
 
-    def __init__(self, model, convicted_index, is_buffered=True, is_ready=None):
+    def __init__(self, model, convicted_index, released_count=0, is_ready=None):
         self.members, self.sources, self.output_ids, self.convicted_index = [], [], [], convicted_index
         request = GenerationRequest("request", "account", model.manifest, [1], 6, Sampling())
         chains = mock.Mock(start_attempt=self.start_attempt, failover_count=0)
         chains.admission.get_reservation().prompt_cost = 0
-        sink = mock.Mock(is_buffered=is_buffered, is_ready=is_ready, sent_count=0, watch_sent_count=lambda: None)
-        sink.add_token, sink.discard_tokens = self.output_ids.append, self.output_ids.clear
+        sink = mock.Mock(is_buffered=not released_count, is_ready=is_ready, sent_count=0, watch_sent_count=lambda: None)
+        sink.add_token, sink.released_count = self.output_ids.append, released_count
+        sink.discard_tokens = lambda kept_count: self.output_ids.__delitem__(slice(kept_count, None))
         self.billing = create_billing()
         self.task = asyncio.create_task(Generation(request, model, chains, sink).run(self.billing, mock.AsyncMock()))
 
@@ -45,19 +46,22 @@ class ConvictedChain:
 
 
 @pytest.mark.parametrize(
-    ("convicted_index", "is_buffered", "expected_ids"),
+    ("convicted_index", "released_count", "expected_ids"),
     [
-        (0, True, [3, 3, 4, 4, 5, 5]),
-        (1, True, [0, 0, 3, 3, 4, 4]),
-        (2, True, [0, 0, 1, 1, 3, 3]),
-        (1, False, [0, 0, 1, 1, 2, 2]),
+        (0, 0, [3, 3, 4, 4, 5, 5]),
+        (1, 0, [0, 0, 3, 3, 4, 4]),
+        (2, 0, [0, 0, 1, 1, 3, 3]),
+        (1, 4, [0, 0, 1, 1, 2, 2]),
+        (0, 2, [0, 0, 1, 1, 2, 2]),
+        (1, 2, [0, 0, 3, 3, 4, 4]),
+        (1, 3, [0, 0, 1, 3, 3, 4, 4]),
     ],
 )
 @run_in_virtual_time
-async def test_buffered_tokens_of_a_convicted_member_are_computed_again(
-    model, convicted_index, is_buffered, expected_ids
+async def test_unreleased_tokens_of_a_convicted_member_are_computed_again(
+    model, convicted_index, released_count, expected_ids
 ):
-    chain = ConvictedChain(model, convicted_index, is_buffered)
+    chain = ConvictedChain(model, convicted_index, released_count)
     await chain.task
     assert chain.output_ids == expected_ids
     assert chain.sources[2] and not any(chain.sources[3:4])  # No cache of a discarded token is resumed.

@@ -43,6 +43,7 @@ class OutputSink(Protocol):
 
     is_buffered: bool  # The output is sent whole, after its record is durable, so `sent_count` stays 0.
     sent_count: int
+    released_count: int  # The tokens whose content is written or queued. A stream withholds those of a tool call.
     is_ready: asyncio.Event | None  # While it is clear, output waits for the client or for other choices.
     is_sent: asyncio.Future[bool | None]  # Whether a buffered output reached the client's connection; None if unknown.
 
@@ -52,8 +53,8 @@ class OutputSink(Protocol):
     def watch_sent_count(self) -> asyncio.Future[bool | None] | None:
         """Return a future that is done once `sent_count` covers the written tokens, or None if it does already."""
 
-    def discard_tokens(self) -> None:
-        """Forget all tokens of a buffered output."""
+    def discard_tokens(self, kept_count: int = 0) -> None:
+        """Forget the tokens after the first `kept_count`, which is at least `released_count`."""
 
     def end_output(self) -> None:
         """Mark the output as complete. Raise a ShardexError if it cannot be sent."""

@@ -26,7 +26,7 @@ class ChoiceSink:
         self.is_buffered = stream is None
         self.is_ready = is_ready
         self.is_sent: asyncio.Future[bool | None] = asyncio.get_running_loop().create_future()
-        self.sent_count = 0
+        self.sent_count = self.released_count = 0
         self._event_count = 0  # The sent events of tokens. Those of an unfinished tool call are not in `sent_count`.
         self.output = create_output()
         self._create_output = create_output
@@ -42,6 +42,8 @@ class ChoiceSink:
         if (token_count := len(output.token_ids)) <= 1:
             self._on_first_token()
         if stream := self._stream:
+            if not output.is_withholding:
+                self.released_count = token_count
             on_sent = functools.partial(self._count_sent_event, token_count, output.is_withholding)
             stream.send_event(output.take_events(), on_sent)
             if token_count - self._event_count >= MAX_UNSENT_TOKEN_COUNT:
@@ -57,8 +59,12 @@ class ChoiceSink:
         if not is_withheld:
             self.sent_count = token_count
 
-    def discard_tokens(self) -> None:
-        self.output = self._create_output()
+    def discard_tokens(self, kept_count: int = 0) -> None:
+        token_ids, self.output = self.output.token_ids, self._create_output()
+        for token_id in token_ids[:kept_count]:
+            self.output.add_token(token_id)
+        if self._stream and kept_count:
+            self.output.take_events()  # The client has them already.
 
     def end_output(self) -> None:
         output = self.output

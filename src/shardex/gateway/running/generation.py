@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import itertools
 import logging
 from collections.abc import Awaitable, Callable, Sequence
 
@@ -51,8 +52,8 @@ class Generation:
         # Added to the replicas' share. It doubles with each use, because each attempt generates all remaining tokens.
         self._extra_count = 0
         self._adding_duration_s = 0.0  # The replays that add tokens share one timeout.
-        # The route of each attempt whose tokens are buffered and unverified, by the index of its first token.
-        self._buffered_routes: dict[int, Sequence[MemberState]] = {}
+        # The route of each attempt with unverified tokens in `token_ids`, by the index of its first one.
+        self._routes: dict[int, Sequence[MemberState]] = {}
         self._model = model
         self._chains = chains
         self._sink = sink
@@ -215,8 +216,8 @@ class Generation:
             if attempt.committed_count:
                 billing.update_attempt(attempt.get_committed(), False, policy.needs_replay)
             self._chains.close_attempt(attempt, self.request, self.token_ids)
-        if self._sink.is_buffered and not self.request.is_fully_verified and len(self.token_ids) > first_index:
-            self._buffered_routes[first_index] = attempt.members
+        if not self.request.is_fully_verified and len(self.token_ids) > first_index:
+            self._routes[first_index] = attempt.members
         if (convicted_index := self._find_convicted_index()) is not None:
             self._discard_tokens(convicted_index)
             error = error or UnavailableError("a member was convicted before its output was sent")
@@ -225,16 +226,16 @@ class Generation:
             policy.end_replay(await self._verify_tokens(attempt))
 
     def _find_convicted_index(self) -> int | None:
-        """Return the index of the first buffered token that a convicted member has computed."""
-        routes = self._buffered_routes.items()
-        return next((index for index, members in routes if any(member.is_convicted for member in members)), None)
+        """Return the index of the first unreleased token that a convicted member has computed."""
+        for start, stop in itertools.pairwise([*self._routes, len(self.token_ids)]):
+            if any(member.is_convicted for member in self._routes[start]) and self._sink.released_count < stop:
+                return max(start, self._sink.released_count)
+        return None
 
     def _discard_tokens(self, first_index: int) -> None:
-        self._buffered_routes = {index: route for index, route in self._buffered_routes.items() if index < first_index}
+        self._routes = {index: route for index, route in self._routes.items() if index < first_index}
         self.token_ids, self._policy.source = self.token_ids[:first_index], None
-        self._sink.discard_tokens()
-        for token_id in self.token_ids:
-            self._sink.add_token(token_id)
+        self._sink.discard_tokens(first_index)
 
     def _schedule_reservation(self, attempt: Attempt) -> asyncio.TimerHandle:
         is_early = self._chains.admission.get_reservation(self.request).prompt_cost >= MIN_EARLY_RESERVATION_COST
