@@ -300,13 +300,15 @@ async def test_probation_weighs_computed_positions_against_the_stake_from_every_
 
 
 @simulate
-async def test_interim_credit_of_a_job_is_no_stake_in_its_own_draws(harness, gateway):
-    request = await gateway.open_request()
+async def test_interim_credit_is_no_stake_until_its_job_has_its_final_draw(harness, gateway):
+    request, other_request = await gateway.open_request(), await gateway.open_request()
+    await other_request.commit_record(50, "", is_running=True)
+    await asyncio.sleep(10)
     for token_count, is_running in ((90, True), (95, True), (100, False)):
         await request.commit_record(token_count, "", is_running)
         assert request.min_rates == [1] * 4
         await asyncio.sleep(10)
-        assert gateway.writer.get_standing("a").stake_credit > 0
+    assert gateway.writer.get_standing("a").stake_credit == 100 * harness.model.manifest.content.credit_per_token
 
 
 @simulate

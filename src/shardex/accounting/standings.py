@@ -25,7 +25,7 @@ class Standings:
         entry = self._entries.get(member_id, Standing())
         if isinstance(entry, msgspec.Raw):
             member = _member_decoder.decode(entry)
-            entry = self._entries[member_id] = Standing(member.pending_credit, member.passed_check_count)
+            entry = self._entries[member_id] = Standing(member.stake_credit, member.passed_check_count)
         return entry
 
     async def refresh_when_due(self) -> None:

@@ -76,6 +76,7 @@ class SettlementBatch(Struct, array_like=True, gc=False):
     credit: int = 0
     open_check_count: int = 0
     interim_job_count: int = 0  # Jobs of running requests. Their next record moves their credit to a later batch.
+    interim_credit: int = 0  # The part of `credit` that those jobs have earned.
 
 
 class DisputedJob(Struct, frozen=True, array_like=True, gc=False):
@@ -100,6 +101,11 @@ class Member(Struct, array_like=True):
     def pending_credit(self) -> int:
         held_jobs = self.held_jobs.values() if self.voided_revision is None else ()
         return sum(batch.credit for batch in self.settlement_batches) + sum(job.credit for job in held_jobs)
+
+    @property
+    def stake_credit(self) -> int:
+        """A job of a running request is no stake, because it may be skipped and not have had its draw."""
+        return max(0, self.pending_credit - sum(batch.interim_credit for batch in self.settlement_batches))
 
     def get_open_settlement_batch(self, revision: int, ended_at_s: int, max_job_count: int) -> SettlementBatch:
         """Return the batch for a new job. A revision never spans two, so it identifies a job's batch."""

@@ -176,6 +176,7 @@ class LedgerState:
                 self._move_prior_credit(request, job, batch)
             if request.is_interim:
                 batch.interim_job_count += 1
+                batch.interim_credit += job.credit
             elif not request.is_screen:  # Only a job with its final draw lets earlier ones settle.
                 batch.job_count += is_first_record or is_moved
             if disposition and job.has_new_draw and not job.is_running:
@@ -194,6 +195,7 @@ class LedgerState:
         member_id, prior_credit = job.signed_receipt.receipt.member_id, job.prior_credit or 0
         prior_batch = self.members[member_id].find_settlement_batch(request.prior_revision)
         prior_batch.interim_job_count -= 1
+        prior_batch.interim_credit -= prior_credit
         if prior_batch is batch:
             return
         prior_batch.credit -= prior_credit

@@ -45,7 +45,7 @@ class MemberView(Struct, frozen=True):
 class Standing(Struct, frozen=True, gc=False):
     """What a member's identity has at stake, and has proved, in the whole co-op."""
 
-    stake_credit: int = 0  # Its pending credit.
+    stake_credit: int = 0  # Its pending credit, without that of running requests.
     passed_check_count: int = 0
 
 

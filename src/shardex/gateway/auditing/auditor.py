@@ -164,9 +164,7 @@ class Auditor:
             member.lag.update_limits(self._gateway_count, self._stakes.get_credit(member, now_s), passed_check_count)
         return ticket_id
 
-    def draw_jobs(
-        self, attempt: CommittedAttempt, is_running: bool, is_forced: bool = False, recorded_credit: int = 0
-    ) -> list[Disposition]:
+    def draw_jobs(self, attempt: CommittedAttempt, is_running: bool, is_forced: bool = False) -> list[Disposition]:
         """Return each block's disposition. The draw of a job that `is_running` says nothing about its final one."""
         ticket, now_s = attempt.ticket, get_monotonic_s()
         state = self._attempts[ticket.ticket_id]
@@ -177,8 +175,7 @@ class Auditor:
         for index, member in enumerate(state.members):
             draw = compute_draw(state.epoch.seed, draw_id, index, member.member_id)
             rates = state.epoch.get_rates(ticket.manifest_id, index)
-            stake_credit = self._stakes.get_credit(member, now_s, recorded_credit)
-            min_rate = compute_probation_rate(state.computed_credit, stake_credit, rates)
+            min_rate = compute_probation_rate(state.computed_credit, self._stakes.get_credit(member, now_s), rates)
             if member.is_disputed or member.witnessed_job_count:
                 min_rate = max(min_rate, DISPUTED_MEMBER_RATE)
             disposition = Disposition.ESCALATION if is_forced else select_check(draw, rates, min_rate)

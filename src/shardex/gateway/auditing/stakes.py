@@ -28,10 +28,9 @@ class Stakes:
         self._unreported_credits: dict[str, int] = collections.defaultdict(int)
         endpoint.on_message(RecordedCredit, self._handle_report, Role.GATEWAY)
 
-    def get_credit(self, member: MemberState, now_s: float, recorded_credit: int = 0) -> int:
-        """Return a lower bound of the member's stake in a job whose interim records have paid it `recorded_credit`."""
-        standing = self._writer.get_standing(member.member_id)
-        return max(standing.stake_credit - recorded_credit, member.stake.get_credit(now_s))
+    def get_credit(self, member: MemberState, now_s: float) -> int:
+        """Return a lower bound of the member's stake."""
+        return max(self._writer.get_standing(member.member_id).stake_credit, member.stake.get_credit(now_s))
 
     def add_job(self, member: MemberState, credit: int, now_s: float) -> None:
         """Count a durable job. It is reported only while the member's recent credit exceeds its standing."""

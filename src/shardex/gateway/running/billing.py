@@ -67,9 +67,7 @@ class Billing:
         self._is_commit_unknown = False  # The store may have a later record, or may apply one at any time.
 
     def update_attempt(self, attempt: CommittedAttempt, is_running: bool, is_check_forced: bool = False) -> None:
-        previous = self._entries.get(attempt.ticket.ticket_id)
-        recorded_credit = previous.recorded_jobs[0].credit if previous and previous.recorded_jobs else 0
-        dispositions = self._auditor.draw_jobs(attempt, is_running, is_check_forced, recorded_credit)
+        dispositions = self._auditor.draw_jobs(attempt, is_running, is_check_forced)
         entry = self._entries.setdefault(attempt.ticket.ticket_id, _Entry(attempt, dispositions))
         entry.attempt, entry.dispositions, entry.is_running = attempt, dispositions, is_running
         entry.drawn_at_s = time.time()

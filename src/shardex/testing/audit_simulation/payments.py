@@ -132,9 +132,7 @@ class Request:
         violations["charge differs from payments"] += self._charged_credit != paid.total()
         world.ledger.earned_credits.update(paid & earned if self.has_crashed else earned)
 
-    def draw_jobs(
-        self, attempt: CommittedAttempt, is_running: bool, is_forced: bool, recorded_credit: int
-    ) -> list[Disposition]:
+    def draw_jobs(self, attempt: CommittedAttempt, is_running: bool, is_forced: bool) -> list[Disposition]:
         """The simulator makes a running job's provisional draw only if its gateway crashes."""
         return [Disposition.UNDRAWN] * len(attempt.ticket.member_ids) if is_running else self.attempts[-1].dispositions
 
