@@ -33,7 +33,12 @@ is paused. The store sees the same writes in both, for as long as the pause last
   work against one balance. Either one set goes unpaid for a gateway's fault, or somebody else pays.
 
 Charging before each token is sent only moves the loss: after a crash, the requester or the treasury then pays for tokens that may not have
-been sent. So the treasury carries the remainder. It is at most one record interval of each stream, and a client cannot cause a fence.
+been sent. So the treasury carries the remainder. It never exceeds a stream's reservation, and a client cannot cause a fence.
+
+A model-run test of the second fix showed that the loan covers more than one record interval: a stream continues while its record waits,
+up to 8 s for credit that another gateway holds. That wait was kept. An honest account's returned allowance can be withdrawn only after a
+checkpoint, which takes 3 to 10 s when the settler fails over, and a shorter wait would end its streams with 402. Pausing a stream while its record
+waits was not tried.
 
 **Tests.** `tests/accounting/test_fenced_gateway.py`, where an expected failure shows the remainder, and
 `test_stream_whose_credit_was_spent_elsewhere_ends_at_its_next_record` in `tests/api/test_billing.py`. The random schedules of
