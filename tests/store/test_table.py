@@ -3,12 +3,15 @@ import asyncio
 import pytest
 
 from shardex.errors import InvalidInputError, UnavailableError
+from shardex.registry.records import ServiceRecord
 from shardex.registry.registry import Registry
 from shardex.registry.suspensions import set_suspension
 from shardex.store import table as table_module
 from shardex.store.connect import open_store
 from shardex.store.interface import ROLLBACK_KEY
 from shardex.store.table import Table, Transaction, mirror_tables, refresh_tables
+from shardex.transport.messages import NodeAddress
+from shardex.trust.identity import Role
 from tests.support import wait_until
 
 
@@ -229,3 +232,16 @@ async def test_suspension_ends_in_a_mirror_only_after_its_conviction_arrives(sql
     await registry.suspensions.refresh()
     assert not registry.suspensions.rows
     assert list(registry.convictions.rows) == ["member"]
+
+
+async def test_service_registers_again_after_a_rollback(sqlite_store):
+    registry, service = Registry(sqlite_store), ServiceRecord(Role.GATEWAY, NodeAddress("gateway", "host", 1))
+    task = asyncio.create_task(registry.keep_service_registered(service))
+    try:
+        await wait_until(lambda: registry.services.get("gateway"))
+        await sqlite_store.transact({}, {ROLLBACK_KEY: b"random"}, [registry.services.get_store_key("gateway")])
+        await registry.refresh()
+        assert await wait_until(lambda: registry.services.get("gateway"), 10) == service
+    finally:
+        task.cancel()
+        await asyncio.wait([task])

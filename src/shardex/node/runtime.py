@@ -221,7 +221,7 @@ class Node:
             await self.swarm.listen(config.listen_host, self.address, config.swarm_port)
         service = create_service_record(config, self.address)
         if config.role in SERVICE_ROLES:
-            self._start_task(retry_until_available(lambda: self.registry.register_service(service)))
+            self._start_task(self.registry.keep_service_registered(service))
 
     async def _scrub_cache(self) -> None:
         """Return the intact shards to cache/, and evict those that have rotted, before something needs them."""

@@ -3,7 +3,7 @@
 import asyncio
 import time
 from collections.abc import Callable
-from typing import Any
+from typing import Any, NoReturn
 
 from msgspec.structs import replace
 
@@ -30,11 +30,13 @@ from shardex.registry.records import (
 from shardex.store.blob import get_blob, put_blob
 from shardex.store.interface import Store
 from shardex.store.table import Table, Transaction, mirror_tables, refresh_tables
+from shardex.tasks import retry_until_available
 from shardex.trust.identity import Role
 from shardex.trust.revocation import Revocation, RevocationKind
 
 MAX_REASON_LENGTH = 1000
 MAX_SIGNER_MANIFEST_BYTES = 16 << 20  # About 1,000 manifests of 140 GiB models.
+ROLLBACK_POLL_INTERVAL_S = 1.0
 _SETTINGS_KEY = "current"
 
 
@@ -113,6 +115,14 @@ class Registry:
                 service, address=replace(address, node_id=node_id)
             ):
                 await table.write({}, [node_id], {table.get_store_key(node_id): revision})
+
+    async def keep_service_registered(self, service: ServiceRecord) -> NoReturn:
+        """Register `service` now, and after each rollback of the store, which may have lost its row."""
+        while True:
+            rollback_revision = self.services.rollback_revision
+            await retry_until_available(lambda: self.register_service(service))
+            while self.services.rollback_revision == rollback_revision:
+                await asyncio.sleep(ROLLBACK_POLL_INTERVAL_S)
 
     def list_cells(self) -> list[int]:
         return sorted({gateway.cell for gateway in self.list_services(Role.GATEWAY)})
