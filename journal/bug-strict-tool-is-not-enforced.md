@@ -4,10 +4,11 @@
 
 **Cause.** Only a required call, or a reply with `response_format`, has a grammar.
 
-**Fix.** Otherwise `function.strict` gets 400. Enforcing it needs a grammar for free text and for each model's own call format, which is a
-feature.
+**Fix.** Otherwise a limited worker validates a strict tool's call before it is sent. A reply with an invalid call is content, like any
+other text that is not a valid call. The first fix refused `strict` with `auto`; a model-run test showed that this left the SDK's `parse()`
+no way to work, so it was replaced.
 
-**Cost.** A conflict: clients that always set `strict` worked whenever the model kept to the schema. They must now omit it, or require a
-call.
+**Cost.** jsonschema is now a dependency. A schema that it cannot use, or not within 1 s, is an error after the generation. `format` is not
+validated.
 
-**Test.** `test_strict_tool_is_refused_unless_a_grammar_enforces_it` in `tests/api/test_chat_formats.py`.
+**Test.** `test_strict_call_follows_its_schema` and the next test in `tests/api/test_chat_formats.py`.

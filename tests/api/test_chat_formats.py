@@ -66,10 +66,29 @@ async def test_json_calls_are_refused_after_an_unknown_tag(install_template, cli
         await client.post_json(PATH, BODY | {"tools": TOOLS})
 
 
-async def test_strict_tool_is_refused_unless_a_grammar_enforces_it(install_template, client):
-    await install_template("{{ call.function | tojson }}")
-    body = BODY | {"tools": [{"type": "function", "function": {"name": "add", "strict": True}}]}
-    with pytest.raises(ApiError, match=r"`function.strict` is not supported.*400"):
-        await client.post_json(PATH, body)
-    for fields in ({"tool_choice": "none"}, {"tool_choice": "required"}, {"response_format": {"type": "json_object"}}):
-        await client.post_json(PATH, body | fields)
+def create_strict_body(schema):
+    return BODY | {"tools": [{"type": "function", "function": {"name": "add", "strict": True, "parameters": schema}}]}
+
+
+@pytest.mark.parametrize("is_streamed", [False, True])
+@pytest.mark.parametrize(("value", "is_valid"), [("1", True), ("3", False), ('"1"', False)])
+async def test_strict_call_follows_its_schema(install_template, gateway, client, value, is_valid, is_streamed):
+    native = await install_template("{{ call.function | tojson }}")
+    reply = f'{{"name": "add", "arguments": {{"y": 0, "x": {value}}}}}'
+    gateway.engine.scripts = [[*native.encode(reply).ids, 2]]
+    body = create_strict_body({"properties": {"x": {"$ref": "#/$defs/x"}, "y": {}}, "$defs": {"x": {"enum": [1, 2]}}})
+    if is_streamed:
+        events = [event async for event in client.stream_events(PATH, body | {"stream": True})]
+        messages = [choice["delta"] for event in events for choice in event["choices"]]
+    else:
+        messages = [(await client.post_json(PATH, body))["choices"][0]["message"]]
+    assert any(message.get("tool_calls") for message in messages) == is_valid
+    assert "".join(message.get("content") or "" for message in messages) == ("" if is_valid else reply)
+
+
+@pytest.mark.parametrize("schema", [{"$ref": "file:///schema.json"}, {"pattern": "^(a+)+$"}])
+async def test_unusable_schema_of_a_strict_tool_is_an_error(install_template, gateway, client, schema):
+    native = await install_template("{{ call.function | tojson }}")
+    gateway.engine.scripts = [[*native.encode(f'{{"name": "add", "arguments": {{"x": "{"a" * 40}b"}}}}').ids, 2]]
+    with pytest.raises(ApiError, match=r"schema of a strict tool.*400"):
+        await client.post_json(PATH, create_strict_body({"properties": {"x": schema}}))

@@ -61,9 +61,8 @@ class FullChain:
         self.admission = AdmissionControl(Deadlines())
         self.admission.admit_request(self.request, model, 1)
         chains = mock.Mock(start_attempt=self.start_attempt, admission=self.admission, failover_count=0)
-        generation = Generation(
-            self.request, model, chains, mock.Mock(is_buffered=False, is_ready=None, watch_sent_count=lambda: None)
-        )
+        sink = mock.Mock(is_buffered=False, is_ready=None, watch_sent_count=lambda: None, end_output=mock.AsyncMock())
+        generation = Generation(self.request, model, chains, sink)
         self.task = asyncio.create_task(generation.run(create_billing(), mock.AsyncMock()))
 
     async def start_attempt(self, _model, _request, token_ids, _members, _failure_count, handle_token, *_):
@@ -184,6 +183,7 @@ async def run_full_verification(model, mismatch_interval, stop_index=None, repla
     chains.admission.get_reservation().prompt_cost = 0
     chains.auditor.judges.replay_tokens = mock.AsyncMock(side_effect=replay_tokens)
     sink = mock.Mock(is_buffered=True, is_ready=None, add_token=add_token, discard_tokens=output_ids.clear)
+    sink.end_output = mock.AsyncMock()
     sink.watch_sent_count.return_value = None
     await Generation(request, model, chains, sink).run(create_billing(), mock.AsyncMock())
     return output_ids, chains

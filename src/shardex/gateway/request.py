@@ -56,7 +56,7 @@ class OutputSink(Protocol):
     def discard_tokens(self, kept_count: int = 0) -> None:
         """Forget the tokens after the first `kept_count`, which is at least `released_count`."""
 
-    def end_output(self) -> None:
+    async def end_output(self) -> None:
         """Mark the output as complete. Raise a ShardexError if it cannot be sent."""
 
     def abort(self, error: ShardexError) -> None:

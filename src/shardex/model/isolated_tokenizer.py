@@ -4,7 +4,7 @@ import asyncio
 import functools
 import os
 import re
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 
 from shardex.errors import InvalidInputError
@@ -19,6 +19,7 @@ LOAD_LIMITS = Limits("loading the model's tokenizer", 20.0, 256 << 20)
 LOAD_MEMORY_BYTES_PER_FILE_BYTE = 48  # In addition to `LOAD_LIMITS.memory_bytes`.
 RENDER_LIMITS = Limits("the model's chat template", 1.0, 256 << 20)
 ENCODE_LIMITS = Limits("tokenizing the prompt", 5.0, 512 << 20)
+VALIDATION_LIMITS = Limits("the schema of a strict tool", 1.0, 256 << 20)
 MAX_REQUEST_TOKEN_COUNT = 1 << 21  # Of all prompts of a request. It exceeds the size of any body in bytes.
 
 
@@ -57,6 +58,10 @@ class IsolatedTokenizer(Vocabulary):
                 "the model's chat template does not write tool calls as JSON, alone or after a known tag, so "
                 "`tool_choice` cannot be 'auto'; use 'required', a function's name or 'none'"
             )
+
+    async def run_validation(self, account_id: str, function: Callable[..., bool], *arguments: object) -> bool:
+        """Run `function`, which ignores its first parameter, within VALIDATION_LIMITS."""
+        return await self._pool.run_function(account_id, VALIDATION_LIMITS, function, *arguments)
 
     async def encode_texts(
         self, account_id: str, texts: Sequence[str], add_special_tokens: bool, context_length: int

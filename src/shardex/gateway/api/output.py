@@ -11,7 +11,8 @@ from shardex.gateway.api.tool_calls import START_TAGS, ToolCallParser
 from shardex.gateway.request import GenerationRequest
 from shardex.ledger.records import RequestRecord
 from shardex.model.detokenizer import Detokenizer
-from shardex.model.vocabulary import Vocabulary
+from shardex.model.isolated_tokenizer import IsolatedTokenizer
+from shardex.model.tool_arguments import matches_schema
 
 MAX_PART_TOKEN_COUNT = 32  # Whose log probabilities are encoded in one iteration of the event loop.
 
@@ -21,7 +22,7 @@ class OutputBuffer:
         self,
         parameters: Parameters,
         request: GenerationRequest,
-        tokenizer: Vocabulary,
+        tokenizer: IsolatedTokenizer,
         encoder: ResponseEncoder,
         choice_index: int,
         echo_text: str = "",
@@ -30,6 +31,7 @@ class OutputBuffer:
         self.error: Exception | None = None  # Of the tokenizer; `end_output` raises it.
         self._parameters = parameters
         self._request = request
+        self._tokenizer = tokenizer
         self._encoder = encoder
         self._choice_index = choice_index
         eos_token_ids = (*request.manifest.content.eos_token_ids, tokenizer.eos_token_id)
@@ -91,18 +93,29 @@ class OutputBuffer:
         start, self._taken_count = self._taken_count, len(self.token_ids)
         return self._encoder.take_opening() + self._encode_events(start, self._taken_count)
 
-    def end_output(self) -> None:
+    async def end_output(self) -> None:
         """Decode the rest of the output. A failure here precedes the record, and so costs nothing."""
         if self.error:
             raise self.error
         text = self._detokenizer.flush_text()
         reason = "stop" if self._has_stop_token or self._detokenizer.is_stopped else "length"
         text, calls = self._tool_call_parser.finish_reply(text) if self._tool_call_parser else (text, [])
+        if self._tool_call_parser and not await self._follow_strict_schemas(calls):
+            text, calls = self._tool_call_parser.unparsed_text, []
         if calls and reason == "stop":
             reason = "tool_calls"
         if self._parameters.parallel_tool_calls is False:
             calls = calls[:1]
         self._last_text, self._finish_reason, self._calls = text, reason, calls
+
+    async def _follow_strict_schemas(self, calls: list[dict[str, Any]]) -> bool:
+        schemas, account_id = self._parameters.get_strict_schemas(), self._request.account_id
+        for function in (call["function"] for call in calls):
+            if (schema := schemas.get(function["name"])) and not await self._tokenizer.run_validation(
+                account_id, matches_schema, function["arguments"], schema
+            ):
+                return False
+        return True
 
     async def finish_output(self, record: RequestRecord) -> bytes:
         """Return what is left to send, after `end_output`."""

@@ -144,10 +144,6 @@ class Parameters(Struct, forbid_unknown_fields=True, kw_only=True):
             if self.is_constrained and "parameters" not in tool["function"]:
                 for name in _SCHEMA_KEYS & {*tool, *tool["function"]}:
                     raise ValueError(f"a tool has its schema in `{name}`; expected it in `function.parameters`")
-            if tool["function"].get("strict") and self.tool_choice != "none" and not self.is_constrained:
-                raise ValueError(
-                    "`function.strict` is not supported with `tool_choice` 'auto'; omit it, or require a call"
-                )
         if self.tools and not isinstance(self, ChatParameters):
             raise ValueError("`tools` requires /v1/chat/completions")
         if self._is_tool_call_required and not self.get_callable_tool_names():
@@ -193,6 +189,12 @@ class Parameters(Struct, forbid_unknown_fields=True, kw_only=True):
         if isinstance(self.tool_choice, NamedToolChoice):
             return [name for name in names if name == self.tool_choice.function.name]
         return names
+
+    def get_strict_schemas(self) -> dict[str, Any]:
+        """Return the schema of each strict tool whose calls no grammar enforces, by name."""
+        functions = [] if self.is_constrained else [tool["function"] for tool in self.tools or ()]
+        no_arguments = {"additionalProperties": False}
+        return {each["name"]: each.get("parameters") or no_arguments for each in functions if each.get("strict")}
 
     def create_grammar(self) -> str:
         """Return the grammar of a request that `is_constrained`."""

@@ -66,9 +66,9 @@ class ChoiceSink:
         if self._stream and kept_count:
             self.output.take_events()  # The client has them already.
 
-    def end_output(self) -> None:
+    async def end_output(self) -> None:
         output = self.output
-        output.end_output()
+        await output.end_output()
         if self._stream and output.is_withholding:  # Like any other streamed output, it is sent and then charged.
             on_sent = functools.partial(self._count_sent_event, len(output.token_ids), False)
             self._stream.send_event(output.take_withheld_event(), on_sent)

@@ -42,6 +42,7 @@ class ToolCallParser:
         self._has_content = False
         self._hidden_tag_indexes: list[int] = []  # In `_withheld_text`.
         self.is_in_call = False
+        self.unparsed_text = ""  # After `finish_reply`: the remaining content if the calls are not accepted.
 
     def begin_call(self) -> None:
         """Report one of START_TAGS that is a special token, and so is missing from the text."""
@@ -66,6 +67,7 @@ class ToolCallParser:
         """Return the remaining content, and the calls in OpenAI's format."""
         content = self.filter_text(last_text)
         text = self._withheld_text
+        self.unparsed_text = content + text
         indexes = [0, *self._hidden_tag_indexes, len(text)]
         first_part, *parts = (text[start:stop] for start, stop in itertools.pairwise(indexes))
         tagged_parts = (_START_TAG + part if part.lstrip().startswith(("{", "[")) else part for part in parts)
@@ -74,7 +76,7 @@ class ToolCallParser:
         except (ValueError, RecursionError):
             calls = []
         if not calls:
-            return content + self._withheld_text, []
+            return self.unparsed_text, []
         return content + (later_content if self._has_content else later_content.lstrip()), calls
 
     def _split_reply(self, text: str) -> tuple[list[dict[str, Any]], str]:

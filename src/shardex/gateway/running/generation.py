@@ -86,7 +86,7 @@ class Generation:
         try:
             try:
                 await self._run_attempts(billing)
-                sink.end_output()
+                await sink.end_output()
             except ShardexError:
                 if not sink.is_buffered:
                     await self._wait_for_sink(billing, release_capacity)
