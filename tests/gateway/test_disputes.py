@@ -73,6 +73,20 @@ async def test_members_of_a_matching_span_are_witnessed_and_drawn_more_often_for
 
 
 @simulate
+async def test_restarted_gateway_witnesses_the_jobs_that_no_gateway_has_witnessed_yet(harness, gateway):
+    harness.withhold_edge(2)
+    await gateway.run_request("b")
+    await asyncio.sleep(MIN_WITNESS_DURATION_S + 30)
+    for _ in range(WITNESSED_JOB_COUNT):
+        gateway.members[1].start_job()
+    await asyncio.sleep(3)
+    gateway.kill()
+    gateway = await harness.start_gateway()
+    await asyncio.sleep(3)
+    assert [member.witnessed_job_count for member in gateway.members] == [0, 0, WITNESSED_JOB_COUNT, 0]
+
+
+@simulate
 async def test_span_without_a_verdict_is_not_paid_until_its_edge_arrives(harness, gateway):
     harness.judges.judge_span = mock.AsyncMock(return_value=Verdict(False, True, 1.0, "ill-conditioned"))
     harness.withhold_edge(2)

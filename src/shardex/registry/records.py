@@ -121,6 +121,7 @@ class WitnessRecord(Struct, frozen=True):
 
     duration_s: float
     ends_at_s: float
+    needs_jobs: bool = False  # No gateway has witnessed WITNESSED_JOB_COUNT jobs since the period began.
 
 
 class DemandRecord(Struct, frozen=True):

@@ -2,6 +2,8 @@
 
 import time
 
+from msgspec.structs import replace
+
 from shardex.errors import NotFoundError
 from shardex.ledger.accounts import DisputedJob
 from shardex.registry.records import DisputeRecord, SuspensionRecord, WitnessRecord
@@ -100,8 +102,14 @@ def compute_witness_period(previous: WitnessRecord | None, now_s: float) -> Witn
             return None
         decayed_s = previous.duration_s * 0.5 ** ((now_s - previous.ends_at_s) / WITNESS_HALF_LIFE_S)
         duration_s = min(MAX_WITNESS_DURATION_S, max(duration_s, 2 * decayed_s))
-    return WitnessRecord(duration_s, now_s + duration_s)
+    return WitnessRecord(duration_s, now_s + duration_s, needs_jobs=True)
 
 
 async def start_witness_period(registry: Registry, member_id: str) -> None:
     await registry.witness_periods.update(member_id, lambda previous: compute_witness_period(previous, time.time()))
+
+
+async def record_witnessed_jobs(registry: Registry, member_id: str, period: WitnessRecord) -> None:
+    await registry.witness_periods.update(
+        member_id, lambda row: replace(period, needs_jobs=False) if row == period else None
+    )

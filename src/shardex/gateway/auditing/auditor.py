@@ -36,6 +36,7 @@ from shardex.gateway.running.pricing import compute_screen_credit
 from shardex.ledger.batch import CheckId, OpenCheck, get_job_check_id
 from shardex.ledger.records import Disposition, JobRecord, Outcome
 from shardex.node.runtime import Node
+from shardex.registry.suspensions import record_witnessed_jobs
 from shardex.tasks import retry_until_available, run_periodically, run_together, start_task
 from shardex.transport.messages import NodeAddress
 from shardex.transport.pool import ConnectionPool
@@ -113,6 +114,7 @@ class Auditor:
             self._relay.run(),
             run_periodically(self._epochs.update, UPDATE_INTERVAL_S),
             run_periodically(self._share_overdue_checks, REPORT_INTERVAL_S),
+            run_periodically(self._record_witnessed_jobs, UPDATE_INTERVAL_S),
             run_periodically(self._stakes.send_report, REPORT_INTERVAL_S),
             run_periodically(self._releases.send_due, UPDATE_INTERVAL_S),
             run_periodically(self._releases.send_expiry_when_due, UPDATE_INTERVAL_S),
@@ -262,6 +264,13 @@ class Auditor:
 
     def expedite_checks(self, manifest_id: str) -> None:
         self._batches.start_now(manifest_id)
+
+    async def _record_witnessed_jobs(self) -> None:
+        """Otherwise each start of a gateway would witness the jobs of every earlier period again."""
+        rows = self._node.registry.witness_periods.rows
+        for member_id in [member_id for member_id, period in rows.items() if period.needs_jobs]:
+            if (period := rows.get(member_id)) and not self._directory.get_member(member_id).witnessed_job_count:
+                await record_witnessed_jobs(self._node.registry, member_id, period)
 
     async def _share_overdue_checks(self) -> None:
         now_s = get_monotonic_s()

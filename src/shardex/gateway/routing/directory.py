@@ -187,7 +187,7 @@ class Directory:
 
     def _apply_witness_period(self, member_id: str, period: WitnessRecord | None) -> None:
         member = self.get_member(member_id)
-        if period and period.ends_at_s > max(member.witnessed_until_s, time.time()):
+        if period and period.needs_jobs and period.ends_at_s != member.witnessed_until_s:
             member.witnessed_job_count = WITNESSED_JOB_COUNT  # The period may hold too few jobs for P4.
         member.witnessed_until_s = period.ends_at_s if period else 0.0
 
