@@ -232,6 +232,20 @@ async def test_watch_of_a_stopped_node_backs_off_and_keeps_reporting_its_failure
     assert 20 <= channel.stream_stream.return_value.call_count <= 30
 
 
+async def test_export_repeats_a_pair_that_an_election_interrupted(etcd_store, tmp_path, monkeypatch):
+    await etcd_store.transact({}, {"key": b""})
+    download, errors = etcd.download_confirmed_database, ["leader changed"]
+
+    def download_without_node_0(channels, *arguments):
+        if etcd_store._channels[0] in channels or (errors and errors.pop()):
+            raise grpc.aio.AioRpcError(grpc.StatusCode.UNAVAILABLE, None, None, "injected")
+        return download(channels, *arguments)
+
+    monkeypatch.setattr(etcd, "download_confirmed_database", download_without_node_0)
+    async with etcd_store.export_entries(tmp_path) as export:
+        assert list(dict(export.entries)) == ["key"]
+
+
 async def test_late_copy_of_a_finished_transaction_has_no_effect(etcd_store, monkeypatch):
     call_node, calls = EtcdStore._call_node, []
 

@@ -9,6 +9,7 @@ only once two nodes agree.
 """
 
 import asyncio
+import collections
 import contextlib
 import itertools
 import logging
@@ -136,11 +137,14 @@ class EtcdStore:
     @contextlib.asynccontextmanager
     async def export_entries(self, scratch_directory: Path) -> AsyncIterator[Export]:
         # Compaction ends a revision after 5 s, and a response is limited to 2 GiB, so ranges cannot read a large store.
-        await self.read()  # Selects two nodes that answer, or the only voter.
-        groups = [tuple({self._preferred_index, self._confirming_index})]
-        groups += [pair for pair in itertools.combinations(range(len(self._channels)), 2) if {*pair} != {*groups[0]}]
+        pairs_of_nodes = list(itertools.combinations(range(len(self._channels)), 2))
+        attempt_counts: collections.Counter[tuple[int, ...]] = collections.Counter()
         failures = []
-        for indexes in groups:
+        for _ in range(2 * len(self._channels)):  # Each pair twice, because an election fails an intact pair too.
+            await self.read()  # Waits for a leader, and selects two nodes that answer, or the only voter.
+            answering_indexes = tuple(sorted({self._preferred_index, self._confirming_index}))
+            indexes = min([answering_indexes, *pairs_of_nodes], key=attempt_counts.__getitem__)
+            attempt_counts[indexes] += 1
             channels = [self._channels[index] for index in indexes]
             async with contextlib.AsyncExitStack() as resources:
                 try:
@@ -155,7 +159,9 @@ class EtcdStore:
                 pairs = (pair for pair in database.iterate_pairs() if pair.key >= b" ")
                 yield Export(database.revision, ((pair.key.decode(), _decode_entry(pair)) for pair in pairs))
                 return
-        raise UnavailableError(f"no two store nodes supplied equal, intact copies: {'; '.join(failures)}")
+        raise UnavailableError(
+            f"no two store nodes supplied equal, intact copies: {'; '.join(dict.fromkeys(failures))}"
+        )
 
     async def close(self) -> None:
         for channel in self._channels:
