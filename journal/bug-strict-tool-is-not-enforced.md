@@ -4,11 +4,11 @@
 
 **Cause.** Only a required call, or a reply with `response_format`, has a grammar.
 
-**Fix.** Otherwise a limited worker validates a strict tool's call before it is sent. A reply with an invalid call is content, like any
-other text that is not a valid call. The first fix refused `strict` with `auto`; a model-run test showed that this left the SDK's `parse()`
-no way to work, so it was replaced.
+**Fix.** Otherwise a limited worker validates a strict tool's call before it is sent. A reply whose call is not shown to be valid is
+content, like any other text that is no valid call. A malformed schema gets 400 before any work. Model-run tests broke two earlier fixes.
+Refusing `strict` with `auto` left the SDK's `parse()` no way to work. The first validation used binary floats and Python's `re`, which
+rejected valid calls, and its errors quoted the arguments of an unpaid answer.
 
-**Cost.** jsonschema is now a dependency. A schema that it cannot use, or not within 1 s, is an error after the generation. `format` is not
-validated.
+**Cost.** jsonschema and regex are now dependencies. `format` is not validated.
 
-**Test.** `test_strict_call_follows_its_schema` and the next test in `tests/api/test_chat_formats.py`.
+**Test.** `test_strict_call_follows_its_schema` and the next two tests in `tests/api/test_chat_formats.py`.

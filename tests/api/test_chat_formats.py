@@ -86,9 +86,27 @@ async def test_strict_call_follows_its_schema(install_template, gateway, client,
     assert "".join(message.get("content") or "" for message in messages) == ("" if is_valid else reply)
 
 
-@pytest.mark.parametrize("schema", [{"$ref": "file:///schema.json"}, {"pattern": "^(a+)+$"}])
-async def test_unusable_schema_of_a_strict_tool_is_an_error(install_template, gateway, client, schema):
+@pytest.mark.parametrize(
+    ("schema", "value", "expected_reason"),
+    [
+        ({"multipleOf": 0.01}, "19.99", "tool_calls"),
+        ({"multipleOf": 0.01}, "19.999", "stop"),
+        ({"type": "integer"}, "2.0", "tool_calls"),
+        ({"pattern": r"^(?<name>\p{L}+)$"}, '"ba"', "tool_calls"),
+        ({"pattern": r"^(?<name>\p{L}+)$"}, '"b4"', "stop"),
+        ({"$ref": "file:///schema.json"}, "1", "stop"),
+        ({"patternProperties": {"^(a+)+$": {}}}, f'{{"{"a" * 40}b": 1}}', "stop"),
+    ],
+)
+async def test_strict_validation_never_fails(install_template, gateway, client, schema, value, expected_reason):
     native = await install_template("{{ call.function | tojson }}")
-    gateway.engine.scripts = [[*native.encode(f'{{"name": "add", "arguments": {{"x": "{"a" * 40}b"}}}}').ids, 2]]
-    with pytest.raises(ApiError, match=r"schema of a strict tool.*400"):
-        await client.post_json(PATH, create_strict_body({"properties": {"x": schema}}))
+    gateway.engine.scripts = [[*native.encode(f'{{"name": "add", "arguments": {{"x": {value}}}}}').ids, 2]]
+    response = await client.post_json(PATH, create_strict_body({"properties": {"x": schema}}))
+    assert response["choices"][0]["finish_reason"] == expected_reason
+
+
+async def test_malformed_schema_of_a_strict_tool_is_refused_before_any_work(install_template, gateway, client):
+    await install_template("{{ call.function | tojson }}")
+    with pytest.raises(ApiError, match=r"(?s)schema of a strict tool.*400"):
+        await client.post_json(PATH, create_strict_body({"type": "dict"}))
+    assert not gateway.engine.requests

@@ -6,6 +6,7 @@ import os
 import re
 from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
+from typing import Any
 
 from shardex.errors import InvalidInputError
 from shardex.model.generation_config import SamplingDefaults
@@ -59,7 +60,7 @@ class IsolatedTokenizer(Vocabulary):
                 "`tool_choice` cannot be 'auto'; use 'required', a function's name or 'none'"
             )
 
-    async def run_validation(self, account_id: str, function: Callable[..., bool], *arguments: object) -> bool:
+    async def run_validation(self, account_id: str, function: Callable[..., Any], *arguments: object) -> Any:
         """Run `function`, which ignores its first parameter, within VALIDATION_LIMITS."""
         return await self._pool.run_function(account_id, VALIDATION_LIMITS, function, *arguments)
 

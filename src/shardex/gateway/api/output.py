@@ -4,6 +4,7 @@ from typing import Any
 
 import msgspec
 
+from shardex.errors import InvalidInputError
 from shardex.gateway.api.logprobs import LogprobEncoder
 from shardex.gateway.api.parameters import ChatParameters, Parameters
 from shardex.gateway.api.responses import ResponseEncoder
@@ -110,11 +111,14 @@ class OutputBuffer:
 
     async def _follow_strict_schemas(self, calls: list[dict[str, Any]]) -> bool:
         schemas, account_id = self._parameters.get_strict_schemas(), self._request.account_id
-        for function in (call["function"] for call in calls):
-            if (schema := schemas.get(function["name"])) and not await self._tokenizer.run_validation(
-                account_id, matches_schema, function["arguments"], schema
-            ):
-                return False
+        try:
+            for function in (call["function"] for call in calls):
+                if (schema := schemas.get(function["name"])) and not await self._tokenizer.run_validation(
+                    account_id, matches_schema, function["arguments"], schema
+                ):
+                    return False
+        except InvalidInputError:  # The client chose the schema, so an error would give it the members' work for free.
+            return False
         return True
 
     async def finish_output(self, record: RequestRecord) -> bytes:
