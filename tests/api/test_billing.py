@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import copy
 import json
 import socket
 import ssl
@@ -16,6 +17,7 @@ from shardex.cluster.api_client import ApiClient
 from shardex.errors import InsufficientCreditError, InvalidInputError, LeaseExpiredError, RevokedError, UnavailableError
 from shardex.gateway.api import delivery_reports, server
 from shardex.gateway.api.batch import MAX_RUNNING_CHOICE_COUNT
+from shardex.gateway.api.streaming import EventStream
 from shardex.gateway.committed import CommittedAttempt
 from shardex.gateway.engine import LEDGER_TIMEOUT_S, MAX_FULLY_VERIFIED_REQUEST_COUNT, Engine
 from shardex.gateway.running.policy import INTERIM_RECORD_INTERVAL_S
@@ -70,7 +72,7 @@ class Exchange:
         self.attempts, self.final_records = [], []
         self.pending_commit_count = 0
         self.connection = socket.socket()
-        self.server_resources = contextlib.AsyncExitStack()
+        self.server_resources = contextlib.AsyncExitStack()  # Those of the serving gateway.
 
     def create_engine(self, node):
         self.config = node.config  # Of the gateway that the client connects to.
@@ -149,8 +151,8 @@ async def exchange(registry, packed_model, certificate_file, uses_tls, is_forwar
     exchange, settings = Exchange(), {"api_certificate_file": certificate_file} if uses_tls else {}
     async with start_gateway(registry, packed_model) as gateway, ApiClient([gateway.url], API_KEYS["admin"]) as admin:
         await admin.post_json("/v1/grants", {"account_id": "alice", "credit": 10**9, "grant_id": "grant"})
-    async with exchange.server_resources as resources:
-        gateway = await resources.enter_async_context(
+    async with exchange.server_resources, contextlib.AsyncExitStack() as resources:
+        gateway = await exchange.server_resources.enter_async_context(
             start_gateway(registry, packed_model, exchange.create_engine, **settings)
         )
         if is_forwarded:
@@ -397,6 +399,69 @@ async def test_forwarder_relays_no_token_after_its_lease(exchange):
     response = await exchange.read_response()
     assert b"acknowledged no delivery report" in response
     assert count_tokens(response) == await exchange.wait_for_paid_count() == 1
+
+
+async def fill_forwarded_stream(exchange):
+    """Return the forwarding gateway's delivery, once it holds tokens that the client's socket does not accept."""
+    with mock.patch.object(
+        EventStream, "_wait_for_socket", autospec=True, side_effect=EventStream._wait_for_socket
+    ) as wait:
+        (await exchange.start_stream()).emit_tokens(TOKEN_COUNT - 1)
+        await wait_until(lambda: any(not call.args[0]._remote for call in wait.call_args_list))
+    (delivery,) = exchange.forwarder.api._forwarder._reporter._open_deliveries
+    return delivery
+
+
+@pytest.mark.parametrize("is_forwarded", [True])
+@pytest.mark.parametrize("uses_tls", [False, True])
+async def test_forwarder_relays_no_token_after_the_serving_gateway_stops(monkeypatch, exchange):
+    monkeypatch.setattr(server, "DRAIN_TIMEOUT_S", 0)
+    await fill_forwarded_stream(exchange)
+    await exchange.server_resources.aclose()
+    paid_count = await exchange.wait_for_paid_count()
+    response = await exchange.read_response()
+    assert count_tokens(response) == paid_count < TOKEN_COUNT / 2
+    assert b"gateway is stopping" in response.split(b"\n\n")[-2]
+
+
+@pytest.mark.parametrize("is_forwarded", [True])
+@pytest.mark.parametrize("error", [RevokedError("untrusted"), LeaseExpiredError("untrusted")])
+async def test_forwarder_relays_no_token_of_an_untrusted_model(exchange, error):
+    await fill_forwarded_stream(exchange)
+    with mock.patch.object(exchange.forwarder.node.trust, "require", side_effect=error):
+        response = await exchange.read_response()
+    assert count_tokens(response) == await exchange.wait_for_paid_count() < TOKEN_COUNT / 2
+    assert b"untrusted" in response.split(b"\n\n")[-2]
+
+
+@pytest.mark.parametrize("is_forwarded", [True])
+async def test_forwarder_checks_the_manifest_that_the_serving_gateway_selected(exchange, packed_model):
+    forwarder, manifest_id = exchange.forwarder, packed_model.manifest.manifest_id
+    forward_request = forwarder.api._forwarder.forward_request
+    other_manifest = copy.copy(packed_model.manifest)
+    forwarder.api._forwarder.forward_request = lambda request, body, _, is_buffered: forward_request(
+        request, body, other_manifest, is_buffered
+    )
+    with mock.patch.object(forwarder.node.trust, "require") as require:
+        await exchange.start_stream()
+    assert require.call_args.args[0] is forwarder.node.registry.get_manifest(manifest_id)
+
+
+@pytest.mark.parametrize("is_forwarded", [True])
+async def test_forwarder_that_sends_no_reports_relays_every_charged_token(exchange):
+    with mock.patch.object(exchange.forwarder.api._forwarder._reporter._gateways, "connections", {}):
+        (await exchange.start_stream()).emit_tokens(TOKEN_COUNT - 1)
+    with mock.patch.object(exchange.forwarder.node.trust, "require", side_effect=RevokedError("untrusted")):
+        response = await exchange.read_response()
+    assert count_tokens(response) == await exchange.wait_for_paid_count() == TOKEN_COUNT
+
+
+@pytest.mark.parametrize("is_forwarded", [True])
+async def test_forwarder_drops_its_queued_tokens_after_its_lease(exchange):
+    delivery = await fill_forwarded_stream(exchange)
+    delivery.lease_expiry_s, sent_size_bytes = 0, delivery.sent_size_bytes
+    assert count_tokens(await exchange.read_response()) == await exchange.wait_for_paid_count()
+    assert delivery.sent_size_bytes == sent_size_bytes
 
 
 @pytest.mark.parametrize("is_forwarded", [True])

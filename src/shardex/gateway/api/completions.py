@@ -156,6 +156,8 @@ class CompletionRoutes:
             )
 
         stream = EventStream(request) if parameters.stream else None
+        if stream:
+            stream.set_manifest_id(manifest.manifest_id)
         if encoder.choice_count == 1:
             generation = self._generate_choice(create_completion(0), stream, None)
         else:

@@ -16,13 +16,14 @@ from shardex.errors import ShardexError, UnavailableError, VerificationError
 from shardex.node.runtime import Node
 from shardex.tasks import run_periodically, start_task
 from shardex.transport.connection import Connection
-from shardex.transport.messages import NodeAddress, Request
+from shardex.transport.messages import Message, NodeAddress, Request
 from shardex.transport.pool import ConnectionPool
 from shardex.trust.identity import Role, verify_signature
 
 logger = logging.getLogger(__name__)
 
 FORWARDED_HEADER = "Shardex-Forwarded"  # The gateway's ID, then a delivery ID and its signature if it will report.
+MANIFEST_HEADER = "Shardex-Manifest"  # Of a forwarded stream, since two gateways may resolve a name differently.
 REPORT_INTERVAL_S = 0.02  # The end of a forwarded stream waits for a report.
 REPORT_TIMEOUT_S = 2.0
 SWEEP_INTERVAL_S = 1.0
@@ -40,6 +41,12 @@ class ReportDeliveries(Request[None]):
     """Gateway to gateway. By delivery ID: the bytes of the body that were sent, and whether no more will be."""
 
     progress: dict[str, tuple[int, bool]]
+
+
+class EndDeliveryLeases(Message):
+    """Stopping gateway to forwarding gateway: the events of these streams that are relayed from now on are unpaid."""
+
+    delivery_ids: list[str]
 
 
 class RemoteDelivery:
@@ -98,9 +105,19 @@ class DeliveryReceiver:
 
     async def close(self) -> None:
         self._sweeper.cancel()
+        self._end_leases()
         await _wait_until_done(lambda: not any(each.callbacks for each in self._deliveries.values()))
         for delivery in self._deliveries.values():
             delivery.expire_callbacks()
+
+    def _end_leases(self) -> None:
+        delivery_ids = collections.defaultdict(list)  # By gateway ID.
+        for (gateway_id, delivery_id), delivery in self._deliveries.items():
+            if delivery.callbacks:
+                delivery_ids[gateway_id].append(delivery_id)
+        for connection in self._node.endpoint.connections:
+            if connection.peer_id in delivery_ids:
+                connection.send(EndDeliveryLeases(delivery_ids[connection.peer_id]))
 
     def _verify_header(self, header: str) -> tuple[str, str] | None:
         try:
@@ -135,9 +152,12 @@ class ReportedDelivery:
     lease_expiry_s: float = math.inf
     sent_size_bytes: int = 0
     is_ended: bool = False
+    is_server_stopping: bool = False
 
     def require_lease(self) -> None:
         """Raise UnavailableError if the serving gateway may no longer charge for the events that are relayed."""
+        if self.is_server_stopping:
+            raise UnavailableError("the serving gateway is stopping")
         if get_monotonic_s() >= self.lease_expiry_s:
             raise UnavailableError(
                 f"the serving gateway has acknowledged no delivery report for {LEASE_DURATION_S:g} s"
@@ -155,6 +175,7 @@ class DeliveryReporter:
         self._open_deliveries: set[ReportedDelivery] = set()
         self._changes: dict[str, dict[ReportedDelivery, None]] = {}  # By the ID of each gateway that has a sender task.
         self._heartbeats = start_task(run_periodically(self._repeat_reports, HEARTBEAT_INTERVAL_S))
+        node.endpoint.on_message(EndDeliveryLeases, self._end_leases, Role.GATEWAY)
 
     def set_gateways(self, addresses: list[NodeAddress]) -> None:
         if not self._heartbeats.cancelling():
@@ -185,6 +206,11 @@ class DeliveryReporter:
         for changes in self._changes.values():
             changes.clear()
         self._gateways.close()
+
+    def _end_leases(self, _: Connection, message: EndDeliveryLeases) -> None:
+        delivery_ids = set(message.delivery_ids)
+        for delivery in self._open_deliveries:
+            delivery.is_server_stopping |= delivery.delivery_id in delivery_ids
 
     def _add_change(self, gateway_id: str, delivery: ReportedDelivery) -> None:
         if gateway_id not in self._changes:

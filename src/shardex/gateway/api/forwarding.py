@@ -11,9 +11,9 @@ from collections.abc import AsyncIterator
 import aiohttp
 from aiohttp import web
 
-from shardex.errors import UnavailableError
+from shardex.errors import ShardexError, UnavailableError
 from shardex.gateway.api.delivery import is_connection_open
-from shardex.gateway.api.delivery_reports import FORWARDED_HEADER, DeliveryReporter, ReportedDelivery
+from shardex.gateway.api.delivery_reports import FORWARDED_HEADER, MANIFEST_HEADER, DeliveryReporter, ReportedDelivery
 from shardex.gateway.api.responses import REQUEST_ID_HEADER, REQUEST_ID_KEY, STREAM_HEADERS
 from shardex.gateway.api.streaming import POLL_INTERVAL_BYTES, EventStream
 from shardex.gateway.api.target_health import TargetHealth
@@ -72,7 +72,7 @@ class Forwarder:
                         continue
                 self.forwarded_count += 1
                 async with upstream:
-                    return await self._relay_response(request, url, upstream, delivery, is_buffered)
+                    return await self._relay_response(request, url, upstream, delivery, manifest, is_buffered)
         return None
 
     def abort_requests(self, error: UnavailableError) -> None:
@@ -121,6 +121,7 @@ class Forwarder:
         url: str,
         upstream: aiohttp.ClientResponse,
         delivery: ReportedDelivery,
+        manifest: VerifiedManifest,
         is_buffered: bool,
     ) -> web.StreamResponse:
         request[REQUEST_ID_KEY] = upstream.headers.get(REQUEST_ID_HEADER, request[REQUEST_ID_KEY])
@@ -130,7 +131,14 @@ class Forwarder:
             delivery.add_sent_bytes(len(body) * is_connection_open(request))
             headers = {key: upstream.headers[key] for key in ("Content-Type", "Retry-After") if key in upstream.headers}
             return web.Response(status=upstream.status, body=body, headers=headers)
-        stream = EventStream(request)
+        served_manifest = self._node.registry.get_manifest(upstream.headers.get(MANIFEST_HEADER, "")) or manifest
+
+        def require_sendable() -> None:
+            if delivery.delivery_id:  # Without reports, every token that this gateway has received is charged.
+                self._node.trust.require(served_manifest)
+                delivery.require_lease()
+
+        stream = EventStream(request, require_sendable)
 
         async def relay_events() -> bytes:
             try:
@@ -140,10 +148,10 @@ class Forwarder:
                             delivery.add_sent_bytes(len(events) * is_connection_open(request))
                             stream.send_event(events)
                         else:
-                            delivery.require_lease()
+                            require_sendable()
                             stream.send_event(events, functools.partial(delivery.add_sent_bytes, len(events)))
                             await stream.is_flushed.wait()
-            except UnavailableError as error:
+            except ShardexError as error:
                 stream.abort(error)
             return b""
 

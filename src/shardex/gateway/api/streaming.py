@@ -14,7 +14,7 @@ from aiohttp.http import StreamWriter
 
 from shardex.errors import ShardexError, UnavailableError
 from shardex.gateway.api.connections import get_descriptor
-from shardex.gateway.api.delivery_reports import REMOTE_DELIVERY_KEY
+from shardex.gateway.api.delivery_reports import MANIFEST_HEADER, REMOTE_DELIVERY_KEY
 from shardex.gateway.api.errors import encode_error
 from shardex.gateway.api.large_bodies import SEND_TIMEOUT_S, write_last_bytes
 from shardex.gateway.api.responses import REQUEST_ID_KEY, EventStreamResponse, frame_event
@@ -51,12 +51,14 @@ class EventStream:
     """One streamed response. A token counts as sent, and so is charged, when its event is written to the socket.
 
     That of a forwarded request is the socket of the forwarding gateway's client.
+    `require_sendable` may raise ShardexError just before a queued token is written, which aborts the stream.
     """
 
-    def __init__(self, request: web.Request) -> None:
+    def __init__(self, request: web.Request, require_sendable: Callable[[], None] = lambda: None) -> None:
         self.is_flushed = asyncio.Event()  # Set while no event is queued.
         self.is_flushed.set()
         self._request = request
+        self._require_sendable = require_sendable
         self._transport = request.transport
         self._response = EventStreamResponse()
         self._is_chunked = request.version >= HttpVersion11
@@ -101,6 +103,11 @@ class EventStream:
             timer.cancel()
             task.cancel()
         return response
+
+    def set_manifest_id(self, manifest_id: str) -> None:
+        """Tell a forwarding gateway which manifest's revocation ends this stream."""
+        if self._remote:
+            self._response.headers[MANIFEST_HEADER] = manifest_id
 
     def get_size_bytes(self) -> int:
         """Return the size of the written and queued events."""
@@ -160,6 +167,12 @@ class EventStream:
             await self._wakeup.wait()
         elif self._unpolled_size_bytes < POLL_INTERVAL_BYTES or self._poll_socket():
             event, on_sent = self._queue.popleft()
+            try:
+                if on_sent:
+                    self._require_sendable()
+            except ShardexError as error:
+                self.abort(error)
+                return
             self._unpolled_size_bytes += len(event)
             self._record_write(event, on_sent)
             await cast(StreamWriter, self._request.writer).write(event, drain=False)

@@ -1,0 +1,21 @@
+# A stopping gateway gave away a forwarded stream's buffered tokens
+
+**Found by** a model-run test of recent fixes. A client paused a forwarded stream, the serving gateway got SIGTERM, and the client read on.
+It received 1,500 tokens and paid for 182.
+
+**Cause.** [Unreported tokens had become free](bug-unreported-forwarded-tokens-are-charged.md), which is safe only after the forwarding gateway's lease
+of 15 s. A stopping gateway wrote its last records 1 s after its drain, while that lease was valid. The lease was also checked only when events
+were queued, so up to 8 KiB that waited for a slow client could be sent after it.
+
+**Fix.** The stopping gateway sends `EndDeliveryLeases` before it waits for the last reports. The forwarding gateway checks the lease
+just before each write, drops the remaining tokens, and ends the stream with an error.
+
+**Rejected.** Charging for the unreported tokens: the client may never read them. Waiting for the lease to expire: reports renew it, and
+refusing them would add 15 s to a stop.
+
+**Cost.** A new message. As on a stream that is not forwarded, members are not paid for the dropped tokens.
+
+**Remainder.** If the message is lost, or the serving gateway [crashes](bug-gateway-crash-mid-stream.md), buffered tokens are relayed unpaid until the lease expires.
+
+**Tests.** `test_forwarder_relays_no_token_after_the_serving_gateway_stops` and `test_forwarder_drops_its_queued_tokens_after_its_lease` in
+`tests/api/test_billing.py`. On real processes, the client received and paid for 217 tokens.
