@@ -20,6 +20,7 @@ from shardex.gateway.auditing.screens import Screen
 from shardex.ledger.batch import OpenCheck
 from shardex.ledger.receipt import SignedReceipt, compute_digest
 from shardex.ledger.records import Disposition, Outcome
+from shardex.node.metrics import NodeMetrics
 from shardex.registry.suspensions import SUSPENSION_DURATION_S, lift_suspension
 from tests.gateway.audit_harness import MEMBER_IDS, simulate
 from tests.gateway.test_checks import ADOPTION_DELAY_S, RELEASE_TIMEOUT_S, suspend_pair
@@ -323,3 +324,81 @@ async def test_suspension_that_returns_to_the_gateway_of_its_running_job_keeps_a
     await restart_gateway(harness)
     await asyncio.sleep(20)
     assert (await harness.list_unresolved_ids(), await harness.list_ids("convictions")) == ([], ["b"])
+
+
+async def return_remainder(harness, gateway):
+    """Return a running request, and the ID of a remainder of its job that `gateway` has adopted back."""
+    adopter = await harness.start_gateway("adopter")
+    await harness.register_gateways()
+    harness.members[1].is_wrong = True
+    harness.withhold_edge(2)
+    request = await gateway.open_request()
+    await request.commit_record(10, "b", is_running=True)
+    gateway.store.is_partitioned = True
+    await asyncio.sleep(ADOPTION_DELAY_S + 8)
+    adopter.kill()
+    gateway.store.is_partitioned = False
+    await asyncio.sleep(2 * ADOPTION_DELAY_S)
+    check_id = (request.ticket.ticket_id, 1, "b")
+    assert not gateway.writer.get_open_check(check_id).job.disposition.opens_check
+    return request, check_id
+
+
+async def assert_final_check_survives_a_crash(harness, gateway):
+    await asyncio.sleep(2)
+    assert await harness.count_held_checks() == [0, 1, 0, 0]
+    gateway.kill()
+    harness.verdict_delay_s = 0.05
+    for member in harness.members:
+        member.withheld_indices = set()
+    await restart_gateway(harness)
+    await asyncio.sleep(20)
+    assert await harness.list_ids("convictions") == ["b"]
+
+
+@simulate
+async def test_remainder_that_ends_during_the_final_commit_does_not_close_the_final_check(harness, gateway):
+    request, check_id = await return_remainder(harness, gateway)
+    harness.verdict_delay_s, gateway.store.write_delay_s = 10_000, 3.0
+    commit_task = asyncio.create_task(request.commit_record(30, "b"))
+    await wait_until(lambda: (commit := gateway.writer._unfinished_commit) and commit[0].requests, 30)
+    for member_id in "bc":
+        await lift_suspension(harness.registry, member_id)
+    await wait_until(lambda: check_id not in gateway.auditor._checks)
+    assert not commit_task.done()
+    gateway.store.write_delay_s = 0.0
+    await commit_task
+    await assert_final_check_survives_a_crash(harness, gateway)
+
+
+@simulate
+async def test_remainder_that_ends_before_the_final_check_starts_does_not_close_it(harness, gateway):
+    request, check_id = await return_remainder(harness, gateway)
+    harness.verdict_delay_s = 10_000
+    with mock.patch.object(gateway.auditor, "start_checks"):  # It waits until a buffered answer is sent.
+        await request.commit_record(30, "b")
+    for member_id in "bc":
+        await lift_suspension(harness.registry, member_id)
+    await asyncio.sleep(3)
+    assert check_id not in gateway.auditor._checks
+    await assert_final_check_survives_a_crash(harness, gateway)
+
+
+@simulate
+async def test_metrics_export_the_excuses_by_cause(harness, gateway):
+    metrics = gateway.auditor._node.metrics = NodeMetrics()
+    gateway.auditor.add_metrics()
+    harness.verdict_delay_s = 5
+    await gateway.run_request("bc")
+    await asyncio.sleep(1)
+    harness.is_revoked = True
+    await asyncio.sleep(15)
+    families = [each for each in metrics.collect() if each.name.startswith("shardex_excuses_")]
+    assert {each.type for each in families} == {"counter"}
+    assert {sample.name: sample.value for each in families for sample in each.samples} == {
+        "shardex_excuses_lost_edge_total": 0,
+        "shardex_excuses_revoked_model_total": 2,
+        "shardex_excuses_convicted_member_total": 0,
+        "shardex_excuses_explained_span_total": 0,
+        "shardex_excuses_lifted_suspension_total": 0,
+    }

@@ -348,7 +348,15 @@ class LedgerWriter:
             # A remainder that ended during the commit needs the resolution once more.
             if check_id in self._retained_ids or check_id not in self._appender.open_checks.entries:
                 del self._resolutions[check_id]
+        self._drop_replaced_resolutions(batch)
         self._complete_requests(batch, self._appender.revision)
+
+    def _drop_replaced_resolutions(self, batch: Batch) -> None:
+        """The end of a remainder must not close the check that a record in `batch` has opened with the same ID."""
+        for request in batch.requests if self._resolutions else ():
+            for check_id in (get_job_check_id(job) for job in request.jobs if job.was_running):
+                if (check := self.get_open_check(check_id)) and check.job.disposition.opens_check:
+                    self._resolutions.pop(check_id, None)
 
     def _complete_requests(self, batch: Batch, revision: int) -> None:
         for request_id in (*batch.sent_request_ids, *batch.orphaned_request_ids):

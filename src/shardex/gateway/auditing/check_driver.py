@@ -87,7 +87,7 @@ class CheckDriver:
                 self._watch = None
             await self._release_edges()
         if self.is_resolved:
-            self._checker.close_remainder(self._receipt)
+            self._checker.close_remainder(self._job)
         else:
             self._resolve_job(Outcome.EXCUSED, has_remainder=False)
 

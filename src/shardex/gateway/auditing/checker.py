@@ -121,8 +121,10 @@ class Checker:
         predecessors = self._get_open_check(job).predecessors
         return {index for index, member_id in predecessors if self._directory.get_member(member_id).is_convicted}
 
-    def close_remainder(self, receipt: Receipt) -> None:
-        self._writer.resolve(Resolution(*get_check_id(receipt), Outcome.EXCUSED))
+    def close_remainder(self, job: JobRecord) -> None:
+        """If `job` is running, its final check may have replaced the remainder, and not have started yet."""
+        if not job.is_running or self._get_open_check(job).job.is_running:
+            self._writer.resolve(Resolution(*get_check_id(job.signed_receipt.receipt), Outcome.EXCUSED))
 
     def _get_open_check(self, job: JobRecord) -> OpenCheck:
         """The writer lacks the check if it was fenced during the job's commit."""
