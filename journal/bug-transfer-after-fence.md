@@ -40,6 +40,15 @@ up to 8 s for credit that another gateway holds. That wait was kept. An honest a
 checkpoint, which takes 3 to 10 s when the settler fails over, and a shorter wait would end its streams with 402. Pausing a stream while its record
 waits was not tried.
 
+A model-run review asked whether a client alone can repeat the loss. It found two ways to avoid repayment, and both were kept:
+
+- An allowance that another gateway already holds stays spendable after a loan. A test confirms it: the treasury then carries the loan, and no more.
+  The requester could equally have spent that allowance before the fenced gateway resumed.
+- A limited key has its own account, so its debt never reaches its owner, who can delete the key and create another. This is from reading. Charging the
+  owner would let the key's holder spend more than the limit.
+
+Neither creates a loan. Only a record whose reservation a fence has taken borrows, so each loss needs another fence.
+
 **Tests.** `tests/accounting/test_fenced_gateway.py`, where an expected failure shows the remainder, and
 `test_stream_whose_credit_was_spent_elsewhere_ends_at_its_next_record` in `tests/api/test_billing.py`. The random schedules of
 `test_open_request_schedules.py` now require every account to pay exactly. The script on real processes passes: the requester pays 8,008,

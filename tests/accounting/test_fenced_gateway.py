@@ -97,6 +97,23 @@ async def test_reservation_elsewhere_does_not_make_the_treasury_pay_for_sent_tok
 
 
 @simulate
+async def test_allowance_that_is_spent_after_a_loan_adds_nothing_to_the_loan(cooperative):
+    fenced, adopter, reservation = await fence_gateway(cooperative)
+    other_reservation = await adopter.writer.reserve("requester", 1000)
+    fenced.store.is_partitioned = False
+    await fenced.writer.commit(create_record(fenced), reservation)
+    adopter.writer.release(other_reservation)
+    await adopter.commit_request([create_job("other", 1000)])
+    await asyncio.sleep(3)
+    for gateway in (fenced, adopter):
+        with pytest.raises(InsufficientCreditError):
+            await gateway.writer.reserve("requester", 1)
+    assert await get_balances(cooperative) == (0, -1500)
+    await grant_credit(cooperative.store, "requester", 530)
+    assert await get_balances(cooperative) == (30, -1530)
+
+
+@simulate
 async def test_conviction_cancels_the_debt_for_its_job(cooperative):
     await commit_sent_tokens(cooperative, 900)
     await cooperative.convictions.put("member", "reason")
