@@ -3,8 +3,6 @@
 import asyncio
 from unittest import mock
 
-import pytest
-
 from shardex.audit.policy import ExcuseCause
 from shardex.audit.rates import DISPUTED_MEMBER_RATE
 from shardex.audit.verdict import Verdict
@@ -183,25 +181,83 @@ async def test_dispute_follows_the_records_of_its_job(harness, gateway):
         assert await get_disputed_credits() == [record.jobs[1].credit]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="dispute-misses-fenced-records: it holds the credit at the adoption"
-)
-@simulate
-async def test_adopters_dispute_follows_the_later_records_of_a_fenced_gateway(harness, gateway):
+async def record_wrong_job(harness, gateway, **record_options):
+    """Return a request with a drawn, wrong job in a span whose inner edge is missing."""
     await harness.start_gateway("adopter")
     await harness.register_gateways()
     harness.members[1].is_wrong = True
     harness.withhold_edge(2)
     request = await gateway.open_request()
-    await request.commit_record(10, "b", is_running=True)
+    await request.commit_record(10, "b", **record_options)
+    return request
+
+
+async def fence_gateway(gateway):
     gateway.store.is_partitioned = True
     await asyncio.sleep(ADOPTION_DELAY_S)
     gateway.store.is_partitioned = False
-    record = await request.commit_record(30, "")
+
+
+async def assert_held_until_conviction(harness, credit):
+    """Assert that the dispute holds all of the job's `credit`, and that a conviction refunds it to the requester."""
     await asyncio.sleep(2 * SUSPENSION_DURATION_S)
     with mock.patch.object(accounts, "SETTLEMENT_AGE_S", 1):
         await asyncio.sleep(65)
-    if await harness.list_ids("disputes") != ["b", "c"]:
-        pytest.fail("the adopter did not dispute the job")
+    reader = harness.cooperative.reader
+    assert await harness.list_ids("disputes") == ["b", "c"]
+    members = await reader.list_members()
+    credits = [(members[each].pending_credit, members[each].settled_credit) for each in "abc"]
+    assert credits == [(0, credit), (credit, 0), (credit, 0)]
+    balance = await harness.cooperative.get_balance()
+    await harness.registry.convict("b", "another job", b"")
+    await asyncio.sleep(125)
+    assert await harness.cooperative.get_balance() == balance + credit
+    assert (await reader.list_members())["c"].settled_credit == credit
+    assert (await reader.check_conservation()).violations == []
+    assert (await reader._get_state()).state.adopted_tickets.entries == {}
+
+
+@simulate
+async def test_adopters_dispute_follows_the_later_records_of_a_fenced_gateway(harness, gateway):
+    request = await record_wrong_job(harness, gateway, is_running=True)
+    await fence_gateway(gateway)
+    record = await request.commit_record(30, "")
+    await assert_held_until_conviction(harness, record.jobs[1].credit)
+
+
+@simulate
+async def test_dispute_that_returns_to_the_fenced_gateway_follows_its_undrawn_records(harness, gateway):
+    request = await record_wrong_job(harness, gateway, is_running=True)
+    await fence_gateway(gateway)
+    await request.commit_record(20, "", is_running=True)
+    await asyncio.sleep(SUSPENSION_DURATION_S + 10)
+    harness.gateways["adopter"].kill()
+    await asyncio.sleep(2 * ADOPTION_DELAY_S)
+    record = await request.commit_record(30, "")
+    await assert_held_until_conviction(harness, record.jobs[1].credit)
+
+
+async def finalize_charge_after_fence(harness, gateway, is_sent):
+    request = await record_wrong_job(harness, gateway, is_delivered=False, is_interim=True)
+    future = asyncio.get_running_loop().create_future()
+    record = await request.billing.commit_record(10, is_interim=False, is_sent=future)
+    await fence_gateway(gateway)
+    future.set_result(is_sent)
+    return record.jobs[1].credit
+
+
+@simulate
+async def test_adopters_dispute_follows_a_charge_that_the_fenced_gateway_confirms(harness, gateway):
+    await assert_held_until_conviction(harness, await finalize_charge_after_fence(harness, gateway, True))
+
+
+@simulate
+async def test_adopters_dispute_holds_nothing_of_a_charge_that_the_fenced_gateway_reverses(harness, gateway):
+    await finalize_charge_after_fence(harness, gateway, False)
+    await asyncio.sleep(SUSPENSION_DURATION_S + 10)
+    credit = (await (await gateway.open_request()).commit_record(10, "")).jobs[1].credit
+    with mock.patch.object(accounts, "SETTLEMENT_AGE_S", 1):
+        await asyncio.sleep(65)
+    assert await harness.list_ids("disputes") == ["b", "c"]
     member = (await harness.cooperative.reader.list_members())["b"]
-    assert (member.pending_credit, member.settled_credit) == (record.jobs[1].credit, 0)
+    assert (member.pending_credit, member.settled_credit) == (0, credit)

@@ -12,6 +12,7 @@ import msgspec
 
 from shardex.accounting import layout
 from shardex.ledger.accounts import Account, Member
+from shardex.ledger.adopted_tickets import AdoptedTicket
 from shardex.ledger.encoding import decode_value, encode_value
 from shardex.ledger.provisional import ProvisionalCharge
 from shardex.ledger.state import LedgerState
@@ -25,6 +26,7 @@ CHECKPOINT_SELECTORS = (
     Selector(layout.ACCOUNTS_PREFIX, is_prefix=True),
     Selector(layout.MEMBERS_PREFIX, is_prefix=True),
     Selector(layout.PROVISIONAL_PREFIX, is_prefix=True),
+    Selector(layout.ADOPTED_TICKETS_KEY),
 )
 
 
@@ -38,6 +40,7 @@ def decode_state(snapshot: Snapshot) -> LedgerState:
         state.members.update(members)
     charges = layout.decode_entries(snapshot, layout.PROVISIONAL_PREFIX, dict[str, ProvisionalCharge])
     state.provisional_charges.update(charges)
+    state.adopted_tickets.entries = layout.decode_entry(snapshot, layout.ADOPTED_TICKETS_KEY, dict[str, AdoptedTicket])
     return state
 
 
@@ -101,6 +104,7 @@ def encode_state(state: LedgerState, settler_id: str, conviction_count: int) -> 
             partitions[layout.get_partition_key(prefix, row_id)][row_id] = row
     for writer_id, charges in state.provisional_charges.items():
         partitions[layout.PROVISIONAL_PREFIX + writer_id].update(charges)
+    partitions[layout.ADOPTED_TICKETS_KEY].update(state.adopted_tickets.entries)
     summary = layout.Summary(
         settler_id,
         state.revision,

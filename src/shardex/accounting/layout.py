@@ -28,6 +28,7 @@ SUMMARY_KEY = "ledger/summary"
 ACCOUNTS_PREFIX = "ledger/accounts/"  # + partition: Account by ID.
 MEMBERS_PREFIX = "ledger/members/"  # + partition: Member by ID.
 PROVISIONAL_PREFIX = "ledger/provisional/"  # + writer ID: ProvisionalCharge by request ID.
+ADOPTED_TICKETS_KEY = "ledger/adopted-tickets"  # AdoptedTicket by hex ticket ID.
 SUBSIDIZED_PREFIX = "ledger/subsidized/"  # + a request ID: it, and similar IDs, whose charges the treasury took over.
 PAYMENTS_PREFIX = "ledger/payments/"  # + partition and checkpoint revision: Payments by member ID, until compacted.
 PAYERS_PREFIX = "ledger/payers/"  # + partition and member ID: PayerTotals.

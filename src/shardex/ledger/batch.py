@@ -34,6 +34,7 @@ class OpenCheck(Struct, array_like=True, gc=False):
     record_revision: int = 0  # Of the job's record, also if it holds no credit; 0 in format version 2.
     predecessors: list[tuple[int, str]] = []  # Block index and ID of each member whose outputs the route inherited.
     provisional_request_id: str = ""  # Set until the job's charge is confirmed.
+    is_interim: bool = False  # The job's latest record is interim, so a later one may change its credit.
 
     def get_payer_id(self) -> str:
         """The treasury takes over a charge that is never confirmed."""
@@ -105,12 +106,14 @@ def get_job_check_id(job: JobRecord) -> CheckId:
 def _create_open_check(request: RequestRecord, job: JobRecord, job_revision: int) -> OpenCheck:
     receipts = (each.signed_receipt.receipt for each in request.jobs)
     route = [receipt for receipt in receipts if receipt.ticket_id == job.signed_receipt.receipt.ticket_id]
-    payer_id = TREASURY_ACCOUNT_ID if request.subsidized_job_count else request.account_id
+    payer_id = request.get_check_payer_id()
     predecessors = _list_predecessors(request, route) if route[0].prefix_commitment else []
     if job.is_running:
-        return OpenCheck(job, math.inf, 0, route, payer_id, job_revision, predecessors)
+        return OpenCheck(job, math.inf, 0, route, payer_id, job_revision, predecessors, is_interim=request.is_interim)
     opened_at_s, provisional_id = request.ended_at_s - request.draw_age_s, _get_provisional_id(request)
-    return OpenCheck(job, opened_at_s, job_revision, route, payer_id, job_revision, predecessors, provisional_id)
+    return OpenCheck(
+        job, opened_at_s, job_revision, route, payer_id, job_revision, predecessors, provisional_id, request.is_interim
+    )
 
 
 def _get_provisional_id(request: RequestRecord) -> str:
@@ -157,7 +160,7 @@ class OpenChecks:
                 elif job.disposition and (entry := self.entries.get(get_job_check_id(job))):
                     # A dispute holds the job's current credit, and refunds it after a conviction.
                     current_job = replace(entry[1].job, credit=0 if request.is_reversal else job.credit)
-                    check = replace(entry[1], job=current_job, record_revision=revision)
+                    check = replace(entry[1], job=current_job, record_revision=revision, is_interim=request.is_interim)
                     check.provisional_request_id = _get_provisional_id(request)
                     self.entries[get_job_check_id(job)] = entry[0], check
         if sent_ids := set(batch.sent_request_ids):

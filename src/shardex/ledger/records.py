@@ -86,6 +86,10 @@ class RequestRecord(Struct, array_like=True):
     def get_payer_id(self, job_index: int) -> str:
         return self.account_id if job_index < len(self.jobs) - self.subsidized_job_count else TREASURY_ACCOUNT_ID
 
+    def get_check_payer_id(self) -> str:
+        """Return the account to which a conviction refunds a disputed job of this record."""
+        return TREASURY_ACCOUNT_ID if self.subsidized_job_count else self.account_id
+
     def create_reversal(self, revision: int) -> "RequestRecord":
         """Return the record that reverses this provisional one, which has `revision`."""
         jobs = [JobRecord(job.signed_receipt, job.credit, job.disposition, job.credit) for job in self.jobs]

@@ -5,6 +5,7 @@ import math
 from collections.abc import Container, Iterable, Iterator, Mapping
 
 from shardex.ledger.accounts import Account, DisputedJob, Member, SettlementBatch
+from shardex.ledger.adopted_tickets import AdoptedTickets
 from shardex.ledger.batch import Batch, CheckCounts, ClosedCheck
 from shardex.ledger.payers import Payments
 from shardex.ledger.provisional import ORPHAN_TIMEOUT_S, ProvisionalCharge, create_provisional_charge
@@ -31,6 +32,7 @@ class LedgerState:
         self.payer_ids: list[str] = []
         # By writer ID, then request ID.
         self.provisional_charges: dict[str, dict[str, ProvisionalCharge]] = collections.defaultdict(dict)
+        self.adopted_tickets = AdoptedTickets()
         self._is_recording_payments = False
 
     def start_recording_payments(self) -> None:
@@ -52,13 +54,17 @@ class LedgerState:
             self.accounts[account_id].add_allowance(writer_id, credit)
         max_job_count = len(self.members) // MEMBERS_PER_SETTLEMENT_BATCH_JOB
         max_job_count = min(max(max_job_count, MIN_SETTLEMENT_BATCH_JOB_COUNT), MAX_SETTLEMENT_BATCH_JOB_COUNT)
+        self.adopted_tickets.apply_checks(batch, writer_id)
         for request in batch.requests:
             if not request.is_reversal:
                 self._apply_request(request, writer_id, max_job_count)
+                self.adopted_tickets.apply_request(request, writer_id, revision)
             elif reversed_charge := self.provisional_charges[writer_id].pop(request.request_id, None):
                 self._reverse_charge(reversed_charge)
+                self.adopted_tickets.finalize_charge(request.request_id, is_reversed=True)
         for request_id in batch.sent_request_ids:
-            self.provisional_charges[writer_id].pop(request_id, None)
+            if self.provisional_charges[writer_id].pop(request_id, None):
+                self.adopted_tickets.finalize_charge(request_id, is_reversed=False)
         for request_id in self.provisional_charges[writer_id].keys() & batch.orphaned_request_ids:
             self.provisional_charges[writer_id][request_id].is_orphaned = True
         for account_id, credit in batch.returns.items():
@@ -117,6 +123,7 @@ class LedgerState:
             until_s = 0.0 if member_id in unchecked_member_ids else checked_until_s
             credit = member.settle_batches(now_s, until_s, held_revisions[member_id])
             if jobs or member.held_jobs:
+                jobs = {key: self.adopted_tickets.select_latest_job(key, job) for key, job in jobs.items()}
                 credit = member.hold_disputed_jobs(jobs, credit, previous_revision)
             if credit:
                 self.accounts[member_id].settled_credit += credit
