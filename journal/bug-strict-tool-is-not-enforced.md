@@ -9,6 +9,8 @@ content, like any other text that is no valid call. A malformed schema gets 400 
 Refusing `strict` with `auto` left the SDK's `parse()` no way to work. The first validation used binary floats and Python's `re`, which
 rejected valid calls, and its errors quoted the arguments of an unpaid answer.
 
+The check of the schemas then refused 64 tools of 20 parameters at its limit of 1 s. Its results are now kept, and the limit is 5 s.
+
 **Cost.** jsonschema and regex are now dependencies. `format` is not validated.
 
 **Test.** `test_strict_call_follows_its_schema` and the next two tests in `tests/api/test_chat_formats.py`.

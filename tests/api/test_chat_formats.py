@@ -1,11 +1,13 @@
 """What a chat template or a client asks for is applied, or refused by name."""
 
 import contextlib
+from unittest import mock
 
 import pytest
 from tokenizers import Tokenizer
 
 from shardex.cluster.api_client import ApiError
+from shardex.model import tool_arguments
 from shardex.model.isolated_tokenizer import IsolatedTokenizer
 from tests.api.harness import MODEL_NAME
 
@@ -110,3 +112,17 @@ async def test_malformed_schema_of_a_strict_tool_is_refused_before_any_work(inst
     with pytest.raises(ApiError, match=r"(?s)schema of a strict tool.*400"):
         await client.post_json(PATH, create_strict_body({"type": "dict"}))
     assert not gateway.engine.requests
+
+
+@pytest.mark.parametrize(
+    "fields", [{"tool_choice": "none"}, {"tool_choice": "required"}, {"response_format": {"type": "json_object"}}]
+)
+async def test_strict_tool_is_accepted_with_any_tool_choice(install_template, client, fields):
+    await install_template("{{ call.function | tojson }}")
+    assert (await client.post_json(PATH, create_strict_body({"type": "object"}) | fields))["choices"]
+
+
+def test_repeated_schema_is_checked_once():
+    with mock.patch.object(tool_arguments, "_select_validator_type") as select_type:
+        tool_arguments.check_schemas(None, [{"title": "repeated"}] * 3)
+    assert select_type.call_count == 1

@@ -20,7 +20,7 @@ LOAD_LIMITS = Limits("loading the model's tokenizer", 20.0, 256 << 20)
 LOAD_MEMORY_BYTES_PER_FILE_BYTE = 48  # In addition to `LOAD_LIMITS.memory_bytes`.
 RENDER_LIMITS = Limits("the model's chat template", 1.0, 256 << 20)
 ENCODE_LIMITS = Limits("tokenizing the prompt", 5.0, 512 << 20)
-VALIDATION_LIMITS = Limits("the schema of a strict tool", 1.0, 256 << 20)
+VALIDATION_LIMITS = Limits("the schema of a strict tool", 5.0, 256 << 20)
 MAX_REQUEST_TOKEN_COUNT = 1 << 21  # Of all prompts of a request. It exceeds the size of any body in bytes.
 
 

@@ -8,12 +8,20 @@ from typing import Any
 import jsonschema
 import referencing
 import regex
+from blake3 import blake3
+
+_MAX_CHECKED_COUNT = 4096
+_checked_digests: set[bytes] = set()  # Every turn repeats its tools, and a check takes about 1 ms per property.
 
 
 def check_schemas(_: object, schemas: list[Any]) -> None:
     """Raise an exception of any type if one of `schemas` is malformed."""
     for schema in schemas:
-        _select_validator_type(schema).check_schema(schema, format_checker=None)
+        if (digest := blake3(json.dumps(schema).encode()).digest()) not in _checked_digests:
+            _select_validator_type(schema).check_schema(schema, format_checker=None)
+            if len(_checked_digests) == _MAX_CHECKED_COUNT:
+                _checked_digests.clear()
+            _checked_digests.add(digest)
 
 
 def matches_schema(_: object, arguments: str, schema: dict[str, Any]) -> bool:
