@@ -99,6 +99,7 @@ class StoreNode:
                 await self._stop()
 
     async def _run_etcd(self, start_flags: dict[str, object]) -> None:
+        self._inspector.record_start(is_bootstrap=start_flags.get("initial-cluster-state") == "new")
         self._process = process = start_etcd({**self._flags, "data-dir": self._etcd_directory, **start_flags})
         await run_together(_wait_for_exit(process), self._maintain_etcd())
         logger.error("etcd exited with status=%d", process.returncode)
@@ -122,6 +123,8 @@ class StoreNode:
                     await self._verify_voters()
         if store_id != self._disk.store_id:
             self._disk = DiskSummary(store_id)
+        self._inspector.finish_bootstrap()
+        await self._compare_copy_if_due()
         logger.info("store node is serving")  # A rolling restart waits for this line.
 
         async def recover_from_alarms() -> NoReturn:
@@ -133,6 +136,7 @@ class StoreNode:
         async def verify_when_due() -> NoReturn:
             while True:
                 await asyncio.sleep(INSPECTION_POLL_INTERVAL_S)
+                await self._compare_copy_if_due()
                 if self._inspector.is_inspection_due:
                     await self._verify_voters()
 
@@ -146,6 +150,15 @@ class StoreNode:
                 await self._inspector.verify_voters(voter_indexes)
             except (grpc.aio.AioRpcError, UnavailableError) as error:
                 logger.warning("cannot compare the store nodes' data: %s", error)
+
+    async def _compare_copy_if_due(self) -> None:
+        if self._inspector.is_copy_comparison_due:
+            _, voter_indexes = await self._query_etcd()
+            if len(voter_indexes) == config.CLUSTER_SIZE:
+                try:
+                    await self._inspector.compare_copy(voter_indexes)
+                except grpc.aio.AioRpcError as error:
+                    logger.warning("cannot compare the received database: %s", error.details())
 
     async def _is_override_applicable(self, action: Action) -> bool:
         reports = await self._collect_reports()
