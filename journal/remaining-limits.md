@@ -1,19 +1,27 @@
 # Limits that remain
 
-Which of the README's limits cannot be removed, and which have a change that is still untried.
+Why each of the README's limits stays.
 
-| Limit | Why it stays | Untried |
-|---|---|---|
-| Wrong answers precede a conviction. | An answer that nobody recomputed before its release can be wrong. Recomputing all of them is `"verification": "full"`. | |
-| An error below the tolerance passes. | Honest drift produces the same bytes, so convicting them would break P4. Only bit-exact arithmetic on every machine avoids drift. | |
-| A convicted leader's followers keep their credit. | Their outputs are right for their inputs, as an honest follower's are. Voiding them would make honest members pay. | |
-| Abandoned work is free. | A disconnect cannot be told from a network fault, and an error must cost nothing. Paying members from the treasury would let a coalition farm it. Every [limit per account](abandoned-work.md) refuses an honest client, or bounds nothing. | |
-| Near ties differ between routes. | Routes differ in hardware and in the positions that are batched, so their rounding differs. | |
-| A restore loses later credit. | It replaces the only copy of the balances with an earlier one, and the archive [cannot rebuild them](#replaying-the-archive). | |
-| Two frozen clocks defeat a lease. | A node whose clocks did not advance cannot measure the pause without a round trip before each job. A [corrected wall clock](bug-frozen-clock-extends-lease.md) now shortens the lease. | |
-| Members steer routing. | A slow link has two ends, and each can blame the other. A member can tell which jobs are timed. | |
-| Members make nodes dial private addresses. | Members on one private network must be reachable there. | Dialling such a member, like a public one, only at the address that it connected from. |
-| Services share the store's credentials. | Every service writes the ledger or the registry, so each is trusted. [Separate users](#one-store-user-per-service) would not change that. | |
+| Limit | Why it stays |
+|---|---|
+| Wrong answers precede a conviction. | An answer that nobody recomputed before its release can be wrong. Recomputing all of them is `"verification": "full"`. |
+| An error below the tolerance passes. | Honest drift produces the same bytes, so convicting them would break P4. Only bit-exact arithmetic on every machine avoids drift. |
+| A convicted leader's followers keep their credit. | Their outputs are right for their inputs, as an honest follower's are. Voiding them would make honest members pay. |
+| Abandoned work is free. | A disconnect cannot be told from a network fault, and an error must cost nothing. Paying members from the treasury would let a coalition farm it. Every [limit per account](abandoned-work.md) refuses an honest client, or bounds nothing. |
+| Near ties differ between routes. | Routes differ in hardware and in the positions that are batched, so their rounding differs. |
+| A restore loses later credit. | It replaces the only copy of the balances with an earlier one, and the archive [cannot rebuild them](#replaying-the-archive). |
+| Two frozen clocks defeat a lease. | A node whose clocks did not advance cannot measure the pause without a round trip before each job. A [corrected wall clock](bug-frozen-clock-extends-lease.md) now shortens the lease. |
+| Members steer routing. | A slow link has two ends, and each can blame the other. A member can tell which jobs are timed. |
+| Members make nodes dial private addresses. | Members on one private network must be reachable there, and [from outside](#dialling-a-private-member). |
+| Services share the store's credentials. | Every service writes the ledger or the registry, so each is trusted. [Separate users](#one-store-user-per-service) would not change that. |
+
+## Dialling a private member
+
+Examined in the code, and not built. A member that connects from a public address is dialled only there. One on the operator's own network
+reaches the services from a private address, while other members reach it through a router, at its `advertised_host`. Substituting the
+connection's address would cut it off from them, and would make each of them dial that private address on its own network. Refusing loopback or
+link-local literals would not help, because a name can resolve to either. The dial sends only a TLS handshake, and accepts only that member's
+certificate.
 
 ## Replaying the archive
 
