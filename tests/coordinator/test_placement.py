@@ -182,6 +182,14 @@ def test_holder_that_fails_its_jobs_is_joined_by_another_and_keeps_its_block():
     assert simulation.run_for(600).move_count == 1
 
 
+def test_block_that_fails_on_every_member_takes_only_two_more():
+    simulation = Simulation([4, 4], 16).run_for(10)
+    for _ in range(20):
+        simulation.refusing_ids.update(simulation.list_holders("model-0", 0))
+        simulation.run_for(20)
+    assert 2 < len(simulation.list_holders("model-0", 0)) <= 4
+
+
 def test_suspended_holders_are_replaced_and_keep_their_cell():
     simulation = Simulation([4], 6).run_for(10)
     simulation.suspended_ids = {each for index in (2, 3) for each in simulation.list_holders("model-0", index)}

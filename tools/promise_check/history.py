@@ -160,11 +160,12 @@ def _is_fee_valid(exchange: Exchange, record: Json, screened_block_count: int) -
 
 async def check_screen_fees(report: Report, client: Client, bodies: list[Json]) -> None:
     """Recompute the fees of `bodies` on an idle co-op, where the epoch and each member's stake are known."""
-    members, epoch = await client.get_members(), (await client.get_json("/v1/audits/epochs"))["data"][-1]
+    members, fees = await client.get_members(), []
     manifest_ids = {model["id"]: model["manifest_id"] for model in (await client.get_json("/v1/models"))["data"]}
     await asyncio.sleep(REFUND_DELAY_S)  # The gateway then knows these stakes.
-    rates, fees = epoch["screen_mode_rates"], []
     for body in bodies:
+        epoch = (await client.get_json("/v1/audits/epochs"))["data"][-1]  # A starting co-op soon replaces its first.
+        rates = epoch["screen_mode_rates"]
         exchange = await client.send_completion(body)
         jobs, credit = exchange.jobs or [], _count_positions(exchange)
         is_current = (await client.get_json("/v1/audits/epochs"))["data"][-1]["id"] == epoch["id"]

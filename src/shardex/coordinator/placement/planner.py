@@ -1,5 +1,6 @@
 """Turns the registry's rows and the members' presence into changed rows, one round at a time."""
 
+import collections
 import math
 import random
 from collections.abc import Container, Iterable, Mapping
@@ -26,6 +27,7 @@ MAX_DEFERRAL_S = 30.0
 # Demand is averaged over these times plus the download time of a block, since a move cannot serve a shorter change.
 RISING_DEMAND_TIME_CONSTANT_S = 1.0
 FALLING_DEMAND_TIME_CONSTANT_S = 20.0
+MAX_REPLACED_FAILING_COUNT = 2  # Per block and cell. If more fail, the model or a client is the likelier cause.
 
 
 class PlacementInput(NamedTuple):
@@ -40,6 +42,14 @@ class PlacementInput(NamedTuple):
     failing_ids: Container[str] = ()  # As gateways report them.
 
 
+def _select_replaced_ids(state: PlacementInput) -> set[str]:
+    """Return the failing members that do not count as holders."""
+    member_ids = collections.defaultdict(list)
+    for member_id in sorted(each for each in state.records if each in state.failing_ids):
+        member_ids[state.records[member_id].cell, state.records[member_id].block].append(member_id)
+    return {member_id for ids in member_ids.values() for member_id in ids[:MAX_REPLACED_FAILING_COUNT]}
+
+
 class Planner:
     def __init__(self, generator: random.Random, now_s: float) -> None:
         self.uncovered_slot_count = 0
@@ -52,6 +62,7 @@ class Planner:
         """Return the rows that must change."""
         present_ids = (member_id for member_id in state.present_ids if member_id not in state.suspended_ids)
         self._presence.observe(state.records, present_ids, now_s)
+        state = state._replace(failing_ids=_select_replaced_ids(state))
         models = self._update_demand(state, now_s)
         members = [self._create_member(member_id, record, now_s) for member_id, record in state.records.items()]
         holders = [member for member in members if self._prepare_member(member, state, now_s)]
