@@ -29,7 +29,7 @@ About one test failed per CI run. The tests that start co-ops therefore ran 16 t
 | P4 in screen mode at 99.5% | Kept | It is a computed value. 99.8% needs 12% of jobs screened instead of 10%; the promise is 99%. |
 | Replica outage; full verification among cheaters | Kept | Each follows an intended change; see [protocol-2-testing.md](protocol-2-testing.md). Counting only new, finished draws corrected a double count. |
 | Adoption's longer wait | Kept | A conviction now takes two verdicts, and the test delays each by 3 s. |
-| 429 from a resumed gateway | Restored | Three runs had none, one of them with a pause of 25 s. One failed on 34 other 429s, while a browser and a second co-op shared its 3 cores. |
+| 429 from a resumed gateway | Restored, and fails in some runs | After a pause of 25 s, 318 queued requests arrived at once, and 8 of the next 0.45 s got 429. In another run, 2 got 503 within 0.12 s, before the expired lease was renewed. Both refusals are by design, so the rule needs a replacement that models them. Three other runs had none. One failed on 34 other 429s, while a browser and a second co-op shared its 3 cores. |
 | 429 under `withhold-all` | Kept | 11 of 11 runs had none. But every holder withholds, and such a member gets no jobs meanwhile, so 429 is a correct answer. |
 | `long-prompts` at 80 requests/s | Kept | At 20 it passed on 3 cores, with 124 refusals. It requires refusals, so a faster machine needs more load, and its other checks get no easier. |
 | One failed full verification in the promise check | Restored | Replicas now add the tokens that failed attempts lack. None of 120 requests failed. |

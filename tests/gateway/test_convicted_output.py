@@ -17,11 +17,12 @@ from tests.virtual_time import run_in_virtual_time
 class ConvictedChain:
     """Attempt `i` has member `i`, and adds two tokens with ID `i`. Attempt 2 has `convicted_index` convicted."""
 
-    def __init__(self, model, convicted_index, released_count=0, is_ready=None):
+    def __init__(self, model, convicted_index, released_count=0, is_ready=None, is_resumed=False):
         self.members, self.sources, self.output_ids, self.convicted_index = [], [], [], convicted_index
         request = GenerationRequest("request", "account", model.manifest, [1], 6, Sampling())
         chains = mock.Mock(start_attempt=self.start_attempt, failover_count=0)
         chains.admission.get_reservation().prompt_cost = 0
+        chains.resumption.get_predecessors = lambda attempt: attempt.predecessors if is_resumed else ()
         sink = mock.Mock(is_buffered=not released_count, is_ready=is_ready, sent_count=0, watch_sent_count=lambda: None)
         sink.end_output = mock.AsyncMock()
         sink.add_token, sink.released_count = self.output_ids.append, released_count
@@ -37,6 +38,7 @@ class ConvictedChain:
             ended=asyncio.get_running_loop().create_future(), issued_at_s=0.0, members=self.members[-1:]
         )
         attempt.ticket.batch_interval_s = 0.0
+        attempt.predecessors = [*source.predecessors, *source.members] if source else []
         for _ in range(2):
             handle_token(attempt, index)
         attempt.committed_count = len(token_ids)
@@ -66,6 +68,13 @@ async def test_unreleased_tokens_of_a_convicted_member_are_computed_again(
     await chain.task
     assert chain.output_ids == expected_ids
     assert chain.sources[2] and not any(chain.sources[3:4])  # No cache of a discarded token is resumed.
+
+
+@run_in_virtual_time
+async def test_unreleased_tokens_that_inherit_from_a_convicted_member_are_computed_again(model):
+    chain = ConvictedChain(model, 0, released_count=2, is_resumed=True)
+    await chain.task
+    assert chain.output_ids == [0, 0, 3, 3, 4, 4]
 
 
 @run_in_virtual_time

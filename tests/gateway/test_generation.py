@@ -60,7 +60,7 @@ class FullChain:
         self.request = GenerationRequest("request", "account", model.manifest, [1], 5, Sampling())
         self.admission = AdmissionControl(Deadlines())
         self.admission.admit_request(self.request, model, 1)
-        chains = mock.Mock(start_attempt=self.start_attempt, admission=self.admission, failover_count=0)
+        chains = mock.MagicMock(start_attempt=self.start_attempt, admission=self.admission, failover_count=0)
         sink = mock.Mock(is_buffered=False, is_ready=None, watch_sent_count=lambda: None, end_output=mock.AsyncMock())
         generation = Generation(self.request, model, chains, sink)
         self.task = asyncio.create_task(generation.run(create_billing(), mock.AsyncMock()))
@@ -111,7 +111,7 @@ async def test_mass_failover_is_spread_over_the_time_that_streams_can_spare(mode
             attempt.ended.set_result(UnavailableError("disconnected"))
         return attempt
 
-    chains = mock.Mock(start_attempt=start_attempt, admission=admission, failover_count=0)
+    chains = mock.MagicMock(start_attempt=start_attempt, admission=admission, failover_count=0)
     chains.recomputations = RecomputationQueue()
     first_ids, generations = [str(index) for index in range(MAX_RECOMPUTATION_COUNT)], {}
     for request_id in [*first_ids, "aborted", "ahead", "urgent"]:

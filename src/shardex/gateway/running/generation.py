@@ -217,7 +217,7 @@ class Generation:
                 billing.update_attempt(attempt.get_committed(), False, policy.needs_replay)
             self._chains.close_attempt(attempt, self.request, self.token_ids)
         if not self.request.is_fully_verified and len(self.token_ids) > first_index:
-            self._routes[first_index] = attempt.members
+            self._routes[first_index] = [*attempt.members, *self._chains.resumption.get_predecessors(attempt)]
         if (convicted_index := self._find_convicted_index()) is not None:
             self._discard_tokens(convicted_index)
             error = error or UnavailableError("a member was convicted before its output was sent")

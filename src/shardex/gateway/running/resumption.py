@@ -61,11 +61,14 @@ class Resumption:
             return False
         return all(_list_holders(previous, edge_index, members) for edge_index in range(1, len(members)))
 
+    def get_predecessors(self, attempt: Attempt) -> set[MemberState]:
+        return self._predecessors.get(attempt, set())
+
     def has_convicted_predecessor(self, attempt: Attempt) -> bool:
-        return any(member.is_convicted for member in self._predecessors.get(attempt, ()))
+        return any(member.is_convicted for member in self.get_predecessors(attempt))
 
     def start_resumed(self, previous: Attempt, attempt: Attempt) -> None:
-        self._predecessors[attempt] = {*self._predecessors.get(previous, ()), *previous.members}
+        self._predecessors[attempt] = {*self.get_predecessors(previous), *previous.members}
         self.resumed_count += 1
         revoke_grant = self._add_grant(previous, attempt.members)
         attempt.ended.add_done_callback(lambda _: revoke_grant())
