@@ -11,7 +11,7 @@ embedding, which bounds every honest state, and raises the limit to the next pow
 **Rejected.** A higher default, which changes every manifest ID. Running sample prompts, whose result depends on the machine and proves no bound.
 
 **Cost.** `publish` reads the embedding once more. An affected model gets a new ID when it is published again; `up` keeps the contract of a manifest
-with the same weights and `config.json`. Other families have no useful bound, and keep 1e4 unless their embeddings exceed it.
+with the same weights and `config.json`. Other families have no useful bound, and [run a sample](bug-large-activations-of-other-families.md).
 
 **Test.** `test_chain_answers_as_transformers_and_passes_the_judge[massive activations]` in `tests/model/test_input_range.py`. The script on real
 processes passes.

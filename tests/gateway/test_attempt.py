@@ -144,6 +144,7 @@ async def test_output_outside_the_range_avoids_every_member_that_could_cause_it(
     payload = encode_states(np.full((len(PROMPT), 128), 1e6), "int16")
     chain.run_step(2, alter_step=lambda step: setattr(step, "payload", payload))
     assert "outside the manifest's range" in str(chain.attempt.ended.result())
+    assert "member" not in str(chain.attempt.ended.result())
     assert [bool(member.backoff_until_s) for member in chain.members] == [True, True, True, False]
 
 
@@ -182,6 +183,7 @@ async def test_refusal_of_an_input_avoids_the_member_only_if_the_edge_was_relaye
     chain = create_chain(is_relayed)
     chain.attempt.handle_failure("member-1", JobFailed(TICKET_ID, FailureCause.INPUT, "invalid input"))
     assert [index for index, member in enumerate(chain.members) if member.backoff_until_s] == expected_indices
+    assert str(chain.attempt.ended.result()) == "the input of block_index=1 was refused: invalid input"
 
 
 @pytest.mark.parametrize(

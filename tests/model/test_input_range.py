@@ -6,6 +6,7 @@ import torch
 from msgspec.structs import replace
 
 from shardex.audit.judge import judge_jobs
+from shardex.errors import InvalidInputError
 from shardex.manifest.schema import NumericContract
 from shardex.model.admissibility import is_admissible
 from shardex.model.block import Block
@@ -29,9 +30,17 @@ def add_massive_activations(model):
     model.model.layers[0].post_feedforward_layernorm.weight.data[:8] = 3e5
 
 
+def scale_mlp_output(model, factor=1e7, layer_index=0):
+    for name, weight in model.model.layers[layer_index].mlp.named_parameters():
+        if "down_proj" in name:
+            weight.data[..., 5, :] *= factor
+
+
 MODELS = {
     "tiny embedding": ("llama", shrink_embedding),
     "massive activations": ("gemma3_text", add_massive_activations),
+    "massive activations without output norms": ("llama", scale_mlp_output),
+    "massive activations of experts": ("mixtral", scale_mlp_output),
 }
 
 
@@ -66,14 +75,16 @@ def test_chain_answers_as_transformers_and_passes_the_judge(tmp_path, model_type
     assert member.layout.view_output_tokens(payload)[:, 0].tolist() == expected_ids
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="large-activations-of-other-families: only output norms bound the range"
-)
-def test_range_admits_the_massive_activations_of_a_model_without_output_norms(tmp_path):
-    write_model(tmp_path, "llama", lambda model: model.model.layers[0].mlp.down_proj.weight.data[5].mul_(1e7))
-    manifest = pack_manifest(tmp_path).content
-    job = JobInput(np.array(PROMPT_IDS, "<u4").tobytes(), 1, Sampling())
-    assert is_admissible(manifest, 1, *load_block(tmp_path, manifest, 0).replay([job]))
+@pytest.mark.parametrize("factor", [1e12, 1e38])
+def test_model_whose_states_no_range_admits_is_refused(tmp_path, factor):
+    write_model(tmp_path, "llama", lambda model: scale_mlp_output(model, factor))
+    with pytest.raises(InvalidInputError, match=r"hidden states reach an RMS of .* members accept at most 1e\+08"):
+        pack_manifest(tmp_path)
+
+
+def test_large_states_inside_the_last_block_keep_the_default_range(tmp_path):
+    write_model(tmp_path, "llama", lambda model: scale_mlp_output(model, layer_index=-1))
+    assert pack_manifest(tmp_path).content.contract == NumericContract(wire_dtype="int16")
 
 
 @pytest.mark.parametrize("wire_dtype", ["int16", "float32"])

@@ -1,12 +1,15 @@
 """A Hugging Face model directory, checked and described without reading its weights."""
 
+from collections.abc import Iterable
 from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
+import numpy as np
 
 from shardex.errors import InvalidInputError
 from shardex.model import safetensors_format
+from shardex.model.arrays import Array
 from shardex.model.huggingface_config import ModelConfig, describe_missing_files, read_config, read_json
 from shardex.model.layout import EMBEDDING_NAME, OUTPUT_HEAD_NAME, get_tensor_shapes
 
@@ -56,6 +59,14 @@ def open_checkpoint(directory: Path) -> Checkpoint:
         config = msgspec.structs.replace(config, architecture=architecture)
     _check_shapes(directory, config, tensors)
     return Checkpoint(config, tensors)
+
+
+def map_tensors(checkpoint: Checkpoint, names: Iterable[str]) -> dict[str, Array]:
+    """Return memory-mapped tensors, by their names in a block."""
+    tensors = {name: checkpoint.tensors[name] for name in names}
+    paths = {tensor.path for tensor in tensors.values()}
+    files = {path: safetensors_format.read_tensors(np.memmap(path, mode="r").data) for path in paths}
+    return {name: files[tensor.path][tensor.name] for name, tensor in tensors.items()}
 
 
 def _list_weight_files(directory: Path) -> list[str]:

@@ -32,7 +32,7 @@ from shardex.manifest.signing import sign_manifest
 from shardex.model.checkpoint import Checkpoint, open_checkpoint
 from shardex.model.generation_config import check_generation_settings
 from shardex.model.huggingface_config import read_json
-from shardex.model.input_range import select_input_range
+from shardex.model.input_range import fit_contract_to_sample, select_input_range
 from shardex.model.isolated_tokenizer import check_tokenizer_files
 from shardex.model.kernels.program import GROUP_SIZE
 from shardex.model.layout import get_tensor_shapes, partition_layers
@@ -129,6 +129,12 @@ def pack_model(
     )
     if (previous := options.previous) and _list_defining_files(previous) == _list_defining_files(manifest):
         manifest = msgspec.structs.replace(manifest, architecture=previous.architecture, contract=previous.contract)
+    else:  # After hashing, which names a tensor that is not finite.
+        size_bytes = sum(file.size_bytes for file in files.values())
+        contract = fit_contract_to_sample(
+            checkpoint, manifest, lambda: on_progress and on_progress(size_bytes, size_bytes)
+        )
+        manifest = msgspec.structs.replace(manifest, contract=contract)
     earlier_draft, draft = previous and previous.draft_model, manifest.draft_model
     if (
         earlier_draft

@@ -17,12 +17,11 @@ from shardex.manifest.schema import (
 from shardex.model.admissibility import is_job_admissible
 from shardex.model.arrays import TOKEN_DTYPE, Array
 from shardex.model.block import Block, BlockStep
-from shardex.model.checkpoint import open_checkpoint
+from shardex.model.checkpoint import map_tensors, open_checkpoint
 from shardex.model.input_range import select_input_range
 from shardex.model.job import TOKEN_SIZE_BYTES, JobInput, Sampling
 from shardex.model.layout import partition_layers
 from shardex.model.quantization import quantize_values, select_group_dtype
-from shardex.model.safetensors_format import read_tensors
 
 # Covers the drift of a whole chain at the default drift bound, which docs/tolerance.md gives.
 DEFAULT_LOGIT_MARGIN = 2e-3
@@ -48,9 +47,7 @@ def open_model(
         eos_token_ids=checkpoint.config.eos_token_ids,
         credit_per_token=1,
     )
-    paths = {tensor.path for tensor in checkpoint.tensors.values()}
-    files = {path: read_tensors(np.memmap(path, mode="r").data) for path in paths}
-    tensors = {name: files[tensor.path][tensor.name] for name, tensor in checkpoint.tensors.items()}
+    tensors = map_tensors(checkpoint, checkpoint.tensors)
     for name, values in tensors.items():
         if quantization and (group_dtype := select_group_dtype(quantization, name, values.shape)) is not None:
             tensors[name] = quantize_values(values, group_dtype)

@@ -199,6 +199,8 @@ class Attempt:
             member.failures.record_failure(get_monotonic_s(), min_duration_s)
         if failure.cause == FailureCause.FULL:
             self.end(OverloadedError(f"the member with block_index={block_index} is full: {failure.reason}"))
+        elif failure.cause == FailureCause.INPUT:  # It may have refused rightly, so the error does not name it.
+            self.end(UnavailableError(f"the input of block_index={block_index} was refused: {failure.reason}"))
         else:
             self.fail_block(block_index, failure.reason)
         return True
@@ -260,7 +262,10 @@ class Attempt:
             for member in self.members[: edge_index - 1]:  # An input near the limit makes an honest output exceed it.
                 member.back_off()
             self._reject_output(edge_index, step.payload, position + token_count)
-            raise ProtocolError(f"the output at position={position} is outside the manifest's range")
+            self.avoid_suspects(edge_index - 1)
+            raise UnavailableError(  # The model itself may be the cause, so the error names no member.
+                f"the output of block_index={edge_index - 1} at position={position} is outside the manifest's range"
+            )
         self._hashers[edge_index].update(step.payload)
         self.relayed_counts[edge_index] += token_count
         if position + token_count >= prompt_count:
