@@ -558,6 +558,22 @@ async def test_streamed_tool_call_is_charged_only_once_it_is_sent(monkeypatch, e
     assert await exchange.wait_for_paid_count() == (4 if is_finished else 1)
 
 
+@pytest.mark.parametrize("is_complete", [False, True])
+async def test_tool_call_whose_token_ids_were_sent_fails_after_a_conviction(monkeypatch, exchange, is_complete):
+    texts = ["Yes.", '<tool_call>{"name": "add",', ' "arguments": {}}', "</tool_call>"]
+    monkeypatch.setattr("shardex.model.detokenizer.Detokenizer.add_token", mock.Mock(side_effect=texts))
+    monkeypatch.setattr("shardex.gateway.api.parameters.Parameters.get_callable_tool_names", lambda _: ["add"])
+    attempt = await exchange.start_stream(max_tokens=4)
+    attempt.members.append(mock.Mock(is_convicted=True))
+    attempt.emit_tokens(2 + is_complete)
+    attempt.end(UnavailableError("lost"))
+    await wait_until(lambda: exchange.final_records or exchange.attempts[1:])
+    assert len(exchange.attempts) == 1
+    response = await exchange.read_response()
+    assert b"a member was convicted" in response.split(b"\n\n")[-2]
+    assert count_tokens(response) == await exchange.wait_for_paid_count() == 3 + is_complete
+
+
 async def test_finished_choice_of_an_unsent_body_costs_nothing(exchange):
     (await exchange.send_request(n=2)).emit_tokens(TOKEN_COUNT)
     (await exchange.wait_for_attempt(1)).emit_tokens(1)

@@ -15,7 +15,7 @@ class FakeOutput:
 
     def add_token(self, token_id):
         self.token_ids.append(token_id)
-        self.is_withholding = token_id >= 100
+        self.is_withholding = self.is_in_call = token_id >= 100
         return True
 
     def take_events(self):

@@ -43,7 +43,7 @@ class OutputSink(Protocol):
 
     is_buffered: bool  # The output is sent whole, after its record is durable, so `sent_count` stays 0.
     sent_count: int
-    released_count: int  # The tokens whose content is written or queued. A stream withholds those of a tool call.
+    released_count: int  # The tokens whose text is written or queued. A stream withholds those of a tool call.
     is_ready: asyncio.Event | None  # While it is clear, output waits for the client or for other choices.
     is_sent: asyncio.Future[bool | None]  # Whether a buffered output reached the client's connection; None if unknown.
 
@@ -52,6 +52,9 @@ class OutputSink(Protocol):
 
     def watch_sent_count(self) -> asyncio.Future[bool | None] | None:
         """Return a future that is done once `sent_count` covers the written tokens, or None if it does already."""
+
+    def can_discard_tokens(self) -> bool:
+        """Return False if events have carried the IDs or log probabilities of the tokens after `released_count`."""
 
     def discard_tokens(self, kept_count: int = 0) -> None:
         """Forget the tokens after the first `kept_count`, which is at least `released_count`."""

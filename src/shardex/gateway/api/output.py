@@ -75,10 +75,14 @@ class OutputBuffer:
         return not (self._has_stop_token or self._detokenizer.is_stopped)
 
     @property
+    def is_in_call(self) -> bool:
+        """Whether the latest token's text is withheld, because it may be part of a tool call."""
+        return bool(self._tool_call_parser and self._tool_call_parser.is_in_call)
+
+    @property
     def is_withholding(self) -> bool:
-        """Whether the latest token's event carries nothing of it, because it may be part of a tool call."""
-        has_token_data = self._logprobs or self._parameters.return_token_ids
-        return bool(self._tool_call_parser and self._tool_call_parser.is_in_call and not has_token_data)
+        """Whether the latest token's event carries nothing of it: no text, token ID or log probability."""
+        return self.is_in_call and not (self._logprobs or self._parameters.return_token_ids)
 
     def take_withheld_event(self) -> bytes:
         """Return the event of the withheld calls or text, after `end_output`."""

@@ -42,7 +42,7 @@ class ChoiceSink:
         if (token_count := len(output.token_ids)) <= 1:
             self._on_first_token()
         if stream := self._stream:
-            if not output.is_withholding:
+            if not output.is_in_call:
                 self.released_count = token_count
             on_sent = functools.partial(self._count_sent_event, token_count, output.is_withholding)
             stream.send_event(output.take_events(), on_sent)
@@ -58,6 +58,9 @@ class ChoiceSink:
         self._event_count = token_count
         if not is_withheld:
             self.sent_count = token_count
+
+    def can_discard_tokens(self) -> bool:
+        return self.is_buffered or self.output.is_withholding
 
     def discard_tokens(self, kept_count: int = 0) -> None:
         token_ids, self.output = self.output.token_ids, self._create_output()

@@ -219,6 +219,8 @@ class Generation:
         if not self.request.is_fully_verified and len(self.token_ids) > first_index:
             self._routes[first_index] = [*attempt.members, *self._chains.resumption.get_predecessors(attempt)]
         if (convicted_index := self._find_convicted_index()) is not None:
+            if not self._sink.can_discard_tokens():
+                raise policy.abort_error or UnavailableError("a member was convicted before its tool call was sent")
             self._discard_tokens(convicted_index)
             error = error or UnavailableError("a member was convicted before its output was sent")
         policy.end_attempt(error, attempt.committed_count > 0, attempt if self._is_resumable(attempt) else None)
