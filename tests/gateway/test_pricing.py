@@ -8,7 +8,13 @@ from hypothesis import strategies as st
 from shardex.chain.ticket import Ticket
 from shardex.gateway.committed import CommittedAttempt
 from shardex.gateway.request import GenerationRequest
-from shardex.gateway.running.pricing import compute_fee, compute_max_credit, price_added_tokens, price_attempts
+from shardex.gateway.running.pricing import (
+    compute_fee,
+    compute_max_credit,
+    get_cached_token_count,
+    price_added_tokens,
+    price_attempts,
+)
 from shardex.model.job import Sampling
 
 MANIFEST = SimpleNamespace(content=SimpleNamespace(blocks=[None, None], credit_per_token=3))
@@ -33,8 +39,18 @@ def create_attempt(prompt_token_count, token_count, **options):
         ([(4, 6), (7, 10)], 0, [0, 0]),
         ([(4, 6), (7, 10)], 2, [15, 0]),
         ([(4, 10), (6, 10)], 7, [15, 15]),
+        ([(4, 6), (7, 8), (4, 10)], 7, [0, 0, 30]),
+        ([(4, 6), (7, 8), (7, 10)], 7, [18, 0, 12]),
     ],
-    ids=["one attempt", "failover", "nothing delivered", "partly delivered", "tokens replaced by full verification"],
+    ids=[
+        "one attempt",
+        "failover",
+        "nothing delivered",
+        "partly delivered",
+        "tokens replaced by full verification",
+        "all tokens discarded",
+        "later tokens discarded",
+    ],
 )
 def test_delivered_positions_are_paid_to_the_attempt_that_produced_them(attempts, delivered_count, expected_credits):
     committed = [create_attempt(*counts) for counts in attempts]
@@ -64,7 +80,13 @@ def test_reservation_covers_the_credit_and_the_fee(is_fully_verified, expected_f
 def test_prefix_is_discounted_once_if_the_first_token_was_committed_but_not_selected():
     request = dataclasses.replace(create_request(), prompt_token_ids=[1] * 100)
     attempts = [create_attempt(100, token_count, cached_token_count=90) for token_count in (100, 106)]
-    assert price_attempts(request, attempts, 7) == [3 * (9 + 9), 3 * 7]
+    assert price_attempts(request, attempts, 7) == [0, 3 * (9 + 9 + 7)]
+
+
+def test_reused_prefix_is_that_of_the_attempt_that_is_paid_for_the_prompt():
+    discarded, kept = create_attempt(4, 6, cached_token_count=3), create_attempt(4, 6, cached_token_count=2)
+    resumed = create_attempt(7, 10, cached_token_count=6, prefix_digests=(b"digest",))
+    assert get_cached_token_count(create_request(), [discarded, kept, resumed]) == 2
 
 
 def test_resumed_attempt_is_paid_for_its_new_positions():

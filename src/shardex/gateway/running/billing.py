@@ -17,6 +17,7 @@ from shardex.gateway.running.pricing import (
     compute_fee,
     compute_max_credit,
     compute_screen_credit,
+    get_cached_token_count,
     price_added_tokens,
     price_attempts,
 )
@@ -105,7 +106,7 @@ class Billing:
                 request.request_id, request.account_id, time.time(), jobs, fee=fee, is_interim=is_interim
             )
             if jobs:
-                record.cached_token_count = snapshots[0][1].ticket.cached_token_count
+                record.cached_token_count = get_cached_token_count(request, attempts)
                 record.prior_revision = self._revision
                 # After a store outage, edges must not expire by the time of the record.
                 draw_times_s = [entry.drawn_at_s for entry, _, _ in snapshots if not entry.has_started_checks]

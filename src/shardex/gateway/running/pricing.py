@@ -27,13 +27,21 @@ def price_attempts(request: GenerationRequest, attempts: Sequence[CommittedAttem
     kept_counts = []
     for attempt in reversed(attempts):
         kept_counts.append(min(attempt.token_count, delivered_position_count))
-        delivered_position_count = min(delivered_position_count, attempt.ticket.prompt_token_count - 1)
+        inherited_count = attempt.ticket.prompt_token_count - len(request.prompt_token_ids)  # Of output tokens.
+        delivered_position_count = min(delivered_position_count, _count_delivered_positions(request, inherited_count))
     credit_per_token = request.manifest.content.credit_per_token
     ranges = itertools.pairwise([0, *reversed(kept_counts)])
     return [
         count_billed_positions(start, stop, attempt.ticket.cached_token_count) * credit_per_token
         for attempt, (start, stop) in zip(attempts, ranges, strict=True)
     ]
+
+
+def get_cached_token_count(request: GenerationRequest, attempts: Sequence[CommittedAttempt]) -> int:
+    """Return the length of the prefix that the attempt that is paid for the prompt has reused."""
+    tickets = (attempt.ticket for attempt in reversed(attempts))
+    prompt_token_count = len(request.prompt_token_ids)
+    return next((each.cached_token_count for each in tickets if each.prompt_token_count == prompt_token_count), 0)
 
 
 def count_billed_positions(start: int, stop: int, cached_token_count: int) -> int:
