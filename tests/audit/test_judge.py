@@ -166,6 +166,15 @@ def test_framing_by_zero_update_input(zero_update_case):
         assert verdict.has_unverified_token
 
 
+def test_framed_member_is_not_suspected(zero_update_case):
+    case, suspected_jobs = zero_update_case, []
+    judge_jobs(case.block, [(case.job, case.output)], on_suspicion=suspected_jobs.append)
+    assert not suspected_jobs
+    wrong_output = case.alter_state(5, lambda state: state * 1.01)
+    judge_jobs(case.block, [(case.job, wrong_output)], on_suspicion=suspected_jobs.append)
+    assert suspected_jobs == [case.job]
+
+
 def test_cheat_behind_an_ill_conditioned_token(zero_update_case):
     verdict = zero_update_case.judge(zero_update_case.alter_state(5, lambda state: state * 1.01))
     assert verdict.is_mismatch

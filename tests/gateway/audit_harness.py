@@ -175,6 +175,7 @@ class Harness:
         self.verdict_delay_s = 0.05
         self.judges = mock.AsyncMock(judge_job=self._judge_job, judge_span=self._judge_span)
         self.judges.prober.run = asyncio.Event().wait
+        self.judges.status.run = lambda _: asyncio.Event().wait()
         self.registry = registry = Registry(cooperative.store)
         cooperative.reader._convictions, cooperative.reader._suspensions = registry.convictions, registry.suspensions
         archive = cooperative.create_archive_client()

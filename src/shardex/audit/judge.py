@@ -6,7 +6,7 @@ seeded by the input, so the same evidence always gets the same verdict.
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 import numpy as np
 from blake3 import blake3
@@ -23,19 +23,28 @@ from shardex.model.block import Block, KvCache
 from shardex.model.drift import Drift, NoisyMatmul
 from shardex.model.executor import MAX_PASS_ROW_COUNT
 from shardex.model.head import MAX_BATCH_ROW_COUNT
-from shardex.model.job import VALUE_SIZE_BYTES, JobInput
+from shardex.model.job import VALUE_SIZE_BYTES, JobInput, list_row_sizes_bytes
 from shardex.model.kernels.program import pad_to_panels
 from shardex.model.layer import MAX_TILE_ROW_COUNT
-from shardex.model.layout import compute_kv_size_bytes
+from shardex.model.layout import compute_kv_size_bytes, compute_loaded_size_bytes
 from shardex.model.matrix import MAX_SLICE_WEIGHT_COUNT
 from shardex.model.routing import Router
 
 TOLERANCE_FACTOR = 8
 MAX_TOLERANCE = 0.1  # Above this, a token's tolerance could admit skipped work.
 BIAS_SIGNS = (0, 1, -1) + (0,) * 29  # One noisy run each; see `NoisyMatmul`.
+SUSPICION_RUN_COUNT = 3  # An honest output is almost never an outlier after these runs, whatever its input.
+
+# Called with a job that is still an outlier after SUSPICION_RUN_COUNT noisy runs. The other runs may take minutes.
+SuspicionCallback = Callable[[JobInput], None]
 
 
-def judge_jobs(block: Block, claims: Sequence[tuple[JobInput, bytes]], has_exact_tokens: bool = True) -> list[Verdict]:
+def judge_jobs(
+    block: Block,
+    claims: Sequence[tuple[JobInput, bytes]],
+    has_exact_tokens: bool = True,
+    on_suspicion: SuspicionCallback = lambda _: None,
+) -> list[Verdict]:
     """Return one verdict per (job, claimed output). Both may be arbitrary; `block` must have no injected drift.
 
     `has_exact_tokens` is False for version 1 receipts, which allow either token of a near tie.
@@ -49,12 +58,14 @@ def judge_jobs(block: Block, claims: Sequence[tuple[JobInput, bytes]], has_exact
         block.compute_states([job for (job, _), verdict in zip(claims, verdicts, strict=True) if not verdict])
     )
     return [
-        verdict or _judge_job(block, *part, next(replays), has_exact_tokens)
+        verdict or _judge_job(block, *part, next(replays), has_exact_tokens, on_suspicion)
         for part, verdict in zip(parts, verdicts, strict=True)
     ]
 
 
-def judge_extension(block: Block, job: JobInput, edge: bytes, cache: KvCache) -> Verdict:
+def judge_extension(
+    block: Block, job: JobInput, edge: bytes, cache: KvCache, on_suspicion: SuspicionCallback
+) -> Verdict:
     """Judge one job, and extend `cache` to its end. Its rows for the positions in `cache` must have passed before."""
     layout = block.layout
     prefix, output = layout.split_edge(job, edge, layout.count_positions(job.payload))
@@ -64,7 +75,7 @@ def judge_extension(block: Block, job: JobInput, edge: bytes, cache: KvCache) ->
     replayed = block.extend_cache(cache, payload, layout.count_output_rows(job))
     passed_rows = output[: -len(replayed) * layout.output_row_size_bytes]
     replayed = np.concatenate([layout.read_output_states(passed_rows), replayed])
-    return _judge_job(block, job, prefix, output, replayed, has_exact_tokens=True)
+    return _judge_job(block, job, prefix, output, replayed, has_exact_tokens=True, on_suspicion=on_suspicion)
 
 
 def judge_tokens(block: Block, claims: Sequence[tuple[JobInput, bytes]]) -> list[Verdict]:
@@ -115,6 +126,13 @@ def estimate_working_memory_bytes(manifest: Manifest, block_index: int, position
     return REFERENCE_DTYPE.itemsize * reference_size + VALUE_SIZE_BYTES * kernel_size + kv_size_bytes
 
 
+def estimate_check_memory_bytes(manifest: Manifest, block_index: int, position_count: int) -> int:
+    """Return the peak memory of one check, with its weights. Its tensors are held decoded and in their message."""
+    tensor_bytes = position_count * sum(list_row_sizes_bytes(manifest)[block_index : block_index + 2])
+    weight_bytes = compute_loaded_size_bytes(manifest.architecture, manifest.blocks[block_index])
+    return weight_bytes + 2 * tensor_bytes + estimate_working_memory_bytes(manifest, block_index, position_count)
+
+
 def _check_form(block: Block, job: JobInput, output: bytes) -> Verdict | None:
     if has_forged_prefix(job, block.layout.input_row_size_bytes):
         return Verdict(True, False, math.inf, "the input does not start with the failed job's committed input")
@@ -128,7 +146,13 @@ def _check_form(block: Block, job: JobInput, output: bytes) -> Verdict | None:
 
 
 def _judge_job(
-    block: Block, job: JobInput, prefix: bytes, output: bytes, replayed: Array, has_exact_tokens: bool
+    block: Block,
+    job: JobInput,
+    prefix: bytes,
+    output: bytes,
+    replayed: Array,
+    has_exact_tokens: bool,
+    on_suspicion: SuspicionCallback,
 ) -> Verdict:
     claimed = block.layout.read_output_states(output)
     inputs = block.embed_input(job.payload)[block.layout.get_first_output_position(job) :]
@@ -147,28 +171,32 @@ def _judge_job(
         # One token convicts, and it depends only on earlier positions, so a short prefix is tried first.
         prefix_length = int(np.argmax(scores >= min(max_score, MAX_TOLERANCE))) + 1
         routing = read_routing_claim(block.layout, job, prefix, output)
-        verdict = _judge_adaptively(block, job, claimed[:prefix_length], inputs[:prefix_length], routing)
+        verdict = _judge_adaptively(block, job, claimed[:prefix_length], inputs[:prefix_length], routing, on_suspicion)
         if not verdict.is_mismatch and prefix_length < len(claimed):
-            verdict = _judge_adaptively(block, job, claimed, inputs, routing)
+            verdict = _judge_adaptively(block, job, claimed, inputs, routing, on_suspicion)
     return verdict if verdict.is_mismatch else _check_tokens(block, job, output, has_exact_tokens) or verdict
 
 
-def _judge_adaptively(block: Block, job: JobInput, claimed: Array, inputs: Array, routing: RoutingClaim) -> Verdict:
+def _judge_adaptively(
+    block: Block, job: JobInput, claimed: Array, inputs: Array, routing: RoutingClaim, on_suspicion: SuspicionCallback
+) -> Verdict:
     """Judge the first `len(claimed)` output rows against a float64 reference and noisy float32 runs."""
     contract = block.manifest.contract
     first_position = block.layout.get_first_output_position(job)
     payload = job.payload[: (first_position + len(claimed)) * block.layout.input_row_size_bytes]
-    job, router = replace(job, payload=payload), ClaimedRouter(routing, block.layout.start_layer)
-    reference = block.compute_routed_states(job, router, REFERENCE_DTYPE)
+    prefix_job, router = replace(job, payload=payload), ClaimedRouter(routing, block.layout.start_layer)
+    reference = block.compute_routed_states(prefix_job, router, REFERENCE_DTYPE)
     scores = compute_token_scores(claimed, reference, inputs, block.layout.is_output_rounded)
     tolerances = np.full(len(scores), contract.tolerance_floor)
     drift = Drift(contract.drift_bound, blake3(payload).digest())
-    for bias_sign in BIAS_SIGNS:
+    for run_index, bias_sign in enumerate(BIAS_SIGNS):
         if not find_outliers(scores, tolerances).any():
             break  # Tolerances only grow, so further runs cannot convict.
+        if run_index == SUSPICION_RUN_COUNT:
+            on_suspicion(job)
         # Noisy runs are not rounded to int16: the allowance would hide their error, but not all of a member's.
         noisy_router = PinnedRouter(router)
-        noisy = block.compute_routed_states(job, noisy_router, matmul=NoisyMatmul(drift, bias_sign))
+        noisy = block.compute_routed_states(prefix_job, noisy_router, matmul=NoisyMatmul(drift, bias_sign))
         if routing.digests:
             decided_count = router.count_decided_positions(noisy_router, TOLERANCE_FACTOR)
             tolerances[max(0, decided_count - first_position) :] = np.inf

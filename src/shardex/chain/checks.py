@@ -62,6 +62,15 @@ class GetBacklog(Request[dict[str, float]]):
     """Gateway to replica: the age in seconds of its oldest unanswered job, by manifest ID."""
 
 
+class JudgeStatus(Struct, array_like=True):
+    max_check_memory_bytes: int  # The limit on `audit.judge.estimate_check_memory_bytes`.
+    suspect_ids: frozenset[str]  # The members with a job that is being judged, and will almost surely convict.
+
+
+class GetJudgeStatus(Request[JudgeStatus]):
+    """Gateway to replica."""
+
+
 class ReserveTransfer(Request[bool]):
     """Gateway to replica, before a large call. OverloadedError if the replica has no memory to receive it."""
 

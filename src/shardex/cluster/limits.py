@@ -1,6 +1,6 @@
 """Divides one machine's memory and cores among the nodes of a local co-op."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import Any
 
 from shardex.chain.layout import ChainLayout
@@ -26,6 +26,11 @@ def compute_service_limits(role: Role, node_count: int) -> dict[str, Any]:
         "max_memory_bytes": int(MEMORY_SHARES[role] * measure_memory_bytes() / node_count),
         "max_cores": max(1, measure_core_count() // node_count),
     }
+
+
+def compute_check_limits(node_settings: Mapping[str, Any]) -> dict[str, Any]:
+    """The nodes rarely use their shares at once, so one check may exceed a replica's, unless the user set a limit."""
+    return {"max_check_memory_bytes": node_settings.get("max_memory_bytes", measure_memory_bytes() * 3 // 4)}
 
 
 def compute_member_limits(

@@ -4,7 +4,7 @@ import logging
 from pathlib import Path
 from typing import Any
 
-from shardex.cluster.limits import compute_service_limits
+from shardex.cluster.limits import compute_check_limits, compute_service_limits
 from shardex.cluster.operator import Operator
 from shardex.cluster.options import LocalClusterOptions
 from shardex.cluster.processes import LOOPBACK_HOST, NodeGroup, PortAllocator
@@ -63,6 +63,8 @@ def provision_services(
             saved = _read_saved_config(directory)
             settings = compute_service_limits(role, count) | options.node_settings
             settings["listen_port"] = ports.allocate_port(saved.get("listen_port", 0))
+            if role == Role.REPLICA:
+                settings = compute_check_limits(options.node_settings) | settings
             if role == Role.GATEWAY:
                 first_port = create_config({"role": role, "api_port": settings.get("api_port", 0)}).api_port
                 settings["api_port"] = (

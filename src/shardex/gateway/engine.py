@@ -38,7 +38,7 @@ _CANCELLATION_MESSAGE = "the client disconnected, or the gateway is stopping"
 
 
 class OversizedRequestError(ContextLengthError):
-    """The request exceeds the limits of this cell's members."""
+    """The request exceeds the limits of this cell's members, or of the replicas."""
 
 
 class Engine:
@@ -94,8 +94,9 @@ class Engine:
         return manifest is not None and self._router.is_servable(manifest_id, len(manifest.content.blocks))
 
     def require_member_capacity(self, manifest: VerifiedManifest, prompt_token_count: int, max_tokens: int) -> None:
-        """Raise OversizedRequestError if even idle members could not hold the request, so that a retry cannot help."""
-        sizes = self._get_model(manifest).layout.list_job_sizes(prompt_token_count + max_tokens - 1, prompt_token_count)
+        """Raise OversizedRequestError if even idle members or replicas could not hold the request, so a retry fails."""
+        position_count = prompt_token_count + max_tokens - 1
+        sizes = self._get_model(manifest).layout.list_job_sizes(position_count, prompt_token_count)
         for block_index, size in enumerate(sizes):
             if self.directory.is_oversized((manifest.manifest_id, block_index), size):
                 raise OversizedRequestError(
@@ -103,6 +104,11 @@ class Engine:
                     f"block_index={block_index} can hold: they need {size.memory_bytes} bytes of memory and "
                     f"{size.spool_bytes} bytes of spool"
                 )
+        if check := self.auditor.judges.status.find_oversized_check(manifest, position_count):
+            raise OversizedRequestError(
+                f"{prompt_token_count} prompt tokens and max_tokens={max_tokens} exceed what any replica with "
+                f"block_index={check[0]} can check: they need {check[1]} bytes of its max_memory_bytes"
+            )
 
     async def generate(self, request: GenerationRequest, sink: OutputSink) -> RequestRecord:
         """Run a `Generation`, and return once its record is durable.

@@ -26,6 +26,8 @@ MEMBER_DRAIN_TIMEOUT_S = 60.0  # Launchers and deploy/shardex@.service wait long
 CONFIG_FILE_NAME = "config.toml"
 ENVIRONMENT_PREFIX = "SHARDEX_NODE_"
 RUNTIME_MEMORY_BYTES = 320 << 20  # The interpreter, the compiled kernels, their workspace and a file being loaded.
+# The estimate of a check includes the workspace, and its block has been loaded before the rest is allocated.
+CHECK_RUNTIME_MEMORY_BYTES = 256 << 20
 WEIGHT_SHARE_OF_MEMORY = 2 / 3  # Of a member's usable memory. The rest holds KV caches.
 DEFAULT_MAX_JOB_MEMORY_BYTES = 2 << 30
 _WILDCARD_HOSTS = ("0.0.0.0", "::")
@@ -82,6 +84,9 @@ class NodeConfig(Struct, frozen=True, kw_only=True, omit_defaults=True):
     first_token_deadline_s: Annotated[float, Meta(ge=0.5, le=sys.float_info.max)] = 2.0
     token_interval_s: Annotated[float, Meta(ge=0.1, le=sys.float_info.max)] = 0.2
 
+    # Replicas only. It replaces `max_memory_bytes` as the limit of a check that runs alone.
+    max_check_memory_bytes: PositiveInt | None = None
+
     # Coordinators only. Refunds need the receipts of pending credit, which settles within about a day.
     receipt_retention_days: Annotated[float, Meta(ge=2, le=1e6)] = 7.0
 
@@ -109,6 +114,9 @@ class NodeConfig(Struct, frozen=True, kw_only=True, omit_defaults=True):
 
     def get_usable_memory_bytes(self) -> int:
         return max(0, self.get_memory_limit_bytes() - RUNTIME_MEMORY_BYTES)
+
+    def get_check_memory_limit_bytes(self) -> int:
+        return max(0, (self.max_check_memory_bytes or self.get_memory_limit_bytes()) - CHECK_RUNTIME_MEMORY_BYTES)
 
     def get_core_count(self) -> int:
         return self.max_cores or measure_core_count()

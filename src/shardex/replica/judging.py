@@ -1,16 +1,28 @@
 """The replica's answers to the calls that judge or replay jobs."""
 
 import asyncio
+import functools
 import logging
 
 from shardex.audit.evidence import Evidence, encode_evidence_file, verify_digests
-from shardex.audit.judge import BIAS_SIGNS, judge_jobs, judge_tokens, replay_job
+from shardex.audit.judge import BIAS_SIGNS, estimate_check_memory_bytes, judge_jobs, judge_tokens, replay_job
 from shardex.audit.probe import create_probe_input
 from shardex.audit.verdict import Verdict
-from shardex.chain.checks import GetBacklog, JudgeJobs, JudgeProbe, JudgeTokens, ReplayBlock
-from shardex.errors import InvalidInputError, TooLargeError, UnauthorizedError
+from shardex.chain.checks import (
+    GetBacklog,
+    GetJudgeStatus,
+    JudgeJobs,
+    JudgeProbe,
+    JudgeStatus,
+    JudgeTokens,
+    ReplayBlock,
+)
+from shardex.chain.layout import BlockKey
+from shardex.errors import InvalidInputError, OverloadedError, TooLargeError, UnauthorizedError
 from shardex.ledger.receipt import compute_digest, verify_receipt
 from shardex.manifest.schema import VerifiedManifest
+from shardex.model.job import JobInput
+from shardex.model.job_layout import BlockLayout
 from shardex.node.evidence import convict_with_evidence
 from shardex.node.loading import get_block_file
 from shardex.node.runtime import Node
@@ -32,7 +44,12 @@ class Judge:
         self.mismatch_count = 0
         self._node = node
         self._queue = queue
-        self._prefixes = prefixes
+        self._oversized_keys: set[BlockKey] = set()  # Each is logged once.
+        self._member_ids: dict[int, str] = {}  # Of the unanswered jobs, by `id(job)`.
+        self._suspected_job_ids: set[int] = set()  # The judging threads add to it.
+        # The queue batches claims that have the same function.
+        self._judge_jobs = functools.partial(judge_jobs, on_suspicion=self._suspect_job)
+        self._judge_extensions = functools.partial(prefixes.judge_jobs, on_suspicion=self._suspect_job)
         self._conviction_lock = asyncio.Lock()  # Concurrent convictions of one member would each store evidence.
 
     async def answer_jobs(self, connection: Connection, request: JudgeJobs) -> list[Verdict]:
@@ -46,7 +63,14 @@ class Judge:
             await self._check_witness(connection, evidence.signed_receipt.witness_id)
         await _verify_batch(request.evidence)
         claims = [await self._create_claim(evidence, request.has_reused_prefix) for evidence in request.evidence]
-        verdicts = await self._queue.judge_claims(claims)
+        for claim, evidence in zip(claims, request.evidence, strict=True):
+            self._member_ids[id(claim.job)] = evidence.signed_receipt.receipt.member_id
+        try:
+            verdicts = await self._queue.judge_claims(claims)
+        finally:
+            for claim in claims:
+                del self._member_ids[id(claim.job)]
+                self._suspected_job_ids.discard(id(claim.job))
         self.position_count += sum(each.signed_receipt.receipt.token_count for each in request.evidence)
         mismatch_indices = [
             index
@@ -63,9 +87,14 @@ class Judge:
     async def answer_backlog(self, connection: Connection, request: GetBacklog) -> dict[str, float]:
         return self._queue.measure_backlogs_s()
 
+    async def answer_status(self, connection: Connection, request: GetJudgeStatus) -> JudgeStatus:
+        suspect_ids = frozenset(each for key, each in self._member_ids.items() if key in self._suspected_job_ids)
+        return JudgeStatus(self._node.config.get_check_memory_limit_bytes(), suspect_ids)
+
     async def answer_probe(self, connection: Connection, request: JudgeProbe) -> Verdict:
         manifest = await self._get_manifest(request.manifest_id, request.block_index)
         job = create_probe_input(manifest.content, request.block_index, request.seed)
+        self._require_memory(manifest, request.block_index, job)
         key = compute_claim_key(request.manifest_id, request.block_index, request.seed, compute_digest(request.output))
         verdict: Verdict = (
             await self._queue.judge_claims([Claim(key, manifest, request.block_index, job, request.output)])
@@ -97,6 +126,23 @@ class Judge:
         verdict: Verdict = (await self._queue.judge_claims([claim]))[0]
         return verdict
 
+    def _suspect_job(self, job: JobInput) -> None:
+        self._suspected_job_ids.add(id(job))
+
+    def _require_memory(self, manifest: VerifiedManifest, block_index: int, job: JobInput) -> None:
+        """Only a probe is refused. Gateways refuse a request before it opens a check, which must get its verdict."""
+        position_count = BlockLayout(manifest.content, block_index).count_positions(job.payload)
+        size_bytes = estimate_check_memory_bytes(manifest.content, block_index, position_count)
+        if size_bytes > (limit_bytes := self._node.config.get_check_memory_limit_bytes()):
+            error = OverloadedError(
+                f"a check of block_index={block_index} of {manifest.content.name} needs {size_bytes} bytes, "
+                f"but the replica's max_memory_bytes leaves {limit_bytes}"
+            )
+            if (key := (manifest.manifest_id, block_index)) not in self._oversized_keys:
+                self._oversized_keys.add(key)
+                logger.warning("%s", error)
+            raise error
+
     async def _check_witness(self, connection: Connection, witness_id: str | None) -> None:
         """Any key can sign as a witness, so only a gateway's signature may stand for the member's."""
         if witness_id is None or witness_id == connection.peer_id:
@@ -116,7 +162,7 @@ class Judge:
         receipt = evidence.signed_receipt.receipt
         manifest = await self._get_manifest(receipt.manifest_id, receipt.block_index)
         key = compute_claim_key(receipt)
-        compute_verdicts = self._prefixes.judge_jobs if has_reused_prefix else judge_jobs
+        compute_verdicts = self._judge_extensions if has_reused_prefix else self._judge_jobs
         return Claim(key, manifest, receipt.block_index, evidence.create_job_input(), evidence.output, compute_verdicts)
 
     async def _convict_member(self, manifest: VerifiedManifest, evidence: Evidence, verdict: Verdict) -> None:

@@ -13,7 +13,7 @@ import msgspec
 import numpy as np
 from blake3 import blake3
 
-from shardex.audit.judge import judge_extension
+from shardex.audit.judge import SuspicionCallback, judge_extension
 from shardex.audit.verdict import Verdict
 from shardex.clock import get_monotonic_s
 from shardex.model.block import Block, KvCache
@@ -42,9 +42,11 @@ class PrefixCache:
         self._entries = collections.OrderedDict[bytes, _Entry]()  # By their chunks' hashes, oldest first.
         self._lock = threading.Lock()
 
-    def judge_jobs(self, block: Block, claims: Sequence[tuple[JobInput, bytes]]) -> list[Verdict]:
+    def judge_jobs(
+        self, block: Block, claims: Sequence[tuple[JobInput, bytes]], on_suspicion: SuspicionCallback = lambda _: None
+    ) -> list[Verdict]:
         """Like `audit.judge.judge_jobs`."""
-        return [self._judge_job(block, job, edge) for job, edge in claims]
+        return [self._judge_job(block, job, edge, on_suspicion) for job, edge in claims]
 
     def limit_size(self, free_bytes: int) -> None:
         """Use at most `free_bytes` until the next call."""
@@ -52,7 +54,7 @@ class PrefixCache:
             self._capacity_bytes = min(self._max_size_bytes, free_bytes)
             self._evict_entries()
 
-    def _judge_job(self, block: Block, job: JobInput, edge: bytes) -> Verdict:
+    def _judge_job(self, block: Block, job: JobInput, edge: bytes, on_suspicion: SuspicionCallback) -> Verdict:
         layout, architecture = block.layout, block.manifest.architecture
         cache, hashes = block.create_cache(architecture.context_length), _compute_hashes(block, job, edge)
         # A last block's hashes cover no output row. The replay needs at least one position.
@@ -63,7 +65,7 @@ class PrefixCache:
             if (reused_count := min(common_count, max_count)) > 0:
                 cache.share_prefix(self._entries[key].cache, reused_count)
                 self.reused_position_count += reused_count
-        verdict = judge_extension(block, job, edge, cache)
+        verdict = judge_extension(block, job, edge, cache, on_suspicion)
         if not (verdict.is_mismatch or verdict.has_unverified_token):
             layer_count = block.manifest.blocks[block.block_index].stop_layer - layout.start_layer
             size_bytes = compute_kv_size_bytes(architecture, layer_count, cache.token_count)

@@ -7,6 +7,7 @@ from shardex.accounting.service import serve_archive
 from shardex.chain.checks import (
     EndTransfer,
     GetBacklog,
+    GetJudgeStatus,
     JudgeJobs,
     JudgeProbe,
     JudgeTokens,
@@ -45,6 +46,7 @@ async def run_replica(node: Node) -> None:
     with contextlib.closing(JudgeQueue(blocks.hold_block, node.config.get_core_count(), max_queued_bytes)) as queue:
         judge = Judge(node, queue, prefixes)
         node.endpoint.on_request(GetBacklog, judge.answer_backlog, Role.GATEWAY)
+        node.endpoint.on_request(GetJudgeStatus, judge.answer_status, Role.GATEWAY)
         node.endpoint.on_request(ReserveTransfer, transfers.answer_reservation, Role.GATEWAY)
         node.endpoint.on_message(EndTransfer, transfers.handle_end, Role.GATEWAY)
         node.endpoint.on_request(JudgeJobs, judge.answer_jobs, Role.GATEWAY)

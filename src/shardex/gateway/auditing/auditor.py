@@ -111,6 +111,7 @@ class Auditor:
     async def run(self) -> None:
         await run_together(
             self.replica_prober.run(),
+            self.judges.status.run(self._directory),
             self._relay.run(),
             run_periodically(self._epochs.update, UPDATE_INTERVAL_S),
             run_periodically(self._share_overdue_checks, REPORT_INTERVAL_S),

@@ -37,6 +37,7 @@ from shardex.errors import (
     UnauthorizedError,
     UnavailableError,
 )
+from shardex.gateway.auditing.replica_status import ReplicaStatus
 from shardex.gateway.committed import Model
 from shardex.gateway.prober import ServiceProber
 from shardex.ledger.receipt import Receipt
@@ -83,6 +84,7 @@ class Judges:
         self._trust = trust
         self._pool = ConnectionPool(endpoint, Role.REPLICA)
         self.prober = ServiceProber(registry, Role.REPLICA, self._pool.connections, GetBacklog())
+        self.status = ReplicaStatus(registry, self._pool.connections)
         self._failing_ids: set[str] = set()
         self._call_slots: dict[str, asyncio.Semaphore] = collections.defaultdict(
             lambda: asyncio.Semaphore(MAX_CONCURRENT_CALL_COUNT)
@@ -151,7 +153,7 @@ class Judges:
         )
         while get_monotonic_s() < deadline_s:
             self._trust.require(model.manifest)
-            for replica_id in list_holders(self._registry, request.manifest_id, model.layout.block_count - 1):
+            for replica_id in self._list_judges(model, model.layout.block_count - 1, 1):
                 if (
                     connection := self._pool.connections.get(replica_id)
                 ) and replica_id not in self.prober.unresponsive_ids:
@@ -181,7 +183,7 @@ class Judges:
         for round_index in itertools.count():
             if self._trust.is_revoked(model.manifest):
                 break
-            replica_ids = list_holders(self._registry, manifest_id, block_index)
+            replica_ids = self._list_judges(model, block_index, token_count)
             replica_ids.sort(key=lambda each: self._rank_replica(each, manifest_id))
             for index, replica_id in enumerate(replica_ids):
                 scale = 2 ** min(round_index, _MAX_TIMEOUT_DOUBLING_COUNT)
@@ -195,6 +197,10 @@ class Judges:
                     return result
             await asyncio.sleep(_RETRY_INTERVAL_S)
         raise RevokedError(f"manifest_id={manifest_id} is revoked")
+
+    def _list_judges(self, model: Model, block_index: int, token_count: int) -> list[str]:
+        holder_ids = list_holders(self._registry, model.manifest.manifest_id, block_index)
+        return self.status.filter_holders(holder_ids, model.manifest, block_index, token_count)
 
     def _is_avoided(self, replica_id: str, holder_ids: list[str]) -> bool:
         """If no holder answers probes, they may only be slow, and cancelling their calls would starve the block."""
