@@ -67,6 +67,6 @@ def test_damaged_file_never_verifies_as_other_evidence(offset, replacement):
 def test_receipt_of_a_screen_has_a_salt_so_that_it_is_not_judged_as_format_version_1():
     request = RunScreen(bytes(16), "0" * 64, 0, JobInput(b"rows", 1, Sampling()))
     layout, input_digest = SimpleNamespace(row_sizes_bytes=[4]), compute_digest(b"rows", SCREEN_SALT)
-    receipt = request.create_receipt("screener", layout, input_digest, b"output")
+    receipt = request.create_receipt("screener", layout, input_digest, compute_digest(b"output", SCREEN_SALT))
     verify_digests(Evidence(SignedReceipt(receipt, b""), b"rows", b"output"))
     assert receipt.salt

@@ -28,6 +28,7 @@ from shardex.model.job import JobInput, Sampling
 from shardex.model.job_layout import BlockLayout
 from shardex.model.reference import encode_tokens, open_model
 from shardex.model.routing import Router, select_largest
+from shardex.transport.file_buffer import FileBuffer
 from shardex.trust.identity import Identity
 from tests.model.checkpoints import VOCABULARY_SIZE, create_config, write_checkpoint
 
@@ -222,6 +223,50 @@ async def test_token_check_of_a_span_ignores_the_trace(model):
     assert not (await judges.judge_span(chain_model, receipts, job.payload, edge)).is_mismatch
     wrong_edge = edge[:-4] + bytes([edge[-4] ^ 1]) + edge[-3:]
     assert (await judges.judge_span(chain_model, receipts, job.payload, wrong_edge)).is_mismatch
+
+
+class MeasuredBuffer(FileBuffer):
+    """Records the size of its largest slice."""
+
+    def __init__(self, directory, content):
+        super().__init__(directory)
+        self.append_bytes(content)
+        self.max_slice_size_bytes = 0
+
+    def __getitem__(self, key):
+        part = super().__getitem__(key)
+        self.max_slice_size_bytes = max(self.max_slice_size_bytes, len(part))
+        return part
+
+
+@pytest.mark.parametrize(("block_index", "is_resumed"), [(2, False), (2, True), (3, False)])
+async def test_span_never_loads_a_whole_edge(model, tmp_path, monkeypatch, block_index, is_resumed):
+    block, job = Block(model[0], block_index, model[1]), create_job(model, block_index)
+    edges = [MeasuredBuffer(tmp_path, each) for each in (job.payload, b"".join(block.replay_with_trace(job)))]
+    monkeypatch.setattr("shardex.model.row_tiles.MAX_TILE_VALUE_COUNT", 2 * block.layout.hidden_size)
+    for name in (
+        "audit.evidence._HASHED_PART_SIZE_BYTES",
+        "gateway.edges.PART_SIZE_BYTES",
+        "chain.spool.PART_SIZE_BYTES",
+    ):
+        monkeypatch.setattr(f"shardex.{name}", 1000)
+
+    async def call_holders(_, index, token_count, request, size_bytes):
+        if isinstance(request, JudgeTokens):
+            return judge_tokens(block, [(request.job, FileBuffer.__getitem__(request.output, slice(None)))])[0]
+        return replay_job(block, replace(request.job, payload=job.payload), request.noisy_run_index, request.routing)
+
+    with mock.patch("shardex.gateway.auditing.judges.ConnectionPool"):
+        judges = Judges(None, mock.MagicMock(), None, tmp_path)
+    judges._call_holders = call_holders
+    receipt = Receipt(b"", "", block_index, "", POSITION_COUNT, job.prompt_token_count, job.sampling, b"", b"")
+    if is_resumed:
+        inherited_rows = job.payload[: (PROMPT_LENGTH - 1) * block.layout.input_row_size_bytes]
+        receipt = replace(receipt, prefix_commitment=compute_digest(inherited_rows, b"salt") + b"salt")
+    chain_model = SimpleNamespace(manifest=mock.Mock(content=model[0]), layout=ChainLayout(model[0]))
+    verdict = await judges.judge_span(chain_model, [receipt], *edges)
+    assert (verdict.is_mismatch, verdict.has_unverified_token) == (False, False)
+    assert all(edge.max_slice_size_bytes < len(edge) / 4 for edge in edges)
 
 
 def test_replacement_refuses_inherited_rows_whose_experts_it_did_not_run(model):

@@ -249,12 +249,11 @@ async def test_check_of_format_version_1_is_excused_and_pauses_nobody(harness, g
 def patch_screener(harness, handle_screen=lambda: None, is_drawn=True):
     """Make the member "screener" answer each screen."""
 
-    async def run_screen(directory, epochs, model, screened, route_ids):
+    async def run_screen(directory, epochs, model, screened, route_ids, temporary_directory):
         receipt = screened.signed_receipt.receipt
         request = RunScreen(os.urandom(16), receipt.manifest_id, receipt.block_index, screened.create_job_input())
-        receipt = request.create_receipt(
-            "screener", model.layout, compute_digest(screened.input, SCREEN_SALT), screened.output
-        )
+        digests = [compute_digest(edge, SCREEN_SALT) for edge in (screened.input, screened.output)]
+        receipt = request.create_receipt("screener", model.layout, *digests)
         handle_screen()
         return Screen(Evidence(SignedReceipt(receipt, b""), screened.input, screened.output), is_drawn)
 

@@ -10,16 +10,20 @@ from unittest import mock
 import pytest
 
 from shardex.audit.evidence import Evidence, verify_digests
+from shardex.audit.score import do_outputs_agree
 from shardex.audit.verdict import Verdict
-from shardex.chain.checks import FetchEdge, JudgeJobs, ReplayBlock, RunScreen
+from shardex.chain.checks import FetchEdge, JudgeJobs, JudgeTokens, ReplayBlock, RunScreen
 from shardex.chain.spool import Spool
 from shardex.errors import ProtocolError, RevokedError, UnauthorizedError
 from shardex.gateway.auditing.evidence import RouteEvidence
 from shardex.gateway.auditing.judges import Judges
 from shardex.gateway.auditing.relay import Relay
+from shardex.gateway.auditing.screens import _call_screener
 from shardex.ledger.receipt import Receipt, compute_digest, sign_receipt
 from shardex.member.behavior import Behavior
 from shardex.member.evidence import EvidenceServer
+from shardex.member.job import LoadedBlock
+from shardex.member.recomputation import Recomputer
 from shardex.model.job import JobInput, Sampling
 from shardex.transport.endpoint import Endpoint
 from shardex.transport.file_buffer import FileBuffer, cast_to_field
@@ -160,10 +164,28 @@ async def test_large_edge_reaches_a_replica_without_being_loaded(connect_gateway
 async def test_large_replay_goes_to_disk_and_other_response_types_are_checked(connect_gateway, tmp_path, size_bytes):
     replica, connection = await connect_gateway(Role.REPLICA)
     output = random.Random(0).randbytes(size_bytes)
-    for request_type in (ReplayBlock, RunScreen):
+    for request_type in (ReplayBlock, JudgeTokens):
         replica.on_request(request_type, mock.AsyncMock(return_value=output), Role.GATEWAY)
     job = JobInput(cast_to_field(FileBuffer(tmp_path)), 1, Sampling())
     response = await connection.call(ReplayBlock("", 0, job, None), TIMEOUT_S)
     assert (response[:], isinstance(response, FileBuffer)) == (output, size_bytes > 100)
     with pytest.raises(ProtocolError):
-        await connection.call(RunScreen(b"", "", 0, job), TIMEOUT_S)
+        await connection.call(JudgeTokens("", 0, job, b""), TIMEOUT_S)
+
+
+async def test_large_screen_goes_to_disk(model, blocks, connect_gateway, tmp_path, monkeypatch):
+    monkeypatch.setattr("shardex.gateway.edges.PART_SIZE_BYTES", 100_000)
+    (member, connection), identity, manifest = await connect_gateway(Role.MEMBER), Identity.generate(), model.manifest
+    loaded_blocks = {(manifest.manifest_id, 0): LoadedBlock(manifest, 0, blocks[0], model.layout)}
+    Recomputer(mock.Mock(endpoint=member, identity=identity), Behavior(), loaded_blocks)
+    job = JobInput(bytes([7, 0, 0, 0]) * 1100, 1100, Sampling())
+    (expected_output,) = blocks[0].replay([job])
+    screener = SimpleNamespace(
+        member_id=identity.node_id, call=lambda call, _, size: connection.call(call, TIMEOUT_S, size)
+    )
+    receipt = Receipt(b"", "", 0, "", 1100, 1100, job.sampling, b"", b"")
+    request = RunScreen(bytes(16), manifest.manifest_id, 0, job)
+    evidence = await _call_screener(screener, model, request, receipt, tmp_path)
+    assert isinstance(evidence.output, FileBuffer)
+    assert do_outputs_agree(manifest.content, 0, job, expected_output, evidence.output)
+    verify_digests(Evidence(evidence.signed_receipt, job.payload, expected_output))

@@ -1,6 +1,7 @@
 """Evidence: a signed receipt with the tensors that it commits to. Anyone with the block can judge it."""
 
 import msgspec
+from blake3 import blake3
 from msgspec import Struct
 
 from shardex.errors import InvalidInputError, VerificationError
@@ -10,6 +11,7 @@ from shardex.model.job import JobInput
 
 EVIDENCE_FORMAT_VERSION = 1
 _DIGEST_SIZE_BYTES = 32
+_HASHED_PART_SIZE_BYTES = 1 << 20
 
 
 class Evidence(Struct, frozen=True, array_like=True, gc=False):
@@ -55,7 +57,10 @@ def has_forged_prefix(job: JobInput, row_size_bytes: int) -> bool:
     if not job.prefix_commitment:
         return False
     digest, salt = job.prefix_commitment[:_DIGEST_SIZE_BYTES], job.prefix_commitment[_DIGEST_SIZE_BYTES:]
-    return compute_digest(job.payload[: (job.prompt_token_count - 1) * row_size_bytes], salt) != digest
+    hasher, size_bytes = blake3(salt), min(len(job.payload), (job.prompt_token_count - 1) * row_size_bytes)
+    for offset in range(0, size_bytes, _HASHED_PART_SIZE_BYTES):  # At a gateway, the payload may be a FileBuffer.
+        hasher.update(job.payload[offset : min(size_bytes, offset + _HASHED_PART_SIZE_BYTES)])
+    return hasher.digest() != digest
 
 
 def encode_evidence_file(signed_manifest: SignedManifest, evidence: Evidence) -> bytes:

@@ -7,6 +7,7 @@ from shardex.model.arrays import Array
 from shardex.model.job import TRACE_STRIDE, JobInput
 from shardex.model.job_layout import BlockLayout
 from shardex.model.routing import DIGEST_DTYPE, Router, hash_choices, hash_rows, select_largest
+from shardex.model.row_tiles import iterate_tiles
 
 MAX_TIE_GAP = 1e-2  # A member may swap two experts whose logits are this close.
 MAX_SWAP_COUNT = 48  # Candidates per digest. Its remaining 16 bits make a false solution rare.
@@ -34,11 +35,18 @@ class RoutingClaim(Struct, frozen=True, array_like=True):
 
 def read_routing_claim(layout: BlockLayout, job: JobInput, prefix: bytes, output: bytes) -> RoutingClaim:
     """`prefix` and `output` are the result of `layout.split_edge`. Without experts, the claim has no digests."""
-    layer_count = layout.routing_size_bytes // DIGEST_DTYPE.itemsize
-    digests = layout.read_output_digests(output).tobytes()
+    return read_edge_claim(layout, job, prefix + output, len(prefix))
+
+
+def read_edge_claim(layout: BlockLayout, job: JobInput, edge: bytes, output_offset: int) -> RoutingClaim:
+    """Like `read_routing_claim`, for a whole edge. It is only sliced, so it may be a FileBuffer."""
+    layer_count, row_size_bytes = layout.routing_size_bytes // DIGEST_DTYPE.itemsize, layout.output_row_size_bytes
+    trace = edge[:output_offset] if layout.is_last else b""
+    tiles = iterate_tiles(edge, row_size_bytes, (len(edge) - len(trace)) // row_size_bytes, layout.hidden_size)
+    digests = b"".join(layout.read_output_digests(tile).tobytes() for tile in tiles)
     if layout.is_last:
-        return RoutingClaim(digests, layer_count, job.prompt_token_count - 1, prefix, layout.start_layer)
-    return RoutingClaim(layout.read_output_digests(prefix).tobytes() + digests, layer_count, 0)
+        return RoutingClaim(digests, layer_count, job.prompt_token_count - 1, trace, layout.start_layer)
+    return RoutingClaim(digests, layer_count, 0)
 
 
 class ClaimedRouter(Router):

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 
 from shardex.audit.evidence import has_forged_prefix
 from shardex.audit.judge import MAX_TOLERANCE, TOLERANCE_FACTOR, create_verdict, find_outliers
-from shardex.audit.routing import RoutingClaim, read_routing_claim
+from shardex.audit.routing import RoutingClaim, read_edge_claim
 from shardex.audit.score import compute_token_scores, iterate_job_tiles
 from shardex.audit.verdict import Verdict
 from shardex.manifest.schema import Manifest
@@ -55,7 +55,7 @@ async def judge_span_states(
     row_count = position_count - first_position  # Inherited rows are not judged.
     size_bytes = row_count * layout.output_row_size_bytes
     if layout.routing_size_bytes and output_size_bytes == size_bytes:
-        routing = read_routing_claim(layout, job, *layout.split_edge(job, output, position_count))
+        routing = read_edge_claim(layout, job, output, len(output) - size_bytes)
     job = replace(job, prefix_commitment=b"")  # The later blocks need every position.
     last_job, replayed = await replay_span(replay, block_indices, job, None, routing)
     if not last_job.payload or not layout.has_output_size(last_job, replayed):

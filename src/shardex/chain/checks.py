@@ -6,7 +6,7 @@ from shardex.audit.evidence import Evidence
 from shardex.audit.routing import RoutingClaim
 from shardex.audit.verdict import Verdict
 from shardex.chain.layout import ChainLayout
-from shardex.ledger.receipt import Receipt, compute_digest
+from shardex.ledger.receipt import Receipt
 from shardex.model.job import JobInput
 from shardex.model.selection import SelectedToken, Selection
 from shardex.transport.messages import Message, Request
@@ -29,21 +29,19 @@ class SignReceipt(Request[bytes]):
     receipt: Receipt
 
 
-class ScreenResult(Struct, array_like=True, gc=False):
-    output: bytes
-    signature: bytes  # Of the receipt that the request and `output` determine.
+class RunScreen(Request[bytes]):
+    """Gateway to member: recompute another member's job from its input alone.
 
-
-class RunScreen(Request[ScreenResult]):
-    """Gateway to member: recompute another member's job from its input alone."""
+    The reply is the output, followed by the signature of its receipt. As one byte string, it can go to disk.
+    """
 
     ticket_id: bytes
     manifest_id: str
     block_index: int
     job: JobInput
 
-    def create_receipt(self, member_id: str, layout: ChainLayout, input_digest: bytes, output: bytes) -> Receipt:
-        """`input_digest` is that of `job.payload` with SCREEN_SALT. A gateway hashes it in parts."""
+    def create_receipt(self, member_id: str, layout: ChainLayout, input_digest: bytes, output_digest: bytes) -> Receipt:
+        """The digests are those of `job.payload` and of the output, with SCREEN_SALT. A gateway hashes in parts."""
         return Receipt(
             self.ticket_id,
             self.manifest_id,
@@ -53,7 +51,7 @@ class RunScreen(Request[ScreenResult]):
             self.job.prompt_token_count,
             self.job.sampling,
             input_digest,
-            compute_digest(output, SCREEN_SALT),
+            output_digest,
             SCREEN_SALT,
         )
 

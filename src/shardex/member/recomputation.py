@@ -3,7 +3,7 @@
 import asyncio
 
 from shardex.audit.probe import create_probe_input
-from shardex.chain.checks import SCREEN_SALT, RunProbe, RunScreen, ScreenResult
+from shardex.chain.checks import SCREEN_SALT, RunProbe, RunScreen
 from shardex.chain.layout import BlockKey
 from shardex.errors import InvalidInputError, NotFoundError, UnavailableError
 from shardex.ledger.receipt import compute_digest, sign_receipt
@@ -29,7 +29,7 @@ class Recomputer:
         node.endpoint.on_request(RunScreen, self._run_screen, Role.GATEWAY)
         node.endpoint.on_request(RunProbe, self._run_probe, Role.COORDINATOR)
 
-    async def _run_screen(self, _: Connection, request: RunScreen) -> ScreenResult:
+    async def _run_screen(self, _: Connection, request: RunScreen) -> bytes:
         loaded = self._get_block(request.manifest_id, request.block_index)
         if not is_job_admissible(loaded.manifest.content, loaded.block_index, request.job):  # Signing it would convict.
             raise InvalidInputError(f"the screen's input is inadmissible for block_index={loaded.block_index}")
@@ -38,9 +38,9 @@ class Recomputer:
         if rows is None:
             raise UnavailableError("the screen was withheld")
         output = trace + rows
-        input_digest = compute_digest(request.job.payload, SCREEN_SALT)
-        receipt = request.create_receipt(self._node.identity.node_id, loaded.layout, input_digest, output)
-        return ScreenResult(output, sign_receipt(receipt, self._node.identity).signature)
+        digests = [compute_digest(tensor, SCREEN_SALT) for tensor in (request.job.payload, output)]
+        receipt = request.create_receipt(self._node.identity.node_id, loaded.layout, *digests)
+        return output + sign_receipt(receipt, self._node.identity).signature
 
     async def _run_probe(self, _: Connection, request: RunProbe) -> bytes:
         loaded = self._get_block(request.manifest_id, request.block_index)

@@ -90,7 +90,9 @@ class Auditor:
         self._epochs = Epochs(node.registry, directory, node.node_id)
         self.judges = Judges(node.endpoint, node.registry, node.trust, node.data_directory)
         self.replica_prober = self.judges.prober
-        self._checker = Checker(directory, self._epochs, self.judges, writer, node.identity, self._saved_edges)
+        self._checker = Checker(
+            directory, self._epochs, self.judges, writer, node.identity, self._saved_edges, node.data_directory
+        )
         budget_bytes = int(EVIDENCE_SHARE_OF_MEMORY * node.config.get_usable_memory_bytes())
         self._budgets = EvidenceBudgets(max(MIN_EVIDENCE_BUDGET_BYTES, budget_bytes))
         self._releases = Releases(directory, node.registry, writer, self._saved_edges)

@@ -5,6 +5,7 @@ import collections
 import contextlib
 import logging
 import time
+from pathlib import Path
 
 from msgspec.structs import replace
 
@@ -47,10 +48,12 @@ class Checker:
         writer: LedgerWriter,
         identity: Identity,
         saved_edges: SavedEdges,
+        temporary_directory: Path,
     ) -> None:
         self.outcome_counts: collections.Counter[Outcome] = collections.Counter()
         self.excuse_counts: collections.Counter[ExcuseCause] = collections.Counter()
         self._saved_edges = saved_edges
+        self._temporary_directory = temporary_directory
         self._directory = directory
         self._epochs = epochs
         self._judges = judges
@@ -74,7 +77,9 @@ class Checker:
         evidence = Evidence(signed, input_edge, output_edge)
         if disposition == Disposition.SCREEN and is_admissible(model.manifest.content, index, input_edge):
             route_ids = {member.member_id for member in route.members.values()}
-            screen = await run_screen(self._directory, self._epochs, model, evidence, route_ids)
+            screen = await run_screen(
+                self._directory, self._epochs, model, evidence, route_ids, self._temporary_directory
+            )
             if screen and await self._is_confirmed(model, evidence, screen, route.payment):
                 return _CONFIRMED_BY_SCREEN
         return await self._judge_job(model, evidence, disposition == Disposition.REPLICA, route.has_reused_prefix)

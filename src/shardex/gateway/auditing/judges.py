@@ -27,7 +27,6 @@ from shardex.chain.checks import (
     SelectTokens,
 )
 from shardex.chain.layout import MIN_MULTIPLICATIONS_PER_S
-from shardex.chain.spool import PART_SIZE_BYTES
 from shardex.clock import get_monotonic_s
 from shardex.errors import (
     InvalidInputError,
@@ -39,6 +38,7 @@ from shardex.errors import (
 )
 from shardex.gateway.auditing.replica_status import ReplicaStatus
 from shardex.gateway.committed import Model
+from shardex.gateway.edges import copy_edge_suffix, prepare_job_input
 from shardex.gateway.prober import ServiceProber
 from shardex.ledger.receipt import Receipt
 from shardex.model.arrays import TOKEN_DTYPE, Array
@@ -49,7 +49,7 @@ from shardex.registry.registry import Registry
 from shardex.registry.replicas import list_holders
 from shardex.transport.connection import Connection
 from shardex.transport.endpoint import Endpoint
-from shardex.transport.file_buffer import FileBuffer, cast_to_field
+from shardex.transport.file_buffer import cast_to_field
 from shardex.transport.messages import Request
 from shardex.transport.pool import ConnectionPool
 from shardex.trust.identity import Role
@@ -114,7 +114,8 @@ class Judges:
         if verdict.is_mismatch or verdict.has_unverified_token or block_indices.stop < model.layout.block_count:
             return verdict
         layout = BlockLayout(model.manifest.content, block_indices[-1])
-        _, output = layout.split_edge(job, output, receipts[-1].token_count)
+        offset = layout.get_output_offset(job, output, receipts[-1].token_count)
+        output = cast_to_field(await copy_edge_suffix(output, offset, self._temporary_directory))
         request = JudgeTokens(model.manifest.manifest_id, block_indices[-1], replace(job, payload=b""), output)
         token_verdict = await self._call_holders(
             model, block_indices[-1], receipts[-1].token_count, request, len(output)
@@ -167,10 +168,7 @@ class Judges:
     ) -> bytes:
         token_count = len(job.payload) // model.layout.row_sizes_bytes[block_index]
         size_bytes = model.layout.get_edge_size_bytes(block_index + 1, token_count, job.prompt_token_count)
-        if size_bytes > PART_SIZE_BYTES and isinstance(job.payload, bytes):  # The output then goes to disk too.
-            buffer = FileBuffer(self._temporary_directory)
-            buffer.append_bytes(job.payload)
-            job = replace(job, payload=cast_to_field(buffer))
+        job = prepare_job_input(job, size_bytes, self._temporary_directory)
         request = ReplayBlock(model.manifest.manifest_id, block_index, job, noisy_run_index, routing)
         return await self._call_holders(model, block_index, token_count, request, len(job.payload))
 

@@ -3,7 +3,10 @@
 import asyncio
 import random
 from collections.abc import Container
+from pathlib import Path
 from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from shardex.audit.draw import compute_draw
 from shardex.audit.evidence import Evidence
@@ -15,14 +18,15 @@ from shardex.errors import ProtocolError, ShardexError, UnavailableError
 from shardex.gateway.auditing.epochs import Epochs
 from shardex.gateway.auditing.relay import Relay
 from shardex.gateway.committed import Model
-from shardex.gateway.edges import compute_edge_digest
+from shardex.gateway.edges import Edge, compute_edge_digest, prepare_job_input
 from shardex.gateway.routing.directory import Directory, MemberState
 from shardex.ledger.receipt import Receipt, SignedReceipt, verify_receipt
 from shardex.transport.connection import MIN_BYTES_PER_S
-from shardex.transport.file_buffer import cast_to_field
+from shardex.transport.file_buffer import FileBuffer, cast_to_field
 
 MIN_SCREEN_TIMEOUT_S = 1.5
 MAX_SCREENER_ATTEMPT_COUNT = 4
+_SIGNATURE_SIZE_BYTES = 64  # Ed25519.
 _random = random.SystemRandom()
 
 
@@ -32,7 +36,12 @@ class Screen(NamedTuple):
 
 
 async def run_screen(
-    directory: Directory, epochs: Epochs, model: Model, screened: Evidence, route_ids: Container[str]
+    directory: Directory,
+    epochs: Epochs,
+    model: Model,
+    screened: Evidence,
+    route_ids: Container[str],
+    temporary_directory: Path,
 ) -> Screen | None:
     """Return the result of a screener chosen uniformly, or None if the block lacks screeners that answer.
 
@@ -52,7 +61,7 @@ async def run_screen(
             break
         try:
             request = RunScreen(ticket_id, receipt.manifest_id, receipt.block_index, job)
-            evidence = await _call_screener(screener, model, request, receipt)
+            evidence = await _call_screener(screener, model, request, receipt, temporary_directory)
         except ShardexError:
             screener.back_off()
             continue
@@ -90,17 +99,24 @@ async def _fetch_screen(relay: Relay, model: Model, signed: SignedReceipt) -> Ev
     return Evidence(signed, input_edge, output_edge) if output_edge else None
 
 
-async def _call_screener(screener: MemberState, model: Model, request: RunScreen, receipt: Receipt) -> Evidence:
+async def _call_screener(
+    screener: MemberState, model: Model, request: RunScreen, receipt: Receipt, temporary_directory: Path | None = None
+) -> Evidence:
     layout, index = model.layout, receipt.block_index
     size_bytes = layout.get_edge_size_bytes(index + 1, receipt.token_count, receipt.prompt_token_count)
     compute_s = receipt.token_count * layout.parameter_counts[index] / MIN_MULTIPLICATIONS_PER_S
     transfer_s = (len(request.job.payload) + size_bytes) / MIN_BYTES_PER_S
-    result = await screener.call(request, MIN_SCREEN_TIMEOUT_S + compute_s + transfer_s, size_bytes)
-    if len(result.output) != size_bytes:
-        raise ProtocolError(f"the screen has {len(result.output)} bytes; expected {size_bytes}")
-    screen_receipt = request.create_receipt(
-        screener.member_id, layout, await compute_edge_digest(request.job.payload, SCREEN_SALT), result.output
-    )
-    signed = SignedReceipt(screen_receipt, result.signature)
+    request = replace(request, job=prepare_job_input(request.job, size_bytes, temporary_directory))
+    reply_size_bytes = size_bytes + _SIGNATURE_SIZE_BYTES
+    output: Edge = await screener.call(request, MIN_SCREEN_TIMEOUT_S + compute_s + transfer_s, reply_size_bytes)
+    if len(output) != reply_size_bytes:
+        raise ProtocolError(f"the screen has {len(output)} bytes; expected {reply_size_bytes}")
+    signature = bytes(output[size_bytes:])
+    if isinstance(output, FileBuffer):
+        output.truncate(size_bytes)
+    else:
+        output = output[:size_bytes]
+    digests = [await compute_edge_digest(edge, SCREEN_SALT) for edge in (request.job.payload, output)]
+    signed = SignedReceipt(request.create_receipt(screener.member_id, layout, *digests), signature)
     verify_receipt(signed)
-    return Evidence(signed, request.job.payload, result.output)
+    return Evidence(signed, request.job.payload, cast_to_field(output))
