@@ -12,13 +12,32 @@ The limit does not follow `max_memory_bytes`.
 
 **Test.** `test_backlogs_to_all_untrusted_peers_share_one_limit` in `tests/transport/test_priorities.py`, on simulated links.
 
-**Open.** These were read in the code or the earlier entries, and only the first was reproduced. No fix was written.
+**Fixed: a replica's check of any size.** A requester chose a check's working memory, and a publisher its block. Replicas now report their limit, and a gateway
+refuses a request whose check would fit on no holder of some block. It sends other checks to the holders that fit. A replica refuses the admission probe of a block that
+it cannot hold. Refusing at the replica would have left a check open for ever, and with it a member's window full.
+
+| `max_memory_bytes` of 480 MiB, hidden size 640 | Replica's peak |
+|---|---|
+| 30,000 prompt tokens, without the refusal | 700 MiB |
+| 16,000 tokens | 400, before any charge |
+| 3,300 tokens, near the longest that is admitted, with four cheating members | 297 MiB |
+
+**Cost.** The estimate is that of a conviction, so prompts whose passing check would have fitted are refused too: 8,000 tokens peaked at 337 MiB. A replica of
+`up` has a quarter of the machine or less, which would have refused models that it serves today. So `up` sets `max_check_memory_bytes`, unless it is given a limit.
+
+**Fixed: a gateway's check of any size.** A screener's output, a span's output with experts, an inherited input and a span's final states were whole in memory, for one
+check per model at any limit. They are now on disk or read in tiles, so that check holds a few parts of 2 MiB. `RunScreen` is answered with one byte string for that.
+Full verification still holds its final states, for at most 2,048 tokens per slot.
+
+**Tests.** `tests/gateway/test_replica_status.py`, `test_large_screen_goes_to_disk` and `test_span_never_loads_a_whole_edge`.
+
+**Open.**
 
 What | Why the simple fix is wrong
 ---|---
-A replica loads one block even above `max_memory_bytes`, and a gateway holds one check per model likewise. | Refusing leaves that block unchecked for ever, and its credit pending. The judge would have to load one layer at a time, for each of 33 runs.
-A screener's output, a span's output with experts, an inherited input and final states are whole in a gateway's memory. | Each is bounded by the context length. Their readers would have to work on files.
-A check waits while its replicas are down, its cell's members are all unreachable, or a neighbour sends its edge at 32 KiB/s. | A deadline must end in paying an unchecked job, or in blaming a member that may only be slow.
+A replica runs a check that exceeds its limit if it was opened before the limit was lowered, or before a larger holder was lost, or before the gateway first heard the limit. | Refusing leaves its credit pending and its member's window full. The judge would have to load one layer at a time, for each of 33 runs.
+A check that needs over three quarters of the limit can meet a full queue, which takes the last quarter. | Refusing it would refuse blocks of 17.5 GiB on machines of 32 GiB, which run today.
+A check waits while its replicas are down, its cell's members are all unreachable, or a neighbour sends its edge at 32 KiB/s. | A deadline must end in paying an unchecked job, or in blaming a member that may only be slow. The windows bound the number of such checks.
 
 The slow growth of etcd's and the services' memory was not measured again.
 
