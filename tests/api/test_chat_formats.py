@@ -1,6 +1,7 @@
 """What a chat template or a client asks for is applied, or refused by name."""
 
 import contextlib
+import json
 from unittest import mock
 
 import pytest
@@ -35,10 +36,11 @@ def install_template(monkeypatch, model_directory, gateway):
     return install
 
 
-async def test_call_follows_text_and_a_special_token(install_template, gateway, client):
+@pytest.mark.parametrize("stop", [None, ".\n", "it.\n"])
+async def test_call_follows_text_and_a_special_token(install_template, gateway, client, stop):
     native = await install_template("[TOOL_CALLS][{{ call.function | tojson }}]")
     gateway.engine.scripts = [[*native.encode('Wait.[TOOL_CALLS][{"name": "add", "arguments": {}}]').ids, 2]]
-    (choice,) = (await client.post_json(PATH, BODY | {"tools": TOOLS}))["choices"]
+    (choice,) = (await client.post_json(PATH, BODY | {"tools": TOOLS, "stop": stop}))["choices"]
     assert (choice["message"]["content"], choice["finish_reason"]) == ("Wait.", "tool_calls")
 
 
@@ -97,7 +99,7 @@ async def test_strict_call_follows_its_schema(install_template, gateway, client,
         ({"pattern": r"^(?<name>\p{L}+)$"}, '"ba"', "tool_calls"),
         ({"pattern": r"^(?<name>\p{L}+)$"}, '"b4"', "stop"),
         ({"$ref": "file:///schema.json"}, "1", "stop"),
-        ({"patternProperties": {"^(a+)+$": {}}}, f'{{"{"a" * 40}b": 1}}', "stop"),
+        ({"patternProperties": {"^(a|aa|a{1,3})+$": {}}}, f'{{"{"a" * 40}b": 1}}', "stop"),
     ],
 )
 async def test_strict_validation_never_fails(install_template, gateway, client, schema, value, expected_reason):
@@ -107,10 +109,43 @@ async def test_strict_validation_never_fails(install_template, gateway, client, 
     assert response["choices"][0]["finish_reason"] == expected_reason
 
 
-async def test_malformed_schema_of_a_strict_tool_is_refused_before_any_work(install_template, gateway, client):
+@pytest.mark.parametrize(("value", "expected_reason"), [(1, "tool_calls"), (5000, "stop")])
+async def test_json_content_that_reads_as_a_call_is_validated(
+    install_template, gateway, client, value, expected_reason
+):
+    native = await install_template("{{ call.function | tojson }}")
+    gateway.engine.scripts = [[*native.encode(f'{{"name": "add", "arguments": {{"x": {value}}}}}').ids, 2]]
+    body = create_strict_body({"properties": {"x": {"maximum": 100}}}) | {"response_format": {"type": "json_object"}}
+    assert (await client.post_json(PATH, body))["choices"][0]["finish_reason"] == expected_reason
+
+
+@pytest.mark.parametrize(
+    ("pattern", "matching_text", "other_text"),
+    [
+        ("^[a-z]+$", "main", "main\n"),
+        (r"^\d\w$", "1a", "\u0661a"),
+        (r"^[\w-.]+$", "a-b.c", "\u00e9"),
+        (r"^\S.$", "\x85a", "a\r"),
+        (r"a\b", "a\u00e9", "ab"),
+        (r"^[a&&b||[$]+$", "&|[$", "c"),
+        (r"^\p{L}\$", "\u00e9$", "1$"),
+    ],
+)
+def test_patterns_of_a_strict_tool_follow_ecma_262(pattern, matching_text, other_text):
+    root = {"$schema": "http://json-schema.org/draft-07/schema#", "pattern": pattern, "items": {"$ref": "#"}}
+    closed = {"patternProperties": {pattern: {"const": 1}}, "additionalProperties": False}
+    tool_arguments.check_schemas(None, [root, closed])
+    for text in (matching_text, other_text):
+        assert tool_arguments.matches_schema(None, json.dumps([text]), root) == (text == matching_text)
+        assert tool_arguments.matches_schema(None, json.dumps({text: 1}), closed) == (text == matching_text)
+        assert not tool_arguments.matches_schema(None, json.dumps({text: 2}), closed)
+
+
+@pytest.mark.parametrize("schema", [{"type": "dict"}, {"properties": {"x": {"pattern": "("}}}])
+async def test_malformed_schema_of_a_strict_tool_is_refused_before_any_work(install_template, gateway, client, schema):
     await install_template("{{ call.function | tojson }}")
     with pytest.raises(ApiError, match=r"(?s)schema of a strict tool.*400"):
-        await client.post_json(PATH, create_strict_body({"type": "dict"}))
+        await client.post_json(PATH, create_strict_body(schema))
     assert not gateway.engine.requests
 
 

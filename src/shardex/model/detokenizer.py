@@ -66,6 +66,11 @@ class Detokenizer:
         if self._context_text.endswith(_REPLACEMENT_CHARACTER):
             self._set_context(min(suffixes, key=lambda ids: tokenizer.decode_tokens(ids).count(_REPLACEMENT_CHARACTER)))
 
+    @property
+    def withheld_text(self) -> str:
+        """The decoded text that may begin a stop string."""
+        return self._stop_filter.withheld_text if self._stop_filter else ""
+
     def add_token(self, token_id: int) -> str:
         """Return the text that `token_id` releases. Sets `is_stopped` when a stop string is complete."""
         if special_text := self._tokenizer.special_texts.get(token_id):
@@ -92,7 +97,7 @@ class Detokenizer:
 
     def flush_text(self) -> str:
         """Return the withheld text, after the last token."""
-        return self._flush_pending() + (self._stop_filter.withheld_text if self._stop_filter else "")
+        return self._flush_pending() + self.withheld_text
 
     def _set_context(self, token_ids: list[int]) -> None:
         self._context_token_ids, self._context_text = token_ids, self._tokenizer.decode_tokens(token_ids)

@@ -1,4 +1,4 @@
-"""Translates a JSON schema's regular expression, which is ECMA-262, for llguidance."""
+"""Translates a JSON schema's regular expression, which is ECMA-262, for llguidance and for the `regex` module."""
 
 import itertools
 import re
@@ -8,12 +8,14 @@ from shardex.errors import InvalidInputError
 # An answer has no \u escapes, so it cannot hold these. Removing them from every class also avoids a bug of llguidance,
 # which adds the backslash and the double quote to a class that has all control characters.
 CONTROL_CHARACTERS = r"\x00-\x07\x0B\x0E-\x1F\x7F"
-_ECMA_CLASSES = {"d": "0-9", "w": "0-9A-Za-z_", "s": r"\t-\r\x{FEFF}\p{Z}"}
+_ECMA_CLASSES = {"d": "0-9", "w": "0-9A-Za-z_", "s": r"\t-\r\uFEFF\p{Z}"}
 _RUST_CLASSES = {"d": r"\p{Nd}", "w": r"\p{Alphabetic}\p{M}\p{Nd}\p{Pc}\p{Join_Control}", "s": r"\p{White_Space}"}
 _PYTHON_CLASSES = _RUST_CLASSES | {"w": r"\p{L}\p{N}_"}
+_ECMA_DOT = r"[^\n\r\u2028\u2029]"
 _ESCAPE = r"\\(?:[pPxuU]\{[^}]*\}|[pP].|x..|u....|U.{8}|.)"
 _QUANTIFIER = r"(?:[*+?]|\{[0-9]+(?:,[0-9]*)?\})\??"
 _CLASS_ITEM_PATTERN = re.compile(rf"{_ESCAPE}|.", re.DOTALL)
+_CLASS_RANGE_PATTERN = re.compile(rf"((?>{_ESCAPE})|.)(?:-((?>{_ESCAPE})|.))?", re.DOTALL)
 _ATOM_PATTERN = re.compile(rf"\[(?:\\.|[^\]\\])*+\]|{_ESCAPE}|\(\?[a-zA-Z-]+[:)]|(?:{_QUANTIFIER})+|.", re.DOTALL)
 # Only Rust reads these as a quantifier, as nested quantifiers, and as a POSIX class.
 _RUST_ATOM_PATTERN = re.compile(rf"\{{|(?>{_QUANTIFIER}).+|\[(?:\\.|[^\\])*\[:\^?[a-z]+:\]", re.DOTALL)
@@ -32,11 +34,33 @@ def translate_pattern(pattern: str, is_complemented: bool) -> str:
     parts = []
     for atom in atoms:
         if atom == "." and "s" not in flags:
-            atom = r"[^\n\r\u2028\u2029]"  # noqa: PLW2901
+            atom = _ECMA_DOT  # noqa: PLW2901
         elif re.match(rf"\\[dDwWsSpPxuUav]|[{CONTROL_CHARACTERS}]", atom):
             atom = f"[{atom}]"  # noqa: PLW2901
         parts.append(_translate_class(atom, dialects) if atom.startswith("[") else atom)
     return "".join(parts)
+
+
+def translate_for_validation(pattern: str) -> str:
+    """Return a pattern for version 1 of the `regex` module that matches what `pattern` matches in ECMA-262."""
+    atoms = _ATOM_PATTERN.findall(pattern)
+    flags = "".join(atom for atom in atoms if atom.startswith("(?"))
+    replacements = {r"\b": r"(?a:\b)", r"\B": r"(?a:\B)", "[]": "(?!)", "[^]": "(?s:.)"}
+    replacements |= {"$": "$" if "m" in flags else r"\Z", ".": "." if "s" in flags else _ECMA_DOT}
+
+    def translate_atom(atom: str) -> str:
+        if atom.startswith("\\"):
+            return _translate_class_item(atom, _ECMA_CLASSES)
+        if not atom.startswith("[") or atom == "[":
+            return atom
+        start = "[^" if atom.startswith("[^") else "["
+        ranges = _CLASS_RANGE_PATTERN.findall(atom[len(start) : -1])
+        return start + "".join("-".join(map(translate_item, filter(None, each))) for each in ranges) + "]"
+
+    def translate_item(item: str) -> str:  # Doubled, these would be set operations.
+        return f"\\{item}" if item in ("&", "|", "-") else _translate_class_item(item, _ECMA_CLASSES)
+
+    return "".join(replacements.get(atom) or translate_atom(atom) for atom in atoms)
 
 
 def _translate_class(source: str, dialects: list[dict[str, str]]) -> str:

@@ -70,7 +70,7 @@ class OutputBuffer:
             return False
         self._texts.append(self._tool_call_parser.filter_text(text) if self._tool_call_parser else text)
         if self._tool_call_parser and self._special_texts.get(token_id) in START_TAGS:
-            self._tool_call_parser.begin_call()
+            self._tool_call_parser.begin_call(len(self._detokenizer.withheld_text))
         self.token_ids.append(token_id)
         return not (self._has_stop_token or self._detokenizer.is_stopped)
 

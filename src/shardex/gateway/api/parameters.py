@@ -191,8 +191,11 @@ class Parameters(Struct, forbid_unknown_fields=True, kw_only=True):
         return names
 
     def get_strict_schemas(self) -> dict[str, Any]:
-        """Return the schema of each strict tool whose calls no grammar enforces, by name."""
-        functions = [] if self.is_constrained else [tool["function"] for tool in self.tools or ()]
+        """Return the schema of each strict tool whose calls no grammar enforces, by name.
+
+        The grammar of `response_format` does not: its content may read as a call.
+        """
+        functions = [] if self._is_tool_call_required else [tool["function"] for tool in self.tools or ()]
         no_arguments = {"additionalProperties": False}
         return {each["name"]: each.get("parameters") or no_arguments for each in functions if each.get("strict")}
 

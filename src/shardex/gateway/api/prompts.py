@@ -39,8 +39,8 @@ async def encode_prompts(
                 raise InvalidInputError(f"`chat_template_kwargs.{name}` is not supported")
         if parameters.get_callable_tool_names() and not parameters.is_constrained:
             await tokenizer.require_json_tool_calls(account_id, START_TAGS)
-            if schemas := parameters.get_strict_schemas():
-                await tokenizer.run_validation(account_id, check_schemas, list(schemas.values()))
+        if parameters.get_callable_tool_names() and (schemas := parameters.get_strict_schemas()):
+            await tokenizer.run_validation(account_id, check_schemas, list(schemas.values()))
         messages = [message.convert_for_template() for message in parameters.messages]
         variables = {**(parameters.chat_template_kwargs or {}), "tools": parameters.tools or None}
         text = await tokenizer.render_chat(account_id, messages, variables)

@@ -44,10 +44,10 @@ class ToolCallParser:
         self.is_in_call = False
         self.unparsed_text = ""  # After `finish_reply`: the remaining content if the calls are not accepted.
 
-    def begin_call(self) -> None:
-        """Report one of START_TAGS that is a special token, and so is missing from the text."""
+    def begin_call(self, pending_length: int = 0) -> None:
+        """Report one of START_TAGS that is a special token, after `pending_length` more characters of the text."""
         self.is_in_call = True
-        self._hidden_tag_indexes.append(len(self._withheld_text))
+        self._hidden_tag_indexes.append(len(self._withheld_text) + pending_length)
 
     def filter_text(self, new_text: str) -> str:
         """Return the text that is certainly content."""
