@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import secrets
+from collections.abc import Set
 
 from msgspec.structs import replace
 
@@ -25,18 +26,26 @@ MAX_CONCURRENT_JUDGEMENT_COUNT = 64
 MIN_RETRY_DELAY_S = 0.2
 MAX_RETRY_DELAY_S = 5.0
 MISMATCH_RETRY_DELAY_S = 300.0
+_POLL_INTERVAL_S = 0.5
 
 
 class AdmissionService:
     """Each member has at most one probe in progress. A failed probe convicts nobody."""
 
-    def __init__(self, registry: Registry, writer: MemberRowWriter, replicas: ConnectionPool) -> None:
+    def __init__(
+        self,
+        registry: Registry,
+        writer: MemberRowWriter,
+        replicas: ConnectionPool,
+        unresponsive_ids: Set[str] = frozenset(),
+    ) -> None:
         self.admitted_count = 0
         self.mismatch_count = 0
         self.notices: dict[str, str] = {}  # Why a member's latest probe did not admit it.
         self._registry = registry
         self._writer = writer
         self._replicas = replicas
+        self._unresponsive_ids = unresponsive_ids  # Of replicas.
         self._pending_blocks: dict[str, list[BlockId]] = {}
         self._next_probe_at_s: dict[tuple[str, str], float] = {}  # By member and manifest; either may be at fault.
         self._judgement_slots = asyncio.Semaphore(MAX_CONCURRENT_JUDGEMENT_COUNT)
@@ -90,13 +99,26 @@ class AdmissionService:
 
     async def _judge_probe(self, request: JudgeProbe) -> Verdict:
         error = UnavailableError("no replica of the block is reachable")
-        for replica_id in list_holders(self._registry, request.manifest_id, request.block_index):
-            if connection := self._replicas.connections.get(replica_id):
-                try:
-                    return await connection.call(request, PROBE_TIMEOUT_S)
-                except UnavailableError as call_error:
-                    error = call_error
+        holder_ids = list_holders(self._registry, request.manifest_id, request.block_index)
+        for replica_id in holder_ids:
+            connection = self._replicas.connections.get(replica_id)
+            if connection is None or self._is_avoided(replica_id, holder_ids):
+                continue
+            call = asyncio.create_task(connection.call(request, PROBE_TIMEOUT_S))
+            try:
+                # The timeout allows for loading a block, so it cannot detect a paused replica.
+                while not self._is_avoided(replica_id, holder_ids) or call.done():
+                    if (await asyncio.wait([call], timeout=_POLL_INTERVAL_S))[0]:
+                        return call.result()
+            except UnavailableError as call_error:
+                error = call_error
+            finally:
+                call.cancel()
         raise error
+
+    def _is_avoided(self, replica_id: str, holder_ids: list[str]) -> bool:
+        """If no holder answers, they may only be slow, or this coordinator may have been paused."""
+        return replica_id in self._unresponsive_ids and not self._unresponsive_ids >= set(holder_ids)
 
 
 def _add_admitted_block(record: MemberRecord | None, block: BlockId) -> MemberRecord | None:

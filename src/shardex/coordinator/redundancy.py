@@ -27,6 +27,7 @@ class RedundancyMonitor:
     def __init__(
         self, node: Node, connections: Mapping[str, Connection], get_archive_metrics: Callable[[], SettlementMetrics]
     ) -> None:
+        self.unresponsive_ids: set[str] = set()  # The replicas whose latest probe failed. It is updated in place.
         self._node = node
         self._connections = connections
         self._get_archive_metrics = get_archive_metrics
@@ -74,6 +75,8 @@ class RedundancyMonitor:
         hosts = map_machines(each.address for each in registry.services.rows.values() if each.role != Role.GATEWAY)
         answers = await asyncio.gather(*map(self._fetch_holdings, machines))
         holdings = {key: answer.holdings for key, answer in zip(machines, answers, strict=True) if answer}
+        self.unresponsive_ids.clear()
+        self.unresponsive_ids.update(machines.keys() - holdings.keys())
         files: list[tuple[str | None, list[str]]] = [
             (
                 manifest.content.name,

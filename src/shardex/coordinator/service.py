@@ -37,12 +37,12 @@ async def run_coordinator(node: Node) -> None:
     enrolment = EnrolmentService(endpoint, registry, authority, node.directory.authority_path.read_text())
     leases = LeaseService(endpoint, registry, authority.identity)
     writer = MemberRowWriter(registry.members)
-    admission = AdmissionService(registry, writer, replicas)
-    members = MemberService(endpoint, registry, writer, admission)
-    placement = PlacementService(node, leases, members)
     serve_archive(endpoint, node.data_directory)
     settler = SettlerProcess(node.config, node.data_directory, node.node_id, node.metrics)
     redundancy = RedundancyMonitor(node, replicas.connections, settler.get_metrics)
+    admission = AdmissionService(registry, writer, replicas, redundancy.unresponsive_ids)
+    members = MemberService(endpoint, registry, writer, admission)
+    placement = PlacementService(node, leases, members)
 
     add_metric = node.metrics.add
     add_metric("leases_granted_total", "Trust leases granted.", lambda: leases.granted_count)
