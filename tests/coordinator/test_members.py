@@ -32,6 +32,7 @@ from shardex.registry.records import BlockId, Capacity, MemberRecord, PublisherR
 from shardex.trust.identity import Identity, Role
 from shardex.trust.revocation import Revocation, RevocationKind
 from tests.support import run_shardex, wait_until
+from tests.virtual_time import run_in_virtual_time
 
 CAPACITY = Capacity(1 << 30, 1 << 30)
 
@@ -119,6 +120,22 @@ async def test_only_a_correct_probe_of_the_assigned_block_admits(plane, create_m
     honest, faulty = await report_honest(), await report_faulty()
     assert honest.admitted_blocks == (honest.block,)
     assert (faulty.admitted_blocks, registry.convictions.rows) == ((), {})
+
+
+@pytest.mark.parametrize(
+    ("silent_ids", "silent_after_s", "expected_id"),
+    [({"first"}, 0, "second"), ({"first"}, 5, "second"), (set(), 0, "first"), ({"first", "second"}, 0, "first")],
+)
+@run_in_virtual_time
+async def test_probe_leaves_a_paused_replica_but_not_a_slow_one(monkeypatch, silent_ids, silent_after_s, expected_id):
+    def create_connection(replica_id, delay_s):
+        return mock.Mock(call=lambda *_: asyncio.sleep(delay_s, replica_id))
+
+    monkeypatch.setattr("shardex.coordinator.admission.list_holders", lambda *_: ["first", "second"])
+    connections = {"first": create_connection("first", 100), "second": create_connection("second", 0)}
+    service = AdmissionService(mock.Mock(), mock.Mock(), mock.Mock(connections=connections), unresponsive_ids := set())
+    asyncio.get_running_loop().call_later(silent_after_s, unresponsive_ids.update, silent_ids)
+    assert await service._judge_probe(JudgeProbe("model", 0, 0, b"")) == expected_id
 
 
 async def test_failed_probe_delays_only_the_admission_to_its_manifest():
