@@ -85,6 +85,7 @@ class Exchange:
         engine.chains.admission.get_reservation = engine.admission.get_reservation
         engine.chains.admission.running_count = 0
         engine.chains.auditor.judges.replay_tokens = mock.AsyncMock(side_effect=lambda *arguments: arguments[2])
+        engine.auditor.judges.status.find_oversized_check.return_value = None
         engine.auditor.charges_screens = False
         engine.auditor.draw_jobs = lambda *_: [Disposition.UNDRAWN]
         self._commit, engine.writer.commit = engine.writer.commit, self._commit_record
@@ -448,12 +449,43 @@ async def test_forwarder_checks_the_manifest_that_the_serving_gateway_selected(e
 
 
 @pytest.mark.parametrize("is_forwarded", [True])
-async def test_forwarder_that_sends_no_reports_relays_every_charged_token(exchange):
-    with mock.patch.object(exchange.forwarder.api._forwarder._reporter._gateways, "connections", {}):
-        (await exchange.start_stream()).emit_tokens(TOKEN_COUNT - 1)
-    with mock.patch.object(exchange.forwarder.node.trust, "require", side_effect=RevokedError("untrusted")):
-        response = await exchange.read_response()
-    assert count_tokens(response) == await exchange.wait_for_paid_count() == TOKEN_COUNT
+@pytest.mark.parametrize("is_restarted", [False, True])
+async def test_forwarder_relays_no_token_after_an_unreachable_serving_gateway_stops(
+    monkeypatch, exchange, is_restarted
+):
+    monkeypatch.setattr(server, "DRAIN_TIMEOUT_S", 0)
+    delivery = await fill_forwarded_stream(exchange)
+    reporter, receiver = exchange.forwarder.api._forwarder._reporter, exchange.server.api._deliveries
+    reporter._gateways.close()
+    monkeypatch.setattr(reporter, "_gateways", mock.Mock(connections={}))
+    await exchange.server_resources.aclose()
+    sent_size_bytes = delivery.sent_size_bytes
+    reading = asyncio.create_task(exchange.read_response())
+    await asyncio.sleep(0.2)
+    assert delivery.sent_size_bytes == sent_size_bytes
+    if is_restarted:
+        receiver._deliveries.clear()
+        connection = mock.Mock(call=lambda report, _: receiver._handle_report(mock.Mock(), report))
+        reporter._gateways.connections[exchange.server.node.node_id] = connection
+    else:
+        delivery.lease_expiry_s = 0
+    assert b'"code":"unavailable"' in await reading
+    assert delivery.sent_size_bytes == sent_size_bytes
+
+
+@pytest.mark.parametrize("is_forwarded", [True])
+async def test_forwarder_continues_once_its_reports_are_acknowledged_again(exchange):
+    attempt, remote_delivery = await start_reported_stream(exchange)
+    reporter = exchange.forwarder.api._forwarder._reporter
+    (delivery,) = reporter._open_deliveries
+    with mock.patch.object(reporter, "_gateways", mock.Mock(connections={})):
+        await wait_until(delivery.is_paused)
+        sent_size_bytes = delivery.sent_size_bytes
+        attempt.emit_tokens(TOKEN_COUNT)
+        await wait_until(lambda: remote_delivery.callbacks)
+        await asyncio.sleep(0.2)
+        assert delivery.sent_size_bytes == sent_size_bytes
+    assert count_tokens(await exchange.read_response()) == await exchange.wait_for_paid_count() == TOKEN_COUNT
 
 
 @pytest.mark.parametrize("is_forwarded", [True])

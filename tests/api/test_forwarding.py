@@ -24,6 +24,7 @@ from tests.api.harness import (
     create_certificate_pem,
     find_free_port,
     register_cell,
+    register_gateway,
     start_gateway,
 )
 from tests.support import wait_until
@@ -37,7 +38,8 @@ BODY = {"model": MODEL_NAME, "prompt": [5], "max_tokens": 2, "return_token_ids":
 async def remote(registry, packed_model, gateway):
     """The live gateway of the only cell that has the model. That cell also has a dead gateway."""
     async with start_gateway(registry, packed_model, cell=1) as remote:
-        await register_cell(registry, packed_model.manifest, 1, [remote.url, f"http://127.0.0.1:{find_free_port()}"])
+        await register_cell(registry, packed_model.manifest, 1, [f"http://127.0.0.1:{find_free_port()}"])
+        await register_gateway(remote)
         gateway.engine.has_chain = False
         await gateway.api.refresh()
         yield remote
@@ -60,6 +62,17 @@ async def test_request_that_exceeds_the_members_of_its_cell_is_forwarded(gateway
     remote.engine.require_member_capacity = gateway.engine.require_member_capacity
     with pytest.raises(ApiError, match="HTTP 400, context_length_exceeded"):
         await client.post_json(PATH, BODY)
+
+
+async def test_stream_is_not_forwarded_without_a_connection_for_reports(monkeypatch, gateway, remote, client):
+    """Its tokens would be charged before they are relayed, so a revocation could not drop them."""
+    monkeypatch.setattr("shardex.gateway.api.forwarding.REPORT_CONNECTION_TIMEOUT_S", 0.05)
+    monkeypatch.setattr(gateway.api._forwarder._reporter, "_gateways", mock.Mock(connections={}))
+    with pytest.raises(ApiError, match=r"listen_port.*HTTP 503"):
+        await anext(client.stream_events(PATH, BODY))
+    assert not remote.engine.requests
+    await client.post_json(PATH, BODY)
+    assert len(remote.engine.requests) == 1
 
 
 async def test_remote_error_keeps_its_status(remote, client):

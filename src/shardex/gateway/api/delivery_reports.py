@@ -16,7 +16,7 @@ from shardex.errors import ShardexError, UnavailableError, VerificationError
 from shardex.node.runtime import Node
 from shardex.tasks import run_periodically, start_task
 from shardex.transport.connection import Connection
-from shardex.transport.messages import Message, NodeAddress, Request
+from shardex.transport.messages import NodeAddress, Request
 from shardex.transport.pool import ConnectionPool
 from shardex.trust.identity import Role, verify_signature
 
@@ -27,26 +27,25 @@ MANIFEST_HEADER = "Shardex-Manifest"  # Of a forwarded stream, since two gateway
 REPORT_INTERVAL_S = 0.02  # The end of a forwarded stream waits for a report.
 REPORT_TIMEOUT_S = 2.0
 SWEEP_INTERVAL_S = 1.0
-HEARTBEAT_INTERVAL_S = 5.0
+HEARTBEAT_INTERVAL_S = 0.5
 MAX_SILENT_SWEEP_COUNT = 20  # Counted and not timed, so that a pause of the receiver expires nothing.
 LEASE_DURATION_S = 15.0  # From an acknowledged report. It must end before the receiver's last sweep.
+PAUSE_TIMEOUT_S = 2.0  # From an acknowledged report to the last relayed event. A stopping receiver outlasts it.
 MAX_UNREPORTED_COUNT = 50_000  # Per unreachable gateway; the oldest are dropped.
 CLOSE_TIMEOUT_S = 1.0
+LAST_REPORT_DELAY_S = 0.5
 _SIGNATURE_DOMAIN = b"shardex forwarded request 1"
 
 SentCallback = Callable[[bool | None], None]  # None: the forwarding gateway has stopped reporting.
 
 
-class ReportDeliveries(Request[None]):
-    """Gateway to gateway. By delivery ID: the bytes of the body that were sent, and whether no more will be."""
+class ReportDeliveries(Request[list[str]]):
+    """Gateway to gateway. By delivery ID: the bytes of the body that were sent, and whether no more will be.
+
+    The reply lists the IDs whose further events would be unpaid: the receiver is stopping, or does not know them.
+    """
 
     progress: dict[str, tuple[int, bool]]
-
-
-class EndDeliveryLeases(Message):
-    """Stopping gateway to forwarding gateway: the events of these streams that are relayed from now on are unpaid."""
-
-    delivery_ids: list[str]
 
 
 class RemoteDelivery:
@@ -54,6 +53,7 @@ class RemoteDelivery:
 
     def __init__(self) -> None:
         self.is_open = True  # Its handler still runs.
+        self.is_lease_ended = False
         self.silent_sweep_count = 0
         self.callbacks: collections.deque[tuple[int, SentCallback]] = collections.deque()
         self._sent_size_bytes = 0
@@ -105,19 +105,12 @@ class DeliveryReceiver:
 
     async def close(self) -> None:
         self._sweeper.cancel()
-        self._end_leases()
-        await _wait_until_done(lambda: not any(each.callbacks for each in self._deliveries.values()))
+        for delivery in self._deliveries.values():
+            delivery.is_lease_ended = bool(delivery.callbacks)
+        timeout_s = PAUSE_TIMEOUT_S + LAST_REPORT_DELAY_S
+        await _wait_until_done(lambda: not any(each.callbacks for each in self._deliveries.values()), timeout_s)
         for delivery in self._deliveries.values():
             delivery.expire_callbacks()
-
-    def _end_leases(self) -> None:
-        delivery_ids = collections.defaultdict(list)  # By gateway ID.
-        for (gateway_id, delivery_id), delivery in self._deliveries.items():
-            if delivery.callbacks:
-                delivery_ids[gateway_id].append(delivery_id)
-        for connection in self._node.endpoint.connections:
-            if connection.peer_id in delivery_ids:
-                connection.send(EndDeliveryLeases(delivery_ids[connection.peer_id]))
 
     def _verify_header(self, header: str) -> tuple[str, str] | None:
         try:
@@ -128,10 +121,15 @@ class DeliveryReceiver:
         service = self._node.registry.services.rows.get(gateway_id)
         return (gateway_id, delivery_id) if service and service.role == Role.GATEWAY else None
 
-    async def _handle_report(self, connection: Connection, report: ReportDeliveries) -> None:
-        for delivery_id, progress in report.progress.items():
+    async def _handle_report(self, connection: Connection, report: ReportDeliveries) -> list[str]:
+        ended_ids = []
+        for delivery_id, (sent_size_bytes, is_ended) in report.progress.items():
             if delivery := self._deliveries.get((connection.peer_id, delivery_id)):
-                delivery.apply_report(*progress)
+                delivery.apply_report(sent_size_bytes, is_ended)
+            # A heartbeat may precede its request. An unknown one with sent bytes was served before a restart.
+            if delivery.is_lease_ended if delivery else sent_size_bytes:
+                ended_ids.append(delivery_id)
+        return ended_ids
 
     async def _sweep_deliveries(self) -> None:
         for key, delivery in list(self._deliveries.items()):
@@ -163,6 +161,11 @@ class ReportedDelivery:
                 f"the serving gateway has acknowledged no delivery report for {LEASE_DURATION_S:g} s"
             )
 
+    def is_paused(self) -> bool:
+        """Return whether events must wait for an acknowledged report, because the serving gateway may have stopped."""
+        remaining_s = self.lease_expiry_s - get_monotonic_s()
+        return not self.is_server_stopping and 0 < remaining_s <= LEASE_DURATION_S - PAUSE_TIMEOUT_S
+
     def add_sent_bytes(self, size_bytes: int) -> None:
         self.sent_size_bytes += size_bytes
         self.on_change(self)
@@ -175,17 +178,19 @@ class DeliveryReporter:
         self._open_deliveries: set[ReportedDelivery] = set()
         self._changes: dict[str, dict[ReportedDelivery, None]] = {}  # By the ID of each gateway that has a sender task.
         self._heartbeats = start_task(run_periodically(self._repeat_reports, HEARTBEAT_INTERVAL_S))
-        node.endpoint.on_message(EndDeliveryLeases, self._end_leases, Role.GATEWAY)
 
     def set_gateways(self, addresses: list[NodeAddress]) -> None:
         if not self._heartbeats.cancelling():
             self._gateways.set_addresses(addresses)
 
+    def is_connected(self, gateway_id: str) -> bool:
+        return gateway_id in self._gateways.connections
+
     @contextlib.contextmanager
     def open_delivery(self, gateway_id: str) -> Iterator[ReportedDelivery]:
         """Promise reports to `gateway_id` only if it is connected, since nobody or the treasury pays without them."""
         node = self._node
-        if gateway_id not in self._gateways.connections:
+        if not self.is_connected(gateway_id):
             yield ReportedDelivery(node.node_id, lambda _: None)
             return
         delivery_id = secrets.token_hex(16)
@@ -202,15 +207,10 @@ class DeliveryReporter:
 
     async def close(self) -> None:
         self._heartbeats.cancel()
-        await _wait_until_done(lambda: not self._changes)
+        await _wait_until_done(lambda: not self._changes, CLOSE_TIMEOUT_S)
         for changes in self._changes.values():
             changes.clear()
         self._gateways.close()
-
-    def _end_leases(self, _: Connection, message: EndDeliveryLeases) -> None:
-        delivery_ids = set(message.delivery_ids)
-        for delivery in self._open_deliveries:
-            delivery.is_server_stopping |= delivery.delivery_id in delivery_ids
 
     def _add_change(self, gateway_id: str, delivery: ReportedDelivery) -> None:
         if gateway_id not in self._changes:
@@ -233,11 +233,12 @@ class DeliveryReporter:
                 lease_expiry_s = get_monotonic_s() + LEASE_DURATION_S
                 try:
                     report = ReportDeliveries({each.delivery_id: value for each, value in progress.items()})
-                    await connection.call(report, REPORT_TIMEOUT_S)
+                    ended_ids = set(await connection.call(report, REPORT_TIMEOUT_S))
                 except ShardexError as error:
                     logger.debug("cannot report deliveries to gateway_id=%s: %s", gateway_id, error)
                 else:
                     for each, value in progress.items():
+                        each.is_server_stopping |= each.delivery_id in ended_ids
                         if get_monotonic_s() < each.lease_expiry_s:  # Otherwise its events may have expired meanwhile.
                             each.lease_expiry_s = lease_expiry_s
                         if value == (each.sent_size_bytes, each.is_ended):
@@ -246,8 +247,8 @@ class DeliveryReporter:
         del self._changes[gateway_id]
 
 
-async def _wait_until_done(is_done: Callable[[], bool]) -> None:
+async def _wait_until_done(is_done: Callable[[], bool], timeout_s: float) -> None:
     with contextlib.suppress(TimeoutError):
-        async with asyncio.timeout(CLOSE_TIMEOUT_S):
+        async with asyncio.timeout(timeout_s):
             while not is_done():
                 await asyncio.sleep(REPORT_INTERVAL_S)

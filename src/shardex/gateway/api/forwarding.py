@@ -11,6 +11,7 @@ from collections.abc import AsyncIterator
 import aiohttp
 from aiohttp import web
 
+from shardex.clock import get_monotonic_s
 from shardex.errors import ShardexError, UnavailableError
 from shardex.gateway.api.delivery import is_connection_open
 from shardex.gateway.api.delivery_reports import FORWARDED_HEADER, MANIFEST_HEADER, DeliveryReporter, ReportedDelivery
@@ -21,12 +22,14 @@ from shardex.manifest.schema import VerifiedManifest
 from shardex.node.runtime import Node
 from shardex.registry.coverage import Coverage
 from shardex.registry.records import ServiceRecord
+from shardex.transport.pool import MAX_REDIAL_DELAY_S, MIN_REDIAL_DELAY_S
 from shardex.trust.identity import Role
 
 logger = logging.getLogger(__name__)
 
 MAX_ATTEMPT_COUNT = 3
 CONNECT_TIMEOUT_S = 1.0
+REPORT_CONNECTION_TIMEOUT_S = MAX_REDIAL_DELAY_S + CONNECT_TIMEOUT_S
 
 
 class Forwarder:
@@ -60,9 +63,13 @@ class Forwarder:
         if not self._list_targets(manifest):
             self._coverage.refresh()
         targets = [each for each in self._list_targets(manifest) if self._get_health(each.api_url).check_health()]
+        if not is_buffered:
+            targets = await self._select_connected_targets(targets)
         for target in random.sample(targets, min(len(targets), MAX_ATTEMPT_COUNT)):
             url = target.api_url
             with self._reporter.open_delivery(target.address.node_id) as delivery:
+                if not (is_buffered or delivery.delivery_id):
+                    continue
                 headers = {"Authorization": request.headers["Authorization"], FORWARDED_HEADER: delivery.header}
                 async with self._guard_request(url):
                     try:
@@ -89,6 +96,17 @@ class Forwarder:
     def _list_targets(self, manifest: VerifiedManifest) -> list[ServiceRecord]:
         cells = self._coverage.find_cells(manifest) - {self._node.config.cell}
         return [gateway for gateway in self._node.registry.list_services(Role.GATEWAY) if gateway.cell in cells]
+
+    async def _select_connected_targets(self, targets: list[ServiceRecord]) -> list[ServiceRecord]:
+        """A stream needs delivery reports. Otherwise its tokens are charged before a revocation can drop them here."""
+        deadline_s = get_monotonic_s() + REPORT_CONNECTION_TIMEOUT_S
+        while not (connected := [each for each in targets if self._reporter.is_connected(each.address.node_id)]):
+            if self._stop_error or not any(self._get_health(each.api_url).is_listening for each in targets):
+                break
+            if get_monotonic_s() >= deadline_s:
+                raise UnavailableError("cannot forward a stream: no serving gateway is reachable at its listen_port")
+            await asyncio.sleep(MIN_REDIAL_DELAY_S)
+        return connected
 
     def _update_targets(self) -> None:
         gateways = self._node.registry.list_services(Role.GATEWAY)
@@ -134,11 +152,10 @@ class Forwarder:
         served_manifest = self._node.registry.get_manifest(upstream.headers.get(MANIFEST_HEADER, "")) or manifest
 
         def require_sendable() -> None:
-            if delivery.delivery_id:  # Without reports, every token that this gateway has received is charged.
-                self._node.trust.require(served_manifest)
-                delivery.require_lease()
+            self._node.trust.require(served_manifest)
+            delivery.require_lease()
 
-        stream = EventStream(request, require_sendable)
+        stream = EventStream(request, require_sendable, delivery.is_paused)
 
         async def relay_events() -> bytes:
             try:

@@ -14,7 +14,7 @@ from aiohttp.http import StreamWriter
 
 from shardex.errors import ShardexError, UnavailableError
 from shardex.gateway.api.connections import get_descriptor
-from shardex.gateway.api.delivery_reports import MANIFEST_HEADER, REMOTE_DELIVERY_KEY
+from shardex.gateway.api.delivery_reports import MANIFEST_HEADER, REMOTE_DELIVERY_KEY, REPORT_INTERVAL_S
 from shardex.gateway.api.errors import encode_error
 from shardex.gateway.api.large_bodies import SEND_TIMEOUT_S, write_last_bytes
 from shardex.gateway.api.responses import REQUEST_ID_KEY, EventStreamResponse, frame_event
@@ -52,13 +52,20 @@ class EventStream:
 
     That of a forwarded request is the socket of the forwarding gateway's client.
     `require_sendable` may raise ShardexError just before a queued token is written, which aborts the stream.
+    No token is written while `is_paused` returns True.
     """
 
-    def __init__(self, request: web.Request, require_sendable: Callable[[], None] = lambda: None) -> None:
+    def __init__(
+        self,
+        request: web.Request,
+        require_sendable: Callable[[], None] = lambda: None,
+        is_paused: Callable[[], bool] = lambda: False,
+    ) -> None:
         self.is_flushed = asyncio.Event()  # Set while no event is queued.
         self.is_flushed.set()
         self._request = request
         self._require_sendable = require_sendable
+        self._is_paused = is_paused
         self._transport = request.transport
         self._response = EventStreamResponse()
         self._is_chunked = request.version >= HttpVersion11
@@ -124,7 +131,8 @@ class EventStream:
     def send_event(self, event: bytes, on_sent: Callable[[], None] | None = None) -> None:
         """Write or queue `event`. `on_sent` marks output that is charged, and that an abort drops."""
         # Writing to the transport saves waking the handler for every token; see journal/http-layer.md.
-        if self._is_direct and (self._unpolled_size_bytes < POLL_INTERVAL_BYTES or self._poll_socket()):
+        is_direct = self._is_direct and not self._is_paused()
+        if is_direct and (self._unpolled_size_bytes < POLL_INTERVAL_BYTES or self._poll_socket()):
             self._unpolled_size_bytes += len(event)
             if (transport := self._transport) and not transport.is_closing():
                 transport.write(b"%x\r\n%b\r\n" % (len(event), event) if self._is_chunked else event)
@@ -165,6 +173,8 @@ class EventStream:
             self._is_direct = True
             self.is_flushed.set()
             await self._wakeup.wait()
+        elif self._queue[0][1] and self._is_paused():
+            await asyncio.sleep(REPORT_INTERVAL_S)
         elif self._unpolled_size_bytes < POLL_INTERVAL_BYTES or self._poll_socket():
             event, on_sent = self._queue.popleft()
             try:
