@@ -15,7 +15,15 @@ refusing them would add 15 s to a stop.
 
 **Cost.** A new message. As on a stream that is not forwarded, members are not paid for the dropped tokens.
 
-**Remainder.** If the message is lost, or the serving gateway [crashes](bug-gateway-crash-mid-stream.md), buffered tokens are relayed unpaid until the lease expires.
+**Second fix.** If the message was lost, buffered tokens were still relayed unpaid until the lease expired, and a restarted gateway renewed that lease.
+The message is gone. A stream now pauses 2 s after its last acknowledged report, and a stopping gateway waits 2.5 s for unreported tokens, so nothing is relayed after
+its last record. A report's reply names the deliveries that a stopping or restarted gateway no longer charges for.
+
+It costs a report every 0.5 s instead of every 5 s for an idle stream, 1.5 s more for a stop with a slow forwarded client, and a pause while the reports' connection is down.
+`test_forwarder_relays_no_token_after_an_unreachable_serving_gateway_stops` shows it.
+
+**Remainder.** If that connection fails for good, or the serving gateway [crashes](bug-gateway-crash-mid-stream.md), what is relayed in the next 2 s is unpaid.
+Sending and reporting are two writes, and the failure can fall between them.
 
 **Tests.** `test_forwarder_relays_no_token_after_the_serving_gateway_stops` and `test_forwarder_drops_its_queued_tokens_after_its_lease` in
 `tests/api/test_billing.py`. On real processes, the client received and paid for 217 tokens.

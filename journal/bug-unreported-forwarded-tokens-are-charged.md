@@ -12,7 +12,7 @@ its buffered tokens unpaid. So the forwarding gateway relays only under a lease 
 streams would earn that at each gateway's failure.
 
 **Cost.** A forwarded stream fails if its reports stop for 10 to 15 s. Members are not paid for tokens that were delivered after the last report,
-which is normally 20 ms old: 1 of 59 in the run below. If only the reports' connection fails, it is up to 15 s. As with
+which is normally 20 ms old: 1 of 59 in the run below. If only the reports' connection fails, it was up to 15 s, and is [now 2 s](bug-stopped-gateway-leaves-forwarded-tokens-unpaid.md). As with
 [a serving gateway's crash](bug-gateway-crash-mid-stream.md), nobody is left who knows of those tokens.
 
 **Tests.** `test_forwarded_tokens_that_are_never_reported_cost_nothing` and the two after it in `tests/api/test_billing.py`. On real processes, after a
