@@ -44,6 +44,7 @@ async def start_audited_gateway(cooperative, model, directory):  # noqa: F811
     harness = SimpleNamespace(cooperative=cooperative, model=model, directory=directory, is_revoked=False)
     harness.members, harness.call_member, harness.judges = [Member()] * 4, mock.AsyncMock(), mock.Mock()
     harness.judges.prober.run = asyncio.Event().wait
+    harness.judges.status.run = lambda _: asyncio.Event().wait()
     gateway = Gateway(harness, "gateway", 0)
     await gateway.auditor.start()
     await gateway.writer.start()
