@@ -72,7 +72,7 @@ class ChoiceSink:
     async def end_output(self) -> None:
         output = self.output
         await output.end_output()
-        if self._stream and output.is_withholding:  # Like any other streamed output, it is sent and then charged.
+        if self._stream and output.is_in_call:  # Like any other streamed output, it is sent and then charged.
             on_sent = functools.partial(self._count_sent_event, len(output.token_ids), False)
             self._stream.send_event(output.take_withheld_event(), on_sent)
         self._on_end()

@@ -100,9 +100,12 @@ class Generation:
             raise
         await self._wait_for_sent_count(billing, release_capacity)
         await self._stop_interim_records()
-        if sink.is_buffered:
-            return await self._charge_buffered_output(billing)
-        return await billing.commit_record(sink.sent_count, is_interim=False)
+        if not sink.is_buffered:
+            return await billing.commit_record(sink.sent_count, is_interim=False)
+        record = await self._charge_buffered_output(billing)
+        if self._find_convicted_index() is not None:  # The output stays unsent, which reverses its charge.
+            raise UnavailableError("a member was convicted while its output waited for the ledger")
+        return record
 
     async def _wait_for_sink(self, billing: Billing, release_capacity: Callable[[], Awaitable[None]]) -> None:
         is_ready = self._sink.is_ready
