@@ -24,6 +24,8 @@ from shardex.gateway.running.pricing import (
 from shardex.ledger.receipt import SignedReceipt
 from shardex.ledger.records import TREASURY_ACCOUNT_ID, Disposition, JobRecord, RequestRecord
 
+MAX_CHECK_DELAY_S = 0.5  # Of the wait for an answer's delivery. The checks fill their members' windows meanwhile.
+
 
 @dataclasses.dataclass(slots=True)
 class _Entry:
@@ -123,7 +125,7 @@ class Billing:
                     if is_sent is None:
                         self._auditor.start_checks(attempt, job_list, entry.payment)
                     else:
-                        is_sent.add_done_callback(functools.partial(self._start_deferred_checks, attempt, job_list))
+                        self._defer_checks(attempt, job_list, is_sent)
                 if entry.payment and not is_interim:
                     if is_sent is None:
                         entry.payment.resolve_payment(delivered_count > 0)
@@ -157,12 +159,23 @@ class Billing:
             self._is_commit_unknown = True
             raise
 
-    def _start_deferred_checks(
+    def _defer_checks(
         self, attempt: CommittedAttempt, jobs: list[JobRecord], is_sent: asyncio.Future[bool | None]
     ) -> None:
-        """A reversed job adds no stake, and the treasury must not pay for its screen, because its fee is refunded."""
-        is_reversed = is_sent.result() is False
-        self._auditor.start_checks(attempt, [replace(job, credit=0) for job in jobs] if is_reversed else jobs)
+        """A job that may be reversed adds no stake, and gets no paid screen, because a reversal refunds its fee."""
+
+        def start_checks(_: object = None) -> None:
+            timer.cancel()
+            is_sent.remove_done_callback(start_checks)
+            is_paid = is_sent.done() and is_sent.result() is not False
+            self._auditor.start_checks(attempt, jobs if is_paid else [replace(job, credit=0) for job in jobs])
+
+        def handle_timeout() -> None:
+            if not is_sent.done():  # Otherwise its callback is already scheduled.
+                start_checks()
+
+        timer = asyncio.get_running_loop().call_later(MAX_CHECK_DELAY_S, handle_timeout)
+        is_sent.add_done_callback(start_checks)
 
     def withdraw_record(self, error: ShardexError) -> None:
         """Make a running `commit_record` raise `error`, unless its record may already be in the store."""
