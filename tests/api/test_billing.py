@@ -17,6 +17,7 @@ from shardex.cluster.api_client import ApiClient
 from shardex.errors import InsufficientCreditError, InvalidInputError, LeaseExpiredError, RevokedError, UnavailableError
 from shardex.gateway.api import delivery_reports, server
 from shardex.gateway.api.batch import MAX_RUNNING_CHOICE_COUNT
+from shardex.gateway.api.output import OutputBuffer
 from shardex.gateway.api.streaming import EventStream
 from shardex.gateway.committed import CommittedAttempt
 from shardex.gateway.engine import LEDGER_TIMEOUT_S, MAX_FULLY_VERIFIED_REQUEST_COUNT, Engine
@@ -316,6 +317,28 @@ async def test_record_that_is_applied_late_is_reversed_unless_output_was_sent(ex
     assert [job.credit for job in engine.auditor.start_checks.call_args.args[1]] == [5 * is_sent]
 
 
+async def test_answer_whose_member_is_convicted_during_its_commit_is_neither_sent_nor_charged(exchange, registry):
+    attempt, member = await exchange.send_request(max_tokens=5), mock.Mock(is_convicted=False)
+    attempt.members.append(member)
+    async with stall_commit(exchange, registry.store, attempt):
+        member.is_convicted = True
+    assert (await exchange.read_response()).startswith(b"HTTP/1.0 503")
+    assert await read_provisional_charges(exchange, registry) == []
+    assert await read_net_credits(exchange, registry) == (0, 0)
+
+
+async def test_tool_call_with_token_ids_does_not_wait_for_its_record(monkeypatch, exchange):
+    """A conviction during that wait would otherwise precede the call."""
+    texts = ["Yes.", '<tool_call>{"name": "add",', ' "arguments": {}}', "</tool_call>"]
+    monkeypatch.setattr("shardex.model.detokenizer.Detokenizer.add_token", mock.Mock(side_effect=texts))
+    monkeypatch.setattr("shardex.gateway.api.parameters.Parameters.get_callable_tool_names", lambda _: ["add"])
+    attempt = await exchange.start_stream(max_tokens=4)
+    with mock.patch.object(OutputBuffer, "take_withheld_event", return_value=b"data: {}\n\n") as take_event:
+        async with exchange.engine.writer._append_lock:
+            attempt.emit_tokens(3)
+            await wait_until(lambda: take_event.called, 10)
+
+
 async def test_disconnect_between_the_commits_of_two_choices_costs_nothing(exchange, registry):
     commit, is_released = exchange._commit, asyncio.Event()
 
@@ -370,6 +393,21 @@ async def test_answer_whose_forwarder_never_reports_is_orphaned(monkeypatch, exc
     (await exchange.send_request(max_tokens=5)).emit_tokens(5)
     await exchange.read_response()
     assert [charge.is_orphaned for charge in await read_provisional_charges(exchange, registry)] == [True]
+
+
+@pytest.mark.parametrize("is_forwarded", [True])
+async def test_checks_do_not_wait_for_a_silent_forwarder(monkeypatch, exchange):
+    monkeypatch.setattr("shardex.gateway.api.delivery_reports.MAX_SILENT_SWEEP_COUNT", 1000)
+    monkeypatch.setattr(exchange.forwarder.api._forwarder._reporter, "_add_change", mock.Mock())
+    (await exchange.send_request(max_tokens=5)).emit_tokens(5)
+    await exchange.read_response()
+    start_checks = exchange.engine.auditor.start_checks
+    await wait_until(lambda: start_checks.called, 10)
+    (delivery,) = exchange.server.api._deliveries._deliveries.values()
+    delivery.apply_report(1, True)
+    await wait_until(lambda: not exchange.engine.writer._provisional_requests)
+    start_checks.assert_called_once()
+    assert [job.credit for job in start_checks.call_args.args[1]] == [0]  # So a replica replaces a paid screener.
 
 
 async def start_reported_stream(exchange):
@@ -561,6 +599,32 @@ async def test_stream_whose_credit_was_spent_elsewhere_ends_at_its_next_record(m
     monkeypatch.setattr(allowances, "plan_withdrawals", mock.AsyncMock(return_value=({}, {})))
     attempt.emit_tokens(1)
     assert b"has spent this request's reservation" in await exchange.read_response()
+
+
+@pytest.mark.parametrize("is_funded", [False, True])
+async def test_stream_computes_nothing_while_its_record_awaits_credit(monkeypatch, exchange, is_funded):
+    monkeypatch.setattr("shardex.gateway.running.generation.MIN_INTERIM_RECORD_INTERVAL_S", 0.05)
+    attempt, allowances = await exchange.send_request(stream=True), exchange.engine.writer._allowances
+    reserve, is_decided = allowances.reserve, asyncio.Event()
+
+    async def reserve_late(*arguments):
+        await is_decided.wait()
+        if not is_funded:
+            raise InsufficientCreditError("")
+        return await reserve(*arguments)
+
+    allowances.reservations.clear()  # As a fence does.
+    monkeypatch.setattr(allowances, "reserve", reserve_late)
+    attempt.emit_tokens(1)
+    await wait_until(lambda: exchange.engine.chains.close_attempt.called, 10)
+    await asyncio.sleep(0.1)
+    assert len(exchange.attempts) == 1
+    is_decided.set()
+    if is_funded:
+        await exchange.wait_for_attempt(1)
+    else:
+        assert b"has spent this request's reservation" in await exchange.read_response()
+        assert len(exchange.attempts) == 1
 
 
 @pytest.mark.parametrize("has_success", [False, True])

@@ -218,6 +218,11 @@ class LedgerWriter:
             self._unfunded_queue.append(_QueuedRequest(record, future, is_sent, reservation))
         return await future
 
+    def is_awaiting_credit(self, request_id: str) -> bool:
+        """Return whether a fence has taken the credit of a queued record of `request_id`, and none replaces it yet."""
+        tasks = (each.funding_task for each in self._unfunded_queue if each.record.request_id == request_id)
+        return not all(task and task.done() and task.result() for task in tasks)
+
     def get_failure_duration_s(self) -> float:
         return self._appender.get_failure_duration_s()
 

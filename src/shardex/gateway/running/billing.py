@@ -177,6 +177,9 @@ class Billing:
         timer = asyncio.get_running_loop().call_later(MAX_CHECK_DELAY_S, handle_timeout)
         is_sent.add_done_callback(start_checks)
 
+    def is_awaiting_credit(self) -> bool:
+        return self._writer.is_awaiting_credit(self._request.request_id)
+
     def withdraw_record(self, error: ShardexError) -> None:
         """Make a running `commit_record` raise `error`, unless its record may already be in the store."""
         self._writer.withdraw_requests((self._request.request_id,), error)

@@ -41,6 +41,7 @@ RESERVATION_DELAY_S = 1.5
 FULL_MEMBER_RETRY_INTERVAL_S = 0.5  # It doubles with each failure, to a total of about a minute.
 RECOMPUTATION_WAIT_SHARE = 0.75  # Of the time by which a stream is ahead of its deadlines.
 MAX_RECOMPUTATION_WAIT_S = 30.0
+FUNDING_POLL_INTERVAL_S = 1.0  # Most accounts fund a record sooner after a fence, and a pause costs a failover.
 
 
 class Generation:
@@ -65,6 +66,7 @@ class Generation:
         self._reservation_due_at_s = get_monotonic_s() + RESERVATION_DELAY_S
         self._record_timer: asyncio.TimerHandle | None = None
         self._record_task: asyncio.Task[None] | None = None
+        self._unfunded_task: asyncio.Task[None] | None = None  # The record that the next attempt must wait for.
         self._on_token: Callable[[], None] | None = None  # Schedules a stream's next record.
 
     def abort(self, error: ShardexError) -> None:
@@ -168,6 +170,8 @@ class Generation:
                 self._chains.recomputations.release_slot(self.request.request_id)
             if self._is_started and policy.state is RequestState.READY and isinstance(policy.error, OverloadedError):
                 await self._wait_for_capacity()
+            if self._unfunded_task and policy.state is RequestState.READY:
+                await self._wait_for_record(self._unfunded_task)
         if policy.error:
             raise policy.error
 
@@ -191,6 +195,14 @@ class Generation:
         with self._chains.admission.get_schedule(self._model).suspend_admission(), contextlib.suppress(TimeoutError):
             async with asyncio.timeout(delay_s) as self._wait_timeout:
                 await asyncio.Event().wait()
+
+    async def _wait_for_record(self, task: asyncio.Task[None]) -> None:
+        try:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(None) as self._wait_timeout:
+                    await asyncio.shield(task)
+        finally:
+            self._wait_timeout = self._unfunded_task = None
 
     async def _run_attempt(self, billing: Billing) -> None:
         policy = self._policy
@@ -377,10 +389,21 @@ class Generation:
             self._record_task = start_task(self._commit_interim_record(billing, self._sink.sent_count))
 
     async def _commit_interim_record(self, billing: Billing, delivered_count: int) -> None:
+        watcher = start_task(self._pause_unfunded_stream(billing))
         try:
             record = await billing.commit_record(delivered_count, is_interim=True)
         except ShardexError as error:
             self.abort(error)  # Further work could not be paid.
             return
+        finally:
+            watcher.cancel()
         if record.subsidized_job_count or record.loan_credit:
             self.abort(InsufficientCreditError(f"account_id={record.account_id} has spent this request's reservation"))
+
+    async def _pause_unfunded_stream(self, billing: Billing) -> None:
+        """End the attempt, because the treasury may have to lend the credit for whatever it adds."""
+        while not self._sink.is_buffered:
+            await asyncio.sleep(FUNDING_POLL_INTERVAL_S)
+            if self._attempt and billing.is_awaiting_credit():
+                self._unfunded_task = self._record_task
+                self._attempt.end(UnavailableError("a fence has taken the request's reservation"))
