@@ -37,8 +37,18 @@ been sent. So the treasury carries the remainder. It never exceeds a stream's re
 
 A model-run test of the second fix showed that the loan covers more than one record interval: a stream continues while its record waits,
 up to 8 s for credit that another gateway holds. That wait was kept. An honest account's returned allowance can be withdrawn only after a
-checkpoint, which takes 3 to 10 s when the settler fails over, and a shorter wait would end its streams with 402. Pausing a stream while its record
-waits was not tried.
+checkpoint, which takes 3 to 10 s when the settler fails over, and a shorter wait would end its streams with 402.
+
+**Third fix.** If the record still lacks its credit after 1 s, the attempt ends, and the next one starts only once the record is durable. Withholding the events
+instead would have left the members' work of those 8 s unpaid. It costs such a stream a failover. On real processes, the stream continued for 1.0 s instead of 8, and the loan was 1,580 instead of 10,700.
+`test_stream_computes_nothing_while_its_record_awaits_credit` in `tests/api/test_billing.py` shows it.
+
+Two further designs were rejected without being built. Neither removes the remainder:
+
+- **Pause whenever the gateway cannot know that it is unfenced.** The tokens from before the fence would still be lent. It would save at most the 20 s of a partition, but
+  a gateway cannot tell that from a store outage, so every outage of 4 s would stop all streams of the co-op, and fail them over together.
+- **Keep the fenced allowance unspendable for 10 minutes.** Only a longer pause would then cause a loan. But every crash would lock that credit, and an account whose reservations were
+  most of its balance would get no answer from any gateway meanwhile. That breaks the promise that a fence returns allowances, and harms honest requesters at each crash to spare the treasury seconds of tokens.
 
 A model-run review asked whether a client alone can repeat the loss. It found two ways to avoid repayment, and both were kept:
 

@@ -1,0 +1,14 @@
+# An answer was sent after a conviction that arrived during its commit
+
+**Found by** a model-run test of clients' histories. A gateway was cut off from the store while a finished answer waited for its record. It learned of a member's
+conviction, and 5 s later sent that member's wrong tokens with status 200.
+
+**Cause.** The last test for a conviction preceded the commit. A streamed tool call with `logprobs` or token IDs also waited for its record.
+
+**Fix.** The test is repeated after the commit. The choice then fails, which reverses its provisional charge. Every streamed call is now sent before its record.
+
+**Cost.** The client must repeat the request, and no member is paid for it.
+
+**Remainder.** A choice is not tested again while the response is encoded, or while another choice of it commits. All choices of a non-streamed response start their commits together.
+
+**Tests.** `test_answer_whose_member_is_convicted_during_its_commit_is_neither_sent_nor_charged` and the one after it in `tests/api/test_billing.py`. The script on real processes passes.
