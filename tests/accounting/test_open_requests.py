@@ -2,12 +2,15 @@
 
 import asyncio
 import time
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
+from shardex.accounting import layout
 from shardex.accounting.adoption import ADOPTION_TIMEOUT_S
 from shardex.accounting.operations import grant_credit
+from shardex.accounting.payer_index import PayerIndex
 from shardex.ledger.accounts import INTERIM_RECORD_TIMEOUT_S, SETTLEMENT_JOB_COUNT
 from shardex.ledger.batch import get_job_check_id
 from shardex.ledger.provisional import ORPHAN_TIMEOUT_S
@@ -184,6 +187,28 @@ def test_treasury_pays_for_the_provisional_charge_of_a_lost_gateway(tmp_path, mo
             await asyncio.sleep(5)
         assert await get_credits(cooperative) == (0, 100, 0, 100)
         assert await look_up_charge(cooperative, request_id) == (100, 0, True)
+        await convict_member(cooperative)
+        assert await get_credits(cooperative) == (0, 0, 0, 0)
+
+    run_simulation(run_test, tmp_path, monkeypatch)
+
+
+@pytest.mark.parametrize("is_compacted", [False, True])
+def test_subsidy_in_a_round_without_a_batch_keeps_the_payer_index_exact(tmp_path, monkeypatch, is_compacted):
+    async def run_test(cooperative):
+        if not is_compacted:
+            monkeypatch.setattr(PayerIndex, "compact_next_partition", mock.AsyncMock())
+        gateway, other = await start_gateways(cooperative)
+        await commit_provisionally(gateway)
+        gateway.task.cancel()
+        await asyncio.sleep(ADOPTION_TIMEOUT_S + 3)
+        await other.commit_request([create_job("member", 30)])
+        await asyncio.sleep(2)
+        index = PayerIndex(cooperative.store)
+        for _ in range(layout.PARTITION_COUNT * is_compacted):
+            await index.compact_next_partition()
+        await asyncio.sleep(ORPHAN_TIMEOUT_S)
+        assert await get_credits(cooperative) == (30, 130, 0, 100)
         await convict_member(cooperative)
         assert await get_credits(cooperative) == (0, 0, 0, 0)
 

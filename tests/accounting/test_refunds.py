@@ -17,6 +17,7 @@ from shardex.ledger import accounts
 from shardex.ledger.records import Disposition, Outcome
 from shardex.store import interface
 from tests.accounting.simulation import run_simulation, simulate
+from tests.accounting.test_archive import restore_store
 from tests.ledger.builders import create_job, create_resolution
 
 ACCOUNT_IDS = ("alice", "bob", "carol")
@@ -57,6 +58,20 @@ async def test_burst_of_refunds_searches_no_receipts(cooperative):
         await asyncio.sleep(5)
     assert search.call_count == 0
     assert await get_refunds(cooperative) == {"alice": 1200, "bob": 1207, "carol": 1200}
+
+
+@simulate
+async def test_payments_after_a_restore_join_the_compacted_ones(cooperative):
+    _, gateway = await start_nodes(cooperative)
+    for _ in range(2):
+        await gateway.commit_request([create_job("member")], "alice")
+        await asyncio.sleep(COMPACTION_CYCLE_S)
+    gateway = await restore_store(cooperative)
+    cooperative.start_coordinator()
+    await gateway.commit_request([create_job("member")], "bob")
+    await cooperative.convictions.put("member", "reason")
+    await asyncio.sleep(10)
+    assert await get_refunds(cooperative) == {"alice": 20, "bob": 10}
 
 
 @simulate

@@ -97,7 +97,7 @@ class Settler:
 
     async def _run_round(self, max_size_bytes: int) -> bool:
         """Apply batches until they total `max_size_bytes`, and return whether any remain."""
-        roots = Selector(layout.SUMMARY_KEY), Selector(layout.ARCHIVE_KEY), Selector(ROLLBACK_KEY)
+        roots = map(Selector, (layout.SUMMARY_KEY, layout.ARCHIVE_KEY, layout.REVISION_OFFSET_KEY, ROLLBACK_KEY))
         snapshot = await self._store.read(HEADS_SELECTOR, *roots)
         await self._convictions.refresh()
         if self._suspended_member_ids:
@@ -134,7 +134,7 @@ class Settler:
         unchecked_ids = {each for each in state.members if layout.hash_account_id(each) in hashes}
         aged_until_s = now_s if get_monotonic_s() >= self._aging_resumes_at_s else 0.0
         state.settle_members(aged_until_s, self._suspended_member_ids, checked_until_s, disputed_jobs, unchecked_ids)
-        await self._write_checkpoint(state, transaction)
+        await self._write_checkpoint(state, transaction, layout.decode_entry(snapshot, layout.REVISION_OFFSET_KEY, int))
         return has_backlog
 
     async def compact_payer_index(self) -> None:
@@ -197,15 +197,15 @@ class Settler:
         state.start_recording_payments()
         return state
 
-    async def _write_checkpoint(self, state: LedgerState, transaction: Transaction) -> None:
+    async def _write_checkpoint(self, state: LedgerState, transaction: Transaction, revision_offset: int) -> None:
         values = encode_state(state, self._settler_id, len(self._convictions.rows))
         transaction.conditions |= {layout.SUMMARY_KEY: self._summary_revision, ROLLBACK_KEY: self._rollback_revision}
         puts = select_writes(values, self._stored_values)
         transaction.puts |= puts
         transaction.puts[layout.SUMMARY_KEY] = values[layout.SUMMARY_KEY]
         pause_s = min(sum(map(len, transaction.puts.values())) / CHECKPOINT_BYTES_PER_S, MAX_PAUSE_S)
-        # A payment implies a new batch, so no earlier checkpoint has used this revision in a key.
-        transaction.puts.update(encode_payments(state.payments, state.revision))
+        # It exceeds the ledger revision in every earlier key. `state.revision` does not, after a round without a batch.
+        transaction.puts.update(encode_payments(state.payments, revision_offset + self._summary_revision + 1))
         state.payments.clear()
         revision = await transaction.commit()
         if revision is None:
