@@ -69,6 +69,7 @@ async def test_payments_after_a_restore_join_the_compacted_ones(cooperative):
     gateway = await restore_store(cooperative)
     cooperative.start_coordinator()
     await gateway.commit_request([create_job("member")], "bob")
+    await asyncio.sleep(5)  # A job that is applied after the conviction is refunded without the index.
     await cooperative.convictions.put("member", "reason")
     await asyncio.sleep(10)
     assert await get_refunds(cooperative) == {"alice": 20, "bob": 10}
