@@ -20,6 +20,7 @@ from shardex.testing.faults.schedule import NODE_ROLES, ROLES_BY_KIND, create_sc
 from shardex.testing.workloads import Arrival, create_prompt
 from shardex.trust.identity import Role
 
+NO_WITNESSED_MEMBERS = events.WitnessedMembers({})
 ARRIVAL = Arrival(0.0, 0, prompt_tokens=3, output_tokens=2, seed=1)
 JOB = JobView("honest", 0, 4, JobState.PENDING)
 TOTAL_CREDIT = MIN_COMPLETED_COUNT * JOB.credit
@@ -183,10 +184,22 @@ def test_subsidy_needs_a_gateway_fault_and_costs_the_requester_nothing(
 
 
 @pytest.mark.parametrize(
-    ("screened_indexes", "is_on_probation", "valid_fees"),
-    [([0, 1], False, [20, 60, 100]), ([1], False, [10, 50]), ([], False, [0]), ([1], True, range(10, 101))],
+    ("screened_indexes", "is_on_probation", "added_events", "valid_fees"),
+    [
+        ([0, 1], False, [NO_WITNESSED_MEMBERS], [20]),
+        ([0, 1], False, [NO_WITNESSED_MEMBERS, events.Misbehavior("a", "skip=0.05")], [20]),
+        ([0, 1], False, [events.WitnessedMembers({"a": 50.0, "b": 110.0})], [20, 60]),
+        ([0, 1], False, [events.WitnessedMembers({"a": 50.0, "b": 50.0})], [20, 60, 100]),
+        ([0, 1], False, [NO_WITNESSED_MEMBERS, events.Misbehavior("a", "nan=0.05")], [20, 60, 100]),
+        ([0, 1], False, [], [20, 60, 100]),
+        ([1], False, [events.WitnessedMembers({"a": 50.0})], [10]),
+        ([], False, [], [0]),
+        ([1], True, [NO_WITNESSED_MEMBERS], range(10, 101)),
+    ],
 )
-def test_screen_fee_is_recomputed_from_the_epoch_and_the_stakes(screened_indexes, is_on_probation, valid_fees):
+def test_screen_fee_is_recomputed_from_the_epoch_and_the_stakes(
+    screened_indexes, is_on_probation, added_events, valid_fees
+):
     """Each of two blocks has 100 positions. Screens take 9.68%, 49.68% under suspicion, or 99.68% in probation."""
     jobs = [events.PaidJob(member_id, index, 100) for index, member_id in enumerate("ab")]
     request_id = create_request_id(blake3(b"gateway").hexdigest(8), 0, 100.0)
@@ -197,6 +210,7 @@ def test_screen_fee_is_recomputed_from_the_epoch_and_the_stakes(screened_indexes
         events.Epoch("gateway", 0.0, derive_rates(0.005), {"manifest": screened_indexes}),
         *[events.LedgerSnapshot(0.0, [], 0, 0, 0.0, [])] * 2,
         *[replace(request, request_id="", ended_at_s=1.0)] * (0 if is_on_probation else 20),
+        *added_events,
         request,
     ]
 

@@ -79,13 +79,12 @@ def paced_chain(monkeypatch):
     monkeypatch.setattr(AdmissionControl, "is_idle", False)
 
 
-@pytest.fixture(params=["paced", "unpaced"])
-def margin_s(request):
-    """Run a test on both kinds of chain. Return how much longer than the ping timeout an attempt waits."""
-    if request.param == "unpaced":
-        return 0.75
-    request.getfixturevalue("paced_chain")
-    return 0.0
+@pytest.fixture(params=["paced-loaded", "paced-idle", "unpaced-loaded", "unpaced-idle"])
+def margin_s(request, monkeypatch):
+    """Run a test on each kind of chain. Return how much longer than the ping timeout an attempt waits."""
+    monkeypatch.setattr(WaitingAttempt.ticket, "batch_interval_s", 0.06 * request.param.startswith("paced"))
+    monkeypatch.setattr(AdmissionControl, "is_idle", request.param.endswith("idle"))
+    return 0.0 if request.param == "paced-loaded" else 0.75
 
 
 def measure_failover_delays(model, routes, report_progress=STEADY_PROGRESS, timeout_s=5, committed_count=0):
@@ -139,6 +138,20 @@ def test_attempt_fails_over_only_if_a_member_does_not_answer(model, margin_s):
     assert 0.4 <= paused_delay_s - margin_s < 0.55
 
 
+@pytest.mark.usefixtures("margin_s")
+def test_new_requests_avoid_a_silent_member_without_the_margin(model, monkeypatch):
+    inspect_attempt, delays_s = Watchdog._inspect_attempt, []
+
+    def record_delay(watchdog, attempt, now_s):
+        if attempt.members[-1].is_unresponsive:
+            delays_s.append(now_s - attempt.issued_at_s)
+        inspect_attempt(watchdog, attempt, now_s)
+
+    monkeypatch.setattr(Watchdog, "_inspect_attempt", record_delay)
+    measure_failover_delays(model, [[0.001] * (BLOCK_COUNT - 1) + [10.0]])
+    assert 0.4 <= delays_s[0] < 0.55
+
+
 def test_member_whose_answer_follows_an_upload_does_not_fail_over(model, monkeypatch, margin_s):
     monkeypatch.setattr(FakeConnection, "received_at_s", property(lambda _: asyncio.get_running_loop().time() - 0.1))
     assert measure_failover_delays(model, [[0.001] * (BLOCK_COUNT - 1) + [0.9 + margin_s]]) == [None]
@@ -174,15 +187,16 @@ def test_paced_stream_that_is_ahead_of_its_deadlines_outwaits_a_short_pause(mode
     assert 1.5 <= delay_s < 2.6
 
 
-@pytest.mark.usefixtures("paced_chain")
-def test_older_paced_streams_fail_over_later(model, monkeypatch):
+@pytest.mark.parametrize(("is_idle", "expected_s"), [(False, [0.45, 1.25, 3.0]), (True, [1.2, 1.25, 3.0])])
+def test_older_paced_streams_fail_over_later(model, monkeypatch, is_idle, expected_s):
+    monkeypatch.setattr(AdmissionControl, "is_idle", is_idle)
     monkeypatch.setattr(WaitingAttempt.ticket, "batch_interval_s", 0.12)
     delays_s = []
     for token_count in (0, 50, 200):
         monkeypatch.setattr(WaitingAttempt, "issued_count", PROMPT_TOKEN_COUNT + token_count + 1)
         route = [0.001] * (BLOCK_COUNT - 1) + [100]
         delays_s += measure_failover_delays(model, [route], committed_count=PROMPT_TOKEN_COUNT + token_count)
-    assert delays_s == pytest.approx([0.45, 1.25, 3.0], abs=0.1)
+    assert delays_s == pytest.approx(expected_s, abs=0.1)
 
 
 @pytest.mark.parametrize(("batch_interval_s", "is_idle"), [(0.0, False), (0.06, True)], ids=["unpaced", "idle"])

@@ -1,6 +1,7 @@
 """Real store nodes under process and disk faults."""
 
 import asyncio
+import collections
 import contextlib
 import shutil
 import subprocess
@@ -322,16 +323,16 @@ async def test_quota_refuses_writes_until_an_exempt_client_frees_space(tmp_path)
 
 
 async def test_burst_of_calls_is_queued_instead_of_sent_at_once(etcd_store, monkeypatch):
-    send, running_calls, running_counts = EtcdStore._read_confirmed, set(), []
+    call_node, running_counts, max_counts = EtcdStore._call_node, collections.Counter(), collections.Counter()
 
-    async def count_running_calls(*arguments):
-        running_calls.add(asyncio.current_task())
-        running_counts.append(len(running_calls))
+    async def count_running_calls(store, index, *arguments):
+        running_counts[index] += 1
+        max_counts[index] = max(max_counts[index], running_counts[index])
         try:
-            return await send(*arguments)
+            return await call_node(store, index, *arguments)
         finally:
-            running_calls.remove(asyncio.current_task())
+            running_counts[index] -= 1
 
-    monkeypatch.setattr(EtcdStore, "_read_confirmed", count_running_calls)
+    monkeypatch.setattr(EtcdStore, "_call_node", count_running_calls)
     await asyncio.gather(*(etcd_store.read() for _ in range(200)))
-    assert max(running_counts) == MAX_CONCURRENT_READ_COUNT
+    assert max(max_counts.values()) == MAX_CONCURRENT_READ_COUNT

@@ -17,7 +17,7 @@ from shardex.errors import InvalidInputError, VerificationError
 from shardex.node.config import parse_assignments
 from shardex.tasks import retry_until_available, run_together
 from shardex.testing.faults.history import FaultKind, Misbehavior, RecordEvent, create_history, read_history
-from shardex.testing.faults.observer import observe_nodes, record_downloads
+from shardex.testing.faults.observer import observe_nodes, record_downloads, record_witnessed_members
 from shardex.testing.faults.recorder import Recorder, open_recorder
 from shardex.testing.faults.report import create_report, format_report
 from shardex.testing.faults.run import RunOptions, run_schedule
@@ -101,6 +101,8 @@ def record_clients(
                 background.append(record_downloads(cluster_path, lambda: recorder.models, record_event))
             await run_together(follow_timetable(recorder), *background)
             await recorder.record_final_state()
+            if description.operator_dir:
+                await record_witnessed_members(cluster_path, record_event)
 
     with create_history(output) as record_event:
         for node in description.nodes:

@@ -17,6 +17,7 @@ from shardex.audit.evidence import decode_evidence_file
 from shardex.clock import get_monotonic_s
 from shardex.cluster.api_client import ApiClient, ApiError
 from shardex.cluster.description import ClusterDescription, NodeDescription
+from shardex.ledger.request_id import parse_request_id
 from shardex.ledger.views import AuditView
 from shardex.model.job import Sampling
 from shardex.model.reference import ReferenceModel
@@ -52,7 +53,8 @@ class MemberOutcome(Struct):
     # From the responses:
     acknowledged_credit: int
     wrong_answer_count: int = 0  # Of the requests with a paid job on which it deviated. Set when the trial ends.
-    untainted_count: int = 0  # Those of its wrong answers that the ledger does not mark as tainted.
+    # Its wrong answers that the ledger does not mark as tainted, less those that began after a dispute readmitted it.
+    untainted_count: int = 0
     # If it was convicted: its wrong answers after the job in the evidence, and the time from that job to its last.
     late_wrong_count: int = 0
     exclusion_delay_s: float = 0.0
@@ -99,6 +101,7 @@ class _Trial:
         self._admin = admin
         self._polled_at_s = 0.0  # Unix time.
         self._disputed_after_s: dict[str, float] = {}  # By member ID. A suspended member has no job meanwhile.
+        self._readmitted_after_s: dict[str, float] = {}  # Likewise: the last poll before its latest readmission.
         self._arrivals = _iterate_arrivals(len(description.models), seed)
 
     async def send_requests(self, api_url: str) -> None:
@@ -151,9 +154,14 @@ class _Trial:
             unexplained_count += not cheaters
             for member in cheaters:
                 member.wrong_answer_count += 1
-                member.untainted_count += not is_tainted
+                member.untainted_count += not is_tainted and not self._follows_readmission(answer, member)
                 member.late_wrong_count += arrival.seed in late_seeds[member.member_id]
         return unexplained_count
+
+    def _follows_readmission(self, answer: _Answer, member: MemberOutcome) -> bool:
+        """A dispute taints no later request, so a wrong answer among those waits for the conviction."""
+        created_at_s = parse_request_id(answer.request_id).created_at_ms / 1000
+        return member.state == "disputed" and created_at_s > self._readmitted_after_s.get(member.member_id, 0.0)
 
     async def _list_entries_from_evidence(self, member: MemberOutcome, entries: list[JobLogEntry]) -> list[JobLogEntry]:
         """Return the member's log from the job that convicted it onward."""
@@ -193,6 +201,8 @@ class _Trial:
         for member_id, row in rows.items():
             if row["is_disputed"]:
                 self._disputed_after_s.setdefault(member_id, previous_poll_s)
+            if not row["is_disputed"] or row["state"] == "suspended":
+                self._readmitted_after_s[member_id] = self._polled_at_s
         nodes = [node for node in self._description.nodes if node.role == Role.MEMBER]
         return await asyncio.to_thread(
             lambda: [
@@ -255,9 +265,7 @@ def list_violations(result: TrialResult) -> list[str]:
             violations.append(f"an honest member is {member.state}: {member}")
         if has_lost_credit and member.state != "convicted":
             violations.append(f"a member lost credit without a conviction: {member}")
-        # A dispute taints no later request, and a wrong answer among those waits for the conviction.
-        untainted_limit = member.disputed_skip_count if member.state == "disputed" else 0
-        if member.has_failed_check and member.untainted_count > untainted_limit:
+        if member.has_failed_check and member.untainted_count:
             violations.append(f"a wrong answer of a {member.state} member is not tainted: {member}")
     return violations
 

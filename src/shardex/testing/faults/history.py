@@ -164,6 +164,12 @@ class Epoch(Event):
     screened_blocks: dict[str, list[int]]  # Block indices by manifest ID.
 
 
+class WitnessedMembers(Event):
+    """The members that had a witness period, as every disputed member has. Only an operator can read these."""
+
+    earliest_times_s: dict[str, float]  # By member ID: no such period began earlier.
+
+
 class RequestLookup(Event):
     """The ledger's final record of a request."""
 
@@ -197,6 +203,7 @@ _decoder = msgspec.json.Decoder(
     | Download
     | LedgerSnapshot
     | Epoch
+    | WitnessedMembers
     | RequestLookup
 )
 

@@ -14,7 +14,7 @@ import psutil
 from shardex.audit.probe import create_probe_input
 from shardex.cache.verification import verify_cache
 from shardex.chain.checks import RunScreen
-from shardex.cluster.client import open_client_node
+from shardex.cluster.client import open_client_node, open_registry
 from shardex.cluster.operator import Operator
 from shardex.errors import NotFoundError, ShardexError, UnavailableError
 from shardex.manifest.schema import VerifiedManifest
@@ -22,8 +22,17 @@ from shardex.node.config import read_config_file
 from shardex.node.directory import NodeDirectory, load_key
 from shardex.registry.records import BlockId
 from shardex.registry.registry import Registry
-from shardex.tasks import run_periodically, run_together
-from shardex.testing.faults.history import BlockProbe, CacheScan, Download, Misbehavior, Model, RecordEvent
+from shardex.registry.suspensions import MIN_WITNESS_DURATION_S
+from shardex.tasks import retry_until_available, run_periodically, run_together
+from shardex.testing.faults.history import (
+    BlockProbe,
+    CacheScan,
+    Download,
+    Misbehavior,
+    Model,
+    RecordEvent,
+    WitnessedMembers,
+)
 from shardex.transport.connection import Connection
 from shardex.transport.endpoint import Endpoint
 from shardex.trust.identity import Role
@@ -137,6 +146,19 @@ async def _scan_caches(nodes: list[ObservedNode]) -> NoReturn:
 
 async def _probe_member(node: ObservedNode, endpoint: Endpoint, registry: Registry) -> NoReturn:
     await run_periodically(lambda: node.probe_blocks(endpoint, registry), PROBE_INTERVAL_S)
+
+
+async def record_witnessed_members(cluster_path: Path, record_event: RecordEvent) -> None:
+    """Call this after the last request. The store keeps only a member's latest period, and a repeat is longer."""
+
+    async def read_earliest_times_s() -> dict[str, float]:
+        async with open_registry(cluster_path) as registry:
+            return {
+                member_id: 0.0 if period.duration_s > MIN_WITNESS_DURATION_S else period.ends_at_s - period.duration_s
+                for member_id, period in registry.witness_periods.rows.items()
+            }
+
+    record_event(WitnessedMembers(await retry_until_available(read_earliest_times_s)))
 
 
 async def record_downloads(

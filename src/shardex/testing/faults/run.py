@@ -29,7 +29,7 @@ from shardex.testing.faults.history import (
     create_history,
 )
 from shardex.testing.faults.injector import RECOVERY_TIMEOUT_S, Injector
-from shardex.testing.faults.observer import observe_nodes, record_downloads
+from shardex.testing.faults.observer import observe_nodes, record_downloads, record_witnessed_members
 from shardex.testing.faults.recorder import Recorder, open_recorder
 from shardex.testing.faults.report import AFTERMATH_S
 from shardex.testing.faults.schedule import PlannedFault
@@ -116,6 +116,7 @@ class _Run:
         )
         logger.info("Reading the ledger")
         await recorder.record_final_state()
+        await record_witnessed_members(cluster.cluster_path, self._record_event)
 
     def _record_observation(self, event: Event) -> None:
         if isinstance(event, BlockProbe):

@@ -1,7 +1,7 @@
 """Recomputes a request's screen fee from the published epochs and the members' earlier jobs.
 
-No client sees whether a member is under suspicion, so each job has two possible rates. Each gives one value, unless the
-history leaves an input open: a changing mode, probation, a gateway's fault, or a failed attempt's positions.
+A job has one rate, and may instead have DISPUTED_RATE once its member has been witnessed. Each gives one value, unless
+the history leaves an input open: a changing mode, probation, a gateway's fault, or a failed attempt's positions.
 """
 
 import bisect
@@ -11,7 +11,17 @@ import math
 from blake3 import blake3
 
 from shardex.ledger.request_id import parse_request_id
-from shardex.testing.faults.history import Epoch, Fault, FaultKind, History, LedgerSnapshot, Model, PaidJob, Request
+from shardex.testing.faults.history import (
+    Epoch,
+    Fault,
+    FaultKind,
+    History,
+    LedgerSnapshot,
+    Model,
+    PaidJob,
+    Request,
+    WitnessedMembers,
+)
 from shardex.trust.identity import Role
 
 MAX_DELAY_S = 5.0  # Until a gateway uses a new epoch, or has recovered from a fault.
@@ -21,6 +31,7 @@ MIN_PENDING_JOB_COUNT = 1000  # Half of the jobs that stay pending, since some r
 DISPUTED_RATE = 0.5
 HONEST_SCREENER_SHARE = 2 / 3
 _ROUNDING_ERROR = 1e-9
+_ADMISSIBLE_BEHAVIORS = ("skip", "tamper")  # Their outputs stay within the manifest's range.
 _STALLS = (FaultKind.PAUSE, FaultKind.PARTITION, FaultKind.REVOKE_IN_PARTITION)
 
 
@@ -33,6 +44,9 @@ class ScreenFees:
         self._epochs: dict[str, list[Epoch]] = collections.defaultdict(list)  # By writer ID.
         for epoch in epochs:
             self._epochs[blake3(epoch.gateway_id.encode()).hexdigest(8)].append(epoch)
+        self._witnessed_members = history.list_events(WitnessedMembers)
+        if history.list_member_ids(lambda behavior: behavior.partition("=")[0] not in _ADMISSIBLE_BEHAVIORS):
+            self._witnessed_members = []  # A gateway that rejects an output witnesses its sender without a record.
         members = history.list_events(LedgerSnapshot)[-1].members
         self._convicted_ids = {member.id for member in members if member.state == "convicted"}
         self._job_times_s: dict[str, list[float]] = collections.defaultdict(list)  # By member ID, as is the next.
@@ -68,7 +82,7 @@ class ScreenFees:
                         min(self._get_screen_rate(each, request, job, rate) for each in epochs),
                         max(self._get_screen_rate(each, request, job, max(rate, probation_rate)) for each in epochs),
                     )
-                    for rate in (0.0, DISPUTED_RATE)
+                    for rate in ((0.0, DISPUTED_RATE) if self._may_be_witnessed(request, job) else (0.0,))
                 ]
                 fees = {
                     (low + screen_credit * min_rate, high + screen_credit * max_rate)
@@ -78,6 +92,11 @@ class ScreenFees:
         return sorted(
             {(math.ceil(low - _ROUNDING_ERROR), math.ceil(high + _ROUNDING_ERROR * bool(high))) for low, high in fees}
         )
+
+    def _may_be_witnessed(self, request: Request, job: PaidJob) -> bool:
+        """Return True too if the history does not say which members were witnessed."""
+        times_s = [each.earliest_times_s.get(job.member_id, math.inf) for each in self._witnessed_members]
+        return min(times_s, default=0.0) <= request.ended_at_s + MAX_DELAY_S
 
     def _list_faults(self, start_s: float, end_s: float, gateway_id: str | None = None) -> list[Fault]:
         """Return the faults near that period of the store, and of `gateway_id` or else of any gateway."""
