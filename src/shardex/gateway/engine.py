@@ -134,7 +134,6 @@ class Engine:
         return result
 
     def _admit_request(self, request: GenerationRequest) -> None:
-        self._demand[request.manifest.manifest_id] += len(request.prompt_token_ids)
         # Gateways fill the same chains first, so an unused chain shortens no queue.
         first_holders = self.directory.holders[request.manifest.manifest_id, 0]
         chain_count = sum([holder.lag.running_count > 0 for holder in first_holders]) or 1
@@ -161,7 +160,8 @@ class Engine:
                 if request.is_fully_verified or request.selector:
                     slots = self._full_verifications if request.is_fully_verified else self._selections
                     capacity.enter_context(slots.hold_slot(request.account_id))
-                self._admit_request(request)
+                self._demand[request.manifest.manifest_id] += len(request.prompt_token_ids)
+                await self.admission.recovery.wait_for_admission(lambda: self._admit_request(request))
                 capacity.callback(self.admission.release_request, request)
                 return await generation.run(billing, capacity.aclose)
         except ShardexError as error:

@@ -6,6 +6,7 @@ from typing import NoReturn
 from shardex.clock import get_monotonic_s
 from shardex.errors import OverloadedError
 from shardex.gateway.admission.limit import LoadLimit
+from shardex.gateway.admission.pauses import PauseRecovery
 from shardex.gateway.admission.schedule import Deadlines, ModelSchedule, Reservation
 from shardex.gateway.committed import Model
 from shardex.gateway.request import GenerationRequest
@@ -22,7 +23,7 @@ MAX_IDLE_REQUEST_COUNT = 16  # With so few running requests, a full audit window
 CONGESTED_LOAD_SHARE = 0.25
 # One slow machine in 15 delays a third of all chains, and refusing requests for the others would not relieve it.
 REMOTE_CONGESTED_LOAD_SHARE = 0.75
-_MAX_INTERVAL_S = 0.5  # A longer one is a pause of this process.
+_MAX_INTERVAL_S = 0.5  # Bounds the effect of one stall of the event loop.
 _LOOP_DELAY_WEIGHT = 0.2  # Per interval.
 _LATENCY_WEIGHT = 0.01  # Per step.
 
@@ -31,6 +32,7 @@ class AdmissionControl:
     def __init__(self, deadlines: Deadlines) -> None:
         self.deadlines = deadlines
         self.limit = LoadLimit()
+        self.recovery = PauseRecovery(self._exclude_pause)
         self.mean_latency_s = 0.0  # Of recent decode steps.
         self._mean_loop_delay_s = 0.0
         self._saturated_until_s = 0.0
@@ -106,6 +108,11 @@ class AdmissionControl:
         """Count the request's time from now, because it has waited for a replica and not for its members."""
         self.get_reservation(request).admitted_at_s = get_monotonic_s()
 
+    def _exclude_pause(self, pause_s: float) -> None:
+        """Otherwise the prompts that were running would count as overdue."""
+        for reservation in self._reservations.values():
+            reservation.admitted_at_s = min(reservation.admitted_at_s + pause_s, get_monotonic_s())
+
     def record_route(self, request: GenerationRequest, members: list[MemberState]) -> None:
         self.get_reservation(request).schedule.record_route([member.round_trip_s for member in members])
 
@@ -116,6 +123,9 @@ class AdmissionControl:
         reservation = self._reservations[request.request_id]
         if is_after_prompt:
             self._set_load(request, 1)
+        if self.recovery.has_paused_within(latency_s):  # The latency says nothing about the members.
+            reservation.schedule.remove_prompt(reservation)
+        elif is_after_prompt:
             reservation.schedule.record_first_token(reservation, latency_s, get_monotonic_s(), batch_interval_s)
         else:
             reservation.schedule.record_step(latency_s, batch_interval_s, reservation.step_slack_s)
@@ -123,9 +133,11 @@ class AdmissionControl:
 
     async def run(self) -> NoReturn:
         while True:
+            self.recovery.record_activity()
             started_at_s = get_monotonic_s()
             await asyncio.sleep(INTERVAL_S)
-            self.update_limit(min(_MAX_INTERVAL_S, get_monotonic_s() - started_at_s))
+            if not self.recovery.has_paused_within(elapsed_s := get_monotonic_s() - started_at_s):
+                self.update_limit(min(_MAX_INTERVAL_S, elapsed_s))
 
     def update_limit(self, elapsed_s: float) -> None:
         """End an interval that took `elapsed_s`; the excess over INTERVAL_S is the delay of the event loop."""

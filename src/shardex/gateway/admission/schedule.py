@@ -169,8 +169,11 @@ class ModelSchedule:
         self.stream_count += step_cost > 0
         return reservation
 
-    def release_request(self, reservation: Reservation) -> None:
+    def remove_prompt(self, reservation: Reservation) -> None:
         self._prompts.pop(reservation, None)
+
+    def release_request(self, reservation: Reservation) -> None:
+        self.remove_prompt(reservation)
         self.stream_count -= reservation.step_cost > 0
 
     def record_first_token(

@@ -81,6 +81,7 @@ class CompletionRoutes:
         received_at_s = get_monotonic_s()
         body = await read_body(request)
         parameters = parse_body(body, parameters_type)
+        await self._models.wait_for_renewal()
         manifest = self._models.resolve_model(parameters.model)
         manifest_id = manifest.manifest_id
         forward_request = functools.partial(
@@ -114,7 +115,8 @@ class CompletionRoutes:
         manifest: VerifiedManifest,
         received_at_s: float,
     ) -> web.StreamResponse:
-        self._require_capacity(manifest.manifest_id, caller.account_id)
+        if not self._engine.admission.recovery.get_remaining_s():  # Otherwise the engine waits for capacity.
+            self._require_capacity(manifest.manifest_id, caller.account_id)
         tokenizer = await self._tokenizers.get_tokenizer(manifest)
         prompts = await self._encode_prompts(parameters, caller, manifest, tokenizer)
         selectors = None

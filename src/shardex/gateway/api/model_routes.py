@@ -1,5 +1,7 @@
 """The routes that describe the models."""
 
+import asyncio
+import contextlib
 from typing import Any
 
 from aiohttp import web
@@ -41,6 +43,12 @@ class ModelRoutes:
         names = {manifest.content.name for manifest in self._node.registry.list_current_manifests()}
         manifests = filter(None, map(self._select_manifest, sorted(names)))
         return [self._describe_model(manifest) for manifest in manifests if not self._node.trust.is_revoked(manifest)]
+
+    async def wait_for_renewal(self) -> None:
+        """A lease that expired during a pause of this process is being renewed, so wait until the recovery ends."""
+        if not self._node.trust.has_lease and (timeout_s := self._engine.admission.recovery.get_remaining_s()):
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(self._node.link.wait_for_lease(), timeout_s)
 
     def resolve_model(self, name: str) -> VerifiedManifest:
         """Return the manifest of a model that may be used at this instant."""

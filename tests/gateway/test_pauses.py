@@ -1,0 +1,93 @@
+"""Admission after a pause of the gateway's process."""
+
+import asyncio
+import contextlib
+import time
+from unittest import mock
+
+import pytest
+
+from shardex.errors import OverloadedError
+from shardex.gateway.admission.control import INTERVAL_S, MIN_LOOP_DELAYING_COUNT, AdmissionControl
+from shardex.gateway.admission.limit import BURST_LEVEL
+from shardex.gateway.admission.pauses import MAX_RECOVERY_S
+from shardex.gateway.admission.schedule import INITIAL_COST_PER_S, Deadlines
+from shardex.gateway.request import GenerationRequest
+from shardex.model.job import Sampling
+from tests.virtual_time import run_in_virtual_time
+
+PAUSE_S = 25.0
+
+
+@contextlib.asynccontextmanager
+async def run_admission():
+    """Yield it, and a function that advances the clock at once. `cpu_share` of that time is computation."""
+    admission, loop, times_s = AdmissionControl(Deadlines()), asyncio.get_running_loop(), {"skipped": 0, "cpu": 0}
+
+    def stall_loop(duration_s, cpu_share=0.0):
+        times_s["skipped"] += duration_s
+        times_s["cpu"] += duration_s * cpu_share
+
+    with (
+        mock.patch.object(time, "clock_gettime", lambda _: loop.time() + times_s["skipped"]),
+        mock.patch.object(time, "process_time", lambda: times_s["cpu"]),
+    ):
+        task = asyncio.create_task(admission.run())
+        await asyncio.sleep(1.5 * INTERVAL_S)
+        yield admission, stall_loop
+        task.cancel()
+
+
+async def admit_request(admission, model, prompt_token_count=24):
+    request = GenerationRequest(object(), "account", model.manifest, [1] * prompt_token_count, 2, Sampling())
+    await admission.recovery.wait_for_admission(lambda: admission.admit_request(request, model, 1))
+    return request
+
+
+async def count_refusals(admission, model, request_count, duration_s):
+    """Offer a burst of requests that each take `duration_s`."""
+
+    async def run_request():
+        request = await admit_request(admission, model)
+        await asyncio.sleep(duration_s)
+        admission.record_token(request, True, duration_s, 0.0)
+        admission.release_request(request)
+
+    results = await asyncio.gather(*(run_request() for _ in range(request_count)), return_exceptions=True)
+    assert all(result is None or isinstance(result, OverloadedError) for result in results)
+    return request_count - results.count(None)
+
+
+@pytest.mark.parametrize(("cpu_share", "has_refusals"), [(0.0, False), (1.0, True)], ids=["paused", "busy"])
+@run_in_virtual_time
+async def test_backlog_waits_after_a_pause_but_not_after_computation(model, cpu_share, has_refusals):
+    async with run_admission() as (admission, stall_loop):
+        stall_loop(PAUSE_S, cpu_share)
+        assert bool(await count_refusals(admission, model, 400, 0.2)) == has_refusals
+
+
+@pytest.mark.parametrize(("pause_s", "expected_s"), [(0.5, 0.0), (2.0, 2.0), (PAUSE_S, MAX_RECOVERY_S)])
+@run_in_virtual_time
+async def test_lasting_overload_is_refused_when_the_recovery_ends(model, pause_s, expected_s):
+    async with run_admission() as (admission, stall_loop):
+        stall_loop(pause_s)
+        started_at_s = asyncio.get_running_loop().time()
+        with admission.get_schedule(model).suspend_admission():
+            assert await count_refusals(admission, model, 10, 0.2) == 10
+        assert asyncio.get_running_loop().time() - started_at_s == pytest.approx(expected_s, abs=INTERVAL_S)
+
+
+@run_in_virtual_time
+async def test_pause_is_not_the_delay_of_running_requests(model):
+    async with run_admission() as (admission, stall_loop):
+        requests = [await admit_request(admission, model, 400)]
+        requests += [await admit_request(admission, model) for _ in range(MIN_LOOP_DELAYING_COUNT)]
+        stall_loop(PAUSE_S)
+        await asyncio.sleep(INTERVAL_S)
+        assert not admission.is_saturated and admission.limit.max_level == BURST_LEVEL
+        schedule = admission.get_schedule(model)
+        assert schedule.measure_pressure(time.clock_gettime(0)) < 1
+        for request in requests:
+            admission.record_token(request, request is not requests[-1], PAUSE_S + INTERVAL_S, 0.0)
+        assert (schedule.cost_per_s, admission.mean_latency_s) == (INITIAL_COST_PER_S, 0)
+        assert schedule.measure_pressure(time.clock_gettime(0)) == 0
