@@ -41,6 +41,11 @@ def create_tls_context(authority_pem: str) -> ssl.SSLContext:
     return context
 
 
+def create_connector(authority_pem: str) -> aiohttp.TCPConnector | None:
+    """Return None, which selects aiohttp's default, if `authority_pem` is empty."""
+    return aiohttp.TCPConnector(ssl=create_tls_context(authority_pem)) if authority_pem else None
+
+
 class ApiClient:
     """Sends each request to the first of `api_urls` that accepts a connection. An async context manager."""
 
@@ -53,7 +58,7 @@ class ApiClient:
         self._headers = {"Authorization": f"Bearer {api_key}"}
         self._unconfirmed_urls = {url for url in api_urls if url.lower().startswith("http:")}
         self._session = aiohttp.ClientSession(
-            connector=aiohttp.TCPConnector(ssl=create_tls_context(authority_pem)) if authority_pem else None,
+            connector=create_connector(authority_pem),
             timeout=aiohttp.ClientTimeout(connect=CONNECT_TIMEOUT_S, sock_read=READ_TIMEOUT_S),
         )
 

@@ -9,6 +9,7 @@ from typing import Any
 import aiohttp
 
 from shardex.audit.rates import derive_rates
+from shardex.cluster.api_client import create_connector
 from shardex.cluster.description import ClusterDescription
 from shardex.coordinator.placement.model import MIN_HOLDER_COUNT
 from shardex.coordinator.placement.screeners import LOADED_COUNT_PER_BLOCK
@@ -77,7 +78,12 @@ async def _check_gateways(
             return f"{url} does not answer yet: {error}"
 
     headers = {"Authorization": f"Bearer {description.admin_key}"}
-    async with aiohttp.ClientSession(headers=headers, timeout=_HTTP_TIMEOUT, raise_for_status=True) as session:
+    async with aiohttp.ClientSession(
+        connector=create_connector(description.api_authority_pem),
+        headers=headers,
+        timeout=_HTTP_TIMEOUT,
+        raise_for_status=True,
+    ) as session:
         return next(filter(None, await asyncio.gather(*map(check_url, description.api_urls))), None)
 
 
