@@ -270,6 +270,13 @@ def test_text_offsets_count_only_what_the_text_holds(load_tokenizers, prompt):
     assert pieces[-3:] == [" a", "", " a"]
 
 
+def test_text_offsets_of_the_output_follow_text_that_the_tokenizer_removed(load_tokenizers):
+    tokenizer, _ = load_tokenizers({})
+    prompt_ids, echo_text = tokenizer.encode_text("a a"), "a a\x00\x00"
+    encoder = LogprobEncoder(tokenizer, {}, False, len(prompt_ids), echo_text)
+    assert encoder.encode_tokens(0, [*prompt_ids, prompt_ids[-1]])["text_offset"][-1] == len(echo_text)
+
+
 @pytest.mark.parametrize("load_tokenizers", ["byte_level"], indirect=True)
 def test_text_offsets_follow_composed_characters(load_tokenizers):
     tokenizer, _ = load_tokenizers({}, config={"model_type": "qwen2"})

@@ -184,6 +184,7 @@ async def test_resuming_keeps_a_republished_name_and_replaces_a_revoked_service(
     with run_up_command(data_directory, "--model", directories[0], "--members", "4") as first:
         option, model = ("--cluster", first.cluster_path), first.description.models[0]
         (gateway_id,) = (node.id for node in first.description.nodes if node.role == Role.GATEWAY)
+        assert json.loads((data_directory / "published-models.json").read_text()) == {model.name: model.manifest_id}
         run_shardex("publish", directories[1], "--name", model.name, "--immediate", *option)
         run_shardex("publish", directories[1], "--name", model.name, "--credit-per-token", "2", *option)
         run_shardex("revoke", "--service", gateway_id, *option)
