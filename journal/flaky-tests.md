@@ -15,7 +15,7 @@ About one test failed per CI run. The tests that start co-ops therefore ran 16 t
 | Write that survives an old disk | 1 of 32 on 2 cores | It copied a running node's disk, the log before the database. A write in between gave a database newer than its log, which the guard rightly called damaged, not old. No crash leaves that state: 867 scans of nodes suspended under load found no damage. | The node is suspended during the copy. The inconsistent copy is now a case of its own, `short-log`. |
 | Write read with its revision, on etcd | 1 CI run | The leader writes the store's ID after etcd first answers: up to 0.1 s later in 2 of 3 starts. That write followed the first test's last one. The product is right, because a read may be newer than a write. | The shared cluster waits for the ID. Its other writes are those of a full quota and of `reset-membership`, and no test with its own cluster needs a constant revision before the ID. |
 | Name moves without a failed request | 1 CI run | [A product bug](bug-republished-name-is-not-found.md). | The product. |
-| Build with one defect per checker | 1 run on overloaded cores | The defect that acknowledges early also delayed interim records past their successors. That removed a check whose resolution was queued, and the gateway exited. | It delays only final records. |
+| Build with one defect per checker | 1 run on overloaded cores | The defect that acknowledges early also delayed interim records past their successors. That removed a check whose resolution was queued, and the gateway exited. | It commits a delayed record before that request's next one. |
 
 ## Tests that had been weakened
 
@@ -29,12 +29,24 @@ About one test failed per CI run. The tests that start co-ops therefore ran 16 t
 | P4 in screen mode at 99.5% | Kept | It is a computed value. 99.8% needs 12% of jobs screened instead of 10%; the promise is 99%. |
 | Replica outage; full verification among cheaters | Kept | Each follows an intended change; see [protocol-2-testing.md](protocol-2-testing.md). Counting only new, finished draws corrected a double count. |
 | Adoption's longer wait | Kept | A conviction now takes two verdicts, and the test delays each by 3 s. |
-| 429 from a resumed gateway | Restored, and fails in some runs | After a pause of 25 s, 318 queued requests arrived at once, and 8 of the next 0.45 s got 429. In another run, 2 got 503 within 0.12 s, before the expired lease was renewed. Both refusals are by design, so the rule needs a replacement that models them. Three other runs had none. One failed on 34 other 429s, while a browser and a second co-op shared its 3 cores. |
+| 429 from a resumed gateway | Restored | It failed in some runs, because of [a product bug](bug-resumed-gateway-refuses-requests.md). One run failed on 34 other 429s, while a browser and a second co-op shared its 3 cores. |
 | 429 under `withhold-all` | Kept | 11 of 11 runs had none. But every holder withholds, and such a member gets no jobs meanwhile, so 429 is a correct answer. |
 | `long-prompts` at 80 requests/s | Kept | At 20 it passed on 3 cores, with 124 refusals. It requires refusals, so a faster machine needs more load, and its other checks get no easier. |
 | One failed full verification in the promise check | Restored | Replicas now add the tokens that failed attempts lack. None of 120 requests failed. |
 | One resumption in the test of experts | Kept | A neighbour may report the broken link first, and the retry then reaches the dead member. Every failover must still resume. |
 | Screen fees in both credit checkers | Recomputed | They had accepted any fee up to the price. The fault harness now derives it from the epochs: one value per job's rate for 3,539 of 4,747 requests, and a range during probation or a gateway's fault. The promise check requires the exact fee of 72 requests on an idle co-op. |
+| The 50% screen rate in the fault harness | Tightened | It was accepted for any job. The history now has the store's witness periods, and only a job after its member's first may have it. Its end is not checked, because each gateway counts 200 jobs in memory. |
+| Taints in the cheater trial | Replaced | A disputed member was allowed as many untainted wrong answers as it had later skips. Now each one that began before its latest readmission must be tainted. At e11171c there were no later ones, because a suspension did not end. |
+| Burst of store reads | Replaced | It counted reads, each of which now makes two calls. It counts the calls at each node, whose limit is still 16. |
+| Watchdog's bound of 0.55 s | Replaced | It holds for a paced chain under load, and on every chain for when new requests avoid the member. Other attempts wait exactly 0.75 s more, or a busy volunteer would cause failovers. Each bound now runs paced and unpaced, idle and loaded. |
+| Page's cost after an early Stop | Restored | Three cases compare the shown cost with the change in a real ledger's balance. |
 | Subsidies in the promise check | Tightened | Only a buffered answer that was open within 2 s of a gateway's loss may have one. |
 | Checks of a version 1 ledger | Restored | The real auditor must end them; the test had excused them itself. |
 | The other tests marked slow | Still slow | They were not repeated enough to join CI. The strategies and simulations that were never tried remain so. |
+
+## Tests that had not been seen to fail
+
+The tests of 14 fixes to answers, `up`, placement and the store, and those of the two refused tokenizer keys, ran against the source without
+their fix. Where only a changed signature failed them, the fix's lines were disabled instead. All failed. Three parts of fixes could still be
+removed without a failure, and now have a test: a node's call of `keep_service_registered`, the record in `published-models.json`, and
+the first `text_offset` of an output.
