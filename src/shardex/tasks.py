@@ -61,6 +61,14 @@ async def run_together(*coroutines: Coroutine[Any, Any, object]) -> None:
         task.result()
 
 
+async def run_cleanup(coroutine: Coroutine[Any, Any, None]) -> None:
+    """Run `coroutine` for a task that may have been cancelled.
+
+    In such a task, an expired `asyncio.timeout` raises CancelledError instead of TimeoutError before Python 3.11.3.
+    """
+    await asyncio.create_task(coroutine)
+
+
 async def wait_for_event(event: asyncio.Event, timeout_s: float) -> None:
     """Return when `event` is set or `timeout_s` has passed."""
     with contextlib.suppress(TimeoutError):

@@ -1,7 +1,10 @@
 import asyncio
 from unittest import mock
 
+import pytest
+
 from shardex.gateway import service
+from shardex.tasks import wait_for_event
 from tests.virtual_time import run_in_virtual_time
 
 
@@ -18,3 +21,26 @@ async def test_api_opens_while_the_store_refuses_the_first_writes(monkeypatch):
     await asyncio.wait_for(service.run_gateway(node), service.START_TIMEOUT_S + 1)
     run_api.assert_awaited_once()
     engine.writer.close.assert_not_called()
+
+
+@pytest.mark.parametrize(("stall_s", "expected_count"), [(0, 0), (15, 0), (1000, 1)])
+@run_in_virtual_time
+async def test_cancelled_gateway_waits_for_its_records_and_closes_its_log(monkeypatch, stall_s, expected_count):
+    async def close_writer():
+        unrecorded_counts.append(engine.unrecorded_count)
+        await wait_for_event(asyncio.Event(), 1.0)
+
+    engine = mock.Mock(is_starting=False, unrecorded_count=1, start=mock.AsyncMock(), run=asyncio.Event().wait)
+    engine.writer.close, engine.auditor.drain, unrecorded_counts = close_writer, asyncio.Event().wait, []
+    monkeypatch.setattr(service, "Engine", lambda _: engine)
+    monkeypatch.setattr(service, "run_api", lambda *_: asyncio.Event().wait())
+    monkeypatch.setattr(service, "create_reader", mock.Mock())
+    node = mock.Mock()
+    node.registry.members.rows, node.registry.has_revocation.return_value = {}, False
+    gateway = asyncio.create_task(service.run_gateway(node))
+    await asyncio.sleep(1)
+    gateway.cancel()
+    asyncio.get_running_loop().call_later(stall_s, setattr, engine, "unrecorded_count", 0)
+    await asyncio.wait([gateway])
+    assert unrecorded_counts == [expected_count]
+    engine.auditor.close.assert_called_once()

@@ -4,13 +4,14 @@ import asyncio
 import contextlib
 
 from shardex.accounting.service import create_reader
+from shardex.accounting.writer import FLUSH_TIMEOUT_S
 from shardex.errors import RevokedError
 from shardex.gateway.api.server import run_api
 from shardex.gateway.auditing.relay import MEMBER_REDIAL_TIMEOUT_S
 from shardex.gateway.engine import Engine
 from shardex.node.memory import collect_garbage_periodically
 from shardex.node.runtime import Node
-from shardex.tasks import run_together, start_task
+from shardex.tasks import run_cleanup, run_together, start_task
 from shardex.trust.revocation import Revocation, RevocationKind
 
 DRAIN_TIMEOUT_S = 5.0
@@ -20,7 +21,7 @@ _REVOCATION_POLL_INTERVAL_S = 1.0
 
 
 async def run_gateway(node: Node) -> None:
-    """Serve until cancelled, then finish the running requests and open checks for up to DRAIN_TIMEOUT_S."""
+    """Serve until cancelled, then record the running requests, and finish open checks for up to DRAIN_TIMEOUT_S."""
     engine = Engine(node)
     _add_metrics(node, engine)
     starting = asyncio.create_task(engine.start())
@@ -43,16 +44,24 @@ async def run_gateway(node: Node) -> None:
             collect_garbage_periodically(),
         )
     finally:
-        # Closing the API has aborted the requests, so only their records are left.
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(DRAIN_TIMEOUT_S):
-                while engine.unrecorded_count:
-                    await asyncio.sleep(_POLL_INTERVAL_S)
-                await engine.auditor.drain()
-        if not engine.is_starting:
-            await engine.writer.close()
+        await run_cleanup(_drain_engine(engine))
         running.cancel()
         engine.auditor.close()
+
+
+async def _drain_engine(engine: Engine) -> None:
+    """Closing the API has aborted the requests, so only their records are left.
+
+    A request's final record follows the commit of its interim one, and a closed writer would refuse it.
+    """
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(FLUSH_TIMEOUT_S):
+            while engine.unrecorded_count:
+                await asyncio.sleep(_POLL_INTERVAL_S)
+        async with asyncio.timeout(DRAIN_TIMEOUT_S):
+            await engine.auditor.drain()
+    if not engine.is_starting:
+        await engine.writer.close()
 
 
 async def _wait_for_members(node: Node, engine: Engine) -> None:
