@@ -294,3 +294,13 @@ def test_corrupt_shard_is_repaired_in_place_on_a_full_disk(tmp_path, cache, shar
     assert not os.listdir(tmp_path / "unverified")
     fill_cache(ShardCache(tmp_path) if is_restarted else cache, SAMPLE)
     assert (shard_path.stat().st_ino, shard_path.read_bytes()) == (inode, SAMPLE.content[:SHARD_SIZE_BYTES])
+
+
+def test_idle_shards_are_evicted_when_other_files_fill_the_disk(cache, monkeypatch):
+    fill_cache(cache, used := create_sample(1))
+    cache.pin_shards(get_keys(used))
+    cache.evict_for_free_space()
+    assert set(cache.list_keys()) == {*get_keys(SAMPLE), *get_keys(used)}
+    monkeypatch.setattr("shutil.disk_usage", lambda _: SimpleNamespace(total=1 << 30, free=0))
+    cache.evict_for_free_space()
+    assert set(cache.list_keys()) == set(get_keys(used))

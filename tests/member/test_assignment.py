@@ -77,3 +77,16 @@ async def test_disk_shortage_counts_the_standby(monkeypatch):
     follower.manifests = {BlockId(name, 0): mock.Mock() for name in ("new", "standby")}
     await follower._record_disk_shortage()
     assert await follower._get_offered_capacity() == Capacity(1000, 300)
+
+
+async def test_member_evicts_only_once_its_assigned_block_is_in_use(monkeypatch):
+    monkeypatch.setattr(assignment, "measure_capacity", lambda _: Capacity(1000, 1000))
+    follower, block = assignment.AssignmentFollower(mock.Mock(), mock.Mock()), BlockId("model", 0)
+    monkeypatch.setattr(follower, "_load_until_success", mock.AsyncMock())
+    await follower.evict_idle_shards()
+    follower._apply_assignment(Assignment(block=block))
+    await follower.evict_idle_shards()
+    follower._node.cache.evict_for_free_space.assert_not_called()
+    follower.loaded_blocks.add(block)
+    await follower.evict_idle_shards()
+    follower._node.cache.evict_for_free_space.assert_called_once()

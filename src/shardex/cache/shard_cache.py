@@ -79,6 +79,11 @@ class ShardCache:
                 if key in self._shards and self._is_idle(key):
                     self._evict_shard(key)
 
+    def evict_for_free_space(self) -> None:
+        """Evict idle shards if other files have filled the disk."""
+        with self._lock:
+            self._evict_idle_shards(self._count_unwritten_bytes(self._pin_counts))
+
     def measure_disk_capacity_bytes(self) -> int:
         """Return the size of the shards that the disk could hold in place of the present ones, whatever the quota."""
         min_free_bytes, free_bytes = self._measure_disk()
@@ -176,16 +181,20 @@ class ShardCache:
         """Make room on the disk for the rest of every pinned shard, or raise OverloadedError."""
         min_free_bytes, free_bytes = self._measure_disk()
         unwritten_bytes = self._count_unwritten_bytes(self._pin_counts)
-        idle_sizes = {key: self._count_written_bytes(key) for key in self._shards if self._is_idle(key)}
-        if unwritten_bytes + min_free_bytes > free_bytes + sum(idle_sizes.values()):
+        idle_bytes = sum(map(self._count_written_bytes, filter(self._is_idle, self._shards)))
+        if unwritten_bytes + min_free_bytes > free_bytes + idle_bytes:
             raise OverloadedError(
                 f"the disk of {self.layout.cache_directory} is full: it has {free_bytes=}, the shards in use need "
                 f"{unwritten_bytes} more bytes, and {min_free_bytes} must stay free"
             )
-        for key, size_bytes in idle_sizes.items():
+        self._evict_idle_shards(unwritten_bytes)
+
+    def _evict_idle_shards(self, unwritten_bytes: int) -> None:
+        min_free_bytes, free_bytes = self._measure_disk()
+        for key in list(filter(self._is_idle, self._shards)):
             if free_bytes < unwritten_bytes + 2 * min_free_bytes:
+                free_bytes += self._count_written_bytes(key)
                 self._evict_shard(key)
-                free_bytes += size_bytes
 
     def _measure_disk(self) -> tuple[int, int]:
         """Return the bytes that must stay free on the disk, and those that are."""

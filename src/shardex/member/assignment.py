@@ -33,6 +33,7 @@ logger = logging.getLogger(__name__)
 REPORT_INTERVAL_S = 30.0
 UNADMITTED_REPORT_INTERVAL_S = 5.0
 FAULT_POLL_INTERVAL_S = 1.0
+EVICTION_INTERVAL_S = 5.0
 RETRY_DELAY_S = 1.0
 MAX_RETRY_DELAY_S = 60.0
 # The gateways of a member's former cell have this long to learn of the change, and to stop routing to it.
@@ -46,6 +47,7 @@ class AssignmentFollower:
         self.loaded_blocks: set[BlockId] = set()
         self.progress: Progress | None = None  # Of the download in progress.
         self.load_error = ""
+        self._has_assignment = False
         self._node = node
         self._worker = worker
         self._capacity = measure_capacity(node)
@@ -79,6 +81,11 @@ class AssignmentFollower:
         self._worker.update_spool_state()
         if self._find_faults() != self._reported_faults:
             self._must_report.set()
+
+    async def evict_idle_shards(self) -> None:
+        """After a restart, the assigned block's shards look idle until it has been loaded."""
+        if self._has_assignment and self.assignment.block in (None, *self.loaded_blocks):
+            await asyncio.to_thread(self._node.cache.evict_for_free_space)
 
     def _find_faults(self) -> MemberFaults:
         block = self.assignment.block
@@ -132,6 +139,7 @@ class AssignmentFollower:
 
     def _apply_assignment(self, assignment: Assignment) -> None:
         previous, self.assignment = self.assignment, assignment
+        self._has_assignment = True
         blocks = [block for block in (assignment.block, *assignment.screen_blocks) if block]
         if (assignment.block, assignment.notice) != (previous.block, previous.notice):
             logger.info("assignment: block=%s notice=%r", assignment.block, assignment.notice)

@@ -6,7 +6,7 @@ import logging
 from collections.abc import Callable, Coroutine
 from typing import Any, NamedTuple
 
-from shardex.member.assignment import FAULT_POLL_INTERVAL_S, AssignmentFollower
+from shardex.member.assignment import EVICTION_INTERVAL_S, FAULT_POLL_INTERVAL_S, AssignmentFollower
 from shardex.member.behavior import Behavior
 from shardex.member.status import keep_status_saved
 from shardex.member.worker import Worker
@@ -44,8 +44,9 @@ async def run_member(node: Node, behavior: Behavior | None = None, observer: Mem
     observers = [observer(member)] if observer else []
     trimming = run_periodically(worker.release_spare_memory, TRIM_INTERVAL_S)
     polling = run_periodically(follower.poll_faults, FAULT_POLL_INTERVAL_S)
+    evicting = run_periodically(follower.evict_idle_shards, EVICTION_INTERVAL_S)
     serving = asyncio.create_task(
-        run_together(worker.run(), trimming, polling, follower.run(), keep_status_saved(member), *observers)
+        run_together(worker.run(), trimming, polling, evicting, follower.run(), keep_status_saved(member), *observers)
     )
     try:
         await asyncio.shield(serving)
