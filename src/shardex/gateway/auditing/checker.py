@@ -2,7 +2,6 @@
 
 import asyncio
 import collections
-import contextlib
 import logging
 import time
 from pathlib import Path
@@ -22,7 +21,7 @@ from shardex.gateway.auditing.saved_edges import SavedEdges
 from shardex.gateway.auditing.screens import Screen, run_screen
 from shardex.gateway.committed import CommittedAttempt, ExpectedPayment, Model
 from shardex.gateway.edges import Edge, compute_edge_digest
-from shardex.gateway.routing.directory import Directory
+from shardex.gateway.routing.directory import WITNESSED_JOB_COUNT, Directory
 from shardex.ledger.accounts import DisputedJob
 from shardex.ledger.batch import OpenCheck, get_check_id
 from shardex.ledger.receipt import Receipt, SignedReceipt
@@ -96,15 +95,24 @@ class Checker:
         return not verdict.is_mismatch
 
     async def judge_rejected_job(self, block_index: int, attempt: CommittedAttempt) -> None:
-        """Judge the bytes that this gateway exchanged with a member. An honest output may be inadmissible too."""
-        input_edge, output_edge = await attempt.read_edge(block_index), await attempt.read_edge(block_index + 1)
-        if input_edge and output_edge:
-            ticket = attempt.ticket
+        """Judge the bytes that this gateway exchanged with a member, and with its predecessors until one is wrong.
+
+        An input near the range's limit makes an honest output inadmissible.
+        """
+        ticket = attempt.ticket
+        for index in range(block_index, -1, -1):
+            input_edge, output_edge = await attempt.read_edge(index), await attempt.read_edge(index + 1)
+            if not (input_edge and output_edge):
+                self._directory.get_member(ticket.member_ids[index]).witnessed_job_count = WITNESSED_JOB_COUNT
+                return
             digests = [await compute_edge_digest(edge, ticket.ticket_id) for edge in (input_edge, output_edge)]
-            signed = SignedReceipt(ticket.create_receipt(block_index, attempt.token_count, *digests), b"")
+            signed = SignedReceipt(ticket.create_receipt(index, attempt.token_count, *digests), b"")
             evidence = Evidence(signed, cast_to_field(input_edge), cast_to_field(output_edge))
-            with contextlib.suppress(RevokedError):
-                await self._judge_job(attempt.model, evidence, is_random=False)
+            try:
+                if (await self._judge_job(attempt.model, evidence, is_random=False)).is_mismatch:
+                    return
+            except RevokedError:
+                return
 
     def excuse_job(self, receipt: Receipt, cause: ExcuseCause) -> None:
         self.excuse_counts[cause] += 1
