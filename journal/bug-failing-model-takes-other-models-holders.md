@@ -5,8 +5,8 @@ block 7 holders in 105 s.
 
 **Cause.** No failing member counted as a holder, and each new one failed too.
 
-**Fix.** At most two failing members of a block in a cell are replaced; any others count.
+**Fix.** Only as many failing members of a block are replaced as it had at its first failure; any others count.
 
-**Cost.** Four members that refuse a block's jobs together are not replaced.
+**Cost.** Refusing members that replace other refusing ones stay. A [fixed limit of two](bug-three-refusing-holders-not-replaced.md) failed.
 
 **Test.** `test_block_that_fails_on_every_member_takes_only_two_more` in `tests/coordinator/test_placement.py`.

@@ -190,6 +190,14 @@ def test_block_that_fails_on_every_member_takes_only_two_more():
     assert 2 < len(simulation.list_holders("model-0", 0)) <= 4
 
 
+@pytest.mark.parametrize("member_count", [12, 24])
+def test_block_whose_many_holders_all_refuse_gets_another(member_count):
+    simulation = Simulation([4], member_count).run_for(10)
+    simulation.refusing_ids.update(simulation.list_holders("model-0", 0))
+    assert len(simulation.refusing_ids) >= 3
+    assert len(set(simulation.run_for(20).list_holders("model-0", 0)) - simulation.refusing_ids) >= 2
+
+
 def test_suspended_holders_are_replaced_and_keep_their_cell():
     simulation = Simulation([4], 6).run_for(10)
     simulation.suspended_ids = {each for index in (2, 3) for each in simulation.list_holders("model-0", index)}

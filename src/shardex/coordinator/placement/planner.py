@@ -15,11 +15,11 @@ from shardex.coordinator.placement.holders import (
     follow_demand,
     repair_coverage,
 )
-from shardex.coordinator.placement.model import BlockCost, Member, ModelLoad
+from shardex.coordinator.placement.model import MIN_HOLDER_COUNT, BlockCost, Member, ModelLoad
 from shardex.coordinator.placement.presence import MIN_DOWNLOAD_BYTES_PER_S, PresenceTracker
 from shardex.coordinator.placement.screeners import assign_screeners
 from shardex.coordinator.placement.standbys import assign_standbys
-from shardex.registry.records import MemberRecord
+from shardex.registry.records import BlockId, MemberRecord
 
 # While members keep arriving they fill the gaps, so moves and screeners wait for a pause, but not forever.
 ARRIVAL_PAUSE_S = 1.0
@@ -27,7 +27,6 @@ MAX_DEFERRAL_S = 30.0
 # Demand is averaged over these times plus the download time of a block, since a move cannot serve a shorter change.
 RISING_DEMAND_TIME_CONSTANT_S = 1.0
 FALLING_DEMAND_TIME_CONSTANT_S = 20.0
-MAX_REPLACED_FAILING_COUNT = 2  # Per block and cell. If more fail, the model or a client is the likelier cause.
 
 
 class PlacementInput(NamedTuple):
@@ -42,27 +41,20 @@ class PlacementInput(NamedTuple):
     failing_ids: Container[str] = ()  # As gateways report them.
 
 
-def _select_replaced_ids(state: PlacementInput) -> set[str]:
-    """Return the failing members that do not count as holders."""
-    member_ids = collections.defaultdict(list)
-    for member_id in sorted(each for each in state.records if each in state.failing_ids):
-        member_ids[state.records[member_id].cell, state.records[member_id].block].append(member_id)
-    return {member_id for ids in member_ids.values() for member_id in ids[:MAX_REPLACED_FAILING_COUNT]}
-
-
 class Planner:
     def __init__(self, generator: random.Random, now_s: float) -> None:
         self.uncovered_slot_count = 0
         self._generator = generator
         self._presence = PresenceTracker()
         self._demand: dict[str, float] = {}
+        self._replaced_counts: dict[tuple[int | None, BlockId | None], int] = {}  # By cell and block.
         self._planned_at_s = self._repaired_at_s = self._started_at_s = now_s
 
     def plan_round(self, state: PlacementInput, now_s: float) -> dict[str, MemberRecord]:
         """Return the rows that must change."""
         present_ids = (member_id for member_id in state.present_ids if member_id not in state.suspended_ids)
         self._presence.observe(state.records, present_ids, now_s)
-        state = state._replace(failing_ids=_select_replaced_ids(state))
+        state = state._replace(failing_ids=self._select_replaced_ids(state))
         models = self._update_demand(state, now_s)
         members = [self._create_member(member_id, record, now_s) for member_id, record in state.records.items()]
         holders = [member for member in members if self._prepare_member(member, state, now_s)]
@@ -73,6 +65,20 @@ class Planner:
         return {
             member.member_id: member.record for member in members if member.record != state.records[member.member_id]
         }
+
+    def _select_replaced_ids(self, state: PlacementInput) -> set[str]:
+        """Return the failing members that do not count as holders: as many as their block had at its first failure.
+
+        If their replacements fail too, the model or a client is the likelier cause.
+        """
+        member_ids = collections.defaultdict(list)
+        for member_id in sorted(each for each in state.records if each in state.failing_ids):
+            member_ids[state.records[member_id].cell, state.records[member_id].block].append(member_id)
+        counts = self._replaced_counts
+        if member_ids.keys() - counts.keys():
+            counts = {**collections.Counter((each.cell, each.block) for each in state.records.values()), **counts}
+        self._replaced_counts = {key: max(counts[key], MIN_HOLDER_COUNT) for key in member_ids}
+        return {member_id for key, ids in member_ids.items() for member_id in ids[: self._replaced_counts[key]]}
 
     def _update_demand(self, state: PlacementInput, now_s: float) -> list[ModelLoad]:
         self._demand = {
