@@ -4,6 +4,7 @@ import io
 import json
 import socket
 from types import SimpleNamespace
+from unittest import mock
 
 import aiohttp
 import pytest
@@ -12,11 +13,12 @@ from blake3 import blake3
 from shardex.audit.draw import AuditEpoch
 from shardex.audit.rates import REPLICA_MODE_RATES
 from shardex.cluster.api_client import ApiClient, ApiError
-from shardex.errors import OverloadedError
+from shardex.errors import OverloadedError, UnavailableError
 from shardex.gateway.api import access, large_bodies, ledger_routes
 from shardex.gateway.api.access import FairShare
 from shardex.gateway.api.shared_query import SharedQuery
 from shardex.gateway.auditing.epochs import Epochs
+from shardex.registry.access import compute_secret_digest
 from shardex.registry.records import Settings
 from tests.api.harness import API_KEYS, BLOCK, MEMBER_ID, MODEL_NAME
 from tests.support import wait_until
@@ -211,3 +213,22 @@ async def test_seeds_of_a_removed_gateway_stay_listed(registry, client):
     assert epoch["seed_digest"] == epochs.current.seed_digest
     with pytest.raises(ApiError, match="HTTP 404"):
         await client.get_json(f"/v1/audits/epochs?gateway_id={'b' * 64}")
+
+
+@pytest.mark.parametrize(("path", "age_s"), [("/v1/balances", 21), ("/v1/grants", 0), ("/v1/transfers", 0)])
+async def test_deleted_key_is_refused_by_a_gateway_with_a_stale_mirror(gateway, registry, monkeypatch, path, age_s):
+    await gateway.api.key_age.confirm_keys()
+    await registry.api_keys.write({}, [compute_secret_digest(API_KEYS["admin"])])
+    now_s = access.get_monotonic_s()
+    monkeypatch.setattr(access, "get_monotonic_s", lambda: now_s + age_s)
+    body = {"credit": 5, "account_id" if path == "/v1/grants" else "to_account_id": "alice"}
+    headers = {"Authorization": f"Bearer {API_KEYS['admin']}"}
+    async with aiohttp.request("GET" if age_s else "POST", gateway.url + path, headers=headers, json=body) as response:
+        assert response.status == 401
+
+
+async def test_key_that_the_store_cannot_confirm_gets_only_the_models(registry, client, monkeypatch):
+    monkeypatch.setattr(registry.api_keys, "refresh", mock.AsyncMock(side_effect=UnavailableError("no quorum")))
+    with pytest.raises(ApiError, match=r"cannot confirm API keys.*503"):
+        await client.post_json("/v1/completions", COMPLETION_BODY)
+    assert (await client.get_json("/v1/models"))["data"]

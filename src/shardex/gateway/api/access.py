@@ -1,23 +1,27 @@
 """Authentication, request bodies, and the limits that keep one account from exhausting a gateway."""
 
 import asyncio
+import math
 import time
 from collections import Counter, defaultdict
 
 from aiohttp import web
 
 from shardex.clock import get_monotonic_s
-from shardex.errors import InvalidInputError, OverloadedError, TooLargeError, UnauthorizedError
+from shardex.errors import InvalidInputError, OverloadedError, TooLargeError, UnauthorizedError, UnavailableError
 from shardex.gateway.api.errors import BodyTimeoutError, ForbiddenError
 from shardex.gateway.api.parameters import MAX_BODY_SIZE_BYTES
 from shardex.registry.access import find_api_key
 from shardex.registry.records import ApiKeyRecord
 from shardex.registry.registry import Registry
+from shardex.trust.state import LEASE_DURATION_S
 
 BODY_TIMEOUT_S = 30.0
 MAX_OPEN_BODY_BYTES_PER_ACCOUNT = 128 << 20
 MAX_RUNNING_QUERY_COUNT = 8
 CONTENTION_DURATION_S = 3.0  # Longer than Retry-After.
+KEY_CONFIRMATION_INTERVAL_S = 2.0
+KEY_CONFIRMATION_TIMEOUT_S = 3.0
 
 
 def authenticate_request(registry: Registry, request: web.Request) -> ApiKeyRecord:
@@ -29,6 +33,27 @@ def authenticate_request(registry: Registry, request: web.Request) -> ApiKeyReco
     if caller.expires_at_s is not None and time.time() >= caller.expires_at_s:
         raise UnauthorizedError("the API key has expired")
     return caller
+
+
+class KeyMirrorAge:
+    """Bounds the age of the mirror of API keys. That of a paused or cut-off gateway still has the deleted ones."""
+
+    def __init__(self, registry: Registry) -> None:
+        self._registry = registry
+        self._confirmed_at_s = -math.inf
+
+    @property
+    def is_expired(self) -> bool:
+        return get_monotonic_s() - self._confirmed_at_s > LEASE_DURATION_S
+
+    async def confirm_keys(self) -> None:
+        started_at_s = get_monotonic_s()
+        try:
+            async with asyncio.timeout(KEY_CONFIRMATION_TIMEOUT_S):
+                await self._registry.api_keys.refresh()
+        except (TimeoutError, UnavailableError):
+            raise UnavailableError("the store is unavailable, so this gateway cannot confirm API keys") from None
+        self._confirmed_at_s = max(self._confirmed_at_s, started_at_s)
 
 
 def require_admin(caller: ApiKeyRecord) -> None:

@@ -12,7 +12,7 @@ from shardex.accounting.reader import LedgerReader
 from shardex.accounting.transfers import has_transfer, transfer_credit
 from shardex.audit.draw import AuditEpoch
 from shardex.errors import NotFoundError, ShardexError
-from shardex.gateway.api.access import read_body, require_admin
+from shardex.gateway.api.access import authenticate_request, read_body, require_admin
 from shardex.gateway.api.parameters import parse_body
 from shardex.gateway.api.responses import create_json_response
 from shardex.gateway.api.shared_query import SharedQuery
@@ -146,6 +146,7 @@ class LedgerRoutes:
         grant = parse_body(await read_body(request), _Grant)
         is_repeat = grant.grant_id and await has_grant(self._registry.store, grant.grant_id)
         account_id = await self._resolve_account(grant.account_id, grant.require_known_account and not is_repeat)
+        authenticate_request(self._registry, request)  # Against the keys that `_resolve_account` has refreshed.
         await grant_credit(self._registry.store, account_id, grant.credit, grant.grant_id)
         return create_json_response(await self._reader.get_balance(account_id))
 
@@ -156,6 +157,7 @@ class LedgerRoutes:
             require_admin(caller)  # Otherwise the holder of a limited key could move credit beyond its limits.
         is_repeat = transfer.transfer_id and await has_transfer(self._registry.store, source_id, transfer.transfer_id)
         destination_id = await self._resolve_account(transfer.to_account_id, must_exist=not is_repeat)
+        authenticate_request(self._registry, request)  # As for a grant.
         credit = await transfer_credit(
             self._registry.store,
             source_id,

@@ -15,7 +15,13 @@ from prometheus_client import CONTENT_TYPE_LATEST, generate_latest
 
 from shardex.accounting.reader import LedgerReader
 from shardex.errors import NotFoundError, UnauthorizedError, UnavailableError
-from shardex.gateway.api.access import OPEN_REQUEST_KEY, AccountLimiter, authenticate_request
+from shardex.gateway.api.access import (
+    KEY_CONFIRMATION_INTERVAL_S,
+    OPEN_REQUEST_KEY,
+    AccountLimiter,
+    KeyMirrorAge,
+    authenticate_request,
+)
 from shardex.gateway.api.certificate import load_api_certificate
 from shardex.gateway.api.completions import CompletionRoutes
 from shardex.gateway.api.connections import ConnectionLimiter, LimitedListener
@@ -35,7 +41,7 @@ from shardex.node.runtime import Node
 from shardex.registry import manifest_use
 from shardex.registry.coverage import Coverage
 from shardex.registry.records import ApiKeyRecord
-from shardex.tasks import run_periodically, run_together, start_task
+from shardex.tasks import run_cleanup, run_periodically, run_together, start_task
 
 logger = logging.getLogger(__name__)
 
@@ -80,6 +86,7 @@ class Api:
         self._engine = engine
         self._metrics = metrics = ApiMetrics()
         self._limiter = AccountLimiter(node.config.api_max_open_requests_per_account)
+        self.key_age = KeyMirrorAge(node.registry)
         self._tokenizers = tokenizers = TokenizerCache(node)
         self._coverage = Coverage(node.registry)
         self._forwarder = forwarder = Forwarder(node, self._coverage, self.certificate.client_context)
@@ -167,6 +174,10 @@ class Api:
                 raise
             connection = self.connections.begin_request(request)
             try:
+                # The models are also in /v1/status, which needs no key, and say why they are not servable.
+                if self.key_age.is_expired and not request.path.startswith("/v1/models"):
+                    await self.key_age.confirm_keys()
+                    caller = authenticate_request(self._node.registry, request)
                 return await self._serve_account(handler, request, caller)
             finally:
                 self.connections.end_request(connection, caller.account_id)
@@ -265,7 +276,7 @@ async def serve_api(node: Node, engine: Engine, ledger_reader: LedgerReader) -> 
         shutdown_timeout=_SHUTDOWN_TIMEOUT_S,
     )
     async with contextlib.AsyncExitStack() as resources:
-        resources.push_async_callback(api.close)
+        resources.push_async_callback(lambda: run_cleanup(api.close()))
         await runner.setup()
         resources.push_async_callback(_drain_requests, runner, api)
         try:
@@ -291,4 +302,5 @@ async def run_api(node: Node, engine: Engine, ledger_reader: LedgerReader) -> No
     """Serve until cancelled. The engine and the ledger writer must outlive this call, which drains open requests."""
     async with serve_api(node, engine, ledger_reader) as api:
         reporting = run_periodically(api.use_reporter.report_changes, manifest_use.POLL_INTERVAL_S)
-        await run_together(run_periodically(api.refresh, REFRESH_INTERVAL_S), api.health.run(), reporting)
+        confirming = run_periodically(api.key_age.confirm_keys, KEY_CONFIRMATION_INTERVAL_S)
+        await run_together(run_periodically(api.refresh, REFRESH_INTERVAL_S), api.health.run(), reporting, confirming)
