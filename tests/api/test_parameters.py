@@ -112,3 +112,9 @@ def test_schema_with_the_fields_of_openai_is_accepted():
 
 def test_seed_of_minus_one_is_random():
     assert len({parse_completion(seed=-1).create_sampling().seed for _ in range(3)}) == 3
+
+
+def test_tools_of_a_system_message_reach_the_template():
+    message = {"role": "system", "content": "Hi", "tools": "[]"}
+    parameters = parse_body(json.dumps({"model": "m", "messages": [message]}).encode(), ChatParameters)
+    assert parameters.messages[0].convert_for_template() == message

@@ -54,6 +54,17 @@ def test_text_after_a_call_is_content(reply, expected_content, expected_count):
     assert parse_reply(reply) == (expected_content, ['{"x": "</tool_call>"}'] * expected_count)
 
 
+@pytest.mark.parametrize("start_tag", ["<think>\n", ""])
+@pytest.mark.parametrize("draft", [CALL, '<tool_call>\n{"name": <function-name>}\n</tool_call>'])
+@pytest.mark.parametrize("part_length", [1, 7, 1000])
+def test_call_in_the_reasoning_is_content(start_tag, draft, part_length):
+    reasoning, call = f"{start_tag}Perhaps {draft}? No.\n</think>", CALL.replace("</tool_call>", "</think>", 1)
+    assert parse_reply(f"{reasoning}\n\n{call}", part_length) == (reasoning, ['{"x": "</think>"}'])
+    assert parse_reply(f"{reasoning}\n\nDone.", part_length) == (f"{reasoning}\n\nDone.", [])
+    assert parse_reply(f"<think>{draft}", part_length) == (f"<think>{draft}", [])
+    assert parse_reply(call, part_length) == ("", ['{"x": "</think>"}'])
+
+
 @pytest.mark.parametrize(
     "reply",
     [

@@ -124,6 +124,12 @@ def test_alternative_tokenizer_files_are_refused(directory):
         pack_directory(directory)
 
 
+def test_custom_tokenizer_code_is_refused(directory):
+    update_json(directory / "tokenizer_config.json", auto_map={"AutoTokenizer": ["module.Tokenizer", None]})
+    with pytest.raises(InvalidInputError, match="auto_map"):
+        pack_directory(directory)
+
+
 def test_replaced_pattern_is_refused_only_for_mistral(directory):
     update_json(directory / "tokenizer_config.json", fix_mistral_regex=True)
     pack_directory(directory)

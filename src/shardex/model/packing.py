@@ -226,13 +226,13 @@ def _open_metadata_files(directory: Path) -> dict[str, PackedFile]:
 def _check_tokenizer(directory: Path, files: dict[str, PackedFile]) -> None:
     if "tokenizer.json" not in files:
         logger.warning("%s has no tokenizer.json, so the model will take only token IDs", directory)
-    unsupported_keys = ["sanitize_control_tokens", "fast_tokenizer_files"]
+    unsupported_keys = ["sanitize_control_tokens", "fast_tokenizer_files", "auto_map"]
     if read_json(directory / "config.json", dict[str, Any]).get("model_type") == "mistral":
         unsupported_keys.append("fix_mistral_regex")  # It replaces the pattern in tokenizer.json.
     for name in files:
         settings = read_json(directory / name, dict[str, msgspec.Raw]) if name.endswith(".json") else {}
         for key in unsupported_keys if name == "tokenizer_config.json" else ():
-            if bytes(settings.get(key, b"null")) not in (b"null", b"false", b"[]"):
+            if bytes(settings.get(key, b"null")) not in (b"null", b"false", b"[]", b"{}"):
                 raise InvalidInputError(f"{directory / name}: {key} is not supported; remove it")
     try:
         sampling_defaults = check_tokenizer_files({path: file.read(0, file.size_bytes) for path, file in files.items()})

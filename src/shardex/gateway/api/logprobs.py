@@ -1,6 +1,7 @@
 """Log probabilities, in the formats of both completion routes."""
 
 import codecs
+import re
 import unicodedata
 from collections.abc import Mapping, Sequence
 from typing import Any
@@ -9,6 +10,7 @@ from shardex.model.selection import SelectedToken
 from shardex.model.vocabulary import Vocabulary
 
 _MAX_COMPOSED_COUNT = 16  # The characters that NFC may remove from one token's text.
+_NON_SPACE_PATTERN = re.compile(r"\S")
 
 
 class LogprobEncoder:
@@ -49,15 +51,18 @@ class LogprobEncoder:
         if position == self._prompt_token_count:
             self._text_offset = len(self._echo_text)
         offset, text = self._text_offset, self._decoder.decode(self._tokenizer.get_token_bytes(token_id))
-        length = self._measure_echoed_text(text) if position < self._prompt_token_count else None
+        length = self._measure_echoed_text(text, offset) if position < self._prompt_token_count else None
+        if length is None and 0 < position < self._prompt_token_count:  # An added token may have stripped whitespace.
+            later_offset = match.start() if (match := _NON_SPACE_PATTERN.search(self._echo_text, offset)) else offset
+            if (length := self._measure_echoed_text(text, later_offset)) is not None:
+                offset = later_offset
         if length is None:  # The text has a special token only if the client's prompt spelled it.
             length = 0 if token_id in self._tokenizer.special_texts else len(text)
-        self._text_offset += length
+        self._text_offset = offset + length
         return offset
 
-    def _measure_echoed_text(self, text: str) -> int | None:
-        """Return the length of the prompt's next `text`. The tokenizer may have added a space, or applied NFC."""
-        offset = self._text_offset
+    def _measure_echoed_text(self, text: str, offset: int) -> int | None:
+        """Return the length of `text` at `offset`. The tokenizer may have added a space, or applied NFC."""
         for candidate in (text, text.removeprefix(" ")):
             if self._echo_text.startswith(candidate, offset):
                 return len(candidate)

@@ -281,6 +281,7 @@ class ChatMessage(Struct):
     reasoning: str | None = None
     tool_calls: list[ToolCall] | None = None
     tool_call_id: _Name | None = None
+    tools: Any = None  # Phi-4-mini's template reads them from the system message.
     audio: None = None
     function_call: None = None
 
@@ -302,6 +303,7 @@ class ChatMessage(Struct):
             "reasoning": self.reasoning,
             "tool_calls": [call.convert_for_template() for call in self.tool_calls] if self.tool_calls else None,
             "tool_call_id": self.tool_call_id,
+            "tools": self.tools,
         }
         return {name: value for name, value in message.items() if value is not None}
 

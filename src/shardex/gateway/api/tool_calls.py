@@ -23,6 +23,7 @@ _START_PATTERN = re.compile(rf"(?:{'|'.join(map(re.escape, START_TAGS))})\s*(?:(
 _END_TAGS = ("</tool_call>", "<|/tool_call|>")
 _END_PATTERN = re.compile(rf"\s*(?:{'|'.join(map(re.escape, _END_TAGS))})")
 _SEPARATOR_PATTERN = re.compile(r"(?:[\s;]|</?tool_call>|<\|/?tool_call\|>|\[TOOL_CALLS\]|<\|python_tag\|>)*")
+_REASONING_START_TAG, _REASONING_END_TAG = "<think>", "</think>"
 _CALL_ID_LENGTH = 9  # Mistral's templates refuse any other length.
 _scanner = json.JSONDecoder(parse_int=str, parse_float=str)  # It only finds the end of a value.
 
@@ -39,7 +40,7 @@ class ToolCallParser:
     def __init__(self, tool_names: Collection[str]) -> None:
         self._tool_names = tool_names
         self._withheld_text = ""
-        self._has_content = False
+        self._contents: list[str] = []  # The non-empty results of `filter_text`.
         self._hidden_tag_indexes: list[int] = []  # In `_withheld_text`.
         self.is_in_call = False
         self.unparsed_text = ""  # After `finish_reply`: the remaining content if the calls are not accepted.
@@ -52,7 +53,7 @@ class ToolCallParser:
     def filter_text(self, new_text: str) -> str:
         """Return the text that is certainly content."""
         text = self._withheld_text = self._withheld_text + new_text
-        self.is_in_call |= not self._has_content and text.lstrip().startswith(("{", "[", "<|"))
+        self.is_in_call |= not self._contents and text.lstrip().startswith(("{", "[", "<|"))
         if self.is_in_call:
             return ""
         start = _START_PATTERN.search(text)
@@ -60,7 +61,8 @@ class ToolCallParser:
         index = start.start() if start else find_partial_match(text, START_TAGS)
         content = text[:index].rstrip()
         self._withheld_text = text[len(content) :]
-        self._has_content |= bool(content)
+        if content:
+            self._contents.append(content)
         return content
 
     def finish_reply(self, last_text: str) -> tuple[str, list[dict[str, Any]]]:
@@ -68,16 +70,29 @@ class ToolCallParser:
         content = self.filter_text(last_text)
         text = self._withheld_text
         self.unparsed_text = content + text
-        indexes = [0, *self._hidden_tag_indexes, len(text)]
+        calls, later_content = self._parse_withheld_text(0)
+        released_text = "".join(self._contents)
+        if _REASONING_END_TAG not in released_text:  # A call before that tag is only a draft.
+            if _REASONING_END_TAG in later_content:  # The prompt may hold the start tag.
+                index = text.index(_REASONING_END_TAG) + len(_REASONING_END_TAG)
+                calls, later_content = self._parse_withheld_text(index)
+                later_content = text[:index] + later_content
+            elif released_text.lstrip().startswith(_REASONING_START_TAG):
+                calls = []
+        if not calls:
+            return self.unparsed_text, []
+        return content + (later_content if self._contents else later_content.lstrip()), calls
+
+    def _parse_withheld_text(self, start_index: int) -> tuple[list[dict[str, Any]], str]:
+        """Return the calls from `start_index` on, and the content around them. An invalid call makes all content."""
+        text = self._withheld_text
+        indexes = [start_index, *(index for index in self._hidden_tag_indexes if index >= start_index), len(text)]
         first_part, *parts = (text[start:stop] for start, stop in itertools.pairwise(indexes))
         tagged_parts = (_START_TAG + part if part.lstrip().startswith(("{", "[")) else part for part in parts)
         try:
-            calls, later_content = self._split_reply(first_part + "".join(tagged_parts))
+            return self._split_reply(first_part + "".join(tagged_parts))
         except (ValueError, RecursionError):
-            calls = []
-        if not calls:
-            return self.unparsed_text, []
-        return content + (later_content if self._has_content else later_content.lstrip()), calls
+            return [], text[start_index:]
 
     def _split_reply(self, text: str) -> tuple[list[dict[str, Any]], str]:
         """Return the calls of `text`, and the content around them. Raise ValueError if a tagged call is invalid."""
