@@ -24,7 +24,7 @@ a non-zero byte of the SQLite file changes a result. In etcd's, 8 of 106,104 fli
 compacted into that of another existing key, and one points the root at a stale page. Only the comparison finds those.
 
 **Remains.** Between two comparisons, a running node can return a damaged key in a keys-only listing, and etcd can send its snapshot to a
-peer that is 5,000 entries behind ([later fixed in part](bug-damaged-leader-is-copied.md)).
+peer that is 5,000 entries behind ([fixed later](bug-damaged-leader-is-copied.md)).
 
 **Cost.** 16 bytes and one hash per value; SQLite schema 2, and one more query per selector. A copy of the database on each node, for about
 1% of the time. Every start reads the whole disk. Of two running nodes, a damaged one now stops the store instead of answering. Only etcd 3.4.23

@@ -21,7 +21,7 @@ It could also report a write that only it had applied to a watch, which a mirror
 the second node would confirm its stale answer.
 
 **Remains.** etcd itself sends the leader's database to a follower that is over 5,000 entries behind, and has no hook to verify it first. If the
-leader was damaged since the last comparison, two disks are then damaged, and [can agree](bug-damaged-leader-is-copied.md).
+leader was damaged since the last comparison, two disks are then damaged, and could agree ([fixed later](bug-damaged-leader-is-copied.md)).
 
 **Cost.** A client that reaches only one of several voters cannot read; it already could not write. Each node sends every watched write. A backup
 verifies two databases. Measured once, as 2,000 sequential reads of 10 keys, with the client and three nodes on 3 cores:

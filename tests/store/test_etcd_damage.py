@@ -271,7 +271,7 @@ async def test_inspection_waits_for_a_slow_scan_of_small_records(shared_etcd_clu
                 raise UnavailableError("no answer")
             return DiskSummary()
 
-        inspector = inspection.Inspector(0, [channel], Dispatcher(), tmp_path, scan_at_1_mib_per_s, None)
+        inspector = inspection.Inspector(0, [channel], Dispatcher(), tmp_path, scan_at_1_mib_per_s, None, None)
         assert await inspector.inspect_nodes([0], 0) == {0: DiskSummary()}
 
 

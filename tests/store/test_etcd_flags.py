@@ -28,3 +28,9 @@ def test_experimental_flag_is_used_only_before_it_graduated(create_flags_for_ver
 def test_old_etcd_is_refused(create_flags_for_version):
     with pytest.raises(InvalidInputError, match=r"not etcd 3\.4 or later"):
         create_flags_for_version("3.3.25")
+
+
+def test_etcd_that_a_crash_can_corrupt_is_refused(create_flags_for_version):
+    with pytest.raises(InvalidInputError, match=r"install 3\.5\.6 or later"):
+        create_flags_for_version("3.5.5")
+    assert create_flags_for_version("3.5.6")

@@ -1,4 +1,4 @@
-"""etcd sends the leader's database, unverified, to a follower that is over 5,000 entries behind."""
+"""etcd sends the leader's database, unverified, to a follower that joins or is over 5,000 entries behind."""
 
 import asyncio
 import contextlib
@@ -11,8 +11,11 @@ from aetcd import rpc
 from shardex.errors import UnavailableError
 from shardex.store import checksums
 from shardex.store.etcd import create_put_operation, open_channel
-from shardex.store.server.inspection import Inspector
-from shardex.transport.dispatcher import Dispatcher
+from shardex.store.server.copies import remove_blocked_snapshots
+from shardex.store.server.inspection import InspectStoreDisk
+from shardex.store.server.service import StoreNode
+from shardex.tasks import run_together
+from tests.store.etcd_cluster import START_TIMEOUT_S
 from tests.store.test_etcd_damage import (
     FLIPPED_VALUE,
     VALUE,
@@ -24,8 +27,11 @@ from tests.store.test_etcd_damage import (
     write_value,
 )
 from tests.store.test_etcd_faults import cluster, damage_disk, wait_for_log
+from tests.support import wait_until
 
 __all__ = ["cluster"]
+
+STORED_VALUES = [checksums.add_checksum(b"balance", value) for value in (VALUE, FLIPPED_VALUE)]
 
 
 async def make_follower_lag(cluster):
@@ -35,8 +41,7 @@ async def make_follower_lag(cluster):
     leader = await cluster.find_leader()
     follower, third = (leader + 1) % 3, (leader + 2) % 3
     cluster.get_etcd_processes(follower)[0].suspend()
-    stored_values = [checksums.add_checksum(b"balance", value) for value in (VALUE, FLIPPED_VALUE)]
-    flip_bit(get_database_path(cluster, leader), *stored_values)
+    flip_bit(get_database_path(cluster, leader), *STORED_VALUES)
     leader_channel, third_channel = (
         open_channel(cluster.addresses[index].client_address, cluster.cluster.credentials) for index in (leader, third)
     )
@@ -52,45 +57,76 @@ async def make_follower_lag(cluster):
     return leader, follower, third
 
 
-async def test_copy_of_a_damaged_leader_does_not_outvote_the_intact_node(cluster):
+async def test_lagging_follower_never_installs_a_damaged_leaders_database(cluster):
     leader, follower, third = await make_follower_lag(cluster)
-    cluster.get_etcd_processes(follower)[0].resume()
+    guard, (process,) = psutil.Process(cluster.processes[follower].pid), cluster.get_etcd_processes(follower)
+    inode = get_database_path(cluster, follower).stat().st_ino
+    guard.suspend()  # The barrier must not depend on the guard's speed.
+    process.resume()
+    await wait_until(
+        lambda: process.status() == psutil.STATUS_ZOMBIE or get_database_path(cluster, follower).stat().st_ino != inode,
+        START_TIMEOUT_S,
+    )
+    assert FLIPPED_VALUE not in get_database_path(cluster, follower).read_bytes()
+    guard.resume()
     await wait_for_log(cluster, follower, "keeping this disk")
-    assert "stopping etcd" not in cluster.read_log(third)
-    assert await read_value(cluster, third) == VALUE
+    assert "too far behind" in cluster.read_log(follower) and "stopping etcd" not in cluster.read_log(third)
     with pytest.raises(UnavailableError):
         await read_value(cluster, timeout_s=1)
-    cluster.kill_nodes(0, 1, 2)
-    for index in (leader, follower):
-        damage_disk(cluster, index, "empty")
-    cluster.start_nodes(third, arguments=["--override-guard", "reset-membership"])
-    cluster.start_nodes(leader, follower)
+    cluster.kill_nodes(leader)
+    damage_disk(cluster, leader, "empty")
+    cluster.start_nodes(leader)  # With that disk lost, the follower resumes, and may copy the third node's.
     await assert_value_is_intact_everywhere(cluster)
 
 
-@pytest.mark.xfail(strict=True, reason="damaged-leader-is-copied: etcd installs it unverified", raises=AssertionError)
-async def test_copy_of_a_damaged_leader_confirms_no_read_before_the_comparison(cluster):
-    leader, follower, _ = await make_follower_lag(cluster)
-    psutil.Process(cluster.processes[follower].pid).suspend()  # The guard, as if its scan were slow.
-    cluster.get_etcd_processes(follower)[0].resume()
-    with contextlib.suppress(UnavailableError):
-        assert await read_value(cluster, leader, follower) == VALUE
+def test_only_a_snapshot_that_etcd_has_accepted_survives_a_restart(tmp_path):
+    directory = tmp_path / "member/snap"
+    directory.mkdir(parents=True)
+    expected_names = {"db", f"{2:016x}-{500:016x}.snap", f"{500:016x}.snap.db"}
+    for name in (*expected_names, f"{9000:016x}.snap.db"):
+        (directory / name).touch()
+    remove_blocked_snapshots(tmp_path)
+    assert {path.name for path in directory.iterdir()} == expected_names
 
 
-async def test_received_database_does_not_vote_until_all_nodes_agree(shared_etcd_cluster, tmp_path):
-    address, credentials = shared_etcd_cluster.addresses[0].client_address, shared_etcd_cluster.cluster.credentials
-    async with open_channel(address, credentials) as channel:
+@pytest.mark.parametrize("fault", ["none", "damaged-peer", "stopped-peer"])
+async def test_joining_node_answers_and_votes_only_after_its_comparison(cluster, fault, monkeypatch):
+    await write_value(cluster)
+    await commit_operations(cluster, create_put_operation(b"later", b""))
+    cluster.kill_nodes(0)
+    verify_copy, has_joined, may_compare, results = StoreNode._verify_copy, asyncio.Event(), asyncio.Event(), []
 
-        async def call_own_guard(index, request, timeout_s):
-            return await inspector._handle_inspection(None, request)
+    async def verify_when_allowed(node):
+        has_joined.set()
+        await may_compare.wait()
+        results.append(await verify_copy(node))
+        return results[-1]
 
-        inspector = Inspector(0, [channel], Dispatcher(), tmp_path, call_own_guard, None)
-        inspector.record_start(is_bootstrap=False)
-        path = tmp_path / "etcd/member/snap/db"
-        path.parent.mkdir(parents=True)
-        path.touch()
-        assert inspector.is_copy_comparison_due
-        await inspector.compare_copy(frozenset({0, 1}))
-        assert not await inspector.inspect_nodes([0], 0, is_vote=True)
-        await inspector.compare_copy(frozenset({0, 1, 2}))
-        assert await inspector.inspect_nodes([0], 0, is_vote=True)
+    monkeypatch.setattr(StoreNode, "_verify_copy", verify_when_allowed)
+    node = StoreNode(cluster.cluster.config_directories[0], cluster.get_data_directory(0))
+
+    async def check_node():
+        await has_joined.wait()
+        with pytest.raises(UnavailableError):
+            await read_value(cluster, 0, timeout_s=0.5)
+        report = await node._create_report()
+        assert report.is_unverified_copy and not report.voter_indexes
+        with pytest.raises(UnavailableError, match="has not been compared"):
+            await node._call_guard(0, InspectStoreDisk(0, START_TIMEOUT_S, is_vote=True), START_TIMEOUT_S)
+        if fault == "damaged-peer":
+            flip_bit(get_database_path(cluster, 1), *STORED_VALUES)
+        elif fault == "stopped-peer":
+            cluster.kill_nodes(1)
+        may_compare.set()
+        await wait_until(lambda: results, START_TIMEOUT_S)
+        assert results[0] == (fault == "none")
+        if fault != "none":
+            await wait_until(lambda: not node._process, START_TIMEOUT_S)
+            assert (await node._create_report()).is_unverified_copy
+        if fault == "stopped-peer":
+            cluster.start_nodes(1)
+        if fault != "damaged-peer":
+            assert await read_value(cluster, 0) == VALUE
+
+    async with asyncio.timeout(3 * START_TIMEOUT_S):
+        await run_together(node.run(), check_node())

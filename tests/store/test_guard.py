@@ -81,6 +81,19 @@ def test_two_disks_that_contradict_each_other_wait_without_a_majority(disk):
     assert choose_actions(DiskSummary(), INTACT_DISK, disk) == [Action.WAIT] * 3
 
 
+@pytest.mark.parametrize("revision", [8, 9])
+def test_unverified_copy_forms_no_quorum_with_its_source_beside_a_third_disk(revision):
+    reports = {
+        0: NodeReport(OLD_LOG, disk=DiskSummary("store", revision, b"other")),
+        1: NodeReport(NEW_LOG, disk=INTACT_DISK),
+        2: NodeReport(NEW_LOG, disk=INTACT_DISK, is_unverified_copy=True),
+    }
+    expected_action = Action.WAIT if revision == INTACT_DISK.revision else Action.RESUME
+    assert [choose_action(index, reports) for index in reports] == [expected_action, expected_action, Action.WAIT]
+    reports[0] = NodeReport(EMPTY_LOG)
+    assert [choose_action(index, reports) for index in reports] == [Action.WAIT, Action.RESUME, Action.RESUME]
+
+
 def test_damaged_disk_is_not_bootstrapped_over():
     reports = {index: NodeReport(EMPTY_LOG, disk=DiskSummary(damage="checksum" * (index == 2))) for index in range(3)}
     assert [choose_action(index, reports) for index in reports] == [Action.WAIT] * 3

@@ -56,6 +56,8 @@ _MAX_WATCH_RETRY_INTERVAL_COUNT = 120
 # A node without a leader refuses such a request at once.
 REQUIRE_LEADER = (("hasleader", "true"),)
 ResultT = TypeVar("ResultT")
+# A node that joins fails every TLS handshake on purpose, and gRPC would print each failure to stderr.
+os.environ.setdefault("GRPC_VERBOSITY", "ERROR")
 
 
 def open_channel(address: str, credentials: StoreCredentials) -> Any:

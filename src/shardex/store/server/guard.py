@@ -42,6 +42,7 @@ class NodeReport(Struct, frozen=True, array_like=True):
     # The nodes in etcd's configuration. Empty unless a linearizable read on this node has just succeeded.
     voter_indexes: frozenset[int] = frozenset()
     disk: DiskSummary = DiskSummary()  # Of a running node, as it was at etcd's start.
+    is_unverified_copy: bool = False  # The node has joined, but has not yet compared its database with its peers'.
 
     @property
     def has_history(self) -> bool:
@@ -86,7 +87,13 @@ def choose_action(index: int, reports: Mapping[int, NodeReport]) -> Action:
     disks = {node: report.disk for node, report in reports.items()}
     if not any(report.has_history or report.disk.damage for report in reports.values()):
         return Action.BOOTSTRAP
-    usable_nodes = {node for node, disk in disks.items() if not disk.damage} - find_outliers(disks)
+    # A copy repeats any damage of its source. It outvotes no disk, and starts only if one of the two others is lost.
+    copies = {node for node, report in reports.items() if report.is_unverified_copy}
+    usable_nodes = {node for node, disk in disks.items() if not disk.damage}
+    if not copies:
+        usable_nodes -= find_outliers(disks)
+    elif sum(reports[node].has_history for node in reports.keys() - copies) == CLUSTER_SIZE - 1:
+        usable_nodes -= copies
     if any(disks[first].contradicts(disks[second]) for first, second in itertools.combinations(usable_nodes, 2)):
         return Action.WAIT
     positions = {node: report.log_position if node in usable_nodes else EMPTY_LOG for node, report in reports.items()}

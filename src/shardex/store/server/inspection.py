@@ -17,7 +17,6 @@ from shardex.store import checksums
 from shardex.store.etcd import create_comparison, create_exempt_transaction, create_put_operation, read_store_id
 from shardex.store.etcd_database import download_database
 from shardex.store.interface import BATCH_SIZE_BYTES, ROLLBACK_KEY
-from shardex.store.server.config import CLUSTER_SIZE
 from shardex.store.server.guard import DiskSummary, find_outliers
 from shardex.transport.connection import Connection
 from shardex.transport.endpoint import Endpoint
@@ -59,55 +58,22 @@ class Inspector:
         data_directory: Path,
         call_guard: Callable[[int, Request[Any], float], Awaitable[Any]],
         stop_etcd: Callable[[], Awaitable[None]],
+        is_unverified_copy: Callable[[], bool],
     ) -> None:
         self._index = index
         self._channels = channels
         self._data_directory = data_directory
         self._call_guard = call_guard
         self._stop_etcd = stop_etcd
+        self._is_unverified_copy = is_unverified_copy
         self._next_inspection_at_s = get_monotonic_s() + MIN_INSPECTION_INTERVAL_S
         self._legacy_checksums: dict[DiskSummary, bytes] = {}  # Of the last inspection.
-        # etcd installs the leader's database by a rename, so another inode is a copy of it (or a defragmented file).
-        self._trusted_inode: int | None = None  # None: the file is being created by a bootstrap.
-        self._compared_inode: int | None = None
-        self._next_comparison_at_s = 0.0  # Unlike `_next_inspection_at_s`, the leader's inspections do not postpone it.
         endpoint.on_request(InspectStoreDisk, self._handle_inspection, Role.STORE)
         endpoint.on_request(RejectStoreDisk, self._handle_rejection, Role.STORE)
 
     @property
     def is_inspection_due(self) -> bool:
         return get_monotonic_s() >= self._next_inspection_at_s
-
-    @property
-    def is_copy_comparison_due(self) -> bool:
-        is_retry_due = get_monotonic_s() >= self._next_comparison_at_s
-        return self._is_unverified_copy and (self._read_inode() != self._compared_inode or is_retry_due)
-
-    @property
-    def _is_unverified_copy(self) -> bool:
-        return self._trusted_inode not in (None, self._read_inode())
-
-    def record_start(self, is_bootstrap: bool) -> None:
-        """Call before etcd starts. A rejoining node has no file yet, so any later one is a copy."""
-        self._trusted_inode = None if is_bootstrap else self._read_inode()
-        self._compared_inode = None
-
-    async def compare_copy(self, voter_indexes: frozenset[int]) -> None:
-        """Trust a received database once all nodes agree. Otherwise stop, since it repeats any damage of its source."""
-        inode = self._compared_inode = self._read_inode()
-        summaries = await self.inspect_nodes(voter_indexes, self._index)
-        self._next_comparison_at_s = self._next_inspection_at_s
-        if len(summaries) < CLUSTER_SIZE or any(summary.damage for summary in summaries.values()):
-            return
-        if len(set(summaries.values())) == 1:
-            self._trusted_inode = inode
-        else:
-            logger.error("stopping etcd, whose database is a copy of one of two that differ: %s", summaries)
-            await self._stop_etcd()
-
-    def finish_bootstrap(self) -> None:
-        if self._trusted_inode is None:
-            self._trusted_inode = self._read_inode()
 
     async def inspect_nodes(
         self, indexes: Iterable[int], source_index: int, is_vote: bool = False
@@ -150,13 +116,6 @@ class Inspector:
             rpc.TxnRequest(compare=[is_absent], success=[rollback], failure=[_create_id_operation(), rollback])
         )
 
-    def _read_inode(self) -> int:
-        """Return 0 if the database file does not exist."""
-        try:
-            return (self._data_directory / "etcd/member/snap/db").stat().st_ino
-        except FileNotFoundError:
-            return 0
-
     async def _write_identity(self, summary: DiskSummary) -> None:
         content = self._legacy_checksums.get(summary)
         if content is None:
@@ -174,6 +133,8 @@ class Inspector:
         await stub.Txn(create_exempt_transaction(transaction), timeout=MIN_INSPECTION_TIMEOUT_S)
 
     async def _handle_inspection(self, connection: Connection, request: InspectStoreDisk) -> DiskSummary:
+        if request.is_vote and self._is_unverified_copy():
+            raise UnavailableError("its database is a copy that has not been compared with its peers'")
         channel, started_at_s = self._channels[self._index], get_monotonic_s()
         try:
             await read_store_id(channel, CALL_TIMEOUT_S)  # Waits until this node has applied `request.revision`.
@@ -182,9 +143,6 @@ class Inspector:
             ) as database:
                 summary = DiskSummary(database.store_id, database.revision, database.digest)
                 self._legacy_checksums = {summary: database.legacy_checksums}
-                # Giving a store its ID needs a majority, and precedes the comparison of copies.
-                if request.is_vote and summary.store_id and self._is_unverified_copy:
-                    raise UnavailableError("its database is a copy that has not been compared with both peers'")
                 return summary
         except VerificationError as error:
             logger.error("stopping etcd, whose disk is damaged: %s", error)

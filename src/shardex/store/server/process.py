@@ -36,9 +36,12 @@ def read_etcd_version() -> tuple[int, int]:
     output = subprocess.run(
         [path, "--version"], env=_create_environment(), capture_output=True, text=True, check=False
     ).stdout
-    match = re.search(r"etcd Version: (\d+)\.(\d+)", output)
+    match = re.search(r"etcd Version: (\d+)\.(\d+)\.(\d+)", output)
     if not match or (version := (int(match[1]), int(match[2]))) < (3, 4):
         raise InvalidInputError(f"{path} is not etcd 3.4 or later: --version printed {output[:80]!r}")
+    # A crash during a defragmentation, which SnapshotBarrier causes, can make these apply a write twice.
+    if version == (3, 5) and int(match[3]) < 6:
+        raise InvalidInputError(f"{path} is etcd 3.5.{match[3]}, which can corrupt its data; install 3.5.6 or later")
     return version
 
 

@@ -53,6 +53,12 @@ def rotate_store_credentials(directory: Path) -> StoreCluster:
     return _write_cluster(directory, config.load_store_node_config(cluster.config_directories[0]).nodes)
 
 
+def create_untrusted_certificate(host: str) -> tuple[str, str]:
+    """Return the certificate of a new authority, which no client knows, and one that it issues for `host`."""
+    authority = _Authority("shardex store node that joins")
+    return authority.certificate_pem, authority.issue_certificate(config.NODE_COMMON_NAME, Role.STORE, host)
+
+
 def _write_cluster(directory: Path, addresses: Sequence[StoreNodeAddress]) -> StoreCluster:
     authority = _Authority()
     for index, address in enumerate(addresses):
@@ -85,9 +91,9 @@ def _get_config_directory(directory: Path, index: int) -> Path:
 
 
 class _Authority:
-    def __init__(self) -> None:
+    def __init__(self, common_name: str = "shardex store authority") -> None:
         self._key = ec.generate_private_key(ec.SECP256R1())
-        self._name = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, "shardex store authority")])
+        self._name = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, common_name)])
         self.certificate_pem = self._sign(self._name, self._key, x509.BasicConstraints(ca=True, path_length=0))
 
     def issue_certificate(self, common_name: str, role: Role, host: str = "localhost.invalid") -> str:

@@ -1,6 +1,7 @@
 """Ends etcd's NOSPACE alarm once space is free again. etcd itself neither shrinks its file nor clears the alarm."""
 
 import logging
+from collections.abc import Callable
 from typing import Any
 
 from aetcd import rpc
@@ -15,7 +16,7 @@ _CALL_TIMEOUT_S = 2.0
 _DEFRAGMENTATION_TIMEOUT_S = 600.0
 
 
-async def recover_from_quota_alarm(channel: Any, quota_bytes: int) -> None:
+async def recover_from_quota_alarm(channel: Any, quota_bytes: int, on_defragmentation: Callable[[], None]) -> None:
     """Defragment only the member behind `channel`. Raise AioRpcError if it does not answer."""
     stub = rpc.MaintenanceStub(channel)
     status = await stub.Status(rpc.StatusRequest(), timeout=_CALL_TIMEOUT_S)
@@ -29,6 +30,7 @@ async def recover_from_quota_alarm(channel: Any, quota_bytes: int) -> None:
         return
     if status.dbSize > max_size_bytes:  # The quota counts free pages too.
         logger.warning("defragmenting: size_bytes=%d, used_bytes=%d", status.dbSize, status.dbSizeInUse)
+        on_defragmentation()
         await stub.Defragment(rpc.DefragmentRequest(), timeout=_DEFRAGMENTATION_TIMEOUT_S)
     # A stopped peer cannot clear its own alarm. One that is still full raises it again at the next write.
     for alarm in (await stub.Alarm(rpc.AlarmRequest(action=rpc.AlarmRequest.GET), timeout=_CALL_TIMEOUT_S)).alarms:

@@ -7,6 +7,7 @@ import logging
 import shutil
 import socket
 import subprocess
+import sys
 import time
 from pathlib import Path
 from typing import NoReturn
@@ -19,6 +20,7 @@ from shardex.files import sync_directory, write_atomically
 from shardex.store.credentials import StoreCredentials
 from shardex.store.etcd import open_channel, read_store_id
 from shardex.store.server import config
+from shardex.store.server.copies import CopyQuarantine, SnapshotBarrier, remove_blocked_snapshots
 from shardex.store.server.disk import DiskScanner
 from shardex.store.server.guard import Action, DiskSummary, NodeReport, choose_action
 from shardex.store.server.inspection import CONFLICT_RETRY_DELAY_S, Inspector
@@ -64,21 +66,32 @@ class StoreNode:
         self._flags = create_flags(self._config, config_directory, self._listen_host, quota_bytes)
         certificate_path = config_directory / config.CERTIFICATE_FILE_NAME
         authority_pem = (config_directory / config.AUTHORITY_FILE_NAME).read_text()
-        credentials = StoreCredentials(authority_pem, certificate_path.read_text())
+        self._quarantine = CopyQuarantine(data_directory, certificate_path, self._config.address.host)
+        credentials = StoreCredentials(authority_pem + self._quarantine.authority_pem, certificate_path.read_text())
         self._channels = [open_channel(node.client_address, credentials) for node in self._config.nodes]
         self._endpoint = Endpoint(Credentials(authority_pem, certificate_path))
         self._endpoint.on_request(GetStoreNodeReport, self._handle_report_request, Role.STORE)
         self._process: subprocess.Popen[bytes] | None = None
+        self._barrier: SnapshotBarrier | None = None  # None while etcd may install the leader's database.
+        self._source_indexes: list[int] = []  # The peers of the last `REJOIN`.
         self._scanner = DiskScanner(self._etcd_directory, self._config.address.peer_url)
         self._peer_errors: dict[int, str] = {}  # Why each peer was last unreachable.
         self._disk = DiskSummary()
         self._is_disk_scanned = asyncio.Event()  # Cleared from etcd's exit until `_disk` describes what it left.
         self._inspector = Inspector(
-            self._config.index, self._channels, self._endpoint, data_directory, self._call_guard, self._stop_etcd
+            self._config.index,
+            self._channels,
+            self._endpoint,
+            data_directory,
+            self._call_guard,
+            self._stop_etcd,
+            lambda: self._quarantine.is_active,
         )
 
     async def run(self, override: Action | None = None) -> NoReturn:
         """Run until cancelled. An operator's `override` replaces the guard's first decision."""
+        if sys.platform != "linux":
+            raise InvalidInputError(f"a store node needs Linux's directory notifications; platform={sys.platform}")
         find_etcd()
         self._data_directory.mkdir(0o700, parents=True, exist_ok=True)
         with open(self._data_directory / "lock", "w") as lock_file:
@@ -99,18 +112,42 @@ class StoreNode:
                 await self._stop()
 
     async def _run_etcd(self, start_flags: dict[str, object]) -> None:
-        self._inspector.record_start(is_bootstrap=start_flags.get("initial-cluster-state") == "new")
-        self._process = process = start_etcd({**self._flags, "data-dir": self._etcd_directory, **start_flags})
-        await run_together(_wait_for_exit(process), self._maintain_etcd())
+        cluster_state = start_flags.get("initial-cluster-state")
+        if cluster_state != "existing":
+            self._quarantine.end()  # A copy resumes only if no third disk can confirm it.
+        # A node that resumes needs a copy only if a disk is lost. The leader's is then the only one with every write.
+        may_receive_copy = cluster_state != "new"
+        while True:
+            remove_blocked_snapshots(self._etcd_directory)
+            self._process = process = start_etcd({**self._flags, "data-dir": self._etcd_directory, **start_flags})
+            self._barrier = None if may_receive_copy else SnapshotBarrier(self._etcd_directory, process.pid)
+            try:
+                await run_together(_wait_for_exit(process), self._maintain_etcd(process))
+            finally:
+                if self._barrier:
+                    _stop_process(process)
+                    self._barrier.close()
+            if not (self._barrier and self._barrier.is_defragmentation_complete):
+                break
+            logger.info("restarting etcd from its defragmented database")
+            start_flags, may_receive_copy = {}, False
+        if self._barrier and self._barrier.has_blocked_snapshot:
+            logger.warning("etcd was too far behind, and was stopped before it installed the leader's database")
         logger.error("etcd exited with status=%d", process.returncode)
         self._is_disk_scanned.clear()
         self._process = None
         await asyncio.sleep(RESTART_DELAY_S)
 
-    async def _maintain_etcd(self) -> None:
+    async def _maintain_etcd(self, process: subprocess.Popen[bytes]) -> None:
+        await self._wait_until_current()
+        self._barrier = barrier = self._barrier or SnapshotBarrier(self._etcd_directory, process.pid)
+        if self._quarantine.is_active:
+            if not await self._verify_copy():
+                await self._stop_etcd()
+                return
+            self._quarantine.end()
         channel, store_id = self._channels[self._config.index], ""
         while not store_id:
-            await asyncio.sleep(POLL_INTERVAL_S)
             with contextlib.suppress(grpc.aio.AioRpcError):
                 if self._reset_marker_path.exists():
                     await self._inspector.replace_store_id()
@@ -121,22 +158,21 @@ class StoreNode:
                     )
                 if not (store_id := await self._read_linearizably(self._config.index)):
                     await self._verify_voters()
+            if not store_id:
+                await asyncio.sleep(POLL_INTERVAL_S)
         if store_id != self._disk.store_id:
             self._disk = DiskSummary(store_id)
-        self._inspector.finish_bootstrap()
-        await self._compare_copy_if_due()
         logger.info("store node is serving")  # A rolling restart waits for this line.
 
         async def recover_from_alarms() -> NoReturn:
             while True:
                 await asyncio.sleep(QUOTA_INTERVAL_S)
                 with contextlib.suppress(grpc.aio.AioRpcError):
-                    await recover_from_quota_alarm(channel, self._quota_bytes)
+                    await recover_from_quota_alarm(channel, self._quota_bytes, barrier.record_defragmentation_start)
 
         async def verify_when_due() -> NoReturn:
             while True:
                 await asyncio.sleep(INSPECTION_POLL_INTERVAL_S)
-                await self._compare_copy_if_due()
                 if self._inspector.is_inspection_due:
                     await self._verify_voters()
 
@@ -151,14 +187,33 @@ class StoreNode:
             except (grpc.aio.AioRpcError, UnavailableError) as error:
                 logger.warning("cannot compare the store nodes' data: %s", error)
 
-    async def _compare_copy_if_due(self) -> None:
-        if self._inspector.is_copy_comparison_due:
-            _, voter_indexes = await self._query_etcd()
-            if len(voter_indexes) == config.CLUSTER_SIZE:
-                try:
-                    await self._inspector.compare_copy(voter_indexes)
-                except grpc.aio.AioRpcError as error:
-                    logger.warning("cannot compare the received database: %s", error.details())
+    async def _wait_until_current(self) -> None:
+        while True:
+            await asyncio.sleep(POLL_INTERVAL_S)
+            with contextlib.suppress(grpc.aio.AioRpcError):
+                await self._read_linearizably(self._config.index)
+                return
+
+    async def _verify_copy(self) -> bool:
+        """Return whether this node and those that it joined hold the same data. Give up once one of them stops."""
+        indexes = [self._config.index, *self._source_indexes]
+        while True:
+            try:
+                summaries = await self._inspector.inspect_nodes(indexes, self._config.index)
+            except grpc.aio.AioRpcError as error:
+                logger.warning("cannot compare the received database: %s", error.details())
+                summaries = {}
+            if len(set(summaries.values())) > 1 or any(summary.damage for summary in summaries.values()):
+                logger.error("stopping etcd, whose database or that of a peer is damaged: %s", summaries)
+                return False
+            if len(summaries) == len(indexes):
+                return True
+            await asyncio.sleep(RESTART_DELAY_S)
+            # A stopped peer can start only after this node has stopped.
+            reports = await asyncio.gather(*map(self._fetch_report, self._source_indexes))
+            if not all(report and report.is_running for report in reports):
+                logger.error("stopping etcd, whose database cannot be compared with a stopped peer's")
+                return False
 
     async def _is_override_applicable(self, action: Action) -> bool:
         reports = await self._collect_reports()
@@ -190,6 +245,7 @@ class StoreNode:
                 try:
                     peer_indexes = [index for index in reports if reports[index].voter_indexes]
                     if source := await self._verify_peers(peer_indexes):
+                        self._source_indexes = peer_indexes
                         return await self._rejoin(peer_indexes[0], source.store_id)
                 except grpc.aio.AioRpcError as error:
                     logger.warning("cannot replace this member: %s", error.details())
@@ -219,7 +275,7 @@ class StoreNode:
         response = await stub.MemberAdd(rpc.MemberAddRequest(peerURLs=[peer_url]), timeout=ETCD_CALL_TIMEOUT_S)
         peer_urls = {url for member in response.members for url in member.peerURLs}
         await self._wait_for_peers_to_apply(peer_urls)
-        return self._get_cluster_flags("existing", self._get_node_indexes(peer_urls))
+        return self._get_cluster_flags("existing", self._get_node_indexes(peer_urls)) | self._quarantine.start()
 
     async def _wait_for_peers_to_apply(self, peer_urls: set[str]) -> None:
         """A joining etcd exits if the peer that it asks has not applied the new configuration."""
@@ -278,7 +334,10 @@ class StoreNode:
         await self._is_disk_scanned.wait()
         disk = self._disk
         position = EMPTY_LOG if disk.damage else await asyncio.to_thread(read_log_position, self._etcd_directory)
-        return NodeReport(position, self._process is not None, is_leader, voter_indexes, disk)
+        is_copy = self._quarantine.is_active
+        if is_copy or not self._barrier:  # No peer may discard its disk for one that is, or can still become, a copy.
+            voter_indexes = frozenset()
+        return NodeReport(position, self._process is not None, is_leader, voter_indexes, disk, is_copy)
 
     async def _query_etcd(self) -> tuple[bool, frozenset[int]]:
         """Return the fields `is_leader` and `voter_indexes` of this node's report."""
