@@ -27,6 +27,7 @@ from shardex.node.messages import (
     ReportMember,
     UnpublishModel,
 )
+from shardex.registry.commands import Command
 from shardex.registry.coverage import Coverage
 from shardex.registry.records import BlockId, Capacity, MemberRecord, PublisherRecord, SuspensionRecord
 from shardex.trust.identity import Identity, Role
@@ -56,14 +57,14 @@ async def publish_manifest(plane, manifest):
 async def test_unenrolled_signer_cannot_publish(plane, create_manifest):
     publisher = await plane.start_node("publisher", Role.PUBLISHER)
     with pytest.raises(UnauthorizedError, match="not an enrolled publisher"):
-        await publisher.call_coordinator(PublishManifest(create_manifest(publisher.identity).signed))
+        await publisher.call_coordinator(PublishManifest(create_manifest(publisher.identity).signed, Command("")))
 
 
 async def test_publisher_cannot_replay_another_signers_manifest(plane, create_manifest):
     await publish_manifest(plane, manifest := create_manifest(Identity.generate()))
     publisher = await plane.start_node("publisher", Role.PUBLISHER)
     with pytest.raises(UnauthorizedError, match="not the caller"):
-        await publisher.call_coordinator(PublishManifest(manifest.signed))
+        await publisher.call_coordinator(PublishManifest(manifest.signed, Command("")))
 
 
 async def test_name_belongs_to_its_signer_until_revoked(plane, create_manifest):
@@ -83,7 +84,7 @@ async def test_only_its_signer_can_unpublish_a_name(plane, create_manifest):
     await publish_manifest(plane, manifest := create_manifest(Identity.generate()))
     publisher = await plane.start_node("publisher", Role.PUBLISHER)
     with pytest.raises(UnauthorizedError, match="belongs to"):
-        await publisher.call_coordinator(UnpublishModel(manifest.content.name))
+        await publisher.call_coordinator(UnpublishModel(manifest.content.name, Command("")))
 
 
 async def start_scripted_member(plane, name, probe_output):

@@ -13,6 +13,7 @@ from shardex.gateway.api.model_routes import ModelRoutes
 from shardex.manifest.signing import sign_manifest
 from shardex.node.messages import PublishManifest
 from shardex.node.runtime import create_service_record
+from shardex.registry.commands import Command
 from shardex.registry.manifest_use import MAX_AGE_S, ManifestUseRecord, open_use_table
 from shardex.registry.records import BlockId, MemberRecord
 from shardex.registry.registry import Registry
@@ -114,5 +115,5 @@ async def test_third_version_replaces_the_one_that_does_not_answer(plane, republ
         block = BlockId(second.manifest_id, index)
         await node.registry.members.put(str(index), MemberRecord(CAPACITY, 0, block, (), (block,), is_online=True))
     service = catalog.CatalogService(mock.Mock(), node.registry)
-    connection, request = mock.Mock(peer_id=third.content.signer_id), PublishManifest(third.signed)
+    connection, request = mock.Mock(peer_id=third.content.signer_id), PublishManifest(third.signed, Command(""))
     assert await service._publish_manifest(connection, request) == (second if holder_count == 4 else first).manifest_id

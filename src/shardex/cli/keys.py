@@ -34,8 +34,9 @@ from shardex.ledger.records import TREASURY_ACCOUNT_ID
 from shardex.node.config import load_config
 from shardex.node.directory import NodeDirectory
 from shardex.node.enrolment import accept_invitation, call_coordinator_once, enrol_node, replace_invitation
-from shardex.node.messages import ReplaceMemberApiKey
+from shardex.node.messages import GetApiKeyCommandId, ReplaceMemberApiKey
 from shardex.registry.access import compute_secret_digest, generate_api_key, list_account_ids
+from shardex.registry.commands import Command
 from shardex.registry.records import ApiKeyRecord
 from shardex.registry.registry import Registry
 from shardex.trust.identity import Role, expand_id, resolve_id
@@ -141,8 +142,10 @@ def claim_member_api_key(
     """As a member, get a key that spends your settled credit. It replaces your previous key."""
     directory = NodeDirectory(data_directory.expanduser())
     config, api_key = load_config(directory.path), generate_api_key()
-    request = ReplaceMemberApiKey(compute_secret_digest(api_key))
-    api = run_async(call_coordinator_once(directory, config, directory.load_credentials(), request))
+    credentials = directory.load_credentials()
+    command = Command(run_async(call_coordinator_once(directory, config, credentials, GetApiKeyCommandId())))
+    request = ReplaceMemberApiKey(compute_secret_digest(api_key), command)
+    api = run_async(call_coordinator_once(directory, config, credentials, request))
     cluster_path = directory.path / CLUSTER_FILE_NAME
     write_cluster_file(cluster_path, ClusterDescription(api.urls, api_key, api_authority_pem=api.authority_pem))
     if is_json:

@@ -14,8 +14,9 @@ from shardex.manifest.schema import Quantization, VerifiedManifest, WireDtype
 from shardex.model.hub import resolve_model_directory
 from shardex.model.packing import PackingOptions
 from shardex.node.export import export_model
-from shardex.node.messages import UnpublishModel
+from shardex.node.messages import GetModelCommandId, UnpublishModel
 from shardex.node.publishing import publish_model
+from shardex.registry.commands import Command
 
 
 def run_publish(
@@ -81,7 +82,8 @@ def run_unpublish(
 
     async def unpublish_model() -> None:
         async with open_publisher_node(cluster_path) as node:
-            await node.call_coordinator(UnpublishModel(name))
+            command = Command(await node.call_coordinator(GetModelCommandId(name)))
+            await node.call_coordinator(UnpublishModel(name, command))
 
     run_async(unpublish_model())
     print(f"Unpublished {name}")

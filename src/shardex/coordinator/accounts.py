@@ -8,7 +8,7 @@ from shardex.accounting.reader import LedgerReader
 from shardex.clock import get_monotonic_s
 from shardex.errors import OverloadedError, UnauthorizedError
 from shardex.ledger.views import MemberView
-from shardex.node.messages import ApiLocation, GetApiAuthority, GetMemberCredit, ReplaceMemberApiKey
+from shardex.node.messages import ApiLocation, GetApiAuthority, GetApiKeyCommandId, GetMemberCredit, ReplaceMemberApiKey
 from shardex.registry.records import ApiKeyRecord
 from shardex.registry.registry import Registry
 from shardex.transport.connection import Connection
@@ -29,6 +29,7 @@ class AccountService:
         self._read_lock = asyncio.Lock()
         self._key_replaced_at_s: dict[str, float] = {}
         endpoint.on_request(GetMemberCredit, self._get_credit, Role.MEMBER)
+        endpoint.on_request(GetApiKeyCommandId, self._read_command_id, Role.MEMBER)
         endpoint.on_request(ReplaceMemberApiKey, self._replace_api_key, Role.MEMBER)
         endpoint.on_request(GetApiAuthority, self._get_api_authority, Role.GATEWAY)
 
@@ -42,16 +43,25 @@ class AccountService:
                 self._read_at_s = get_monotonic_s()
         return self._views.get(connection.peer_id) or MemberView()
 
+    async def _read_command_id(self, connection: Connection, request: GetApiKeyCommandId) -> str:
+        return await self._registry.api_key_commands.read_last_id(connection.peer_id)
+
     async def _replace_api_key(self, connection: Connection, request: ReplaceMemberApiKey) -> ApiLocation:
         member_id, api_keys = connection.peer_id, self._registry.api_keys
         if get_monotonic_s() - self._key_replaced_at_s.get(member_id, -math.inf) < MIN_KEY_REPLACEMENT_INTERVAL_S:
             raise OverloadedError(f"a member may replace its API key once in {MIN_KEY_REPLACEMENT_INTERVAL_S:g} s")
         self._key_replaced_at_s[member_id] = get_monotonic_s()
-        await api_keys.insert(request.key_digest, ApiKeyRecord(member_id, False, time.time()))
-        await api_keys.refresh()
-        own_digests = {digest for digest, key in api_keys.rows.items() if key.account_id == member_id}
-        if request.key_digest not in own_digests:
-            raise UnauthorizedError("key_digest belongs to another account")
-        await api_keys.write({}, own_digests - {request.key_digest})
+        while transaction := await self._registry.api_key_commands.begin_transaction(member_id, request.command):
+            await api_keys.refresh()
+            own_digests = {digest for digest, key in api_keys.rows.items() if key.account_id == member_id}
+            if request.key_digest not in own_digests:
+                if request.key_digest in api_keys.rows:
+                    raise UnauthorizedError("key_digest belongs to another account")
+                api_keys.add_condition(transaction, request.key_digest, 0)
+                api_keys.add_put(transaction, request.key_digest, ApiKeyRecord(member_id, False, time.time()))
+            for digest in own_digests - {request.key_digest}:
+                api_keys.add_delete(transaction, digest)
+            if await transaction.commit() is not None:
+                break
         urls = [service.api_url for service in self._registry.list_services(Role.GATEWAY)]
         return ApiLocation(urls, self._api_authority_pem if any(url.startswith("https:") for url in urls) else "")

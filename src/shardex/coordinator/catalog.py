@@ -8,7 +8,14 @@ from shardex.clock import get_monotonic_s
 from shardex.errors import NotFoundError, UnauthorizedError
 from shardex.manifest.schema import SignedManifest, VerifiedManifest
 from shardex.manifest.signing import verify_manifest
-from shardex.node.messages import GetManifest, ListReplicas, PublishManifest, ResolveModel, UnpublishModel
+from shardex.node.messages import (
+    GetManifest,
+    GetModelCommandId,
+    ListReplicas,
+    PublishManifest,
+    ResolveModel,
+    UnpublishModel,
+)
 from shardex.registry.coverage import Coverage
 from shardex.registry.records import BlockId, ModelRecord
 from shardex.registry.registry import Registry
@@ -32,6 +39,7 @@ class CatalogService:
         endpoint.on_request(GetManifest, self._get_manifest, *ENROLLED_ROLES)
         endpoint.on_request(ResolveModel, self._resolve_model, *ENROLLED_ROLES)
         endpoint.on_request(ListReplicas, self._list_replicas, Role.PUBLISHER)
+        endpoint.on_request(GetModelCommandId, self._read_command_id, Role.PUBLISHER)
         endpoint.on_request(PublishManifest, self._publish_manifest, Role.PUBLISHER)
         endpoint.on_request(UnpublishModel, self._unpublish_model, Role.PUBLISHER)
 
@@ -88,16 +96,19 @@ class CatalogService:
         await self._registry.services.refresh()
         return [service.address for service in self._registry.list_services(Role.REPLICA)]
 
+    async def _read_command_id(self, connection: Connection, request: GetModelCommandId) -> str:
+        return await self._registry.model_commands.read_last_id(request.name)
+
     async def _publish_manifest(self, connection: Connection, request: PublishManifest) -> str:
         manifest = verify_manifest(request.signed)
         if manifest.content.signer_id != connection.peer_id:
             raise UnauthorizedError(f"signer_id={manifest.content.signer_id} is not the caller {connection.peer_id}")
         await self._registry.members.refresh()
-        return await self._registry.publish(manifest, request.is_immediate, self._is_servable)
+        return await self._registry.publish(manifest, request.is_immediate, self._is_servable, request.command)
 
     def _is_servable(self, manifest: VerifiedManifest) -> bool:
         self._coverage.refresh()
         return bool(self._coverage.find_cells(manifest))
 
     async def _unpublish_model(self, connection: Connection, request: UnpublishModel) -> None:
-        await self._registry.unpublish(request.name, connection.peer_id)
+        await self._registry.unpublish(request.name, connection.peer_id, request.command)

@@ -6,6 +6,7 @@ from msgspec import Meta, Struct
 
 from shardex.ledger.views import MemberView
 from shardex.manifest.schema import SignedManifest
+from shardex.registry.commands import Command
 from shardex.registry.records import BlockId, Capacity
 from shardex.transport.messages import Message, NodeAddress, Request
 from shardex.trust.identity import NodeId
@@ -75,10 +76,17 @@ class ListReplicas(Request[list[NodeAddress]]):
     """Publisher to coordinator: return the registered replicas, running or not."""
 
 
+class GetModelCommandId(Request[str]):
+    """Publisher to coordinator: return the ID of the last command that published or unpublished `name`."""
+
+    name: Annotated[str, Meta(max_length=256)]
+
+
 class PublishManifest(Request[str]):
     """Publisher to coordinator; see Registry.publish."""
 
     signed: SignedManifest
+    command: Command
     is_immediate: bool = False
 
 
@@ -86,6 +94,7 @@ class UnpublishModel(Request[None]):
     """Publisher to coordinator; see Registry.unpublish."""
 
     name: Annotated[str, Meta(max_length=256)]
+    command: Command
 
 
 class Assignment(Struct, array_like=True, frozen=True):
@@ -137,7 +146,12 @@ class GetApiAuthority(Request[str]):
     """Gateway to coordinator: the PEM certificate that issues the gateways' API certificates."""
 
 
+class GetApiKeyCommandId(Request[str]):
+    """Member to coordinator: return the ID of the caller's last ReplaceMemberApiKey."""
+
+
 class ReplaceMemberApiKey(Request[ApiLocation]):
     """Member to coordinator: make this the only API key of the caller's account."""
 
     key_digest: NodeId  # Digests have the same form as node IDs.
+    command: Command

@@ -16,9 +16,10 @@ from shardex.clock import get_monotonic_s
 from shardex.errors import NotFoundError, OverloadedError, RevokedError, UnavailableError, VerificationError
 from shardex.manifest.schema import VerifiedManifest
 from shardex.model.packing import PackedModel, PackingOptions, list_metadata_paths, pack_model
-from shardex.node.messages import ListReplicas, PublishManifest
+from shardex.node.messages import GetModelCommandId, ListReplicas, PublishManifest
 from shardex.node.replication import ReplicateModel, ReplicationStatus
 from shardex.node.runtime import Node
+from shardex.registry.commands import Command
 from shardex.registry.machines import is_redundant, map_machines
 from shardex.registry.replicas import REPLICAS_PER_BLOCK
 from shardex.transport.connection import Connection
@@ -67,7 +68,8 @@ async def publish_model(
             await upload.wait_until_durable(report_upload)
     finally:
         node.swarm.release(manifest.manifest_id, manifest.content.files)
-    if previous_id := await node.call_coordinator(PublishManifest(manifest.signed, is_immediate)):
+    command = Command(await node.call_coordinator(GetModelCommandId(name)))
+    if previous_id := await node.call_coordinator(PublishManifest(manifest.signed, command, is_immediate)):
         logger.warning(
             "manifest_id=%s answers for %r until spare members hold every new block; --immediate retires it at once",
             previous_id,

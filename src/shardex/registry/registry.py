@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from shardex.errors import NotFoundError, RevokedError, TooLargeError, UnauthorizedError
 from shardex.manifest.schema import SignedManifest, VerifiedManifest
 from shardex.manifest.signing import verify_manifest
+from shardex.registry.commands import Command, CommandOrder
 from shardex.registry.holdings import Holdings
 from shardex.registry.records import (
     ApiKeyRecord,
@@ -67,6 +68,8 @@ class Registry:
         self.settings = Table(store, "settings", Settings)  # One row; see `get_settings`.
         self.demand = Table(store, "demand", DemandRecord)  # By gateway ID. Only placement refreshes it.
         self.invitations = Table(store, "invitations", InvitationRecord)  # By digest. Not mirrored.
+        self.model_commands = CommandOrder(store, "model_commands")  # By name.
+        self.api_key_commands = CommandOrder(store, "api_key_commands")  # By member ID.
         self.mirrored_tables: list[Table[Any]] = [
             self.models,
             self.manifests,
@@ -170,6 +173,7 @@ class Registry:
         manifest: VerifiedManifest,
         is_immediate: bool = False,
         is_servable: Callable[[VerifiedManifest], bool] = lambda _: False,
+        command: Command | None = None,
     ) -> str:
         """Store `manifest` and make its name refer to it. A name belongs to its signer until that is revoked.
 
@@ -201,7 +205,15 @@ class Registry:
 
         replace_model(await self.models.get(name))  # Refuses before the manifest is stored.
         await self._store_manifest(manifest)
-        return (await self.models.update(name, replace_model) or model).previous_manifest_id
+        while transaction := await self.model_commands.begin_transaction(name, command):
+            current, revision = await self.models.get_with_revision(name)
+            row = replace_model(current) or current or model
+            self.models.add_condition(transaction, name, revision)
+            if row != current:
+                self.models.add_put(transaction, name, row)
+            if await transaction.commit() is not None:
+                return row.previous_manifest_id
+        return (await self.models.get(name) or model).previous_manifest_id
 
     async def _store_manifest(self, manifest: VerifiedManifest) -> None:
         """Manifests are never deleted, and coordinators are exempt from the store's quota, so each signer has one."""
@@ -220,15 +232,19 @@ class Registry:
             await transaction.commit()
             await self.manifests.refresh()
 
-    async def unpublish(self, name: str, signer_id: str) -> None:
+    async def unpublish(self, name: str, signer_id: str, command: Command | None = None) -> None:
         """Delete `name`. Its manifests stay valid, so running requests and pending checks finish."""
         while True:
             model, revision = await self.models.get_with_revision(name)
+            if not (transaction := await self.model_commands.begin_transaction(name, command)):
+                return
             if model is None:
                 raise NotFoundError(f"model={name!r} is not published")
             if model.signer_id != signer_id:
                 raise UnauthorizedError(f"model name={name!r} belongs to signer_id={model.signer_id}")
-            if await self.models.write({}, [name], {self.models.get_store_key(name): revision}):
+            self.models.add_condition(transaction, name, revision)
+            self.models.add_delete(transaction, name)
+            if await transaction.commit() is not None:
                 return
 
     async def revoke(self, revocation: Revocation, reason: str = "") -> None:

@@ -146,6 +146,9 @@ class Table(Generic[RowT]):
     def add_put(self, transaction: Transaction, key: str, row: RowT) -> None:
         self._add_change(transaction, key, self._encode_row(row))
 
+    def add_delete(self, transaction: Transaction, key: str) -> None:
+        self._add_change(transaction, key, b"")
+
     def add_listener(self, listener: Callable[[str, RowT | None], None]) -> None:
         """Call `listener(key, row)` after a refresh, for each row that it changed; `row` is None if deleted."""
         self._listeners.append(listener)
