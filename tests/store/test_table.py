@@ -245,3 +245,11 @@ async def test_service_registers_again_after_a_rollback(sqlite_store):
     finally:
         task.cancel()
         await asyncio.wait([task])
+
+
+async def test_gateway_replaces_only_the_earlier_id_of_its_address(sqlite_store):
+    registry = Registry(sqlite_store)
+    for node_id, port, cell in (("earlier", 1, 0), ("other", 2, 1), ("new", 1, 1)):
+        await registry.register_service(ServiceRecord(Role.GATEWAY, NodeAddress(node_id, "host", port), cell))
+        await registry.refresh()
+    assert registry.services.rows.keys() == {"other", "new"}

@@ -106,17 +106,16 @@ class Registry:
         return [service for _, service in sorted(self.services.rows.items()) if service.role == role]
 
     async def register_service(self, service: ServiceRecord) -> None:
-        """Write the row of a service that is listening. A replica or coordinator replaces its address's earlier ID.
+        """Write the row of a service that is listening. It replaces the earlier ID of its role and address.
 
-        That ID cannot answer any more, but would still be assigned copies.
+        That ID cannot answer any more, but would still be assigned copies, or a share of its cell, and be waited for.
         """
         table, address = self.services, service.address
         if table.rows.get(address.node_id) != service:
             await table.put(address.node_id, service)
-        for node_id, revision in list(table.revisions.items()) if service.role != Role.GATEWAY else ():
-            if node_id != address.node_id and table.rows.get(node_id) == replace(
-                service, address=replace(address, node_id=node_id)
-            ):
+        for node_id, revision in list(table.revisions.items()):
+            other, same_address = table.rows.get(node_id), replace(address, node_id=node_id)
+            if other and node_id != address.node_id and (other.role, other.address) == (service.role, same_address):
                 await table.write({}, [node_id], {table.get_store_key(node_id): revision})
 
     async def keep_service_registered(self, service: ServiceRecord) -> NoReturn:
