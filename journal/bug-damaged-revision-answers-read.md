@@ -15,7 +15,7 @@ It could also report a write that only it had applied to a watch, which a mirror
   backs off to 30 s, because gRPC leaks about 400 bytes per failed stream: a review saw services grow while one node was down.
 - A backup downloads two databases at once, and compares their digests at one revision. It deletes the second before it writes its file.
   It waits for a leader before each attempt, and tries each pair twice: at first, a review's kill of the leader failed 4 of 12 backups
-  (`test_export_repeats_a_pair_that_an_election_interrupted`). A node that pauses during the download delays a backup by a minute or more.
+  (`test_export_repeats_a_pair_that_an_election_interrupted`).
 
 **Rejected.** Repeating the read on a second node at the first node's revision. A damaged node that missed a write is also a revision behind, and
 the second node would confirm its stale answer.

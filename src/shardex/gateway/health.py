@@ -12,7 +12,7 @@ from shardex.accounting.log import HEADS_SELECTOR, decode_heads
 from shardex.accounting.progress import SUMMARY_SELECTOR, SettlementProgress
 from shardex.errors import UnavailableError
 from shardex.gateway.engine import Engine
-from shardex.gateway.prober import ServiceProber
+from shardex.gateway.prober import MAX_FAILED_PROBE_COUNT, PROBE_TIMEOUT_S, ServiceProber
 from shardex.node.replication import GetRedundancy
 from shardex.node.runtime import Node
 from shardex.registry.replicas import list_holders
@@ -28,6 +28,7 @@ MAX_SETTLEMENT_STALL_S = 30.0
 class Cause(enum.StrEnum):
     NO_LEASE = enum.auto()
     STORE_UNAVAILABLE = enum.auto()
+    STORE_NODE_UNRESPONSIVE = enum.auto()
     COORDINATOR_UNRESPONSIVE = enum.auto()
     REPLICA_UNRESPONSIVE = enum.auto()
     REPLICA_BACKLOG = enum.auto()
@@ -69,6 +70,7 @@ class HealthMonitor:
         self._coordinators = ServiceProber(node.registry, Role.COORDINATOR, node.link.pool.connections, GetRedundancy())
         self._describe_models = describe_models
         self.is_store_readable = True
+        self._store_failure_counts: dict[str, int] = {}  # Of consecutive probes, by a store node's address.
         self._oldest_check_age_s = 0.0
         self._settlement = SettlementProgress()
         self._causes: set[Cause] = set()
@@ -83,7 +85,11 @@ class HealthMonitor:
         return self._coordinators.have_all_responded and self._replicas.have_all_responded
 
     async def run(self) -> None:
-        await run_together(self._coordinators.run(), run_periodically(self._update_metrics, UPDATE_INTERVAL_S))
+        await run_together(
+            self._coordinators.run(),
+            run_periodically(self._update_metrics, UPDATE_INTERVAL_S),
+            run_periodically(self._probe_store_nodes, UPDATE_INTERVAL_S),
+        )
 
     def assess_health(self) -> Health:
         models = self._describe_models()
@@ -158,6 +164,10 @@ class HealthMonitor:
             losses.append(f"the evidence of {count} convictions")
         if losses:
             problems.append(Problem(Cause.DATA_LOST, f"No service has a copy of {'; '.join(losses)}.", models=names))
+        addresses = [each for each, count in self._store_failure_counts.items() if count > MAX_FAILED_PROBE_COUNT]
+        if addresses and self.is_store_readable:
+            description = f"No answer from store node {_format_list(addresses)}, so stop no other; see its log."
+            problems.append(Problem(Cause.STORE_NODE_UNRESPONSIVE, description))
         # An unresponsive service is the cause that the operator must act on, and has a problem of its own.
         if self.are_services_responsive and any(report.is_degraded for report in reports):
             description = "Some receipts, models or evidence lack a verified copy, so replace no disk yet."
@@ -167,6 +177,10 @@ class HealthMonitor:
     async def _update_metrics(self) -> None:
         await self._probe_store()
         self.assess_health()
+
+    async def _probe_store_nodes(self) -> None:
+        addresses = await self._node.store.find_unresponsive_nodes(PROBE_TIMEOUT_S)
+        self._store_failure_counts = {each: self._store_failure_counts.get(each, 0) + 1 for each in addresses}
 
     async def _probe_store(self) -> None:
         try:

@@ -69,6 +69,7 @@ def open_channel(address: str, credentials: StoreCredentials) -> Any:
         "grpc.max_reconnect_backoff_ms": 500,
         "grpc.keepalive_time_ms": 10_000,
         "grpc.keepalive_timeout_ms": 10_000,
+        "grpc.http2.ping_timeout_ms": 10_000,  # Without it, gRPC waits 60 s for a keepalive's answer.
         "grpc.use_local_subchannel_pool": 1,
     }
     channel_credentials = grpc.ssl_channel_credentials(credentials.authority_pem.encode(), certificate, certificate)
@@ -164,6 +165,13 @@ class EtcdStore:
         raise UnavailableError(
             f"no two store nodes supplied equal, intact copies: {'; '.join(dict.fromkeys(failures))}"
         )
+
+    async def find_unresponsive_nodes(self, timeout_s: float) -> list[str]:
+        selectors = [Selector("")]
+        results = await asyncio.gather(
+            *(self._read_node(index, selectors, 0, timeout_s) for index in range(len(self._stubs)))
+        )
+        return [address for address, result in zip(self._addresses, results, strict=True) if isinstance(result, str)]
 
     async def close(self) -> None:
         for channel in self._channels:

@@ -75,6 +75,9 @@ class Store(Protocol):
     def export_entries(self, scratch_directory: Path) -> AbstractAsyncContextManager[Export]:
         """Like `read` of every key, in bounded memory. It may keep a copy of the store in `scratch_directory`."""
 
+    async def find_unresponsive_nodes(self, timeout_s: float) -> list[str]:
+        """Return the address of each store node that answers no read within `timeout_s`."""
+
     async def close(self) -> None: ...
 
 

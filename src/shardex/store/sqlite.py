@@ -105,6 +105,9 @@ class SqliteStore:
             yield None
             await asyncio.sleep(WATCH_INTERVAL_S)
 
+    async def find_unresponsive_nodes(self, timeout_s: float) -> list[str]:
+        return []
+
     async def close(self) -> None:
         await self._reader.close()
         await self._writer.close()

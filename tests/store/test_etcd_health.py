@@ -1,0 +1,41 @@
+"""A store node that does not answer."""
+
+from unittest import mock
+
+import grpc
+
+from shardex.gateway.health import Cause, HealthMonitor
+from shardex.gateway.prober import MAX_FAILED_PROBE_COUNT
+from shardex.store.connect import open_store
+from shardex.store.etcd import open_channel
+from tests.store.etcd_cluster import find_free_ports
+
+
+async def test_health_names_a_store_node_until_it_answers(shared_etcd_cluster, etcd_store, monkeypatch):
+    monkeypatch.setattr("shardex.gateway.health.PROBE_TIMEOUT_S", 60)
+    stopped_address = f"127.0.0.1:{find_free_ports(1)[0]}"
+    addresses = [stopped_address, *(address.client_address for address in shared_etcd_cluster.addresses[1:])]
+    store = open_store("etcd://" + ",".join(addresses), shared_etcd_cluster.cluster.credentials, 60)
+    node = mock.Mock(store=store, **{"registry.list_current_manifests.return_value": []})
+    prober = mock.Mock(unresponsive_ids=set(), responses={})
+    engine = mock.Mock(
+        is_starting=False, **{"auditor.replica_prober": prober, "writer.get_failure_duration_s.return_value": 0}
+    )
+    monitor = HealthMonitor(node, engine, list)
+    for _ in range(MAX_FAILED_PROBE_COUNT + 1):
+        assert monitor.assess_health().state == "ok"
+        await monitor._probe_store_nodes()
+    (problem,) = monitor.assess_health().problems
+    assert problem.cause == Cause.STORE_NODE_UNRESPONSIVE and stopped_address in problem.description
+    node.store = etcd_store
+    await monitor._probe_store_nodes()
+    assert monitor.assess_health().state == "ok"
+    await store.close()
+
+
+def test_unanswered_ping_ends_a_call_at_the_keepalive_timeout(shared_etcd_cluster):
+    """gRPC applies only its ping timeout to a keepalive, so a backup from a paused node took over a minute."""
+    with mock.patch.object(grpc.aio, "secure_channel") as create_channel:
+        open_channel("", shared_etcd_cluster.cluster.credentials)
+    options = dict(create_channel.call_args.args[2])
+    assert options["grpc.http2.ping_timeout_ms"] == options["grpc.keepalive_timeout_ms"]
