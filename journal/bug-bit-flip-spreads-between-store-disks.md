@@ -27,8 +27,8 @@ compacted into that of another existing key, and one points the root at a stale 
 peer that is 5,000 entries behind ([fixed later](bug-damaged-leader-is-copied.md)).
 
 **Cost.** 16 bytes and one hash per value; SQLite schema 2, and one more query per selector. A copy of the database on each node, for about
-1% of the time. Every start reads the whole disk. Of two running nodes, a damaged one now stops the store instead of answering. Only etcd 3.4.23
-was available to test the file reader.
+1% of the time. Every start reads the whole disk. Of two running nodes, a damaged one now stops the store instead of answering. The file reader is tested with
+etcd 3.4.23 and 3.5.16.
 
 **Tests.** `tests/store/test_etcd_damage.py`, `test_etcd_database.py`, `test_sqlite.py` and `test_guard.py`. The script passes, with its search
 pattern changed to the ledger's new version byte.
