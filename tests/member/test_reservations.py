@@ -10,6 +10,7 @@ from shardex.chain.layout import ChainLayout
 from shardex.chain.messages import FailureCause, JobFailed, Step, Steps
 from shardex.chain.spool import Spool
 from shardex.chain.ticket import Ticket, TicketVerifier, seal_ticket
+from shardex.errors import UnavailableError
 from shardex.member import runner
 from shardex.member.behavior import Behavior
 from shardex.member.job import LoadedBlock
@@ -121,3 +122,18 @@ async def test_drafts_leave_room_for_every_job_that_fits(create_member, model, h
         member.spool.release_ticket(job.ticket.ticket_id)
     member.spool.close_segment()
     assert member.spool.used_bytes == 0
+
+
+@pytest.mark.parametrize("is_paused", [False, True])
+async def test_paused_gateway_loses_its_reservation_but_not_its_edges(create_member, is_paused):
+    async def answer_ping(*_):
+        if is_paused:
+            raise UnavailableError("no reply")
+        member.gateway.received_at_s += 1
+
+    member = create_member()
+    member.gateway.received_at_s, member.gateway.call = -1000.0, answer_ping
+    await compute_prompt(job := member.start_job(3, 1000))
+    await member.runner.fail_abandoned_jobs()
+    assert (job.is_running, member.runner.reserved_bytes > 0) == (not is_paused, not is_paused)
+    assert member.spool.get_edge_size_bytes(job.ticket.ticket_id, 1) == 3 * len(member.row)

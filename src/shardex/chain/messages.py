@@ -121,7 +121,7 @@ class QueryProgress(Request[JobProgress]):
 
 
 class Ping(Request[None]):
-    """Gateway to member."""
+    """Gateway to member, or member to a silent gateway that has jobs on it."""
 
 
 class RequestSession(Message):

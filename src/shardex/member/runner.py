@@ -1,6 +1,8 @@
 """Runs a member's jobs: reserves their resources, accepts steps, computes them, and forwards the committed outputs."""
 
+import asyncio
 import collections
+import contextlib
 import logging
 from typing import NamedTuple
 
@@ -10,6 +12,7 @@ from shardex.chain.messages import (
     FailureCause,
     JobFailed,
     JobProgress,
+    Ping,
     PreparePrefix,
     QueryProgress,
     ReleaseJobs,
@@ -36,9 +39,13 @@ from shardex.node.runtime import Node
 from shardex.tasks import start_task
 from shardex.transport.connection import Connection
 from shardex.trust.identity import Role
+from shardex.trust.state import LEASE_DURATION_S
 
 logger = logging.getLogger(__name__)
 
+# Together they are a trust lease, so a paused gateway loses only requests that it must end anyway.
+GATEWAY_PING_AFTER_S = 5.0
+GATEWAY_PING_TIMEOUT_S = LEASE_DURATION_S - GATEWAY_PING_AFTER_S
 _MAX_CANCELLED_COUNT = 4096
 _MAX_UNTRIMMED_BYTES = 16 << 20
 
@@ -94,6 +101,20 @@ class JobRunner:
         """End every job. Its gateway pays for the committed positions, and fails over."""
         for job in list(self.jobs.values()):
             job.fail(FailureCause.BUSY, "the member is stopping")
+
+    async def fail_abandoned_jobs(self) -> None:
+        """End the jobs of paused gateways, whose connections stay open. Their edges remain for the adopters' checks."""
+        oldest_s = get_monotonic_s() - GATEWAY_PING_AFTER_S
+        gateways = {job.gateway for job in self.jobs.values() if job.gateway.received_at_s <= oldest_s}
+        await asyncio.gather(*map(self._ping_gateway, gateways))
+
+    async def _ping_gateway(self, gateway: Connection) -> None:
+        received_at_s = gateway.received_at_s
+        with contextlib.suppress(ShardexError):
+            await gateway.call(Ping(), GATEWAY_PING_TIMEOUT_S)
+        if gateway.received_at_s == received_at_s:
+            for job in [job for job in self.jobs.values() if job.gateway is gateway]:
+                job.fail(FailureCause.BUSY, f"the gateway sent nothing for {LEASE_DURATION_S:g} s")
 
     def _reclaim_draft_space(self, size_bytes: int) -> None:
         """Stop the drafts of running jobs until the spool can reserve `size_bytes`."""

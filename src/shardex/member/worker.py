@@ -16,12 +16,13 @@ from shardex.member.evidence import EvidenceServer
 from shardex.member.job import LoadedBlock
 from shardex.member.links import Links
 from shardex.member.recomputation import Recomputer
-from shardex.member.runner import GatewaySession, JobRunner
+from shardex.member.runner import GATEWAY_PING_AFTER_S, GatewaySession, JobRunner
 from shardex.model.block import Block
 from shardex.model.layout import compute_loaded_size_bytes
 from shardex.node.config import WEIGHT_SHARE_OF_MEMORY
 from shardex.node.runtime import Node
 from shardex.registry.records import BlockId
+from shardex.tasks import run_periodically, run_together
 from shardex.transport.connection import Connection
 from shardex.transport.messages import NodeAddress
 from shardex.transport.pool import ConnectionPool
@@ -174,16 +175,21 @@ class Worker:
         for loaded in self._blocks.values():
             loaded.block.release_spare_memory()
 
-    async def run(self) -> NoReturn:
+    async def run(self) -> None:
         try:
-            while True:
-                await asyncio.sleep(_CLEANUP_INTERVAL_S)
-                self._spool.close_segment()  # It may hold only released bytes.
-                jobs = self._runner.jobs.values()
-                self._links.close_unused({edge for job in jobs for edge in (job.source, job.destination)})
+            await run_together(
+                self._close_unused_resources(), run_periodically(self._runner.fail_abandoned_jobs, GATEWAY_PING_AFTER_S)
+            )
         finally:
             self._gateways.close()
             self._spool.close_segment()
+
+    async def _close_unused_resources(self) -> NoReturn:
+        while True:
+            await asyncio.sleep(_CLEANUP_INTERVAL_S)
+            self._spool.close_segment()  # It may hold only released bytes.
+            jobs = self._runner.jobs.values()
+            self._links.close_unused({edge for job in jobs for edge in (job.source, job.destination)})
 
     def _expire_jobs(self, _: Connection, message: ExpireJobs) -> None:
         expired_ids = self._runner.prefixes.expire_tickets(message.max_age_s, message.retained_ids)

@@ -10,7 +10,7 @@ from collections.abc import Callable
 from shardex.audit.lag import LagWindow
 from shardex.audit.probation import StakeWindow
 from shardex.chain.layout import BlockKey, JobSize
-from shardex.chain.messages import MemberStatus, OpenSession, RequestSession
+from shardex.chain.messages import MemberStatus, OpenSession, Ping, RequestSession
 from shardex.chain.ticket import SESSION_KEY_SIZE_BYTES
 from shardex.clock import get_monotonic_s
 from shardex.errors import ProtocolError, UnavailableError
@@ -127,6 +127,7 @@ class Directory:
         self._cell = cell
         endpoint.on_message(MemberStatus, self._handle_status, Role.MEMBER)
         endpoint.on_message(RequestSession, self._open_session, Role.MEMBER)
+        endpoint.on_request(Ping, self._answer_ping, Role.MEMBER)
         registry.members.add_listener(lambda member_id, _: self._index_member(self.get_member(member_id)))
         registry.convictions.add_listener(lambda member_id, _: self.mark_convicted(member_id))
         registry.suspensions.add_listener(self._apply_suspension)
@@ -190,6 +191,9 @@ class Directory:
         if period and period.needs_jobs and period.ends_at_s != member.witnessed_until_s:
             member.witnessed_job_count = WITNESSED_JOB_COUNT  # The period may hold too few jobs for P4.
         member.witnessed_until_s = period.ends_at_s if period else 0.0
+
+    async def _answer_ping(self, _: Connection, __: Ping) -> None:
+        return None
 
     def _open_session(self, connection: Connection, _: RequestSession) -> None:
         member = self.get_member(connection.peer_id)
