@@ -181,3 +181,15 @@ def test_job_is_routed_to_the_only_member_that_can_hold_it(parameter_count, smal
     for members in [previous_members, *[()] * 20]:
         route = router.select_route("model", layout, members, False, None, job_sizes=[job_size] * BLOCK_COUNT)
         assert route.members[2] is large_member
+
+
+def test_retries_reach_every_member_in_backoff():
+    router, directory = create_router(3)
+    holders, tried_members = directory.holders["model", 0], []
+    for member in holders:
+        member.back_off()
+    holders[0].start_job()  # The only one that accepts jobs.
+    for _ in holders:
+        tried_members.append(router.select_route("model", LAYOUT, (), False, None, is_retry=True).members[0])
+        tried_members[-1].back_off()
+    assert set(tried_members) == set(holders)

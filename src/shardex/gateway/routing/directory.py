@@ -61,6 +61,7 @@ class MemberState:
         self.is_disputed = False
         self.is_unresponsive = False
         self.backoff_until_s = 0.0
+        self.backed_off_at_s = 0.0  # The latest cause, which may not have extended the backoff.
         self.relayed_job_count = 0  # The number of coming jobs whose edges are relayed.
         self.waiting_prompts: dict[bytes, int] = {}  # The token counts of attempts without a token, by ticket ID.
         self._backoff_s = 0.0
@@ -91,7 +92,7 @@ class MemberState:
 
     def back_off(self) -> None:
         """Prefer other members for a time that doubles with each recent repetition."""
-        now_s = get_monotonic_s()
+        self.backed_off_at_s = now_s = get_monotonic_s()
         if now_s >= self.backoff_until_s:
             is_repeated = now_s < self.backoff_until_s + MAX_BACKOFF_S / 4 + self._backoff_s
             self._backoff_s = min(MAX_BACKOFF_S, max(1.0, 2 * self._backoff_s)) if is_repeated else 1.0

@@ -49,6 +49,7 @@ class Router:
     def __init__(self, directory: Directory) -> None:
         self._directory = directory
         self._now_s = 0.0
+        self._is_retry = False
         self._linked_by_s: dict[tuple[MemberState, MemberState], float] = {}  # Of requested links, oldest first.
         self.set_gateways(0, 1)
 
@@ -82,6 +83,7 @@ class Router:
         turn_duration_s: float | None,
         has_decode_steps: bool = True,
         job_sizes: Sequence[JobSize] = (),
+        is_retry: bool = False,
     ) -> Route:
         """Return a route that keeps the healthy `previous_members`. `is_relayed` forces every edge to be relayed.
 
@@ -89,7 +91,7 @@ class Router:
         Skip the members whose limits are below their block's entry in `job_sizes`.
         Raise OverloadedError if a block's members are all at their lag bound, and NoRouteError if it has none.
         """
-        self._now_s = get_monotonic_s()
+        self._now_s, self._is_retry = get_monotonic_s(), is_retry
         batch_job_count = min(MAX_BATCH_JOB_COUNT, MAX_BATCH_MULTIPLICATION_COUNT // max(layout.parameter_counts) or 1)
         job_limit = math.ceil(batch_job_count / self._gateway_count)
         context_limit = MAX_BATCH_CONTEXT_TOKEN_COUNT // self._gateway_count
@@ -177,7 +179,10 @@ class Router:
             if any(not member.is_unresponsive for member in loaders):
                 raise OverloadedError(f"every member with block_index={key[1]} is busy or waiting for its checks")
             raise NoRouteError(f"no reachable member has block_index={key[1]} of manifest_id={key[0]}")
-        return [member for member in available if self._is_preferred(member)] or available
+        if preferred := [member for member in available if self._is_preferred(member)]:
+            return preferred
+        # One that refuses every job has the least load, and would get every retry.
+        return [min(available, key=lambda member: member.backed_off_at_s)] if self._is_retry else available
 
     def _is_available(self, member: MemberState) -> bool:
         return not member.is_unresponsive and member.lag.has_room()

@@ -211,6 +211,7 @@ class Chains:
             None if should_reroute else self._select_turn_duration_s(model),
             has_decode_steps=request.max_tokens > 1,
             job_sizes=job_sizes,
+            is_retry=failure_count > 0,
         )
 
     def _start_attempt(
