@@ -87,19 +87,23 @@ def never_convict():
 
 def acknowledge_before_commit():
     from shardex.accounting.writer import LedgerWriter
-    from shardex.tasks import start_task
+    from shardex.tasks import start_task, wait_for_event
 
     commit = LedgerWriter.commit
+    delayed_commits = {}  # By request ID: the event that ends the delay, and the task.
 
-    async def commit_later(writer, record):
-        await asyncio.sleep(2)
+    async def commit_later(writer, record, is_due):
+        await wait_for_event(is_due, 2)
         await commit(writer, record, None)
 
     async def return_at_once(writer, record, reservation, is_sent=None):
-        # A resolution must follow its commit, and a request's records must stay in order.
-        if record.is_interim or any(job.disposition.opens_check for job in record.jobs):
+        if previous := delayed_commits.pop(record.request_id, None):  # A request's records must stay in order.
+            previous[0].set()
+            await asyncio.shield(previous[1])
+        if any(job.disposition.opens_check for job in record.jobs):  # A resolution must follow its commit.
             return await commit(writer, record, reservation, is_sent)
-        start_task(commit_later(writer, record))
+        is_due = asyncio.Event()
+        delayed_commits[record.request_id] = is_due, start_task(commit_later(writer, record, is_due))
         return 0
 
     mock.patch.object(LedgerWriter, "commit", return_at_once).start()
