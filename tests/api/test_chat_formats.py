@@ -44,6 +44,25 @@ async def test_call_follows_text_and_a_special_token(install_template, gateway, 
     assert (choice["message"]["content"], choice["finish_reason"]) == ("Wait.", "tool_calls")
 
 
+@pytest.mark.parametrize(
+    ("start_tag", "extra_text", "fields", "expected_reason"),
+    [
+        ("<tool_call>", "", {}, "stop"),
+        ("<tool_call>", "", {"response_format": {"type": "json_object"}}, "tool_calls"),
+        ("", "", {}, "tool_calls"),
+        ("", '"description": "Adds.", ', {}, "stop"),
+    ],
+)
+async def test_untagged_json_is_a_call_only_in_that_format(
+    install_template, gateway, client, start_tag, extra_text, fields, expected_reason
+):
+    native = await install_template(start_tag + "{{ call.function | tojson }}")
+    gateway.engine.scripts = [[*native.encode(f'{{"name": "add", {extra_text}"parameters": {{}}}}').ids, 2]] * 2
+    await client.post_json(PATH, BODY | {"tools": TOOLS})
+    response = await client.post_json(PATH, BODY | {"tools": TOOLS} | fields)
+    assert response["choices"][0]["finish_reason"] == expected_reason
+
+
 async def test_calls_in_another_format_are_refused_unless_a_grammar_writes_them(install_template, gateway, client):
     await install_template("<tool_call><function={{ call.function.name }}></function></tool_call>")
     with pytest.raises(ApiError, match=r"`tool_choice` cannot be 'auto'.*400"):

@@ -32,6 +32,7 @@ class IsolatedTokenizer(Vocabulary):
         self.sampling_defaults = sampling_defaults
         self._pool = pool
         self._has_json_tool_calls: bool | None = None
+        self.has_tagged_tool_calls = False  # Set by `require_json_tool_calls`.
 
     @classmethod
     async def load_files(cls, files: Mapping[str, bytes]) -> "IsolatedTokenizer":
@@ -51,7 +52,7 @@ class IsolatedTokenizer(Vocabulary):
     async def require_json_tool_calls(self, account_id: str, start_tags: Sequence[str]) -> None:
         """Raise InvalidInputError if the chat template teaches the model another format for its calls."""
         if self._has_json_tool_calls is None:
-            self._has_json_tool_calls = await self._pool.run_function(
+            self._has_json_tool_calls, self.has_tagged_tool_calls = await self._pool.run_function(
                 account_id, RENDER_LIMITS, _has_json_tool_calls, start_tags
             )
         if not self._has_json_tool_calls:
@@ -99,8 +100,8 @@ def _render_chat(
     return tokenizer.render_chat(join_unread_parts(tokenizer, messages, variables), **variables)
 
 
-def _has_json_tool_calls(tokenizer: ModelTokenizer, start_tags: Sequence[str]) -> bool:
-    """Render a call. A template that omits or refuses it shows no format, and gets True."""
+def _has_json_tool_calls(tokenizer: ModelTokenizer, start_tags: Sequence[str]) -> tuple[bool, bool]:
+    """Return whether a rendered call is JSON, and follows a tag. A template that omits or refuses it counts as JSON."""
     call = {"id": "a12345678", "type": "function", "function": {"name": "called_tool", "arguments": {"x": 1}}}
     messages: list[dict[str, object]] = [
         {"role": "user", "content": "Hello"},
@@ -113,15 +114,15 @@ def _has_json_tool_calls(tokenizer: ModelTokenizer, start_tags: Sequence[str]) -
         text = tokenizer.render_chat(messages, tools=tools)
         answered_text = tokenizer.render_chat([messages[0], {"role": "assistant", "content": "Answer"}], tools=tools)
     except InvalidInputError:
-        return True
+        return True, False
     if not (name := re.search(r"""name["']:\s*["']called_tool""", text)):
-        return "called_tool" not in text
+        return "called_tool" not in text, False
     turn = text[: name.start()].rpartition("Hello")[2]
     if re.search(rf"(?:{'|'.join(map(re.escape, start_tags))})\s*[{{\[]", turn):
-        return True
+        return True, True
     reply_index = len(os.path.commonprefix([text, answered_text]))  # noqa: RUF071
     reply_ids = tokenizer.encode_text(text[reply_index:], add_special_tokens=False)
-    return re.match(r"[\s\[]*{", tokenizer.decode_tokens(reply_ids)) is not None
+    return re.match(r"[\s\[]*{", tokenizer.decode_tokens(reply_ids)) is not None, False
 
 
 def _encode_texts(

@@ -40,7 +40,8 @@ class OutputBuffer:
         context_token_ids = () if isinstance(parameters, ChatParameters) else request.prompt_token_ids
         self._detokenizer = Detokenizer(tokenizer, parameters.get_stop_strings(), context_token_ids)
         tool_names = parameters.get_callable_tool_names()
-        self._tool_call_parser = ToolCallParser(tool_names) if tool_names else None
+        requires_tag = tokenizer.has_tagged_tool_calls and not parameters.is_constrained  # A grammar writes no tag.
+        self._tool_call_parser = ToolCallParser(tool_names, requires_tag) if tool_names else None
         self._special_texts = tokenizer.special_texts
         self._texts: list[str] = []  # One per token.
         self._last_text = ""  # From `end_output`, as is the next.

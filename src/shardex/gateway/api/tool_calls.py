@@ -32,12 +32,14 @@ class _Call(msgspec.Struct):
     name: str
     arguments: msgspec.Raw = msgspec.Raw()
     parameters: msgspec.Raw = msgspec.Raw()  # Llama's name for `arguments`.
+    description: msgspec.Raw = msgspec.Raw()  # With `parameters`, it marks a tool's definition.
 
 
 class ToolCallParser:
     """Withholds text from where a call may begin. If that text is not valid calls, it is content after all."""
 
-    def __init__(self, tool_names: Collection[str]) -> None:
+    def __init__(self, tool_names: Collection[str], requires_tag: bool = False) -> None:
+        self._requires_tag = requires_tag
         self._tool_names = tool_names
         self._withheld_text = ""
         self._contents: list[str] = []  # The non-empty results of `filter_text`.
@@ -98,7 +100,8 @@ class ToolCallParser:
         """Return the calls of `text`, and the content around them. Raise ValueError if a tagged call is invalid."""
         with contextlib.suppress(ValueError):  # Without a start tag, nothing else may follow.
             values, index = _read_values(text, 0)
-            if _SEPARATOR_PATTERN.fullmatch(text, index):
+            is_allowed = not self._requires_tag or text.lstrip().startswith(START_TAGS)
+            if is_allowed and _SEPARATOR_PATTERN.fullmatch(text, index):
                 return list(map(self._convert_call, values)), ""
         calls: list[dict[str, Any]] = []
         index, content = 0, ""
@@ -114,7 +117,7 @@ class ToolCallParser:
         """The arguments are never decoded, so their numbers keep the digits that the model wrote."""
         call = msgspec.json.decode(value, type=_Call)
         arguments = bytes(call.arguments or call.parameters).decode()
-        if call.name not in self._tool_names or not arguments.startswith("{"):
+        if call.name not in self._tool_names or not arguments.startswith("{") or (call.description and call.parameters):
             raise ValueError("the value is not a call of a declared tool")
         function = {"name": call.name, "arguments": arguments}
         return {"id": secrets.token_hex()[:_CALL_ID_LENGTH], "type": "function", "function": function}
