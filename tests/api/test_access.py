@@ -58,7 +58,7 @@ async def test_seed_of_open_epoch_is_secret(monkeypatch, client):
     async def list_epochs(*_):
         return [AuditEpoch("g", 0, bytes([index]) * 32, REPLICA_MODE_RATES, {}, index == 1) for index in (1, 2)]
 
-    monkeypatch.setattr(ledger_routes, "list_public_epochs", list_epochs)
+    monkeypatch.setattr(ledger_routes.PublicEpochs, "list_epochs", list_epochs)
     closed_epoch, open_epoch = (await client.get_json("/v1/audits/epochs"))["data"]
     assert blake3(bytes.fromhex(closed_epoch["seed"])).hexdigest() == closed_epoch["seed_digest"]
     assert "02" * 32 not in str(open_epoch)

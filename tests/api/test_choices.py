@@ -14,7 +14,8 @@ from shardex.gateway.api.tokenizer_cache import TokenizerCache
 from shardex.model.isolated_tokenizer import IsolatedTokenizer
 from shardex.model.selection import SelectedToken
 from shardex.model.tokenizer import ModelTokenizer
-from shardex.registry.manifest_use import list_used_ids, open_use_table
+from shardex.registry.manifest_use import MAX_AGE_S, list_used_ids, open_use_table
+from shardex.store.revision_clock import RevisionClock
 from tests.api.harness import API_KEYS, BLOCK, MODEL_NAME
 from tests.api.test_completions import BODY, PATH
 from tests.support import wait_until
@@ -142,7 +143,7 @@ async def test_manifest_is_reported_in_use_until_its_last_request_ends(gateway, 
         await registry.refresh()
         await gateway.api.use_reporter.report_changes()
         await table.refresh()
-        return manifest.manifest_id in list_used_ids(table)
+        return manifest.manifest_id in list_used_ids(RevisionClock(table, MAX_AGE_S))
 
     assert await is_in_use()
     gateway.engine.scripts = [[400] * 3, [BLOCK, 400, 400, 400]]

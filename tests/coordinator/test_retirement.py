@@ -6,6 +6,7 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
+from shardex.clock import get_monotonic_s
 from shardex.coordinator import catalog, leases
 from shardex.coordinator.placement.service import PlacementService
 from shardex.errors import UnauthorizedError
@@ -24,7 +25,12 @@ from tests.support import wait_until
 
 
 @pytest.mark.parametrize("cause", ["last_request", "stopped_gateway", "revocation"])
-async def test_unpublished_manifest_keeps_its_members_while_a_gateway_uses_it(plane, create_manifest, cause):  # noqa: F811
+async def test_unpublished_manifest_keeps_its_members_while_a_gateway_uses_it(
+    plane,
+    create_manifest,  # noqa: F811
+    cause,
+    monkeypatch,
+):
     await publish_manifest(plane, manifest := create_manifest(Identity.generate()))
     node = await plane.start_node("gateway", Role.GATEWAY)
     await plane.stop_node("coordinator-0")
@@ -38,13 +44,14 @@ async def test_unpublished_manifest_keeps_its_members_while_a_gateway_uses_it(pl
 
     await registry.services.put(node.node_id, create_service_record(node.config, node.address))
     await registry.members.put("member", MemberRecord(CAPACITY, 0, block))
-    await uses.put("gateway", ManifestUseRecord(time.time(), frozenset({manifest.manifest_id})))
+    slow_time_s = time.time() - 900
+    await uses.put("gateway", ManifestUseRecord(slow_time_s, frozenset({manifest.manifest_id})))
     await registry.unpublish(manifest.content.name, manifest.content.signer_id)
     assert await run_round() == block
     if cause == "last_request":
         await uses.put("gateway", ManifestUseRecord(time.time(), frozenset()))
     elif cause == "stopped_gateway":
-        await uses.put("gateway", ManifestUseRecord(time.time() - MAX_AGE_S, frozenset({manifest.manifest_id})))
+        monkeypatch.setattr("shardex.store.revision_clock.get_monotonic_s", lambda: get_monotonic_s() + MAX_AGE_S)
     else:
         await registry.revoke(Revocation(RevocationKind.SIGNER, manifest.content.signer_id))
     assert await run_round() is None

@@ -11,6 +11,7 @@ from msgspec import Struct
 from shardex.clock import get_monotonic_s
 from shardex.registry.registry import Registry
 from shardex.store.interface import Store
+from shardex.store.revision_clock import RevisionClock
 from shardex.store.table import Table
 
 POLL_INTERVAL_S = 0.5
@@ -29,9 +30,8 @@ def open_use_table(store: Store) -> Table[ManifestUseRecord]:
     return Table(store, "manifest_use", ManifestUseRecord)
 
 
-def list_used_ids(table: Table[ManifestUseRecord]) -> set[str]:
-    rows = [row for row in table.rows.values() if time.time() - row.reported_at_s < MAX_AGE_S]
-    return {manifest_id for row in rows for manifest_id in row.manifest_ids}
+def list_used_ids(clock: RevisionClock[ManifestUseRecord]) -> set[str]:
+    return {manifest_id for row in clock.list_recent_rows() for manifest_id in row.manifest_ids}
 
 
 class ManifestUseReporter:

@@ -5,7 +5,6 @@ import collections
 import itertools
 import logging
 import random
-import time
 from typing import NoReturn
 
 from msgspec import Struct
@@ -23,8 +22,9 @@ from shardex.manifest.schema import VerifiedManifest
 from shardex.node.link import RENEWAL_INTERVAL_S
 from shardex.node.messages import MemberFaults
 from shardex.node.runtime import Node
-from shardex.registry.manifest_use import list_used_ids, open_use_table
+from shardex.registry.manifest_use import MAX_AGE_S, list_used_ids, open_use_table
 from shardex.registry.records import MemberRecord
+from shardex.store.revision_clock import RevisionClock
 from shardex.store.table import Table, refresh_tables
 from shardex.tasks import wait_for_event
 from shardex.transport.connection import Connection
@@ -66,6 +66,8 @@ class PlacementService:
         self._members = members
         self._leader = Table(node.store, "placement", str)
         self._manifest_use = open_use_table(node.store)
+        self._use_clock = RevisionClock(self._manifest_use, MAX_AGE_S)
+        self._demand_clock = RevisionClock(node.registry.demand, MAX_DEMAND_AGE_S)
         self._leader_revision = 0
         self._leader_changed_at_s = get_monotonic_s()
         self._block_costs: dict[str, tuple[BlockCost, ...]] = {}
@@ -127,7 +129,7 @@ class PlacementService:
         """A manifest that no name refers to keeps its members while a gateway has requests for it."""
         registry = self._registry
         manifests = registry.list_current_manifests()
-        if retired_ids := list_used_ids(self._manifest_use) - {manifest.manifest_id for manifest in manifests}:
+        if retired_ids := list_used_ids(self._use_clock) - {manifest.manifest_id for manifest in manifests}:
             retired_ids &= {record.block.manifest_id for record in registry.members.rows.values() if record.block}
         return [*manifests, *filter(None, map(registry.get_unrevoked_manifest, sorted(retired_ids)))]
 
@@ -139,11 +141,10 @@ class PlacementService:
         }
         demand: dict[str, float] = collections.defaultdict(float)
         failing_ids: set[str] = set()
-        for report in registry.demand.rows.values():
-            if time.time() - report.reported_at_s < MAX_DEMAND_AGE_S:
-                failing_ids.update(report.failing_member_ids)
-                for manifest_id, tokens_per_s in report.tokens_per_s.items():
-                    demand[manifest_id] += tokens_per_s
+        for report in self._demand_clock.list_recent_rows():
+            failing_ids.update(report.failing_member_ids)
+            for manifest_id, tokens_per_s in report.tokens_per_s.items():
+                demand[manifest_id] += tokens_per_s
         return PlacementInput(
             registry.members.rows,
             present_ids,

@@ -16,7 +16,7 @@ from shardex.gateway.api.access import authenticate_request, read_body, require_
 from shardex.gateway.api.parameters import parse_body
 from shardex.gateway.api.responses import create_json_response
 from shardex.gateway.api.shared_query import SharedQuery
-from shardex.gateway.auditing.epochs import list_public_epochs
+from shardex.gateway.auditing.epochs import PublicEpochs
 from shardex.ledger.views import MemberView
 from shardex.node.evidence import stream_evidence
 from shardex.node.runtime import Node
@@ -54,6 +54,7 @@ class LedgerRoutes:
         self._gateway_id = node.node_id
         self._registry = node.registry
         self._reader = reader
+        self.public_epochs = PublicEpochs(node.registry)
         self.members_query = SharedQuery(self._describe_members)
         self._labels_query = SharedQuery(node.registry.read_member_labels)
         self.audits_query = SharedQuery(reader.get_audit_totals)
@@ -91,7 +92,7 @@ class LedgerRoutes:
         gateway_id = request.query.get("gateway_id", self._gateway_id)
         is_registered, epochs = gateway_id in (*gateway_ids, self._gateway_id), []
         if is_registered or re.fullmatch("[0-9a-f]{64}", gateway_id):  # A removed gateway's epochs stay.
-            epochs = await list_public_epochs(self._registry, gateway_id, MAX_EPOCH_COUNT)
+            epochs = await self.public_epochs.list_epochs(gateway_id, MAX_EPOCH_COUNT)
         if not (is_registered or epochs):
             raise NotFoundError(f"gateway_id={gateway_id!r} is not a gateway of this co-op")
         return create_json_response(

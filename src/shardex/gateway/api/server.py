@@ -151,6 +151,7 @@ class Api:
         self.connections.evict_excess()
         self.certificate.refresh()
         self._coverage.refresh()
+        self._ledger.public_epochs.clock.observe_revision()
         self._tokenizers.retain_models(self._node.registry.list_current_manifests())
         self._refresh_count += 1
         if self._refresh_count % REFRESHES_PER_HISTORY_POINT == 0:

@@ -13,6 +13,7 @@ from shardex.errors import UnavailableError
 from shardex.gateway.routing.directory import Directory
 from shardex.registry.registry import Registry
 from shardex.store.interface import Selector, Store
+from shardex.store.revision_clock import RevisionClock
 from shardex.store.table import Table
 
 EPOCH_DURATION_S = 600.0
@@ -37,15 +38,27 @@ async def list_epochs(store: Store, gateway_id: str, limit: int) -> list[AuditEp
     return [epoch for epoch in epochs if epoch]
 
 
-async def list_public_epochs(registry: Registry, gateway_id: str, limit: int) -> list[AuditEpoch]:
+class PublicEpochs:
     """Like `list_epochs`, but the expired epochs of a lost gateway, which cannot close them, count as closed."""
-    epochs, demand = await list_epochs(registry.store, gateway_id, limit), await registry.demand.get(gateway_id)
-    lost_at_s = time.time() - LOST_GATEWAY_TIMEOUT_S
-    if demand and demand.reported_at_s > lost_at_s:
-        return epochs
-    return [
-        replace(each, is_closed=True) if each.started_at_s + EPOCH_DURATION_S < lost_at_s else each for each in epochs
-    ]
+
+    def __init__(self, registry: Registry) -> None:
+        self._registry = registry
+        # A gateway refreshes this table every few seconds, so its revision is the store's.
+        self.clock = RevisionClock(registry.api_keys, EPOCH_DURATION_S + LOST_GATEWAY_TIMEOUT_S)
+
+    async def list_epochs(self, gateway_id: str, limit: int) -> list[AuditEpoch]:
+        registry, table = self._registry, _open_table(self._registry.store)
+        rows = [await table.get_with_revision(key) for key in (await _list_keys(table, gateway_id))[-limit:]]
+        _, reported_revision = await registry.demand.get_with_revision(gateway_id)
+        await registry.api_keys.refresh()  # It reveals a rollback of the store.
+        self.clock.observe_revision()
+        is_lost = reported_revision <= self.clock.get_revision_before(LOST_GATEWAY_TIMEOUT_S)
+        expired_revision = self.clock.get_revision_before(EPOCH_DURATION_S + LOST_GATEWAY_TIMEOUT_S)
+        return [
+            replace(epoch, is_closed=True) if is_lost and revision <= expired_revision else epoch
+            for epoch, revision in rows
+            if epoch
+        ]
 
 
 async def _list_keys(table: Table[AuditEpoch], gateway_id: str) -> list[str]:
