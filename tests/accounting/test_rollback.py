@@ -5,11 +5,18 @@ import copy
 
 from shardex.accounting import layout
 from shardex.accounting.operations import grant_credit
-from shardex.ledger.accounts import SETTLEMENT_AGE_S
+from shardex.ledger.accounts import INTERIM_RECORD_TIMEOUT_S, SETTLEMENT_AGE_S
 from shardex.ledger.records import Disposition
 from shardex.store.interface import ROLLBACK_KEY, Entry
 from tests.accounting.simulation import run_simulation, simulate
-from tests.accounting.test_open_requests import GRANTED_CREDIT, Stream, convict_member, get_credits, start_gateways
+from tests.accounting.test_open_requests import (
+    GRANTED_CREDIT,
+    Stream,
+    add_later_jobs,
+    convict_member,
+    get_credits,
+    start_gateways,
+)
 from tests.ledger.builders import create_job
 
 
@@ -48,7 +55,7 @@ async def continue_stream_after_rollback(cooperative, delay_s):
     await asyncio.sleep(5)
     assert await get_credits(cooperative) == (60, 60, 0, 0)
     batches = (await cooperative.reader._get_state()).state.members["member"].settlement_batches
-    assert [batch.credit for batch in batches if batch.credit] == [20, 40]
+    assert [batch.credit for batch in batches if batch.credit] == [60]
     await convict_member(cooperative)
     assert await get_credits(cooperative) == (0, 0, 0, 0)
 
@@ -97,3 +104,24 @@ def test_old_credit_waits_after_a_rollback_for_nodes_to_return_convictions(tmp_p
         assert await cooperative.get_job_states(request_id) == ["voided", "settled"]
 
     run_simulation(run_test, tmp_path, monkeypatch, timeout_s=2 * SETTLEMENT_AGE_S)
+
+
+@simulate
+async def test_job_across_a_rollback_settles_no_earlier_than_its_last_record(cooperative):
+    gateway, other = await start_gateways(cooperative)
+    stream = Stream(gateway)
+    await stream.commit_record(30, is_interim=True)
+    await add_later_jobs(other)
+    roll_back_store(cooperative, copy.deepcopy(cooperative.memory))
+    await asyncio.sleep(5)
+    for credit in (60, 80):
+        await stream.commit_record(credit, is_interim=True)
+    await asyncio.sleep(3)
+    member = (await cooperative.reader._get_state()).state.members["member"]
+    interim_credit = sum(batch.interim_credit for batch in member.settlement_batches)
+    await stream.commit_record(100, is_interim=False)
+    await asyncio.sleep(INTERIM_RECORD_TIMEOUT_S + 60)
+    assert await get_credits(cooperative) == (100, 100, 0, 0)
+    assert interim_credit == 80
+    await add_later_jobs(other)
+    assert await get_credits(cooperative) == (100, 0, 100, 0)

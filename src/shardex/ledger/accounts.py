@@ -126,6 +126,20 @@ class Member(Struct, array_like=True):
             bisect.bisect_left(self.settlement_batches, revision, key=attrgetter("last_revision"))
         ]
 
+    def merge_interim_batches(self) -> None:
+        """Merge every batch from the first that has a running job into the last, so that they settle together."""
+        batches = self.settlement_batches
+        start_index = next((index for index, batch in enumerate(batches) if batch.interim_job_count), len(batches))
+        last = batches[-1]
+        for batch in batches[start_index:-1]:
+            last.last_ended_at_s = max(last.last_ended_at_s, batch.last_ended_at_s)
+            last.job_count += batch.job_count
+            last.credit += batch.credit
+            last.open_check_count += batch.open_check_count
+            last.interim_job_count += batch.interim_job_count
+            last.interim_credit += batch.interim_credit
+        del batches[start_index:-1]
+
     def can_change_credit(self, revision: int) -> bool:
         """Return whether the credit of the jobs of `revision` is pending, and neither settled nor voided."""
         return self.voided_revision is None and revision > self.settled_revision

@@ -179,11 +179,14 @@ class LedgerState:
             batch.credit += credit
             self.record_payment(member_id, self.revision, payer_id, credit)
             is_moved = not is_first_record and member.can_change_credit(request.prior_revision)
+            is_prior_unknown = not (is_first_record or request.prior_revision)
             if is_moved:
                 self._move_prior_credit(request, job, batch)
+            elif is_prior_unknown:  # After a rollback, any batch with a running job may have the earlier credit.
+                member.merge_interim_batches()
             if request.is_interim:
                 batch.interim_job_count += 1
-                batch.interim_credit += job.credit
+                batch.interim_credit += credit if is_prior_unknown else job.credit
             elif not request.is_screen:  # Only a job with its final draw lets earlier ones settle.
                 batch.job_count += is_first_record or is_moved
             if disposition and job.has_new_draw and not job.is_running:
