@@ -79,6 +79,35 @@ async def test_suspension_that_another_cell_adopts_ends_when_the_edge_arrives(ha
 
 
 @simulate
+async def test_edges_stay_until_the_verdict_is_durable(harness, gateway):
+    harness.verdict_delay_s = 2
+    request = await gateway.run_request("b")
+    await asyncio.sleep(1)
+    gateway.store.is_partitioned = True
+    await asyncio.sleep(2 + RELEASE_TIMEOUT_S)
+    assert harness.judged_jobs == [("b", 10)]
+    assert not any(member.released_ids for member in harness.members)
+    gateway.store.is_partitioned = False
+    await gateway.auditor.drain()
+    assert [member.released_ids for member in harness.members] == [[request.ticket.ticket_id]] * 4
+
+
+@simulate
+async def test_fence_that_drops_a_verdict_leaves_the_edges_to_the_adopter(harness, gateway):
+    await harness.start_gateway("adopter")
+    await harness.register_gateways()
+    harness.verdict_delay_s = 2
+    await gateway.run_request("b")
+    await asyncio.sleep(1)
+    gateway.store.is_partitioned, harness.verdict_delay_s = True, 10_000
+    await asyncio.sleep(ADOPTION_DELAY_S + 3)
+    gateway.store.is_partitioned = False
+    await asyncio.sleep(2 * RELEASE_TIMEOUT_S)
+    assert (harness.judged_jobs, await harness.count_held_checks()) == ([("b", 10)], [0, 1, 0, 0])
+    assert not any(member.released_ids for member in harness.members)
+
+
+@simulate
 async def test_fenced_gateway_does_not_release_the_edges_of_its_adopters_check(harness, gateway):
     adopter = await harness.start_gateway("adopter")
     await harness.register_gateways()

@@ -257,6 +257,10 @@ class LedgerWriter:
             self._resolutions.setdefault(check_id, resolution)
             (self._retained_ids.add if has_remainder else self._retained_ids.discard)(check_id)
 
+    def has_unwritten_resolution(self, check_id: CheckId) -> bool:
+        """A fence also ends this, although the check then stays open for its adopter."""
+        return check_id in self._resolutions
+
     def get_open_check(self, check_id: CheckId) -> OpenCheck | None:
         entry = self._appender.open_checks.entries.get(check_id)
         return entry[1] if entry else None

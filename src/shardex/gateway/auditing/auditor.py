@@ -33,7 +33,7 @@ from shardex.gateway.auditing.stakes import Stakes
 from shardex.gateway.committed import CommittedAttempt, ExpectedPayment, Model
 from shardex.gateway.routing.directory import Directory, MemberState
 from shardex.gateway.running.pricing import compute_screen_credit
-from shardex.ledger.batch import CheckId, OpenCheck, get_job_check_id
+from shardex.ledger.batch import CheckId, OpenCheck, get_check_id, get_job_check_id
 from shardex.ledger.records import Disposition, JobRecord, Outcome
 from shardex.node.runtime import Node
 from shardex.registry.suspensions import record_witnessed_jobs
@@ -51,6 +51,7 @@ MIN_LONG_CHECK_TOKEN_COUNT = 1000
 UPDATE_INTERVAL_S = 1.0
 FAILED_CHECK_RETRY_DELAY_S = 10.0
 _DRAIN_POLL_INTERVAL_S = 0.05
+_RESOLUTION_POLL_INTERVAL_S = 0.2
 
 
 @dataclasses.dataclass(slots=True)
@@ -101,6 +102,8 @@ class Auditor:
         self._checks: dict[CheckId, _Check] = {}
         self._rejected_member_ids: set[str] = set()  # Each has one rejected job that awaits its verdict.
         self._adoption_tasks: set[asyncio.Task[None]] = set()  # They wait for a manifest, or check a screen.
+        self._release_tasks: set[asyncio.Task[None]] = set()
+        self._committing_route_count = 0  # Of those whose release waits only for durable resolutions.
 
     @property
     def charges_screens(self) -> bool:
@@ -126,7 +129,7 @@ class Auditor:
     async def drain(self) -> None:
         """Resolve the open checks, without waiting for suspensions. Send the pending releases even if cancelled."""
         try:
-            while self.count_unresolved_checks():
+            while self.count_unresolved_checks() or self._committing_route_count:
                 self._batches.start_all()
                 await asyncio.sleep(_DRAIN_POLL_INTERVAL_S)
         finally:
@@ -224,7 +227,8 @@ class Auditor:
         tasks = [self._start_check(route, job, is_adopted=False) for job in jobs if job.disposition.opens_check]
         # Only a gateway that has owned every check of a ticket knows when none needs its edges. Otherwise they expire.
         if tasks and not state.may_be_adopted:
-            start_task(self._release_after_checks(route, tasks))
+            self._release_tasks.add(task := start_task(self._release_after_checks(route, tasks)))
+            task.add_done_callback(self._release_tasks.discard)
         elif not state.may_be_adopted:
             self._releases.release_route(route)
         utilizations = (member.lag.get_utilization() for member in state.members)
@@ -260,7 +264,7 @@ class Auditor:
         """Forget every check, because this gateway was fenced and they belong to their adopter."""
         while self._checks:
             self._checks.popitem()[1].cancel()
-        for task in self._adoption_tasks:
+        for task in (*self._adoption_tasks, *self._release_tasks):
             task.cancel()
         for state in self._attempts.values():
             state.may_be_adopted = state.saving_task is not None
@@ -322,6 +326,13 @@ class Auditor:
     async def _release_after_checks(self, route: RouteEvidence, tasks: list[asyncio.Task[None]]) -> None:
         for task in tasks:
             await task  # A dropped check cancels this task too: its adopter needs the edges.
+        check_ids = [get_check_id(receipt) for receipt in route.receipts.values()]
+        self._committing_route_count += 1
+        try:
+            while any(map(self._writer.has_unwritten_resolution, check_ids)):  # A crash would reopen the check.
+                await asyncio.sleep(_RESOLUTION_POLL_INTERVAL_S)
+        finally:
+            self._committing_route_count -= 1
         self._releases.release_route(route)
 
     def _start_check(self, route: RouteEvidence, job: JobRecord, is_adopted: bool) -> asyncio.Task[None]:
