@@ -4,41 +4,103 @@ import asyncio
 
 import pytest
 
-MEMBER_COUNT = 12
+from shardex.node import link
+from tests.support import wait_until
+
+MEMBER_COUNT = 6
+
+
+class Restart:
+    """After `restart_coordinators`, each handshake of a member waits for `admit_handshake`."""
+
+    def __init__(self, plane, members):
+        self.plane, self.members = plane, members
+        self._handshake_slots = asyncio.Semaphore(0)
+
+    def count_connections(self):
+        return [len(member.link.pool.connections) for member in self.members]
+
+    async def wait_for_connections(self, total_count):
+        await wait_until(lambda: sum(self.count_connections()) == total_count)
+
+    async def restart_coordinators(self):
+        await self.wait_for_connections(2 * len(self.members))
+        for member in self.members:
+
+            async def connect_in_turn(*arguments, connect=member.endpoint.connect):
+                await self._handshake_slots.acquire()
+                return await connect(*arguments)
+
+            member.endpoint.connect = connect_in_turn
+        for index in range(2):
+            await self.plane.stop_node(f"coordinator-{index}")
+        await self.wait_for_connections(0)
+        for index in range(2):
+            await self.plane.start_coordinator(index)
+
+    async def admit_handshake(self):
+        total_count = sum(self.count_connections()) + 1
+        self._handshake_slots.release()
+        await self.wait_for_connections(total_count)
+
+
+@pytest.fixture
+def start_restart(create_plane, monkeypatch):
+    async def start(member_count, second_connection_delay_s=3600):
+        monkeypatch.setattr(link, "SECOND_CONNECTION_DELAY_S", second_connection_delay_s)
+        plane = await create_plane(2)
+        restart = Restart(plane, [await plane.start_node(f"member-{index}") for index in range(member_count)])
+        await restart.restart_coordinators()
+        return restart
+
+    return start
+
+
+async def test_one_handshake_per_member_reconnects_every_member(start_restart, monkeypatch):
+    monkeypatch.setattr(link, "HEDGE_DELAY_S", 3600)  # A late renewal would rightly dial the second coordinator.
+    restart = await start_restart(MEMBER_COUNT)
+    for _ in restart.members:
+        await restart.admit_handshake()
+    assert restart.count_connections() == [1] * MEMBER_COUNT
+
+
+async def test_second_connection_follows_after_its_delay(start_restart, monkeypatch):
+    monkeypatch.setattr(link, "SELECTION_INTERVAL_S", 0.1)
+    restart = await start_restart(1, second_connection_delay_s=0.2)
+    for _ in range(2):
+        await restart.admit_handshake()
+    assert restart.count_connections() == [2]
+
+
+@pytest.mark.parametrize("is_paused", [False, True])
+async def test_member_dials_its_second_coordinator_when_the_first_fails(start_restart, monkeypatch, is_paused):
+    restart = await start_restart(1)
+    await restart.admit_handshake()
+    (member,) = restart.members
+    ((first_id, connection),) = member.link.pool.connections.items()
+    for _ in range(1000):
+        restart._handshake_slots.release()
+    if is_paused:
+        monkeypatch.setattr(link, "HEDGE_DELAY_S", 0.1)
+        monkeypatch.setattr(connection, "call", lambda *_: asyncio.Event().wait())
+        member.link._has_connected.set()  # Renew now.
+    else:
+        connect, (address,) = member.endpoint.connect, member.link.pool._connected_addresses
+        member.endpoint.connect = lambda host, port, *rest: (
+            asyncio.Event().wait() if port == address.port else connect(host, port, *rest)
+        )
+        connection.close()
+    await wait_until(lambda: member.link.pool.connections.keys() - {first_id})
 
 
 @pytest.mark.xfail(
+    strict=True,
     raises=AssertionError,
-    reason="coordinator-restart-expires-leases: one member's second handshake can precede another's first",
+    reason="coordinator-restart-expires-leases: only a new TLS handshake with a coordinator renews a lease",
 )
-async def test_one_handshake_per_member_reconnects_every_member(create_plane, monkeypatch):
-    """The handshakes that coordinators can complete within a lease are limited, here to MEMBER_COUNT."""
-    plane = await create_plane(2)
-    members = [await plane.start_node(f"member-{index}") for index in range(MEMBER_COUNT)]
-    handshake_slots = asyncio.Semaphore(0)
-
-    def count_connections():
-        return [len(member.link.pool.connections) for member in members]
-
-    async def wait_for_connections(total_count):
-        async with asyncio.timeout(60):  # TimeoutError is no expected failure.
-            while sum(count_connections()) != total_count:
-                await asyncio.sleep(0.05)
-
-    await wait_for_connections(2 * MEMBER_COUNT)
-    for member in members:
-
-        async def connect_in_turn(*arguments, connect=member.endpoint.connect):
-            await handshake_slots.acquire()
-            return await connect(*arguments)
-
-        monkeypatch.setattr(member.endpoint, "connect", connect_in_turn)
-    for index in range(2):
-        await plane.stop_node(f"coordinator-{index}")
-    await wait_for_connections(0)
-    for index in range(2):
-        await plane.start_coordinator(index)
-    for _ in members:
-        handshake_slots.release()
-    await wait_for_connections(MEMBER_COUNT)
-    assert count_connections() == [1] * MEMBER_COUNT
+async def test_lease_outlasts_a_queue_of_handshakes(start_restart):
+    (member,) = (await start_restart(1)).members
+    get_time_s = member.trust.get_time_s
+    member.trust.get_time_s = lambda: get_time_s() + 25  # The handshakes of a large co-op take this long.
+    await member.link._renew_with_any()
+    assert member.trust.has_lease

@@ -25,7 +25,7 @@ from shardex.transport.messages import NodeAddress, Request, ResponseT
 from shardex.transport.pool import ConnectionPool
 from shardex.trust.identity import Role
 from shardex.trust.revocation import EMPTY_SET_DIGEST
-from shardex.trust.state import TrustState
+from shardex.trust.state import LEASE_DURATION_S, TrustState
 
 logger = logging.getLogger(__name__)
 
@@ -39,6 +39,8 @@ FAILURE_MEMORY_S = 60.0  # Afterwards a recovered coordinator gets its share of 
 MEMBER_CONNECTION_COUNT = 2
 # Handshakes are expensive, so a member tries other coordinators no more often than this.
 SELECTION_INTERVAL_S = 10.0
+# After all coordinators restart, a member's second handshake must not delay another's first, which saves its lease.
+SECOND_CONNECTION_DELAY_S = LEASE_DURATION_S
 
 
 class CoordinatorLink:
@@ -54,11 +56,15 @@ class CoordinatorLink:
         self._seeds = seeds
         self._node_id = node_id
         self._candidates: list[NodeAddress] = []
+        self._is_connected_to_all = True
+        self._has_been_connected = False
+        self._single_until_s = 0.0  # Until then, no second coordinator is dialled unless the first one fails.
         self._failed_at_s: dict[str, float] = {}
         self._unresponsive_ids: set[str] = set()
         self._renewing_connections: set[Connection] = set()
         self._has_connected = asyncio.Event()
         self._has_renewed = asyncio.Event()
+        self._must_dial = asyncio.Event()
         self._is_trust_unsaved = asyncio.Event()
         saved = directory.load_trust()
         trust.add_revocations(saved.revocations)
@@ -69,9 +75,10 @@ class CoordinatorLink:
         endpoint.on_message(PushRevocations, self._handle_push, Role.COORDINATOR)
 
     async def run(self, is_connected_to_all: bool) -> None:
+        self._is_connected_to_all = is_connected_to_all
         try:
             await run_together(
-                self._keep_connections(is_connected_to_all),
+                self._keep_connections(),
                 self._keep_lease(),
                 self._watch_lease(),
                 self._keep_trust_saved(),
@@ -114,15 +121,25 @@ class CoordinatorLink:
 
     def _handle_connect(self, connection: Connection) -> None:
         self._has_connected.set()  # Renew now: pushes may have been missed.
+        if self._has_been_connected and len(self.pool.connections) == 1 and not self._is_connected_to_all:
+            self._single_until_s = get_monotonic_s() + SECOND_CONNECTION_DELAY_S
+            self.pool.cancel_dials()
+            connection.on_close(lambda _: self._end_single_connection())
+        self._has_been_connected = True
 
     def _handle_push(self, connection: Connection, push: PushRevocations) -> None:
         self._trust.add_revocations(push.revocations)
 
-    async def _keep_connections(self, is_connected_to_all: bool) -> None:
+    async def _keep_connections(self) -> None:
         while True:
-            self._order_candidates()
-            self.pool.set_addresses(self._candidates[: None if is_connected_to_all else MEMBER_CONNECTION_COUNT])
-            await asyncio.sleep(SELECTION_INTERVAL_S * random.uniform(0.8, 1.2))
+            if self._single_until_s:
+                await wait_for_event(self._must_dial, self._single_until_s - get_monotonic_s())
+                self._single_until_s = 0.0
+            else:
+                self._order_candidates()
+            self.pool.set_addresses(self._candidates[: None if self._is_connected_to_all else MEMBER_CONNECTION_COUNT])
+            self._must_dial.clear()
+            await wait_for_event(self._must_dial, SELECTION_INTERVAL_S * random.uniform(0.8, 1.2))
 
     def _order_candidates(self) -> None:
         """Add new coordinators, and move to the end those that were dialled and do not answer."""
@@ -155,7 +172,12 @@ class CoordinatorLink:
             if renewal.done() and renewal.result():
                 return True
             self._failed_at_s[connection.peer_id] = get_monotonic_s()
+        self._end_single_connection()
         return False
+
+    def _end_single_connection(self) -> None:
+        if self._single_until_s:
+            self._must_dial.set()
 
     async def _try_renewal(self, connection: Connection) -> bool:
         self._renewing_connections.add(connection)

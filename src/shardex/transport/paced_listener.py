@@ -6,7 +6,9 @@ client is about to time out, so that almost none completes. See journal/connecti
 
 import asyncio
 import collections
+import select
 import socket
+import sys
 from collections.abc import Callable
 
 from shardex.transport.listener import Listener
@@ -14,6 +16,15 @@ from shardex.transport.listener import Listener
 HANDSHAKES_PER_ITERATION = 2
 MAX_QUEUED_COUNT = 8192
 MAX_QUEUE_TIME_S = 12.0  # Leaves a client the rest of its handshake timeout.
+
+
+def _is_abandoned(connection: socket.socket) -> bool:
+    """Return whether the client has closed `connection`, whose first message may still be unread."""
+    if sys.platform != "linux":
+        return False
+    poller = select.poll()
+    poller.register(connection, select.POLLRDHUP)
+    return bool(poller.poll(0))
 
 
 class PacedListener(Listener):
@@ -28,7 +39,7 @@ class PacedListener(Listener):
             self._loop.call_soon(self._admit_connections)
         is_admitted: asyncio.Future[bool] = self._loop.create_future()
         self._queue.append((self._loop.time(), is_admitted))
-        if await asyncio.shield(is_admitted) and not self._is_closed:
+        if await asyncio.shield(is_admitted) and not self._is_closed and not _is_abandoned(connection):
             await super()._start_protocol(connection)
         else:
             connection.close()

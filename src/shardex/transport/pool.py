@@ -24,6 +24,7 @@ class ConnectionPool:
     def __init__(self, endpoint: Endpoint, role: Role, on_connect: Callable[[Connection], None] | None = None) -> None:
         self.connections: dict[str, Connection] = {}  # The open ones, by node ID.
         self._held_connections: list[Connection] = []  # Several addresses may reach one peer.
+        self._connected_addresses: list[NodeAddress] = []  # A cancelled task may overlap with its successor.
         self._endpoint = endpoint
         self._role = role
         self._on_connect = on_connect
@@ -36,6 +37,10 @@ class ConnectionPool:
             self._tasks.pop(address).cancel()
         for address in expected - self._tasks.keys():
             self._tasks[address] = start_task(self._maintain_connection(address))
+
+    def cancel_dials(self) -> None:
+        """Keep only the addresses that are connected, until the next `set_addresses`."""
+        self.set_addresses(self._tasks.keys() & self._connected_addresses)
 
     def close(self) -> None:
         self.set_addresses(())
@@ -52,14 +57,15 @@ class ConnectionPool:
                 logger.debug("%s", error)
             else:
                 opened_at_s = loop.time()
-                await self._hold_connection(connection)
+                await self._hold_connection(address, connection)
                 if loop.time() - opened_at_s > MAX_REDIAL_DELAY_S:
                     delay_s = MIN_REDIAL_DELAY_S
             await asyncio.sleep(delay_s * random.uniform(0.5, 1.0))
             delay_s = min(2 * delay_s, MAX_REDIAL_DELAY_S)
 
-    async def _hold_connection(self, connection: Connection) -> None:
+    async def _hold_connection(self, address: NodeAddress, connection: Connection) -> None:
         self._held_connections.append(connection)
+        self._connected_addresses.append(address)
         self.connections[connection.peer_id] = connection
         try:
             if self._on_connect:
@@ -67,6 +73,7 @@ class ConnectionPool:
             await connection.wait_closed()
         finally:
             self._held_connections.remove(connection)
+            self._connected_addresses.remove(address)
             del self.connections[connection.peer_id]
             self.connections.update((held.peer_id, held) for held in self._held_connections)
             connection.close()
