@@ -30,6 +30,14 @@ async def test_owner_receives_the_allowance_and_the_refund_of_a_closed_account(c
 
 
 @simulate
+async def test_owner_receives_the_credit_of_a_closed_account_that_was_never_used(cooperative):
+    await start_nodes(cooperative)
+    await open_closed_accounts(cooperative.store).put("requester", "owner")
+    await asyncio.sleep(20)
+    assert (await cooperative.get_balance("owner"), await cooperative.get_balance()) == (1000, 0)
+
+
+@simulate
 async def test_record_of_a_gateway_with_a_slow_clock_does_not_settle_early(cooperative):
     writer = (await start_nodes(cooperative)).writer
     ended_at_s = time.time() - 2 * SETTLEMENT_AGE_S
