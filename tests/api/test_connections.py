@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import socket
 
 import pytest
 
@@ -104,3 +105,8 @@ async def test_keyless_requests_delay_only_their_own_address(monkeypatch, connec
     assert await neighbour.get_status() == await neighbour.get_status("/v1/models", "alice") == 200
     assert not delayed.done()
     delayed.cancel()
+
+
+async def test_api_answers_on_a_python_without_the_name_of_its_socket_option(client, monkeypatch):
+    monkeypatch.delattr(socket, "TCP_NOTSENT_LOWAT", raising=False)
+    assert (await asyncio.wait_for(client.get_json("/v1/models"), 30))["data"]

@@ -26,6 +26,7 @@ MAX_KEYLESS_CONNECTION_COUNT = 8192  # Of all addresses together.
 GRACE_PERIOD_S = 2.0
 MAX_KEYLESS_REQUESTS_PER_S = 100
 MAX_UNSENT_SOCKET_SIZE_BYTES = 32768  # The kernel would otherwise hold megabytes of tokens, which count as sent.
+_TCP_NOTSENT_LOWAT = getattr(socket, "TCP_NOTSENT_LOWAT", 25)  # Linux's value, which conda-forge's Python lacks.
 _IPV6_PREFIX_LENGTH = 64  # One subscriber usually owns the whole prefix.
 
 
@@ -134,7 +135,7 @@ class LimitedListener(Listener):
     async def _start_protocol(self, connection: socket.socket) -> None:
         try:
             host = connection.getpeername()[0]
-            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, MAX_UNSENT_SOCKET_SIZE_BYTES)
+            connection.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, MAX_UNSENT_SOCKET_SIZE_BYTES)
         except OSError:  # The client has already reset the connection.
             connection.close()
             return

@@ -18,6 +18,7 @@ from typing import Any
 from shardex.errors import UnavailableError
 
 POLL_INTERVAL_S = 0.002
+_PIDFD_OPEN_SYSCALL = 434
 _PIDFD_GETFD_SYSCALL = 438
 _SO_ATTACH_FILTER, _SO_DETACH_FILTER, _SO_MAX_PACING_RATE = 26, 27, 47
 _DROP_PROGRAM = ctypes.create_string_buffer(struct.pack("HBBI", 0x06, 0, 0, 0))  # BPF: return 0.
@@ -111,11 +112,13 @@ def _list_sockets(pid: int, excluded_inodes: Collection[str]) -> list[tuple[int,
 
 def _duplicate_socket(pid: int, descriptor: int) -> socket.socket | None:
     """Return None if the process has ended, or has closed the socket."""
-    try:
-        process_descriptor = os.pidfd_open(pid)
-    except (ProcessLookupError, FileNotFoundError):  # The latter while it is being reaped.
-        return None
-    new_descriptor = ctypes.CDLL(None, use_errno=True).syscall(_PIDFD_GETFD_SYSCALL, process_descriptor, descriptor, 0)
+    syscall = ctypes.CDLL(None, use_errno=True).syscall
+    if (process_descriptor := syscall(_PIDFD_OPEN_SYSCALL, pid, 0)) < 0:  # conda-forge's Python has no `os.pidfd_open`.
+        error = OSError(ctypes.get_errno(), "pidfd_open")
+        if isinstance(error, ProcessLookupError | FileNotFoundError):  # The latter while it is being reaped.
+            return None
+        raise error
+    new_descriptor = syscall(_PIDFD_GETFD_SYSCALL, process_descriptor, descriptor, 0)
     error = OSError(ctypes.get_errno(), "pidfd_getfd")
     os.close(process_descriptor)
     if new_descriptor < 0 and isinstance(error, PermissionError):
