@@ -9,6 +9,8 @@ behind a `$ref` to a root with `$schema`, still went to `re`.
 pattern that does not compile gets 400 before any work. An ECMA-262 engine was not used, because it would refuse Pydantic's `(?i)` and
 `(?P<name>)`.
 
+A model-run test of this fix got 400 for `\u{1F600}`, `\k<name>`, `\cJ` and a literal `{id}`. They are now translated too.
+
 **Cost.** `\w` no longer admits a letter such as é, which a required call could not hold either. `unevaluatedProperties` still reads
 `patternProperties` with `re`.
 

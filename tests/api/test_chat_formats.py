@@ -147,6 +147,8 @@ async def test_json_content_that_reads_as_a_call_is_validated(
         (r"^\S.$", "\x85a", "a\r"),
         (r"a\b", "a\u00e9", "ab"),
         (r"^[a&&b||[$]+$", "&|[$", "c"),
+        (r"^\u{1F600}[\uD83D\uDE01]\cJ\\cJ$", "\U0001f600\U0001f601\n\\cJ", "a"),
+        (r"^(?<first>.)\k<first>/{id}$", "aa/{id}", "ab/{id}"),
         (r"^\p{L}\$", "\u00e9$", "1$"),
     ],
 )

@@ -1,6 +1,7 @@
 """Translates a JSON schema's regular expression, which is ECMA-262, for llguidance and for the `regex` module."""
 
 import itertools
+import json
 import re
 
 from shardex.errors import InvalidInputError
@@ -17,6 +18,11 @@ _QUANTIFIER = r"(?:[*+?]|\{[0-9]+(?:,[0-9]*)?\})\??"
 _CLASS_ITEM_PATTERN = re.compile(rf"{_ESCAPE}|.", re.DOTALL)
 _CLASS_RANGE_PATTERN = re.compile(rf"((?>{_ESCAPE})|.)(?:-((?>{_ESCAPE})|.))?", re.DOTALL)
 _ATOM_PATTERN = re.compile(rf"\[(?:\\.|[^\]\\])*+\]|{_ESCAPE}|\(\?[a-zA-Z-]+[:)]|(?:{_QUANTIFIER})+|.", re.DOTALL)
+_ECMA_ESCAPE_PATTERN = re.compile(
+    r"\\(?:u\{(?P<code>[0-9A-Fa-f]+)\}|(?P<pair>u[Dd][89ABab][0-9A-Fa-f]{2}\\u[Dd][C-Fc-f][0-9A-Fa-f]{2})"
+    r"|c(?P<letter>[A-Za-z])|k<(?P<name>\w+)>|.)",
+    re.DOTALL,
+)
 # Only Rust reads these as a quantifier, as nested quantifiers, and as a POSIX class.
 _RUST_ATOM_PATTERN = re.compile(rf"\{{|(?>{_QUANTIFIER}).+|\[(?:\\.|[^\\])*\[:\^?[a-z]+:\]", re.DOTALL)
 
@@ -43,9 +49,9 @@ def translate_pattern(pattern: str, is_complemented: bool) -> str:
 
 def translate_for_validation(pattern: str) -> str:
     """Return a pattern for version 1 of the `regex` module that matches what `pattern` matches in ECMA-262."""
-    atoms = _ATOM_PATTERN.findall(pattern)
+    atoms = _ATOM_PATTERN.findall(_ECMA_ESCAPE_PATTERN.sub(_translate_escape, pattern))
     flags = "".join(atom for atom in atoms if atom.startswith("(?"))
-    replacements = {r"\b": r"(?a:\b)", r"\B": r"(?a:\B)", "[]": "(?!)", "[^]": "(?s:.)"}
+    replacements = {"{": r"\{", r"\b": r"(?a:\b)", r"\B": r"(?a:\B)", "[]": "(?!)", "[^]": "(?s:.)"}
     replacements |= {"$": "$" if "m" in flags else r"\Z", ".": "." if "s" in flags else _ECMA_DOT}
 
     def translate_atom(atom: str) -> str:
@@ -61,6 +67,16 @@ def translate_for_validation(pattern: str) -> str:
         return f"\\{item}" if item in ("&", "|", "-") else _translate_class_item(item, _ECMA_CLASSES)
 
     return "".join(replacements.get(atom) or translate_atom(atom) for atom in atoms)
+
+
+def _translate_escape(match: re.Match[str]) -> str:
+    if match["name"]:
+        return f"(?P={match['name']})"
+    if match["code"]:
+        return f"\\U{int(match['code'], 16):08X}"
+    if match["pair"]:
+        return str(json.loads(f'"{match[0]}"'))
+    return f"\\x{ord(match['letter']) % 32:02X}" if match["letter"] else match[0]
 
 
 def _translate_class(source: str, dialects: list[dict[str, str]]) -> str:
