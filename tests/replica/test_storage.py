@@ -20,7 +20,7 @@ from shardex.node import evidence, publishing
 from shardex.node.loading import read_file
 from shardex.node.replication import GetHoldings, GetRedundancy, Redundancy, ReplicateModel
 from shardex.registry.holdings import Holdings
-from shardex.registry.records import ServiceRecord
+from shardex.registry.records import ConvictionRecord, ServiceRecord
 from shardex.registry.replicas import list_holders, rank_replicas, select_replicas
 from shardex.replica import heartbeats, seeding
 from shardex.replica.storage import ReplicaStorage
@@ -96,7 +96,7 @@ async def test_metric_is_above_zero_until_a_replaced_disk_has_its_models(plane):
 async def test_model_without_a_copy_is_reported_as_lost(plane, monkeypatch):
     monkeypatch.setattr(redundancy, "HEALTH_DELAY_S", 0.0)
     await plane.start_replica("a")
-    await plane.publish()
+    manifest = await plane.publish()
     gateway = await plane.start_node("gateway", Role.GATEWAY)
     await plane.erase_cache("a")
     await wait_until(lambda: plane.get_metric("unreachable_segments"))
@@ -112,6 +112,7 @@ async def test_model_without_a_copy_is_reported_as_lost(plane, monkeypatch):
     await wait_until(
         lambda: [(each.cause, each.models) for each in monitor.assess_health().problems] == expected_problems
     )
+    assert f"model-0 (manifest {manifest.manifest_id[:12]})" in str(monitor.assess_health().problems[0])
     task.cancel()
 
 
@@ -232,6 +233,18 @@ async def test_unfinished_uploads_block_only_their_publisher(plane, monkeypatch)
     with pytest.raises(OverloadedError, match=other.node_id):
         await start_upload("third")
     assert list_shard_names(await plane.publish(1)) <= plane.list_shards("a")
+
+
+async def test_new_evidence_file_makes_redundancy_unknown(plane):
+    node = await plane.start_node("gateway", Role.GATEWAY)
+    metrics = mock.Mock(degraded_segments=0, lost_segments=0)
+    monitor = redundancy.RedundancyMonitor(mock.Mock(registry=node.registry), {}, lambda: metrics)
+    await node.registry.refresh()
+    await monitor._count_copies()
+    degraded_count = monitor.count_degraded()
+    await node.registry.convictions.put("0" * 64, ConvictionRecord("reason", 0.0, "blob", "replica"))
+    await node.registry.refresh()
+    assert (degraded_count, monitor.count_degraded()) == (0, 1)
 
 
 async def test_large_evidence_survives_the_loss_of_each_disk_in_turn(plane, monkeypatch):

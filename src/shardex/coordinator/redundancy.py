@@ -11,6 +11,7 @@ from shardex.errors import ShardexError
 from shardex.node.replication import GetHoldings, GetRedundancy, Redundancy, VerifiedHoldings
 from shardex.node.runtime import Node
 from shardex.registry.machines import is_redundant, map_machines, spans_machines
+from shardex.registry.records import ConvictionRecord
 from shardex.registry.replicas import REPLICAS_PER_BLOCK, map_replica_machines
 from shardex.tasks import run_periodically
 from shardex.transport.connection import Connection
@@ -32,10 +33,11 @@ class RedundancyMonitor:
         self._connections = connections
         self._get_archive_metrics = get_archive_metrics
         self._degraded_file_count = self._unreachable_file_count = 0
-        self._lost_file_names: list[str | None] = []  # Each lost file's model name, or None for evidence.
+        self._lost_file_names: list[tuple[str, str] | None] = []  # Model name and manifest ID, or None for evidence.
         self._service_change_count, self._probed_change_count = 1, 0
         self._redundant_at_s = self._intact_at_s = get_monotonic_s()
         node.registry.services.add_listener(self._count_service_change)
+        node.registry.convictions.add_listener(self._count_conviction)
         node.endpoint.on_request(GetRedundancy, self._answer_redundancy, Role.GATEWAY)
         node.metrics.add(
             "degraded_segments",
@@ -57,13 +59,17 @@ class RedundancyMonitor:
     def _count_service_change(self, *_: object) -> None:
         self._service_change_count += 1
 
+    def _count_conviction(self, _: str, conviction: ConvictionRecord | None) -> None:
+        if conviction and conviction.evidence_replica_id:  # The file has one copy until a probe shows more.
+            self._service_change_count += 1
+
     async def _answer_redundancy(self, connection: Connection, request: GetRedundancy) -> Redundancy:
         since_s = get_monotonic_s() - HEALTH_DELAY_S
         redundancy = Redundancy(is_degraded=self._redundant_at_s < since_s)
         if self._intact_at_s < since_s:
             redundancy.lost_segment_count = self._get_archive_metrics().lost_segments
             redundancy.lost_evidence_count = self._lost_file_names.count(None)
-            redundancy.lost_model_names = sorted(set(filter(None, self._lost_file_names)))
+            redundancy.lost_manifests = sorted(set(filter(None, self._lost_file_names)))
         return redundancy
 
     async def _count_copies(self) -> None:
@@ -77,9 +83,9 @@ class RedundancyMonitor:
         holdings = {key: answer.holdings for key, answer in zip(machines, answers, strict=True) if answer}
         self.unresponsive_ids.clear()
         self.unresponsive_ids.update(machines.keys() - holdings.keys())
-        files: list[tuple[str | None, list[str]]] = [
+        files: list[tuple[tuple[str, str] | None, list[str]]] = [
             (
-                manifest.content.name,
+                (manifest.content.name, manifest.manifest_id),
                 [key for key in holdings if holdings[key].has_file(manifest.manifest_id, file.path)],
             )
             for manifest in manifests

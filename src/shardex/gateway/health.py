@@ -156,8 +156,10 @@ class HealthMonitor:
 
     def _list_storage_problems(self) -> list[Problem]:
         reports, problems = self._coordinators.responses.values(), []
-        names = sorted({name for report in reports for name in report.lost_model_names})
-        losses = [f"files of {_format_list(names)}"] if names else []
+        manifests = sorted({manifest for report in reports for manifest in report.lost_manifests})
+        names = sorted({name for name, _ in manifests})
+        labels = [f"{name} (manifest {manifest_id[:12]})" for name, manifest_id in manifests]
+        losses = [f"files of {_format_list(labels)}"] if labels else []
         if count := max((report.lost_segment_count for report in reports), default=0):
             losses.append(f"{count} segments of receipts")
         if count := max((report.lost_evidence_count for report in reports), default=0):

@@ -38,7 +38,7 @@ class Redundancy(Struct, array_like=True):
     is_degraded: bool = False  # Some data lacks a verified copy, or that is unknown.
     lost_segment_count: int = 0
     lost_evidence_count: int = 0
-    lost_model_names: list[str] = []
+    lost_manifests: list[tuple[str, str]] = []  # Name and ID.
 
 
 class GetRedundancy(Request[Redundancy]):
