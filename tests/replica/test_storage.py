@@ -21,9 +21,11 @@ from shardex.node.loading import read_file
 from shardex.node.replication import GetHoldings, GetRedundancy, Redundancy, ReplicateModel
 from shardex.registry.holdings import Holdings
 from shardex.registry.records import ConvictionRecord, ServiceRecord
+from shardex.registry.registry import Registry
 from shardex.registry.replicas import list_holders, rank_replicas, select_replicas
 from shardex.replica import heartbeats, seeding
 from shardex.replica.storage import ReplicaStorage
+from shardex.store.sqlite import SqliteStore
 from shardex.transport.messages import NodeAddress
 from shardex.trust.identity import Role
 from shardex.trust.revocation import Revocation, RevocationKind
@@ -235,16 +237,17 @@ async def test_unfinished_uploads_block_only_their_publisher(plane, monkeypatch)
     assert list_shard_names(await plane.publish(1)) <= plane.list_shards("a")
 
 
-async def test_new_evidence_file_makes_redundancy_unknown(plane):
-    node = await plane.start_node("gateway", Role.GATEWAY)
+async def test_new_evidence_file_makes_redundancy_unknown(tmp_path):
+    node = mock.Mock(registry=Registry(SqliteStore(tmp_path / "store")))
     metrics = mock.Mock(degraded_segments=0, lost_segments=0)
-    monitor = redundancy.RedundancyMonitor(mock.Mock(registry=node.registry), {}, lambda: metrics)
+    monitor = redundancy.RedundancyMonitor(node, {}, lambda: metrics)
     await node.registry.refresh()
     await monitor._count_copies()
     degraded_count = monitor.count_degraded()
     await node.registry.convictions.put("0" * 64, ConvictionRecord("reason", 0.0, "blob", "replica"))
     await node.registry.refresh()
     assert (degraded_count, monitor.count_degraded()) == (0, 1)
+    await node.registry.store.close()
 
 
 async def test_large_evidence_survives_the_loss_of_each_disk_in_turn(plane, monkeypatch):
