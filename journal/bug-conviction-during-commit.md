@@ -7,8 +7,11 @@ conviction, and 5 s later sent that member's wrong tokens with status 200.
 
 **Fix.** The test is repeated after the commit. The choice then fails, which reverses its provisional charge. Every streamed call is now sent before its record.
 
-**Cost.** The client must repeat the request, and no member is paid for it.
+The first version answered 503, which failed the promise check's availability rule: 1 of 5,300 requests, with no fault of its gateway. The gateway now repeats a
+non-streamed request with one choice, once, under a new ID.
+
+**Cost.** No member is paid for the first answer. The client gets 503 if its credit cannot cover both charges until the first is reversed. Among several choices, that one fails.
 
 **Remainder.** A choice is not tested again while the response is encoded, or while another choice of it commits. All choices of a non-streamed response start their commits together.
 
-**Tests.** `test_answer_whose_member_is_convicted_during_its_commit_is_neither_sent_nor_charged` and the one after it in `tests/api/test_billing.py`. The script on real processes passes.
+**Tests.** `test_answer_whose_member_is_convicted_during_its_commit_is_neither_sent_nor_charged` and its two neighbours in `tests/api/test_billing.py`. The script on real processes passes.

@@ -49,6 +49,10 @@ class NoRouteError(UnavailableError):
     """A block of the model has no reachable member."""
 
 
+class ConvictedOutputError(UnavailableError):
+    """A member was convicted after the request's last record. The output stays unsent, and its charge is reversed."""
+
+
 class LeaseExpiredError(UnavailableError):
     """The node has no trust lease, so it cannot know whether a manifest is revoked."""
 

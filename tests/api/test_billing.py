@@ -317,11 +317,25 @@ async def test_record_that_is_applied_late_is_reversed_unless_output_was_sent(ex
     assert [job.credit for job in engine.auditor.start_checks.call_args.args[1]] == [5 * is_sent]
 
 
+async def test_answer_whose_member_is_convicted_during_its_commit_is_computed_again(exchange, registry):
+    attempt, member = await exchange.send_request(max_tokens=5), mock.Mock(is_convicted=False)
+    attempt.members.append(member)
+    async with stall_commit(exchange, registry.store, attempt):
+        member.is_convicted = True
+    (await exchange.wait_for_attempt(1)).emit_tokens(5)
+    response = await exchange.read_response()
+    assert response.startswith(b"HTTP/1.0 200")
+    assert [record.request_id.encode() in response for record in exchange.final_records] == [False, True]
+    assert await read_provisional_charges(exchange, registry) == []
+    assert await read_net_credits(exchange, registry) == (5, 5)
+
+
 async def test_answer_whose_member_is_convicted_during_its_commit_is_neither_sent_nor_charged(exchange, registry):
     attempt, member = await exchange.send_request(max_tokens=5), mock.Mock(is_convicted=False)
     attempt.members.append(member)
     async with stall_commit(exchange, registry.store, attempt):
         member.is_convicted = True
+        exchange.engine.writer.reserve = mock.AsyncMock(side_effect=InsufficientCreditError("no credit for a repeat"))
     assert (await exchange.read_response()).startswith(b"HTTP/1.0 503")
     assert await read_provisional_charges(exchange, registry) == []
     assert await read_net_credits(exchange, registry) == (0, 0)

@@ -8,7 +8,13 @@ import functools
 from aiohttp import web
 
 from shardex.clock import get_monotonic_s
-from shardex.errors import InvalidInputError, OverloadedError, UnavailableError
+from shardex.errors import (
+    ConvictedOutputError,
+    InsufficientCreditError,
+    InvalidInputError,
+    OverloadedError,
+    UnavailableError,
+)
 from shardex.gateway.admission.slots import NoSlotError
 from shardex.gateway.api.access import FairShare, read_body
 from shardex.gateway.api.batch import Batch
@@ -92,7 +98,14 @@ class CompletionRoutes:
             return forwarded
         try:
             with self._models.use_reporter.hold_manifest(manifest_id):
-                return await self._serve_locally(request, caller, parameters, manifest, received_at_s)
+                try:
+                    return await self._serve_locally(request, caller, parameters, manifest, received_at_s)
+                except ConvictedOutputError:
+                    if not parameters.stream:
+                        request[REQUEST_ID_KEY] = self._engine.create_request_id()  # The first ID's record is final.
+                        with contextlib.suppress(InsufficientCreditError):  # The first charge may not be reversed yet.
+                            return await self._serve_locally(request, caller, parameters, manifest, received_at_s)
+                    raise
         except ContextLengthError as error:
             if isinstance(error, OversizedRequestError) and (forwarded := await forward_request()) is not None:
                 return forwarded

@@ -8,7 +8,14 @@ import logging
 from collections.abc import Awaitable, Callable, Sequence
 
 from shardex.clock import get_monotonic_s
-from shardex.errors import InsufficientCreditError, OverloadedError, ShardexError, UnavailableError, VerificationError
+from shardex.errors import (
+    ConvictedOutputError,
+    InsufficientCreditError,
+    OverloadedError,
+    ShardexError,
+    UnavailableError,
+    VerificationError,
+)
 from shardex.gateway.committed import Model
 from shardex.gateway.request import GenerationRequest, OutputSink
 from shardex.gateway.routing.directory import MemberState
@@ -106,7 +113,7 @@ class Generation:
             return await billing.commit_record(sink.sent_count, is_interim=False)
         record = await self._charge_buffered_output(billing)
         if self._find_convicted_index() is not None:  # The output stays unsent, which reverses its charge.
-            raise UnavailableError("a member was convicted while its output waited for the ledger")
+            raise ConvictedOutputError("a member was convicted while its output waited for the ledger")
         return record
 
     async def _wait_for_sink(self, billing: Billing, release_capacity: Callable[[], Awaitable[None]]) -> None:
