@@ -10,8 +10,11 @@ conviction, and 5 s later sent that member's wrong tokens with status 200.
 The first version answered 503, which failed the promise check's availability rule: 1 of 5,300 requests, with no fault of its gateway. The gateway now repeats a
 non-streamed request with one choice, once, under a new ID.
 
+The repeat still reversed the charge of every answer that was committing at an ordinary conviction. Its honest members went unpaid, and six tests of cheating strategies failed, because
+the requester's `spent_credit` exceeded its responses. The test is now repeated only after a commit of 2 s or more.
+
 **Cost.** No member is paid for the first answer. The client gets 503 if its credit cannot cover both charges until the first is reversed. Among several choices, that one fails.
 
-**Remainder.** A choice is not tested again while the response is encoded, or while another choice of it commits. All choices of a non-streamed response start their commits together.
+**Remainder.** An answer can follow a conviction by up to 2 s, and normally by 0.1 s. It is then tainted, and the member's share is refunded, as for an answer that preceded the conviction. A choice is not tested again while the response is encoded, or while another choice of it commits. All choices of a non-streamed response start their commits together.
 
 **Tests.** `test_answer_whose_member_is_convicted_during_its_commit_is_neither_sent_nor_charged` and its two neighbours in `tests/api/test_billing.py`. The script on real processes passes.

@@ -317,7 +317,8 @@ async def test_record_that_is_applied_late_is_reversed_unless_output_was_sent(ex
     assert [job.credit for job in engine.auditor.start_checks.call_args.args[1]] == [5 * is_sent]
 
 
-async def test_answer_whose_member_is_convicted_during_its_commit_is_computed_again(exchange, registry):
+async def test_answer_whose_member_is_convicted_during_its_commit_is_computed_again(monkeypatch, exchange, registry):
+    monkeypatch.setattr("shardex.gateway.running.generation.STALLED_COMMIT_DURATION_S", 0)
     attempt, member = await exchange.send_request(max_tokens=5), mock.Mock(is_convicted=False)
     attempt.members.append(member)
     async with stall_commit(exchange, registry.store, attempt):
@@ -330,7 +331,10 @@ async def test_answer_whose_member_is_convicted_during_its_commit_is_computed_ag
     assert await read_net_credits(exchange, registry) == (5, 5)
 
 
-async def test_answer_whose_member_is_convicted_during_its_commit_is_neither_sent_nor_charged(exchange, registry):
+async def test_answer_whose_member_is_convicted_during_its_commit_is_neither_sent_nor_charged(
+    monkeypatch, exchange, registry
+):
+    monkeypatch.setattr("shardex.gateway.running.generation.STALLED_COMMIT_DURATION_S", 0)
     attempt, member = await exchange.send_request(max_tokens=5), mock.Mock(is_convicted=False)
     attempt.members.append(member)
     async with stall_commit(exchange, registry.store, attempt):
@@ -339,6 +343,16 @@ async def test_answer_whose_member_is_convicted_during_its_commit_is_neither_sen
     assert (await exchange.read_response()).startswith(b"HTTP/1.0 503")
     assert await read_provisional_charges(exchange, registry) == []
     assert await read_net_credits(exchange, registry) == (0, 0)
+
+
+async def test_conviction_during_a_short_commit_reverses_no_charge(monkeypatch, exchange, registry):
+    monkeypatch.setattr("shardex.gateway.running.generation.STALLED_COMMIT_DURATION_S", 1000)
+    attempt, member = await exchange.send_request(max_tokens=5), mock.Mock(is_convicted=False)
+    attempt.members.append(member)
+    async with stall_commit(exchange, registry.store, attempt):
+        member.is_convicted = True
+    assert (await exchange.read_response()).startswith(b"HTTP/1.0 200")
+    assert [job.credit for record in exchange.final_records for job in record.jobs] == [5]
 
 
 async def test_tool_call_with_token_ids_does_not_wait_for_its_record(monkeypatch, exchange):

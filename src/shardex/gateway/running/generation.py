@@ -48,6 +48,7 @@ RESERVATION_DELAY_S = 1.5
 FULL_MEMBER_RETRY_INTERVAL_S = 0.5  # It doubles with each failure, to a total of about a minute.
 RECOMPUTATION_WAIT_SHARE = 0.75  # Of the time by which a stream is ahead of its deadlines.
 MAX_RECOMPUTATION_WAIT_S = 30.0
+STALLED_COMMIT_DURATION_S = 2.0  # A conviction during a shorter commit counts as one after the response.
 FUNDING_POLL_INTERVAL_S = 1.0  # Most accounts fund a record sooner after a fence, and a pause costs a failover.
 
 
@@ -111,8 +112,9 @@ class Generation:
         await self._stop_interim_records()
         if not sink.is_buffered:
             return await billing.commit_record(sink.sent_count, is_interim=False)
+        stalled_at_s = get_monotonic_s() + STALLED_COMMIT_DURATION_S
         record = await self._charge_buffered_output(billing)
-        if self._find_convicted_index() is not None:  # The output stays unsent, which reverses its charge.
+        if get_monotonic_s() >= stalled_at_s and self._find_convicted_index() is not None:
             raise ConvictedOutputError("a member was convicted while its output waited for the ledger")
         return record
 
