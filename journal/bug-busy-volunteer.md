@@ -17,6 +17,16 @@ The reproduction passes, but on those cores it also passed once before the fix.
 **What remains.** Paced chains on loaded gateways keep the short timeout. There, first tokens already take
 [up to 1.2 s](paused-members.md), so a longer wait would make requests late after a pause.
 
+**Tried for those chains.** A member that had answered a ping late, but within the longer wait, got that wait on every chain for 2 minutes. A paused member has no such
+history, so its failover stayed quick. The load was 25 concurrent requests for five `tiny` models, for 30 s, with 7 of 40 members on one core beside busy loops:
+
+| Failovers, in two runs | Unchanged | With the history |
+|---|---|---|
+| 4 busy loops | 34, 27 | 19, 25 |
+| 2 busy loops | 3, 0 | 18, 9 |
+
+It showed no gain, and was not kept. The causes of these failovers were not logged.
+
 The tests still run members at niceness 0. Beside 9 busy loops on 3 cores, one run of `tests/e2e/test_resumption.py` had
 not finished after 165 s at the default, and one at 0 passed in 89 s. Presumably a member that yields its core is too slow for
 these tests. Beside 6 busy loops, one run at the default passed in 353 s, which is too slow for CI. They again count every failover from the co-op's start. `tests/e2e/test_families.py` still allows
