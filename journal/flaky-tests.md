@@ -15,6 +15,7 @@ About one test failed per CI run. The tests that start co-ops therefore ran 16 t
 | Write that survives an old disk | 1 of 32 on 2 cores | It copied a running node's disk, the log before the database. A write in between gave a database newer than its log, which the guard rightly called damaged, not old. No crash leaves that state: 867 scans of nodes suspended under load found no damage. | The node is suspended during the copy. The inconsistent copy is now a case of its own, `short-log`. |
 | Write read with its revision, on etcd | 1 CI run | The leader writes the store's ID after etcd first answers: up to 0.1 s later in 2 of 3 starts. That write followed the first test's last one. The product is right, because a read may be newer than a write. | The shared cluster waits for the ID. Its other writes are those of a full quota and of `reset-membership`, and no test with its own cluster needs a constant revision before the ID. |
 | Name moves without a failed request | 1 CI run | [A product bug](bug-republished-name-is-not-found.md). | The product. |
+| Waiting choice without a route | 1 error in a fixture, then 0 of 6 | Unknown; the output was not kept. The harness released an ephemeral port before its gateway bound it, which any connection could take. | The API harness reserves the port. |
 | Build with one defect per checker | 1 run on overloaded cores | The defect that acknowledges early also delayed interim records past their successors. That removed a check whose resolution was queued, and the gateway exited. | It commits a delayed record before that request's next one. |
 
 ## Tests that had been weakened

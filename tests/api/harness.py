@@ -20,6 +20,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 
 from shardex.accounting.service import create_reader
 from shardex.clock import get_monotonic_s
+from shardex.cluster.processes import PortAllocator
 from shardex.gateway.admission.control import AdmissionControl
 from shardex.gateway.admission.schedule import Deadlines
 from shardex.gateway.api.server import Api, serve_api
@@ -190,11 +191,11 @@ def open_endpoint(identity: Identity):
 async def start_gateway(
     registry: Registry, model: PackedModel, create_engine=lambda _: ScriptedEngine(), **settings: object
 ) -> AsyncIterator[Gateway]:
-    identity = Identity.generate()
+    identity, ports = Identity.generate(), PortAllocator()  # It reserves the port until the gateway has stopped.
     node = SimpleNamespace(
         identity=identity,
         node_id=identity.node_id,
-        config=NodeConfig(role=Role.GATEWAY, api_port=find_free_port(), **settings),
+        config=NodeConfig(role=Role.GATEWAY, api_port=ports.allocate_port(), **settings),
         registry=registry,
         trust=TrustState(),
         metrics=NodeMetrics(),
