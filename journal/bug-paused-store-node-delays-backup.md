@@ -1,11 +1,9 @@
-# A paused store node delayed a backup by a minute
+# A paused store node delays a backup by a minute (the fix was undone)
 
 **Found by** a model-run review of the store. With a node paused during its download, the export of a 30 MiB store took 61.7 s.
 
-**Cause.** The client set `grpc.keepalive_timeout_ms` to 10 s, but gRPC waited for its separate ping timeout of 60 s.
+**Cause.** gRPC waits 60 s for the answer to a keepalive ping.
 
-**Fix.** The client sets both. The same export took 21.0 s. Watches and the guards' calls use the same channel options.
-
-**Cost.** A node that answers no ping for 10 s loses its connections, as was intended.
-
-**Test.** `test_unanswered_ping_ends_a_call_at_the_keepalive_timeout` checks only the option, since the real case takes 20 s.
+**Tried.** A ping timeout of 10 s made that export take 21.0 s. But a ping's answer queues behind the download: over a 1 Mbit/s link, a model-run
+test could then no longer back up a healthy store at all (3 of 3), which took 66 to 76 s before. A failed backup is worse than a late one, and no
+promise bounds its time, so the default stays, and the manual states the delay.

@@ -2,12 +2,9 @@
 
 from unittest import mock
 
-import grpc
-
 from shardex.gateway.health import Cause, HealthMonitor
 from shardex.gateway.prober import MAX_FAILED_PROBE_COUNT
 from shardex.store.connect import open_store
-from shardex.store.etcd import open_channel
 from tests.store.etcd_cluster import find_free_ports
 
 
@@ -31,11 +28,3 @@ async def test_health_names_a_store_node_until_it_answers(shared_etcd_cluster, e
     await monitor._probe_store_nodes()
     assert monitor.assess_health().state == "ok"
     await store.close()
-
-
-def test_unanswered_ping_ends_a_call_at_the_keepalive_timeout(shared_etcd_cluster):
-    """gRPC applies only its ping timeout to a keepalive, so a backup from a paused node took over a minute."""
-    with mock.patch.object(grpc.aio, "secure_channel") as create_channel:
-        open_channel("", shared_etcd_cluster.cluster.credentials)
-    options = dict(create_channel.call_args.args[2])
-    assert options["grpc.http2.ping_timeout_ms"] == options["grpc.keepalive_timeout_ms"]

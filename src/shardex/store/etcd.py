@@ -69,7 +69,6 @@ def open_channel(address: str, credentials: StoreCredentials) -> Any:
         "grpc.max_reconnect_backoff_ms": 500,
         "grpc.keepalive_time_ms": 10_000,
         "grpc.keepalive_timeout_ms": 10_000,
-        "grpc.http2.ping_timeout_ms": 10_000,  # Without it, gRPC waits 60 s for a keepalive's answer.
         "grpc.use_local_subchannel_pool": 1,
     }
     channel_credentials = grpc.ssl_channel_credentials(credentials.authority_pem.encode(), certificate, certificate)
