@@ -5,7 +5,8 @@
 **Cause.** [The limit of two replaced holders](bug-failing-model-takes-other-models-holders.md) let the third count, so the block was
 covered.
 
-**Fix.** The limit is the number of holders that the block had at its first failure.
+**Fix.** The limit is the number of holders that the block had at its first failure. A model-run test of this fix found that departed members counted,
+which gave a block 9 holders; only online, admitted ones do.
 
 **Cost.** A block that fails on every member may double its holders, from spare members. A new placement leader counts again.
 

@@ -182,12 +182,17 @@ def test_holder_that_fails_its_jobs_is_joined_by_another_and_keeps_its_block():
     assert simulation.run_for(600).move_count == 1
 
 
-def test_block_that_fails_on_every_member_takes_only_two_more():
+@pytest.mark.parametrize("departure_count", [0, 3])
+def test_block_that_fails_on_every_member_takes_only_two_more(departure_count):
     simulation = Simulation([4, 4], 16).run_for(10)
+    for _ in range(departure_count):
+        simulation.absent_ids.update(simulation.list_holders("model-0", 0))
+        simulation.run_for(LOST_AFTER_S + 10).add_members(2)
+        simulation.run_for(60)
     for _ in range(20):
         simulation.refusing_ids.update(simulation.list_holders("model-0", 0))
         simulation.run_for(20)
-    assert 2 < len(simulation.list_holders("model-0", 0)) <= 4
+    assert 2 < len(set(simulation.list_holders("model-0", 0)) - simulation.absent_ids) <= 4
 
 
 @pytest.mark.parametrize("member_count", [12, 24])

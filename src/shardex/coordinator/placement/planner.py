@@ -73,11 +73,13 @@ class Planner:
         """
         member_ids = collections.defaultdict(list)
         for member_id in sorted(each for each in state.records if each in state.failing_ids):
-            member_ids[state.records[member_id].cell, state.records[member_id].block].append(member_id)
+            if (record := state.records[member_id]).is_online:
+                member_ids[record.cell, record.block].append(member_id)
         counts = self._replaced_counts
         if member_ids.keys() - counts.keys():
-            counts = {**collections.Counter((each.cell, each.block) for each in state.records.values()), **counts}
-        self._replaced_counts = {key: max(counts[key], MIN_HOLDER_COUNT) for key in member_ids}
+            holders = (each for each in state.records.values() if each.is_online and each.is_admitted)
+            counts = {**collections.Counter((each.cell, each.block) for each in holders), **counts}
+        self._replaced_counts = {key: max(counts.get(key, 0), MIN_HOLDER_COUNT) for key in member_ids}
         return {member_id for key, ids in member_ids.items() for member_id in ids[: self._replaced_counts[key]]}
 
     def _update_demand(self, state: PlacementInput, now_s: float) -> list[ModelLoad]:
