@@ -19,4 +19,7 @@ reservations' deadlines move by its length. The rule is unchanged.
 **Result.** In six pauses, four of over 21 s, all requests that were sent during or after a pause completed, within 3 s of its end. Three
 that were running when the lease expired failed, as they must.
 
-**Test.** `tests/gateway/test_pauses.py` and `tests/api/test_pauses.py`.
+A model-run test of this fix found that a pause of over 10 s during a ledger write still gave the whole backlog 503, because the write had
+"failed for 10 s". That now takes a second failure.
+
+**Test.** `test_write_that_times_out_during_a_pause_refuses_no_request`, `tests/gateway/test_pauses.py` and `tests/api/test_pauses.py`.

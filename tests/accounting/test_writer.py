@@ -366,6 +366,22 @@ async def test_close_writes_the_queue_after_a_cancelled_commit_and_a_fence(coope
 
 
 @simulate
+async def test_write_that_times_out_during_a_pause_refuses_no_request(cooperative):
+    async def fail_after_pause(*_):
+        gateway.store.transact = transact
+        await asyncio.sleep(WRITE_FAILURE_TIMEOUT_S + 4)
+        has_failed.set()
+        raise UnavailableError("timeout")
+
+    (gateway,), has_failed = await start_gateways(cooperative, 1), asyncio.Event()
+    await gateway.commit_request([create_job("member")])
+    transact, gateway.store.transact = gateway.store.transact, fail_after_pause
+    await has_failed.wait()
+    assert gateway.writer.get_failure_duration_s() == 0
+    await gateway.commit_request([create_job("member")])
+
+
+@simulate
 async def test_requests_are_refused_while_the_store_accepts_no_write(cooperative):
     (gateway,) = await start_gateways(cooperative, 1)
     await gateway.commit_request([create_job("member")])

@@ -61,6 +61,7 @@ class LogAppender:
         self._rollback_revision = 0  # Of ROLLBACK_KEY, at the latest claim.
         self._write_error: UnavailableError | None = None  # Set while an append has failed for too long.
         self._started_at_s = 0.0  # Of the latest append.
+        self._failure_count = 0  # Of the latest append or claim.
         self._unfinished_append: _Append | None = None  # Remains set if its caller is cancelled.
         self._writer_id = writer_id
         self._head_key = layout.HEAD_PREFIX + writer_id
@@ -80,7 +81,7 @@ class LogAppender:
 
     async def claim_log(self) -> None:
         """Fence the previous incarnation, return its allowances and take over its open checks. Retry forever."""
-        started_at_s = get_monotonic_s()
+        started_at_s, self._failure_count = get_monotonic_s(), 0
         while True:
             try:
                 return await self._claim_log_once()
@@ -170,6 +171,7 @@ class LogAppender:
         A revision recurs only after a rollback, so once the conditions have failed, no delayed attempt can be applied.
         """
         self._started_at_s = get_monotonic_s()
+        self._failure_count = 0
         while True:
             try:
                 if revision := await self._store.transact(conditions, puts):
@@ -182,7 +184,8 @@ class LogAppender:
 
     async def _handle_failure(self, operation_name: str, error: UnavailableError) -> None:
         logger.warning("ledger %s will be retried: %s", operation_name, error)
-        if get_monotonic_s() >= self._started_at_s + WRITE_FAILURE_TIMEOUT_S:
+        self._failure_count += 1  # A first call that outlasts the timeout shows only a pause of this process.
+        if self._failure_count > 1 and get_monotonic_s() >= self._started_at_s + WRITE_FAILURE_TIMEOUT_S:
             self._write_error = error
         await asyncio.sleep(RETRY_DELAY_S)
 
