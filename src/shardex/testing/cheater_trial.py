@@ -55,6 +55,7 @@ class MemberOutcome(Struct):
     wrong_answer_count: int = 0  # Of the requests with a paid job on which it deviated. Set when the trial ends.
     # Its wrong answers that the ledger does not mark as tainted, less those that began after a dispute readmitted it.
     untainted_count: int = 0
+    readmitted_untainted_count: int = 0  # Those later ones. They cannot exceed `disputed_skip_count`.
     # If it was convicted: its wrong answers after the job in the evidence, and the time from that job to its last.
     late_wrong_count: int = 0
     exclusion_delay_s: float = 0.0
@@ -154,7 +155,10 @@ class _Trial:
             unexplained_count += not cheaters
             for member in cheaters:
                 member.wrong_answer_count += 1
-                member.untainted_count += not is_tainted and not self._follows_readmission(answer, member)
+                if self._follows_readmission(answer, member):
+                    member.readmitted_untainted_count += not is_tainted
+                else:
+                    member.untainted_count += not is_tainted
                 member.late_wrong_count += arrival.seed in late_seeds[member.member_id]
         return unexplained_count
 
@@ -265,7 +269,8 @@ def list_violations(result: TrialResult) -> list[str]:
             violations.append(f"an honest member is {member.state}: {member}")
         if has_lost_credit and member.state != "convicted":
             violations.append(f"a member lost credit without a conviction: {member}")
-        if member.has_failed_check and member.untainted_count:
+        exceeds_skips = member.readmitted_untainted_count > member.disputed_skip_count
+        if member.has_failed_check and (member.untainted_count or exceeds_skips):
             violations.append(f"a wrong answer of a {member.state} member is not tainted: {member}")
     return violations
 
