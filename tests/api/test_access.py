@@ -18,7 +18,7 @@ from shardex.gateway.api import access, large_bodies, ledger_routes
 from shardex.gateway.api.access import FairShare
 from shardex.gateway.api.shared_query import SharedQuery
 from shardex.gateway.auditing.epochs import Epochs
-from shardex.registry.access import compute_secret_digest
+from shardex.registry.access import add_api_key, compute_secret_digest
 from shardex.registry.records import Settings
 from tests.api.harness import API_KEYS, BLOCK, MEMBER_ID, MODEL_NAME
 from tests.support import wait_until
@@ -232,3 +232,10 @@ async def test_key_that_the_store_cannot_confirm_gets_only_the_models(registry, 
     with pytest.raises(ApiError, match=r"cannot confirm API keys.*503"):
         await client.post_json("/v1/completions", COMPLETION_BODY)
     assert (await client.get_json("/v1/models"))["data"]
+
+
+async def test_key_works_as_soon_as_it_is_created(gateway, registry):
+    await gateway.api.key_age.confirm_keys()
+    await add_api_key(registry, "sx-new", "alice")
+    async with ApiClient([gateway.url], "sx-new") as client:
+        assert (await client.get_json("/v1/balance"))["account_id"] == "alice"

@@ -1,6 +1,7 @@
 """Authentication, request bodies, and the limits that keep one account from exhausting a gateway."""
 
 import asyncio
+import contextlib
 import math
 import time
 from collections import Counter, defaultdict
@@ -11,6 +12,7 @@ from shardex.clock import get_monotonic_s
 from shardex.errors import InvalidInputError, OverloadedError, TooLargeError, UnauthorizedError, UnavailableError
 from shardex.gateway.api.errors import BodyTimeoutError, ForbiddenError
 from shardex.gateway.api.parameters import MAX_BODY_SIZE_BYTES
+from shardex.gateway.api.shared_query import SharedQuery
 from shardex.registry.access import find_api_key
 from shardex.registry.records import ApiKeyRecord
 from shardex.registry.registry import Registry
@@ -41,10 +43,18 @@ class KeyMirrorAge:
     def __init__(self, registry: Registry) -> None:
         self._registry = registry
         self._confirmed_at_s = -math.inf
+        self._shared_confirmation = SharedQuery(self.confirm_keys)
 
     @property
     def is_expired(self) -> bool:
         return get_monotonic_s() - self._confirmed_at_s > LEASE_DURATION_S
+
+    async def authenticate_new_key(self, request: web.Request) -> ApiKeyRecord:
+        """For a key that the mirror lacks, because it may have been created a moment ago."""
+        if "Authorization" in request.headers and not self.is_expired:
+            with contextlib.suppress(UnavailableError):
+                await self._shared_confirmation.get_result()
+        return authenticate_request(self._registry, request)
 
     async def confirm_keys(self) -> None:
         started_at_s = get_monotonic_s()

@@ -172,7 +172,7 @@ class Api:
                 caller = authenticate_request(self._node.registry, request)
             except UnauthorizedError:
                 await self.connections.pace_request(request)
-                raise
+                caller = await self.key_age.authenticate_new_key(request)
             connection = self.connections.begin_request(request)
             try:
                 # The models are also in /v1/status, which needs no key, and say why they are not servable.

@@ -1,0 +1,11 @@
+# A key got 401 just after it was created
+
+**Found by** a model-run test of members, in 2 of 3 immediate uses of `api-key claim`.
+
+**Cause.** The gateway's mirror follows a deletion by up to 0.2 s, and a missed write by 2 s.
+
+**Fix.** A request with an unknown key waits for a shared read of the keys, after the pacing of keyless requests.
+
+**Cost.** A 401 takes one store read. Unknown keys can keep a gateway reading for a tenth of the time.
+
+**Test.** `test_key_works_as_soon_as_it_is_created` in `tests/api/test_access.py`.
