@@ -258,6 +258,21 @@ def test_qwen_class_composes_characters(load_tokenizers):
     assert tokenizer.encode_text("cafe\u0301") == oracle.encode("cafe\u0301")
 
 
+@pytest.mark.parametrize("load_tokenizers", ["byte_level"], indirect=True)
+def test_qwen_class_resets_the_options_of_its_special_tokens(load_tokenizers):
+    declared = {"258": {"content": "<s>"}, "259": {"content": "</s>", "rstrip": True, "special": True}}
+    config = {"eos_token": "</s>", "added_tokens_decoder": declared}
+    tokenizer, oracle = load_tokenizers(config, config={"model_type": "qwen2"})
+    assert tokenizer.encode_text("</s> a") == oracle.encode("</s> a")
+
+
+@pytest.mark.parametrize("load_tokenizers", ["byte_fallback"], indirect=True)
+@pytest.mark.parametrize("bos_token", ["</s>", None])
+def test_code_llama_class_selects_the_first_token(load_tokenizers, bos_token):
+    tokenizer, oracle = load_tokenizers({"tokenizer_class": "CodeLlamaTokenizer", "bos_token": bos_token})
+    assert tokenizer.encode_text("a a") == oracle.encode("a a")
+
+
 @pytest.mark.parametrize("prompt", ["a a", "a</s> a"])
 def test_text_offsets_count_only_what_the_text_holds(load_tokenizers, prompt):
     tokenizer, _ = load_tokenizers({})

@@ -4,7 +4,7 @@ import json
 from collections.abc import Mapping
 from typing import Any
 
-from tokenizers import AddedToken, Tokenizer, decoders, normalizers, pre_tokenizers
+from tokenizers import AddedToken, Tokenizer, decoders, normalizers, pre_tokenizers, processors
 
 TEMPLATE_DIRECTORY_NAME = "additional_chat_templates"
 # A manifest's path is one component, so a file of that directory is published under this prefix.
@@ -91,6 +91,12 @@ class TokenizerConfig:
         for token in tokens:
             token.special |= token.content in self.template_variables.values()
         tokenizer.add_tokens(tokens)
+        if self._is_qwen:  # That class adds its special tokens again, with the default options.
+            tokenizer.add_tokens([AddedToken(token.content, special=True) for token in self._special_tokens])
+        if self._is_code_llama:  # That class always adds the first token, and no other.
+            first_texts = list(filter(None, [self.template_variables.get("bos_token")]))
+            special_tokens = [(text, tokenizer.token_to_id(text)) for text in first_texts]
+            tokenizer.post_processor = processors.TemplateProcessing([*first_texts, "$A"], None, special_tokens)
         tokenizer.encode_special_tokens = self._splits_special_tokens
 
     def _configure_spaces(self, tokenizer: Tokenizer) -> None:
