@@ -13,7 +13,7 @@ from shardex.audit.evidence import Evidence
 from shardex.audit.judge import estimate_check_memory_bytes
 from shardex.audit.probe import create_probe_input
 from shardex.chain.checks import GetBacklog, GetJudgeStatus, JudgeJobs, JudgeProbe
-from shardex.errors import OverloadedError
+from shardex.errors import OverloadedError, UnavailableError
 from shardex.gateway.auditing.judges import Judges
 from shardex.gateway.engine import Engine, OversizedRequestError
 from shardex.gateway.routing.directory import MemberState
@@ -121,6 +121,15 @@ async def test_check_goes_to_the_holder_with_enough_memory(model, blocks, start_
     plane = await start_replicas(*limits_bytes)
     assert not (await plane.judges.judge_job(model, create_evidence(model, blocks))).is_mismatch
     assert [each.queue.judged_count for each in plane.replicas] == [each > 1 for each in limits_bytes]
+
+
+async def test_lost_larger_holder_leaves_its_checks_to_the_other_and_refuses_new_ones(model, blocks, start_replicas):
+    plane = await start_replicas(1, 1 << 30)
+    plane.replicas[1].call = mock.AsyncMock(side_effect=UnavailableError("it is down"))
+    verdict = await asyncio.wait_for(plane.judges.judge_job(model, create_evidence(model, blocks)), 30)
+    assert not verdict.is_mismatch
+    with pytest.raises(UnavailableError, match="no replica with memory"):
+        plane.judges.status.find_oversized_check(model.manifest, 16)
 
 
 async def test_replica_below_a_block_refuses_probes_but_ends_open_checks(model, blocks, start_replicas):

@@ -5,6 +5,7 @@ from collections.abc import Mapping
 
 from shardex.audit.judge import estimate_check_memory_bytes
 from shardex.chain.checks import GetJudgeStatus
+from shardex.errors import UnavailableError
 from shardex.gateway.prober import ServiceProber
 from shardex.gateway.routing.directory import Directory
 from shardex.manifest.schema import VerifiedManifest
@@ -37,24 +38,34 @@ class ReplicaStatus:
     def filter_holders(
         self, holder_ids: list[str], manifest: VerifiedManifest, block_index: int, position_count: int
     ) -> list[str]:
-        """Return the holders that have memory for a check. If none has, return all, because no check may be dropped."""
+        """Return the holders that have memory for a check, or all if none of those answers: no check may be dropped."""
         if self._fits_everywhere(manifest, position_count):
             return holder_ids
         size_bytes = estimate_check_memory_bytes(manifest.content, block_index, position_count)
-        return [each for each in holder_ids if size_bytes <= self._get_limit_bytes(each)] or holder_ids
+        fitting_ids = self._list_fitting_ids(holder_ids, size_bytes)
+        return holder_ids if self._prober.unresponsive_ids.issuperset(fitting_ids) else fitting_ids
 
     def find_oversized_check(self, manifest: VerifiedManifest, position_count: int) -> tuple[int, int] | None:
-        """Return the index of a block whose check fits on none of its holders, and the bytes that it needs."""
+        """Return the index of a block whose check fits on none of its holders, and the bytes that it needs.
+
+        Raise UnavailableError if a check would have to run on a holder that is too small, for now.
+        """
         if self._fits_everywhere(manifest, position_count):
             return None
         for block_index, size_bytes in enumerate(_list_check_sizes_bytes(manifest, position_count)):
             holder_ids = list_holders(self._registry, manifest.manifest_id, block_index)
-            if holder_ids and all(size_bytes > self._get_limit_bytes(each) for each in holder_ids):
+            fitting_ids, unresponsive_ids = (
+                self._list_fitting_ids(holder_ids, size_bytes),
+                self._prober.unresponsive_ids,
+            )
+            if holder_ids and not fitting_ids:
                 return block_index, size_bytes
+            if unresponsive_ids.issuperset(fitting_ids) and not unresponsive_ids.issuperset(holder_ids):
+                raise UnavailableError(f"no replica with memory for this check of block_index={block_index} answers")
         return None
 
-    def _get_limit_bytes(self, replica_id: str) -> int:
-        return self._limits_bytes.get(replica_id, sys.maxsize)
+    def _list_fitting_ids(self, holder_ids: list[str], size_bytes: int) -> list[str]:
+        return [each for each in holder_ids if size_bytes <= self._limits_bytes.get(each, sys.maxsize)]
 
     def _fits_everywhere(self, manifest: VerifiedManifest, position_count: int) -> bool:
         if self._limits_bytes and position_count > self._fitting_counts.get(manifest.manifest_id, 0):
