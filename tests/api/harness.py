@@ -69,6 +69,7 @@ class ScriptedEngine:
         self.step_duration_s = 0.0
         self.writer = SimpleNamespace(get_failure_duration_s=lambda: 0.0)
         self.auditor = SimpleNamespace(replica_prober=SimpleNamespace(unresponsive_ids=set(), responses={}))
+        self.auditor.judges = SimpleNamespace(status=SimpleNamespace(can_check=lambda _: True))
         self._request_numbers = itertools.count()
 
     def is_servable(self, manifest_id: str) -> bool:

@@ -104,3 +104,10 @@ async def test_failure_of_an_abandoned_query_is_not_logged(caplog):
     del caller
     gc.collect()
     assert "never retrieved" not in caplog.text
+
+
+async def test_model_that_no_replica_has_memory_to_check_is_unavailable(gateway, client):
+    await client.post_json("/v1/completions", {"model": MODEL_NAME, "prompt": [5], "max_tokens": 1})
+    assert await is_servable(client)
+    gateway.engine.auditor.judges.status.can_check = lambda _: False
+    assert not await is_servable(client)

@@ -13,6 +13,7 @@ from shardex.audit.evidence import Evidence
 from shardex.audit.judge import estimate_check_memory_bytes
 from shardex.audit.probe import create_probe_input
 from shardex.chain.checks import GetBacklog, GetJudgeStatus, JudgeJobs, JudgeProbe
+from shardex.cluster.limits import compute_check_limits
 from shardex.errors import OverloadedError, UnavailableError
 from shardex.gateway.auditing.judges import Judges
 from shardex.gateway.engine import Engine, OversizedRequestError
@@ -137,3 +138,13 @@ async def test_replica_below_a_block_refuses_probes_but_ends_open_checks(model, 
     with pytest.raises(OverloadedError, match=r"max_memory_bytes leaves 1$"):
         await plane.replicas[0].call(JudgeProbe(model.manifest.manifest_id, BLOCK_INDEX, 1, evidence.output))
     assert not (await plane.judges.judge_job(model, evidence)).is_mismatch
+
+
+@pytest.mark.parametrize("limit_bytes", [1, 1 << 30])
+async def test_model_can_be_checked_only_if_one_position_fits(model, start_replicas, limit_bytes):
+    assert (await start_replicas(limit_bytes)).judges.status.can_check(model.manifest) == (limit_bytes > 1)
+
+
+def test_local_replica_limits_its_checks_by_the_environment_too(monkeypatch):
+    monkeypatch.setenv("SHARDEX_NODE_MAX_MEMORY_BYTES", "480MiB")
+    assert compute_check_limits({}) == {"max_check_memory_bytes": "480MiB"}

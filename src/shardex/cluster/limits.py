@@ -1,5 +1,6 @@
 """Divides one machine's memory and cores among the nodes of a local co-op."""
 
+import os
 from collections.abc import Mapping, Sequence
 from typing import Any
 
@@ -7,7 +8,7 @@ from shardex.chain.layout import ChainLayout
 from shardex.manifest.schema import Manifest
 from shardex.model.kernels.launch import count_useful_threads
 from shardex.model.packing import MIN_BLOCK_COUNT
-from shardex.node.config import DEFAULT_MAX_JOB_MEMORY_BYTES
+from shardex.node.config import DEFAULT_MAX_JOB_MEMORY_BYTES, ENVIRONMENT_PREFIX
 from shardex.node.resources import measure_core_count, measure_memory_bytes
 from shardex.trust.identity import Role
 
@@ -30,7 +31,8 @@ def compute_service_limits(role: Role, node_count: int) -> dict[str, Any]:
 
 def compute_check_limits(node_settings: Mapping[str, Any]) -> dict[str, Any]:
     """The nodes rarely use their shares at once, so one check may exceed a replica's, unless the user set a limit."""
-    return {"max_check_memory_bytes": node_settings.get("max_memory_bytes", measure_memory_bytes() * 3 // 4)}
+    default_bytes = os.environ.get(f"{ENVIRONMENT_PREFIX}MAX_MEMORY_BYTES", measure_memory_bytes() * 3 // 4)
+    return {"max_check_memory_bytes": node_settings.get("max_memory_bytes", default_bytes)}
 
 
 def compute_member_limits(

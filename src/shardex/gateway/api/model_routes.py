@@ -82,6 +82,8 @@ class ModelRoutes:
         engine, manifest_id = self._engine, manifest.manifest_id
         if not self._node.trust.has_lease or engine.writer.get_failure_duration_s():
             return True
+        if not engine.auditor.judges.status.can_check(manifest):
+            return True
         unresponsive_ids = engine.auditor.replica_prober.unresponsive_ids
         last_holder_ids = list_holders(self._node.registry, manifest_id, len(manifest.content.blocks) - 1)
         if self._tokenizers.has_default_penalty(manifest) and unresponsive_ids.issuperset(last_holder_ids):

@@ -64,6 +64,13 @@ class ReplicaStatus:
                 raise UnavailableError(f"no replica with memory for this check of block_index={block_index} answers")
         return None
 
+    def can_check(self, manifest: VerifiedManifest) -> bool:
+        """Return whether the smallest request is admitted."""
+        try:
+            return self.find_oversized_check(manifest, 1) is None
+        except UnavailableError:
+            return False
+
     def _list_fitting_ids(self, holder_ids: list[str], size_bytes: int) -> list[str]:
         return [each for each in holder_ids if size_bytes <= self._limits_bytes.get(each, sys.maxsize)]
 
