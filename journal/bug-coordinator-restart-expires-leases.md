@@ -42,4 +42,5 @@ bound on revocation. Handing the sockets to the new process would lose their TLS
 **Until it is fixed,** restart coordinators one at a time, as the operator guide says. A member refuses work only until its next lease; in every
 finished run, all regained one.
 
-**Tests.** `tests/coordinator/test_restart.py`, whose last is an expected failure.
+**Tests.** `tests/coordinator/test_restart.py`, with two expected failures. One is the original case, twelve handshakes at once: a member's second
+handshake can begin before its first one ends.

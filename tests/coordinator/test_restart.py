@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from shardex.clock import get_monotonic_s
 from shardex.node import link
 from tests.support import wait_until
 
@@ -38,9 +39,13 @@ class Restart:
         for index in range(2):
             await self.plane.start_coordinator(index)
 
+    def release_handshakes(self, count):
+        for _ in range(count):
+            self._handshake_slots.release()
+
     async def admit_handshake(self):
         total_count = sum(self.count_connections()) + 1
-        self._handshake_slots.release()
+        self.release_handshakes(1)
         await self.wait_for_connections(total_count)
 
 
@@ -64,6 +69,19 @@ async def test_one_handshake_per_member_reconnects_every_member(start_restart, m
     assert restart.count_connections() == [1] * MEMBER_COUNT
 
 
+@pytest.mark.xfail(
+    raises=AssertionError,
+    reason="coordinator-restart-expires-leases: one member's second handshake can precede another's first",
+)
+async def test_concurrent_handshakes_reconnect_every_member(start_restart):
+    """The handshakes that coordinators can complete within a lease are limited, here to one per member."""
+    restart = await start_restart(12, link.SECOND_CONNECTION_DELAY_S)
+    restart.release_handshakes(12)
+    deadline_s = get_monotonic_s() + 5
+    await wait_until(lambda: sum(restart.count_connections()) == 12 or get_monotonic_s() > deadline_s)
+    assert restart.count_connections() == [1] * 12
+
+
 async def test_second_connection_follows_after_its_delay(start_restart, monkeypatch):
     monkeypatch.setattr(link, "SELECTION_INTERVAL_S", 0.1)
     restart = await start_restart(1, second_connection_delay_s=0.2)
@@ -78,8 +96,7 @@ async def test_member_dials_its_second_coordinator_when_the_first_fails(start_re
     await restart.admit_handshake()
     (member,) = restart.members
     ((first_id, connection),) = member.link.pool.connections.items()
-    for _ in range(1000):
-        restart._handshake_slots.release()
+    restart.release_handshakes(1000)
     if is_paused:
         monkeypatch.setattr(link, "HEDGE_DELAY_S", 0.1)
         monkeypatch.setattr(connection, "call", lambda *_: asyncio.Event().wait())
