@@ -7,6 +7,9 @@ jobs, every request got 429 until that replica returned.
 
 **Fix.** If no holder with enough memory answers, an open check goes to any holder, and a new request of that size gets 503.
 
+A second model-run test stopped the model again with that holder paused during a check, and with it cut off from the coordinator alone. The
+smaller holders now follow whenever every larger one is silent or has failed a call.
+
 **Cost.** That check may exceed the smaller replica's `max_memory_bytes`.
 
-**Test.** `test_lost_larger_holder_leaves_its_checks_to_the_other_and_refuses_new_ones` in `tests/gateway/test_replica_status.py`. The script on real processes passes.
+**Test.** `test_lost_larger_holder_leaves_its_checks_to_the_other` in `tests/gateway/test_replica_status.py`. Each script on real processes passes.

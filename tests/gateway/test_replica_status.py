@@ -124,11 +124,26 @@ async def test_check_goes_to_the_holder_with_enough_memory(model, blocks, start_
     assert [each.queue.judged_count for each in plane.replicas] == [each > 1 for each in limits_bytes]
 
 
-async def test_lost_larger_holder_leaves_its_checks_to_the_other_and_refuses_new_ones(model, blocks, start_replicas):
+@pytest.mark.parametrize("fault", ["down", "paused", "no lease"])
+async def test_lost_larger_holder_leaves_its_checks_to_the_other(model, blocks, start_replicas, fault):
+    async def call_larger(request, *arguments):
+        if isinstance(request, JudgeJobs) and fault == "paused":
+            plane.judges.prober.unresponsive_ids = {"1"}
+            await asyncio.Event().wait()
+        if isinstance(request, JudgeJobs) or fault == "down":
+            raise UnavailableError(fault)
+        return await call(request, *arguments)
+
     plane = await start_replicas(1, 1 << 30)
-    plane.replicas[1].call = mock.AsyncMock(side_effect=UnavailableError("it is down"))
+    call, plane.replicas[1].call = plane.replicas[1].call, call_larger
     verdict = await asyncio.wait_for(plane.judges.judge_job(model, create_evidence(model, blocks)), 30)
     assert not verdict.is_mismatch
+
+
+async def test_request_that_only_a_lost_holder_could_check_is_unavailable(model, start_replicas):
+    plane = await start_replicas(1, 1 << 30)
+    plane.replicas[1].call = mock.AsyncMock(side_effect=UnavailableError("it is down"))
+    await wait_until(lambda: not plane.judges.status.can_check(model.manifest))
     with pytest.raises(UnavailableError, match="no replica with memory"):
         plane.judges.status.find_oversized_check(model.manifest, 16)
 

@@ -181,11 +181,15 @@ class Judges:
         for round_index in itertools.count():
             if self._trust.is_revoked(model.manifest):
                 break
+            holder_ids = list_holders(self._registry, manifest_id, block_index)
             replica_ids = self._list_judges(model, block_index, token_count)
             replica_ids.sort(key=lambda each: self._rank_replica(each, manifest_id))
-            for index, replica_id in enumerate(replica_ids):
+            # No check may be dropped, so a holder with too little memory follows the others once they have all failed.
+            have_failed = (self._failing_ids | self.prober.unresponsive_ids).issuperset(replica_ids)
+            smaller_ids = [each for each in holder_ids if have_failed and each not in replica_ids]
+            for index, replica_id in enumerate(replica_ids + smaller_ids):
                 scale = 2 ** min(round_index, _MAX_TIMEOUT_DOUBLING_COUNT)
-                is_avoided = functools.partial(self._is_avoided, replica_id, replica_ids)
+                is_avoided = functools.partial(self._is_avoided, replica_id, holder_ids)
                 due_at_s = get_monotonic_s() + scale * (timeout_s - MIN_VERDICT_TIMEOUT_S + MAX_VERDICT_DELAY_S)
                 is_slow = functools.partial(self._is_slow, manifest_id, due_at_s, replica_ids[index + 1 :])
                 result = await self._call_replica(

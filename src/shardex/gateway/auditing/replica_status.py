@@ -38,12 +38,11 @@ class ReplicaStatus:
     def filter_holders(
         self, holder_ids: list[str], manifest: VerifiedManifest, block_index: int, position_count: int
     ) -> list[str]:
-        """Return the holders that have memory for a check, or all if none of those answers: no check may be dropped."""
+        """Return the holders that have memory for a check, or all if none has."""
         if self._fits_everywhere(manifest, position_count):
             return holder_ids
         size_bytes = estimate_check_memory_bytes(manifest.content, block_index, position_count)
-        fitting_ids = self._list_fitting_ids(holder_ids, size_bytes)
-        return holder_ids if self._prober.unresponsive_ids.issuperset(fitting_ids) else fitting_ids
+        return self._list_fitting_ids(holder_ids, size_bytes) or holder_ids
 
     def find_oversized_check(self, manifest: VerifiedManifest, position_count: int) -> tuple[int, int] | None:
         """Return the index of a block whose check fits on none of its holders, and the bytes that it needs.
