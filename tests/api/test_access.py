@@ -20,6 +20,7 @@ from shardex.gateway.api.shared_query import SharedQuery
 from shardex.gateway.auditing.epochs import Epochs
 from shardex.registry.access import add_api_key, compute_secret_digest
 from shardex.registry.records import Settings
+from shardex.store.interface import ROLLBACK_KEY
 from tests.api.harness import API_KEYS, BLOCK, MEMBER_ID, MODEL_NAME
 from tests.support import wait_until
 
@@ -239,3 +240,14 @@ async def test_key_works_as_soon_as_it_is_created(gateway, registry):
     await add_api_key(registry, "sx-new", "alice")
     async with ApiClient([gateway.url], "sx-new") as client:
         assert (await client.get_json("/v1/balance"))["account_id"] == "alice"
+
+
+async def test_key_from_before_lost_writes_is_refused_without_a_coordinator(gateway, registry, client):
+    await client.post_json("/v1/completions", COMPLETION_BODY)
+    await registry.store.transact({}, {ROLLBACK_KEY: b"random"})  # As `reset-membership` leaves it.
+    await add_api_key(registry, "reissued", "alice")
+    await registry.refresh()
+    with pytest.raises(ApiError, match=r"lost writes.*HTTP 401"):
+        await client.post_json("/v1/completions", COMPLETION_BODY)
+    async with ApiClient([gateway.url], "reissued") as new_client:
+        await new_client.post_json("/v1/completions", COMPLETION_BODY)

@@ -36,6 +36,15 @@ def find_api_key(registry: Registry, api_key: str) -> ApiKeyRecord | None:
     return registry.api_keys.rows.get(compute_secret_digest(api_key))
 
 
+def is_api_key_uncertain(registry: Registry, api_key: str) -> bool:
+    """Return whether the store lost writes after those of the mirrored `api_key`. They may have deleted it."""
+    return _precedes_rollback(registry.api_keys, compute_secret_digest(api_key))
+
+
+def _precedes_rollback(table: Table[ExpiringRowT], digest: str) -> bool:
+    return table.revisions[digest] < table.rollback_revision
+
+
 async def list_account_ids(registry: Registry) -> set[str]:
     """Return the members, and the accounts that have an API key."""
     await registry.api_keys.refresh()  # The key may have been created a moment ago.
@@ -89,7 +98,7 @@ async def _expire_rows(table: Table[ExpiringRowT], is_uncertain: Callable[[Expir
         rows = {
             digest: replace(row, expires_at_s=expires_at_s)
             for digest, row in table.rows.items()
-            if table.revisions[digest] < table.rollback_revision and is_uncertain(row)
+            if _precedes_rollback(table, digest) and is_uncertain(row)
         }
         if await table.replace_rows(rows):
             return len(rows)

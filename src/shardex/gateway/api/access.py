@@ -13,7 +13,7 @@ from shardex.errors import InvalidInputError, OverloadedError, TooLargeError, Un
 from shardex.gateway.api.errors import BodyTimeoutError, ForbiddenError
 from shardex.gateway.api.parameters import MAX_BODY_SIZE_BYTES
 from shardex.gateway.api.shared_query import SharedQuery
-from shardex.registry.access import find_api_key
+from shardex.registry.access import find_api_key, is_api_key_uncertain
 from shardex.registry.records import ApiKeyRecord
 from shardex.registry.registry import Registry
 from shardex.trust.state import LEASE_DURATION_S
@@ -34,6 +34,8 @@ def authenticate_request(registry: Registry, request: web.Request) -> ApiKeyReco
         raise UnauthorizedError("the API key is unknown to this co-op")
     if caller.expires_at_s is not None and time.time() >= caller.expires_at_s:
         raise UnauthorizedError("the API key has expired")
+    if is_api_key_uncertain(registry, api_key.strip()):  # No coordinator may be running to expire it.
+        raise UnauthorizedError("the API key has expired, because the store lost writes")
     return caller
 
 
