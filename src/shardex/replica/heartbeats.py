@@ -23,6 +23,7 @@ class Heartbeats:
         self._revisions: collections.deque[int] = collections.deque(maxlen=MAX_MISSED_HEARTBEAT_COUNT + 1)
         self._due_at_s = 0.0
         self._start_revision = registry.holdings.revision
+        self._rollback_revision = registry.holdings.rollback_revision
 
     async def write_holdings(self, holdings: Holdings) -> None:
         """Write `holdings` if they have changed, or a heartbeat is due."""
@@ -31,16 +32,19 @@ class Heartbeats:
             await table.put(self._node_id, holdings)
             await table.refresh()
         if is_due:
+            self._discard_lost_revisions()
             self._revisions.append(table.revision)
             self._due_at_s = get_monotonic_s() + HEARTBEAT_INTERVAL_S
 
     def is_row_current(self, replica_id: str) -> bool:
         """Return whether a replica has written its row since this one started, and within about two intervals."""
+        self._discard_lost_revisions()
         min_revision = self._revisions[-3] if len(self._revisions) >= 3 else self._start_revision
         return self._registry.holdings.revisions.get(replica_id, 0) > min_revision
 
     def map_live_replicas(self) -> dict[str, str]:
         """Return the machine of each registered replica that has not missed MAX_MISSED_HEARTBEAT_COUNT heartbeats."""
+        self._discard_lost_revisions()
         registry = self._registry
         min_revision = self._revisions[0] if len(self._revisions) == self._revisions.maxlen else 0
         return {
@@ -49,3 +53,10 @@ class Heartbeats:
             if max(registry.services.revisions[replica_id], registry.holdings.revisions.get(replica_id, 0))
             >= min_revision
         }
+
+    def _discard_lost_revisions(self) -> None:
+        """Start again after the store lost writes, because its new revisions may be below the recorded ones."""
+        table = self._registry.holdings
+        if table.rollback_revision != self._rollback_revision:
+            self._rollback_revision, self._start_revision = table.rollback_revision, table.revision
+            self._revisions.clear()
