@@ -11,6 +11,7 @@ from shardex.accounting import layout
 from shardex.accounting.adoption import ADOPTION_TIMEOUT_S
 from shardex.accounting.operations import grant_credit
 from shardex.accounting.payer_index import PayerIndex
+from shardex.errors import UnavailableError
 from shardex.ledger.accounts import INTERIM_RECORD_TIMEOUT_S, SETTLEMENT_JOB_COUNT
 from shardex.ledger.batch import get_job_check_id
 from shardex.ledger.provisional import ORPHAN_TIMEOUT_S
@@ -240,3 +241,21 @@ async def test_open_check_of_a_reversed_job_has_no_credit_to_dispute(cooperative
     is_sent.set_result(False)
     await asyncio.sleep(1)
     assert gateway.writer.get_open_check(get_job_check_id(job)).job.credit == 0
+
+
+@simulate
+async def test_lookup_shows_no_charge_whose_reversal_is_in_an_unreadable_segment(cooperative):
+    gateway, _ = await start_gateways(cooperative)
+    is_sent = asyncio.get_running_loop().create_future()
+    record = RequestRecord(gateway.writer.create_request_id(), "requester", time.time(), [create_job("member", 100)])
+    await gateway.writer.commit(record, await gateway.writer.reserve("requester", 100), is_sent)
+    await asyncio.sleep(15)
+    earlier_paths = {path for host in cooperative.hosts.values() for path in host.directory.glob("*")}
+    assert any(record.request_id.encode() in path.read_bytes() for path in earlier_paths)
+    is_sent.set_result(False)
+    await asyncio.sleep(15)
+    assert await cooperative.get_balance() == GRANTED_CREDIT
+    for path in {path for host in cooperative.hosts.values() for path in host.directory.glob("*")} - earlier_paths:
+        path.unlink()
+    with pytest.raises(UnavailableError):
+        await cooperative.reader.get_request(record.request_id)

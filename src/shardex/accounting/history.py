@@ -68,7 +68,7 @@ class History:
         archive_error: UnavailableError | None = None
         if start_sequence < archived_sequence:
             try:
-                newest = await self._find_archived_request(state, query)
+                newest = await self._find_archived_request(state, query, start_sequence < head.last_reversal_sequence)
             except UnavailableError as error:
                 archive_error = error
 
@@ -90,7 +90,9 @@ class History:
             raise archive_error or NotFoundError(f"request_id={request_id.text} is unknown, still running or expired")
         return newest
 
-    async def _find_archived_request(self, state: layout.ArchiveState, query: RequestQuery) -> LoggedRequest | None:
+    async def _find_archived_request(
+        self, state: layout.ArchiveState, query: RequestQuery, has_later_reversal: bool
+    ) -> LoggedRequest | None:
         """Return the newest archived record. Raise UnavailableError if an unreadable segment may hold it."""
         archive_error: UnavailableError | None = None
         async for segment in self._iterate_segments(state, query):
@@ -99,8 +101,11 @@ class History:
             except UnavailableError as error:
                 archive_error = error
                 continue
-            if requests and (archive_error is None or not requests[-1].record.is_interim):
-                return requests[-1]
+            if requests:
+                record = requests[-1].record
+                may_be_replaced = record.is_interim or (record.is_provisional and has_later_reversal)
+                if archive_error is None or not may_be_replaced:
+                    return requests[-1]
         if archive_error is not None:
             raise archive_error
         return None
