@@ -148,6 +148,8 @@ async def test_failed_probe_delays_only_the_admission_to_its_manifest():
         service.request_admission(connection, [BlockId(manifest_id, 0)])
         await wait_until(lambda: not service._pending_blocks)
     assert (service.mismatch_count, service.admitted_count) == (1, 1)
+    assert "probe failed" in service.get_notice("member", [BlockId("bad", 0), BlockId("good", 0)])
+    assert not service.get_notice("member", [BlockId("good", 0)])
 
 
 async def test_deposed_placement_leader_cannot_write(plane, monkeypatch):

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import secrets
-from collections.abc import Set
+from collections.abc import Sequence, Set
 
 from msgspec.structs import replace
 
@@ -41,13 +41,13 @@ class AdmissionService:
     ) -> None:
         self.admitted_count = 0
         self.mismatch_count = 0
-        self.notices: dict[str, str] = {}  # Why a member's latest probe did not admit it.
         self._registry = registry
         self._writer = writer
         self._replicas = replicas
         self._unresponsive_ids = unresponsive_ids  # Of replicas.
         self._pending_blocks: dict[str, list[BlockId]] = {}
         self._next_probe_at_s: dict[tuple[str, str], float] = {}  # By member and manifest; either may be at fault.
+        self._notices: dict[tuple[str, str], str] = {}  # Likewise: why the latest probe did not admit the member.
         self._judgement_slots = asyncio.Semaphore(MAX_CONCURRENT_JUDGEMENT_COUNT)
 
     def request_admission(self, connection: Connection, blocks: list[BlockId]) -> None:
@@ -59,6 +59,10 @@ class AdmissionService:
         elif blocks:
             self._pending_blocks[member_id] = blocks
             start_task(self._admit_blocks(connection, blocks))
+
+    def get_notice(self, member_id: str, blocks: Sequence[BlockId]) -> str:
+        """Return why the member is not admitted to the first of `blocks` whose manifest's probe failed, if any."""
+        return next(filter(None, (self._notices.get((member_id, block.manifest_id)) for block in blocks)), "")
 
     async def _admit_blocks(self, connection: Connection, pending_blocks: list[BlockId]) -> None:
         member_id = connection.peer_id
@@ -74,7 +78,7 @@ class AdmissionService:
                         return
                     admitted_blocks.add(block)
                 except ShardexError as error:
-                    self.notices[member_id] = f"the admission probe is being retried: {error}"
+                    self._notices[member_id, block.manifest_id] = f"the admission probe is being retried: {error}"
                     await asyncio.sleep(delay_s)
                     delay_s = min(2 * delay_s, MAX_RETRY_DELAY_S)
         finally:
@@ -89,12 +93,13 @@ class AdmissionService:
         if verdict.is_mismatch:
             logger.warning("member %s failed the probe of %s: %s", member_id, block, verdict.reason)
             self.mismatch_count += 1
-            self.notices[member_id] = f"the admission probe failed ({verdict.reason}); run `shardex selftest`"
+            notice = f"the admission probe failed ({verdict.reason}); run `shardex selftest`"
+            self._notices[member_id, block.manifest_id] = notice
             self._next_probe_at_s[member_id, block.manifest_id] = get_monotonic_s() + MISMATCH_RETRY_DELAY_S
             return False
         await self._writer.submit_update(member_id, "admission", lambda row: _add_admitted_block(row, block)).wait()
         self.admitted_count += 1
-        self.notices.pop(member_id, None)
+        self._notices.pop((member_id, block.manifest_id), None)
         return True
 
     async def _judge_probe(self, request: JudgeProbe) -> Verdict:

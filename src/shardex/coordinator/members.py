@@ -123,12 +123,13 @@ class MemberService:
             if block in report.loaded_blocks and block not in record.admitted_blocks
         ]
         self._admission.request_admission(connection, unadmitted_blocks)
+        notice = self._admission.get_notice(member_id, record.assigned_blocks)
         return Assignment(
             record.block,
             record.screen_blocks,
             record.admitted_blocks,
             self._gateways_by_cell[record.cell],
-            self._admission.notices.get(member_id, "") if record.block else self._explain_idleness(report.capacity),
+            notice if record.block else self._explain_idleness(report.capacity),
             member_id in self._registry.suspensions.rows,
             self._describe_duplicate(connection),
         )
