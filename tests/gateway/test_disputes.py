@@ -9,6 +9,7 @@ from shardex.audit.verdict import Verdict
 from shardex.gateway.auditing import auditor
 from shardex.gateway.routing.directory import WITNESSED_JOB_COUNT
 from shardex.ledger import accounts
+from shardex.ledger.records import Outcome
 from shardex.registry.suspensions import MIN_WITNESS_DURATION_S, SUSPENSION_DURATION_S, lift_suspension
 from tests.gateway.audit_harness import simulate
 from tests.gateway.test_adopted_checks import get_excuse_counts
@@ -261,3 +262,46 @@ async def test_adopters_dispute_holds_nothing_of_a_charge_that_the_fenced_gatewa
     assert await harness.list_ids("disputes") == ["b", "c"]
     member = (await harness.cooperative.reader.list_members())["b"]
     assert (member.pending_credit, member.settled_credit) == (0, credit)
+
+
+async def delay_until_adopted(harness, gateway, method_name):
+    """Deliver the first store call on a suspension only after an adopter has passed the check."""
+    call_store, is_called, is_delivered = getattr(gateway.store, method_name), asyncio.Event(), asyncio.Event()
+
+    async def call_after_delay(*arguments):
+        if "suspensions/rows/b" in repr(arguments) and "is_prefix=True" not in repr(arguments):
+            is_called.set()
+            gateway.store.is_partitioned = True
+            await is_delivered.wait()
+        return await call_store(*arguments)
+
+    setattr(gateway.store, method_name, call_after_delay)
+    gateway.auditor.drop_checks = lambda: None  # The call outruns the cancellation of its check.
+    await harness.start_gateway("adopter")
+    harness.members[1].is_wrong = True
+    harness.withhold_edge(2)
+    await gateway.run_request("c")
+    await is_called.wait()
+    harness.members[1].is_wrong = False
+    for member in harness.members:
+        member.withheld_indices.clear()
+    await asyncio.sleep(ADOPTION_DELAY_S + 5)
+    assert harness.gateways["adopter"].auditor._checker.outcome_counts == {Outcome.PASSED: 1}
+    gateway.writer._appender._claim_log_once = asyncio.Event().wait
+    gateway.store.is_partitioned = False
+    is_delivered.set()
+    await asyncio.sleep(0.05)
+    gateway.kill()
+    type(gateway.auditor).drop_checks(gateway.auditor)
+
+
+@simulate
+async def test_late_write_of_a_fenced_gateway_suspends_nobody(harness, gateway):
+    await delay_until_adopted(harness, gateway, "transact")
+    assert await harness.list_unresolved_ids() == []
+
+
+@simulate
+async def test_fenced_gateway_starts_no_suspension(harness, gateway):
+    await delay_until_adopted(harness, gateway, "read")
+    assert await harness.list_unresolved_ids() == []

@@ -1,4 +1,5 @@
 import asyncio
+from unittest import mock
 
 import pytest
 
@@ -224,11 +225,11 @@ async def test_watched_mirror_is_not_newer_than_its_dependency(store):
 
 
 async def test_suspension_ends_in_a_mirror_only_after_its_conviction_arrives(sqlite_store):
-    registry = Registry(sqlite_store)
-    await set_suspension(registry, "member", "00/0", True)
+    registry, read_fence = Registry(sqlite_store), mock.AsyncMock(return_value={})
+    await set_suspension(registry, "member", "00/0", True, read_fence)
     await registry.refresh()
     await registry.convict("member", "reason", b"")
-    await set_suspension(registry, "member", "00/0", False)
+    await set_suspension(registry, "member", "00/0", False, read_fence)
     await registry.suspensions.refresh()
     assert not registry.suspensions.rows
     assert list(registry.convictions.rows) == ["member"]

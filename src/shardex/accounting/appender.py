@@ -143,11 +143,25 @@ class LogAppender:
         conditions |= {self._head_key: self.head_revision, ROLLBACK_KEY: self._rollback_revision}
         puts = {key: encode_value(update.value) for key, update in updates.items()}
         puts[self._head_key] = encode_value(head)
+        if batch.closed_writer_id is not None:
+            puts[layout.FENCE_KEY] = b""
         if not is_empty:
             batch_key = layout.get_batch_key(self._writer_id, sequence)
             puts[batch_key] = stamp_value(encode_value(batch), self._revision_offset)
         self._unfinished_append = _Append(batch, head, conditions, puts)
         return await self.finish_append()
+
+    async def read_fence_conditions(self) -> dict[str, int]:
+        """Return conditions that fail once any writer is fenced. Raise UnavailableError if this one already is.
+
+        The head's revision cannot be that condition, because each concurrent append changes it.
+        """
+        snapshot = await self._store.read(Selector(self._head_key), Selector(layout.FENCE_KEY))
+        entry = snapshot.entries.get(self._head_key)
+        head = decode_value(entry.value, layout.Head) if entry else None
+        if head is None or head.fenced_revision or head.incarnation_id != self.head.incarnation_id:
+            raise UnavailableError(f"ledger writer_id={self._writer_id} was fenced, and owns no checks")
+        return {layout.FENCE_KEY: layout.get_revision(snapshot, layout.FENCE_KEY)}
 
     async def finish_append(self) -> bool:
         """Complete the unfinished append, if there is one, and return whether it was written."""

@@ -14,6 +14,7 @@ from shardex.store.interface import Snapshot
 ValueT = TypeVar("ValueT")
 
 HEAD_PREFIX = "ledger/head/"  # + writer ID: Head. Never deleted, so a sequence is never reused.
+FENCE_KEY = "ledger/fence"  # Rewritten by every batch that closes a writer. Its value is empty.
 BATCH_PREFIX = "ledger/batch/"  # + writer ID and sequence: Batch, until it is archived.
 GRANTED_PREFIX = "ledger/granted/"  # + account ID: the sum of its grants and net transfers.
 WITHDRAWALS_PREFIX = "ledger/lane/"  # + account ID and partition index: the sum of the partition's withdrawals.

@@ -265,6 +265,10 @@ class LedgerWriter:
         entry = self._appender.open_checks.entries.get(check_id)
         return entry[1] if entry else None
 
+    async def read_fence_conditions(self) -> dict[str, int]:
+        """Return the conditions of a write that only the owner of this writer's checks may make."""
+        return await self._appender.read_fence_conditions()
+
     def count_checks(self, replica_check_count: int = 0, escalation_count: int = 0, screen_count: int = 0) -> None:
         self._check_counts.add_counts(CheckCounts(replica_check_count, escalation_count, screen_count))
 

@@ -1,6 +1,7 @@
 """Updates of members' suspensions, disputes and witness periods."""
 
 import time
+from collections.abc import Awaitable, Callable
 
 from msgspec.structs import replace
 
@@ -15,6 +16,9 @@ SUSPENSION_DURATION_S = 30.0
 MIN_WITNESS_DURATION_S = 600.0
 MAX_WITNESS_DURATION_S = 7 * 86400.0
 WITNESS_HALF_LIFE_S = 6 * 3600.0
+
+# Returns conditions that fail once the caller no longer owns its check. Its late write would undo the adopter's.
+FenceReader = Callable[[], Awaitable[dict[str, int]]]
 
 
 def create_check_key(ticket_id: bytes, block_index: int) -> str:
@@ -38,18 +42,22 @@ async def refresh_suspensions(registry: Registry) -> None:
     await registry.disputes.refresh()
 
 
-async def set_suspension(registry: Registry, member_id: str, check_key: str, is_suspended: bool) -> None:
+async def set_suspension(
+    registry: Registry, member_id: str, check_key: str, is_suspended: bool, read_fence: FenceReader
+) -> None:
     """Add `check_key` as a cause of the member's suspension, or remove it from its suspension and its dispute."""
-    await _set_suspension_cause(registry, member_id, check_key, is_suspended)
+    await _set_suspension_cause(registry, member_id, check_key, is_suspended, read_fence)
     while not is_suspended:
         row, revision = await registry.disputes.get_with_revision(member_id)
         if row is None or row.jobs.pop(check_key, None) is None:
             return
-        if await _write_row(registry.disputes, member_id, row if row.jobs else None, revision):
+        if await _write_row(registry.disputes, member_id, row if row.jobs else None, revision, read_fence):
             return
 
 
-async def readmit_member(registry: Registry, member_id: str, check_key: str, job: DisputedJob) -> None:
+async def readmit_member(
+    registry: Registry, member_id: str, check_key: str, job: DisputedJob, read_fence: FenceReader
+) -> None:
     """Replace the suspension or dispute that `check_key` causes, if any, with a dispute over `job`, written first."""
     while True:
         suspension, suspension_revision = await registry.suspensions.get_with_revision(member_id)
@@ -63,8 +71,8 @@ async def readmit_member(registry: Registry, member_id: str, check_key: str, job
             registry.suspensions.get_store_key(member_id): suspension_revision,
             registry.disputes.get_store_key(member_id): revision,
         }
-        if await registry.disputes.write({member_id: row}, (), conditions):
-            await _set_suspension_cause(registry, member_id, check_key, False)
+        if await registry.disputes.write({member_id: row}, (), conditions | await read_fence()):
+            await _set_suspension_cause(registry, member_id, check_key, False, read_fence)
             return
 
 
@@ -77,7 +85,9 @@ async def lift_suspension(registry: Registry, member_id: str) -> None:
     await registry.disputes.delete(member_id)
 
 
-async def _set_suspension_cause(registry: Registry, member_id: str, check_key: str, is_suspended: bool) -> None:
+async def _set_suspension_cause(
+    registry: Registry, member_id: str, check_key: str, is_suspended: bool, read_fence: FenceReader
+) -> None:
     """The row exists while it has a cause."""
     while True:
         row, revision = await registry.suspensions.get_with_revision(member_id)
@@ -85,13 +95,15 @@ async def _set_suspension_cause(registry: Registry, member_id: str, check_key: s
         if (check_key in row.check_keys) == is_suspended:
             return
         row = SuspensionRecord(row.suspended_at_s, row.check_keys ^ {check_key})
-        if await _write_row(registry.suspensions, member_id, row if row.check_keys else None, revision):
+        if await _write_row(registry.suspensions, member_id, row if row.check_keys else None, revision, read_fence):
             return
 
 
-async def _write_row(table: Table[RowT], key: str, row: RowT | None, expected_revision: int) -> bool:
+async def _write_row(
+    table: Table[RowT], key: str, row: RowT | None, expected_revision: int, read_fence: FenceReader
+) -> bool:
     puts, deletes = ({}, [key]) if row is None else ({key: row}, [])
-    return await table.write(puts, deletes, {table.get_store_key(key): expected_revision})
+    return await table.write(puts, deletes, {table.get_store_key(key): expected_revision} | await read_fence())
 
 
 def compute_witness_period(previous: WitnessRecord | None, now_s: float) -> WitnessRecord | None:

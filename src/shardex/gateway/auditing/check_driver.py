@@ -198,7 +198,14 @@ class CheckDriver:
         for index in block_indices:
             member_id = self._route.members[index].member_id
             logger.warning("check=%s sets is_suspended=%s for member_id=%s", self._check_key, is_suspended, member_id)
-            update = functools.partial(set_suspension, self._registry, member_id, self._check_key, is_suspended)
+            update = functools.partial(
+                set_suspension,
+                self._registry,
+                member_id,
+                self._check_key,
+                is_suspended,
+                self._checker.read_fence_conditions,
+            )
             await retry_until_available(update)
 
     def _schedule_readmission(self, block_indices: Set[int]) -> None:
@@ -211,7 +218,9 @@ class CheckDriver:
         member_id, stored_job = self._route.members[block_index].member_id, None
         while True:
             if (job := self._checker.create_disputed_job(self._job)) != stored_job:
-                update = functools.partial(readmit_member, self._registry, member_id, self._check_key, job)
+                update = functools.partial(
+                    readmit_member, self._registry, member_id, self._check_key, job, self._checker.read_fence_conditions
+                )
                 await retry_until_available(update)
                 stored_job = job
             await asyncio.sleep(_POLL_INTERVAL_S)
