@@ -7,6 +7,7 @@ from unittest import mock
 
 import aiohttp
 import pytest
+from msgspec.structs import replace
 
 from shardex.cluster.api_client import ApiClient, ApiError
 from shardex.errors import InsufficientCreditError, InvalidInputError, UnavailableError
@@ -53,6 +54,25 @@ async def test_request_is_served_by_cell_with_model(gateway, remote, client):
     assert [request.account_id for request in remote.engine.requests] == ["alice"] * 9
     assert not gateway.engine.requests
     assert (await client.get_json(f"/v1/models/{MODEL_NAME}"))["is_servable"]
+
+
+async def test_stream_is_retried_after_a_failed_connection(monkeypatch, gateway, remote, client):
+    forwarder = gateway.api._forwarder
+    (live,) = [each for each in gateway.node.registry.list_services(Role.GATEWAY) if each.api_url == remote.url]
+    with socket.socket() as closed:  # Bound but not listening, so it refuses connections.
+        closed.bind(("127.0.0.1", 0))
+        dead = replace(live, api_url=f"http://127.0.0.1:{closed.getsockname()[1]}")  # Its node port still answers.
+        monkeypatch.setattr(forwarder, "_list_targets", lambda _: [dead, live])
+        monkeypatch.setattr(TargetHealth, "check_health", lambda _: True)
+        monkeypatch.setattr("shardex.gateway.api.forwarding.random", mock.Mock(sample=lambda targets, _: targets))
+        post = mock.Mock(wraps=forwarder._session.post)
+        monkeypatch.setattr(forwarder, "_session", mock.Mock(wraps=forwarder._session, post=post))
+        events = [event async for event in client.stream_events(PATH, BODY)]
+    assert [call.args[0] for call in post.call_args_list if call.args[0].endswith(PATH)] == [
+        dead.api_url + PATH,
+        live.api_url + PATH,
+    ]
+    assert "shardex" in events[-1] and len(remote.engine.requests) == 1
 
 
 async def test_request_that_exceeds_the_members_of_its_cell_is_forwarded(gateway, remote, client):
