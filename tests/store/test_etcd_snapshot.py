@@ -57,7 +57,8 @@ async def make_follower_lag(cluster):
     return leader, follower, third
 
 
-async def test_lagging_follower_never_installs_a_damaged_leaders_database(cluster):
+@pytest.mark.parametrize("lost_disk_count", [1, 2])
+async def test_lagging_follower_never_installs_a_damaged_leaders_database(cluster, lost_disk_count):
     leader, follower, third = await make_follower_lag(cluster)
     guard, (process,) = psutil.Process(cluster.processes[follower].pid), cluster.get_etcd_processes(follower)
     inode = get_database_path(cluster, follower).stat().st_ino
@@ -73,9 +74,16 @@ async def test_lagging_follower_never_installs_a_damaged_leaders_database(cluste
     assert "too far behind" in cluster.read_log(follower) and "stopping etcd" not in cluster.read_log(third)
     with pytest.raises(UnavailableError):
         await read_value(cluster, timeout_s=1)
-    cluster.kill_nodes(leader)
-    damage_disk(cluster, leader, "empty")
-    cluster.start_nodes(leader)  # With that disk lost, the follower resumes, and may copy the third node's.
+    if lost_disk_count == 1:
+        cluster.kill_nodes(leader)
+        damage_disk(cluster, leader, "empty")
+        cluster.start_nodes(leader)  # With that disk lost, the follower resumes, and may copy the third node's.
+    else:
+        cluster.kill_nodes(0, 1, 2)
+        for index in (leader, follower):
+            damage_disk(cluster, index, "empty")
+        cluster.start_nodes(third, arguments=["--override-guard", "reset-membership"])
+        cluster.start_nodes(leader, follower)
     await assert_value_is_intact_everywhere(cluster)
 
 
