@@ -7,6 +7,9 @@ client got both, or only the first.
 
 **Fix.** Text up to the first `</think>` outside a call is content, and so is a reply that opens `<think>` and never closes it.
 
-**Cost.** If the prompt opened the reasoning and `max_tokens` ends it, a draft is still read as a call, with `finish_reason: "length"`.
+A model-run test of this fix still got a draft when the prompt had opened the reasoning and `max_tokens` ended it, so the end of the prompt counts too
+(`test_prompt_may_open_the_reasoning`).
+
+**Cost.** A model that never closes its reasoning makes no call.
 
 **Test.** `test_call_in_the_reasoning_is_content` in `tests/api/test_tool_calls.py`. The script on real processes passes.

@@ -20,10 +20,10 @@ TEMPLATE = "{{ tools }}{% for message in messages %}{% for call in message.tool_
 
 @pytest.fixture
 def install_template(monkeypatch, model_directory, gateway):
-    async def install(call_source):
+    async def install(call_source, suffix=""):
         native = Tokenizer.from_file(str(model_directory / "tokenizer.json"))
         native.add_special_tokens(["[TOOL_CALLS]"])
-        template = TEMPLATE.replace("CALL", call_source)
+        template = TEMPLATE.replace("CALL", call_source) + suffix
         files = {"tokenizer.json": native.to_str().encode(), "chat_template.jinja": template.encode()}
         tokenizer = await IsolatedTokenizer.load_files(files)
 
@@ -61,6 +61,17 @@ async def test_untagged_json_is_a_call_only_in_that_format(
     await client.post_json(PATH, BODY | {"tools": TOOLS})
     response = await client.post_json(PATH, BODY | {"tools": TOOLS} | fields)
     assert response["choices"][0]["finish_reason"] == expected_reason
+
+
+@pytest.mark.parametrize(
+    ("start_text", "fields", "is_call"),
+    [("<tool_call>", {}, False), ("</think><tool_call>", {}, True), ("", {"tool_choice": "required"}, True)],
+)
+async def test_prompt_may_open_the_reasoning(install_template, gateway, client, start_text, fields, is_call):
+    native = await install_template("<tool_call>{{ call.function | tojson }}", "{{ '<think>\\n' }}")
+    gateway.engine.scripts = [[*native.encode(start_text + '{"name": "add", "arguments": {}}').ids, 2]]
+    (choice,) = (await client.post_json(PATH, BODY | {"tools": TOOLS} | fields))["choices"]
+    assert bool(choice["message"].get("tool_calls")) == is_call
 
 
 async def test_calls_in_another_format_are_refused_unless_a_grammar_writes_them(install_template, gateway, client):

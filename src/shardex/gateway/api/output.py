@@ -16,6 +16,7 @@ from shardex.model.isolated_tokenizer import IsolatedTokenizer
 from shardex.model.tool_arguments import matches_schema
 
 MAX_PART_TOKEN_COUNT = 32  # Whose log probabilities are encoded in one iteration of the event loop.
+_PROMPT_SUFFIX_TOKEN_COUNT = 16  # Enough for a tag and its whitespace in byte tokens.
 
 
 class OutputBuffer:
@@ -40,8 +41,12 @@ class OutputBuffer:
         context_token_ids = () if isinstance(parameters, ChatParameters) else request.prompt_token_ids
         self._detokenizer = Detokenizer(tokenizer, parameters.get_stop_strings(), context_token_ids)
         tool_names = parameters.get_callable_tool_names()
-        requires_tag = tokenizer.has_tagged_tool_calls and not parameters.is_constrained  # A grammar writes no tag.
-        self._tool_call_parser = ToolCallParser(tool_names, requires_tag) if tool_names else None
+        self._tool_call_parser: ToolCallParser | None = None
+        if tool_names and parameters.is_constrained:  # A grammar writes neither a tag nor reasoning.
+            self._tool_call_parser = ToolCallParser(tool_names)
+        elif tool_names:
+            prompt_suffix = tokenizer.decode_tokens(request.prompt_token_ids[-_PROMPT_SUFFIX_TOKEN_COUNT:])
+            self._tool_call_parser = ToolCallParser(tool_names, tokenizer.has_tagged_tool_calls, prompt_suffix)
         self._special_texts = tokenizer.special_texts
         self._texts: list[str] = []  # One per token.
         self._last_text = ""  # From `end_output`, as is the next.

@@ -38,7 +38,8 @@ class _Call(msgspec.Struct):
 class ToolCallParser:
     """Withholds text from where a call may begin. If that text is not valid calls, it is content after all."""
 
-    def __init__(self, tool_names: Collection[str], requires_tag: bool = False) -> None:
+    def __init__(self, tool_names: Collection[str], requires_tag: bool = False, prompt_suffix: str = "") -> None:
+        self._starts_in_reasoning = prompt_suffix.rstrip().endswith(_REASONING_START_TAG)
         self._requires_tag = requires_tag
         self._tool_names = tool_names
         self._withheld_text = ""
@@ -79,7 +80,7 @@ class ToolCallParser:
                 index = text.index(_REASONING_END_TAG) + len(_REASONING_END_TAG)
                 calls, later_content = self._parse_withheld_text(index)
                 later_content = text[:index] + later_content
-            elif released_text.lstrip().startswith(_REASONING_START_TAG):
+            elif self._starts_in_reasoning or released_text.lstrip().startswith(_REASONING_START_TAG):
                 calls = []
         if not calls:
             return self.unparsed_text, []
