@@ -6,6 +6,8 @@
 
 **Fix.** A request with an unknown key waits for a shared read of the keys, after the pacing of keyless requests.
 
-**Cost.** A 401 takes one store read. Unknown keys can keep a gateway reading for a tenth of the time.
+The first fix skipped that read after a long pause of the gateway, which a model-run test found.
+
+**Cost.** A 401 takes one store read, or 3 s without the store. Unknown keys can keep a gateway reading for a tenth of the time.
 
 **Test.** `test_key_works_as_soon_as_it_is_created` in `tests/api/test_access.py`.

@@ -235,8 +235,10 @@ async def test_key_that_the_store_cannot_confirm_gets_only_the_models(registry, 
     assert (await client.get_json("/v1/models"))["data"]
 
 
-async def test_key_works_as_soon_as_it_is_created(gateway, registry):
-    await gateway.api.key_age.confirm_keys()
+@pytest.mark.parametrize("is_mirror_expired", [False, True])
+async def test_key_works_as_soon_as_it_is_created(gateway, registry, is_mirror_expired):
+    if not is_mirror_expired:
+        await gateway.api.key_age.confirm_keys()
     await add_api_key(registry, "sx-new", "alice")
     async with ApiClient([gateway.url], "sx-new") as client:
         assert (await client.get_json("/v1/balance"))["account_id"] == "alice"

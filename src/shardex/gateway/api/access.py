@@ -53,7 +53,7 @@ class KeyMirrorAge:
 
     async def authenticate_new_key(self, request: web.Request) -> ApiKeyRecord:
         """For a key that the mirror lacks, because it may have been created a moment ago."""
-        if "Authorization" in request.headers and not self.is_expired:
+        if "Authorization" in request.headers:
             with contextlib.suppress(UnavailableError):
                 await self._shared_confirmation.get_result()
         return authenticate_request(self._registry, request)
