@@ -8,7 +8,8 @@ jobs, every request got 429 until that replica returned.
 **Fix.** If no holder with enough memory answers, an open check goes to any holder, and a new request of that size gets 503.
 
 A second model-run test stopped the model again with that holder paused during a check, and with it cut off from the coordinator alone. The
-smaller holders now follow whenever every larger one is silent or has failed a call.
+smaller holders now follow whenever every larger one is silent or has failed a call. A third test showed that new long requests were still
+admitted while the larger holder had no lease, so such a replica now reports no status.
 
 **Cost.** That check may exceed the smaller replica's `max_memory_bytes`.
 

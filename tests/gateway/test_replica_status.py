@@ -53,7 +53,9 @@ async def start_replicas(model, blocks, monkeypatch):
             JudgeJobs: judge.answer_jobs,
             JudgeProbe: judge.answer_probe,
         }
-        return SimpleNamespace(call=lambda request, *_: handlers[type(request)](None, request), queue=queue)
+        return SimpleNamespace(
+            call=lambda request, *_: handlers[type(request)](None, request), queue=queue, node=judge._node
+        )
 
     async def start(*limits_bytes):
         replicas = {str(index): start_replica(each) for index, each in enumerate(limits_bytes)}
@@ -140,9 +142,13 @@ async def test_lost_larger_holder_leaves_its_checks_to_the_other(model, blocks, 
     assert not verdict.is_mismatch
 
 
-async def test_request_that_only_a_lost_holder_could_check_is_unavailable(model, start_replicas):
+@pytest.mark.parametrize("is_down", [False, True])
+async def test_request_that_only_a_lost_holder_could_check_is_unavailable(model, start_replicas, is_down):
     plane = await start_replicas(1, 1 << 30)
-    plane.replicas[1].call = mock.AsyncMock(side_effect=UnavailableError("it is down"))
+    if is_down:
+        plane.replicas[1].call = mock.AsyncMock(side_effect=UnavailableError("it is down"))
+    else:
+        plane.replicas[1].node.trust.has_lease = False
     await wait_until(lambda: not plane.judges.status.can_check(model.manifest))
     with pytest.raises(UnavailableError, match="no replica with memory"):
         plane.judges.status.find_oversized_check(model.manifest, 16)

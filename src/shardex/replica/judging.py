@@ -18,7 +18,7 @@ from shardex.chain.checks import (
     ReplayBlock,
 )
 from shardex.chain.layout import BlockKey
-from shardex.errors import InvalidInputError, OverloadedError, TooLargeError, UnauthorizedError
+from shardex.errors import InvalidInputError, LeaseExpiredError, OverloadedError, TooLargeError, UnauthorizedError
 from shardex.ledger.receipt import compute_digest, verify_receipt
 from shardex.manifest.schema import VerifiedManifest
 from shardex.model.job import JobInput
@@ -88,6 +88,8 @@ class Judge:
         return self._queue.measure_backlogs_s()
 
     async def answer_status(self, connection: Connection, request: GetJudgeStatus) -> JudgeStatus:
+        if not self._node.trust.has_lease:  # Otherwise gateways would admit requests that only this replica can check.
+            raise LeaseExpiredError("this replica has no trust lease, and judges nothing")
         suspect_ids = frozenset(each for key, each in self._member_ids.items() if key in self._suspected_job_ids)
         return JudgeStatus(self._node.config.get_check_memory_limit_bytes(), suspect_ids)
 
