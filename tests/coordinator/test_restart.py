@@ -77,6 +77,7 @@ async def test_concurrent_handshakes_reconnect_every_member(start_restart):
     """The handshakes that coordinators can complete within a lease are limited, here to one per member."""
     restart = await start_restart(12, link.SECOND_CONNECTION_DELAY_S)
     restart.release_handshakes(12)
+    await wait_until(lambda: sum(restart.count_connections()) >= 6)  # TimeoutError is no expected failure.
     deadline_s = get_monotonic_s() + 5
     await wait_until(lambda: sum(restart.count_connections()) == 12 or get_monotonic_s() > deadline_s)
     assert restart.count_connections() == [1] * 12
