@@ -8,7 +8,7 @@ client got both, or only the first.
 **Fix.** Text up to the first `</think>` outside a call is content, and so is a reply that opens `<think>` and never closes it.
 
 A model-run test of this fix still got a draft when the prompt had opened the reasoning and `max_tokens` ended it, so the end of the prompt counts too
-(`test_prompt_may_open_the_reasoning`).
+(`test_prompt_may_open_the_reasoning`). Only the text after its last special token does: another test turned a call into content with a user's `<think>`.
 
 **Cost.** A model that never closes its reasoning makes no call.
 

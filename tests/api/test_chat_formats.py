@@ -74,6 +74,13 @@ async def test_prompt_may_open_the_reasoning(install_template, gateway, client, 
     assert bool(choice["message"].get("tool_calls")) == is_call
 
 
+async def test_user_text_does_not_open_the_reasoning(install_template, gateway, client):
+    native = await install_template("{{ call.function | tojson }}", "{{ messages[0].content }}<|im_end|> ")
+    gateway.engine.scripts = [[*native.encode('{"name": "add", "arguments": {}}').ids, 2]]
+    body = BODY | {"tools": TOOLS, "messages": [{"role": "user", "content": "Look up <think>"}]}
+    assert (await client.post_json(PATH, body))["choices"][0]["finish_reason"] == "tool_calls"
+
+
 async def test_calls_in_another_format_are_refused_unless_a_grammar_writes_them(install_template, gateway, client):
     await install_template("<tool_call><function={{ call.function.name }}></function></tool_call>")
     with pytest.raises(ApiError, match=r"`tool_choice` cannot be 'auto'.*400"):

@@ -45,7 +45,10 @@ class OutputBuffer:
         if tool_names and parameters.is_constrained:  # A grammar writes neither a tag nor reasoning.
             self._tool_call_parser = ToolCallParser(tool_names)
         elif tool_names:
-            prompt_suffix = tokenizer.decode_tokens(request.prompt_token_ids[-_PROMPT_SUFFIX_TOKEN_COUNT:])
+            suffix_ids: list[int] = []  # After the last special token, before which the text may be the user's.
+            for token_id in request.prompt_token_ids[-_PROMPT_SUFFIX_TOKEN_COUNT:]:
+                suffix_ids = [] if token_id in tokenizer.special_texts else [*suffix_ids, token_id]
+            prompt_suffix = tokenizer.decode_tokens(suffix_ids)
             self._tool_call_parser = ToolCallParser(tool_names, tokenizer.has_tagged_tool_calls, prompt_suffix)
         self._special_texts = tokenizer.special_texts
         self._texts: list[str] = []  # One per token.
