@@ -18,4 +18,5 @@ MiB.
 
 **Test.** `test_chain_answers_as_transformers_and_passes_the_judge` and `test_model_whose_states_no_range_admits_is_refused` in
 `tests/model/test_input_range.py`, and two tests of the errors in `tests/gateway/test_attempt.py`; all fail without the fix. On real
-processes, the finder's model now answers 5 of 5 requests.
+processes, the finder's model now answers 5 of 5 requests. `test_range_admits_the_states_that_one_rare_token_causes` is the
+remainder's expected failure.

@@ -24,6 +24,7 @@ It costs a report every 0.5 s instead of every 5 s for an idle stream, 1.5 s mor
 
 **Remainder.** If that connection fails for good, or the serving gateway [crashes](bug-gateway-crash-mid-stream.md), what is relayed in the next 2 s is unpaid.
 Sending and reporting are two writes, and the failure can fall between them.
+`test_every_relayed_token_is_paid_if_the_connection_for_reports_is_lost` is its expected failure.
 
 **Tests.** `test_forwarder_relays_no_token_after_the_serving_gateway_stops` and `test_forwarder_drops_its_queued_tokens_after_its_lease` in
 `tests/api/test_billing.py`. On real processes, the client received and paid for 217 tokens.

@@ -13,6 +13,7 @@ import pytest
 
 from shardex.accounting.service import create_reader
 from shardex.chain.ticket import Ticket
+from shardex.clock import get_monotonic_s
 from shardex.cluster.api_client import ApiClient
 from shardex.errors import InsufficientCreditError, InvalidInputError, LeaseExpiredError, RevokedError, UnavailableError
 from shardex.gateway.api import delivery_reports, server
@@ -355,6 +356,19 @@ async def test_conviction_during_a_short_commit_reverses_no_charge(monkeypatch, 
     assert [job.credit for record in exchange.final_records for job in record.jobs] == [5]
 
 
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="conviction-during-commit: only a commit of 2 s or more repeats the test"
+)
+async def test_answer_is_not_sent_after_a_conviction_during_a_short_commit(monkeypatch, exchange, registry):
+    monkeypatch.setattr("shardex.gateway.running.generation.get_monotonic_s", mock.Mock(return_value=get_monotonic_s()))
+    attempt, member = await exchange.send_request(max_tokens=5), mock.Mock(is_convicted=False)
+    attempt.members.append(member)
+    async with stall_commit(exchange, registry.store, attempt):
+        member.is_convicted = True
+        exchange.engine.writer.reserve = mock.AsyncMock(side_effect=InsufficientCreditError("no credit for a repeat"))
+    assert (await exchange.read_response()).startswith(b"HTTP/1.0 503")
+
+
 async def test_tool_call_with_token_ids_does_not_wait_for_its_record(monkeypatch, exchange):
     """A conviction during that wait would otherwise precede the call."""
     texts = ["Yes.", '<tool_call>{"name": "add",', ' "arguments": {}}', "</tool_call>"]
@@ -455,6 +469,25 @@ async def test_forwarded_tokens_that_are_never_reported_cost_nothing(monkeypatch
     delivery.expire_callbacks()
     assert await exchange.wait_for_paid_count() == 1
     assert b"has stopped reporting" in await exchange.read_response()
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="stopped-gateway-leaves-forwarded-tokens-unpaid: a token is relayed before it is reported",
+)
+@pytest.mark.parametrize("is_forwarded", [True])
+async def test_every_relayed_token_is_paid_if_the_connection_for_reports_is_lost(monkeypatch, exchange):
+    attempt, remote_delivery = await start_reported_stream(exchange)
+    reporter = exchange.forwarder.api._forwarder._reporter
+    (delivery,) = reporter._open_deliveries
+    monkeypatch.setattr(type(delivery), "is_paused", lambda _: False)  # As in the first 2 s without a connection.
+    monkeypatch.setattr(reporter, "_gateways", mock.Mock(connections={}))
+    sent_size_bytes = delivery.sent_size_bytes
+    attempt.emit_tokens(5)
+    await wait_until(lambda: len(remote_delivery.callbacks) == 5 and delivery.sent_size_bytes > sent_size_bytes)
+    remote_delivery.expire_callbacks()
+    assert count_tokens(await exchange.read_response()) == await exchange.wait_for_paid_count()
 
 
 @pytest.mark.parametrize("is_forwarded", [True])

@@ -75,6 +75,25 @@ def test_chain_answers_as_transformers_and_passes_the_judge(tmp_path, model_type
     assert member.layout.view_output_tokens(payload)[:, 0].tolist() == expected_ids
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="large-activations-of-other-families: the sample omits this token",
+)
+def test_range_admits_the_states_that_one_rare_token_causes(tmp_path):
+    token_id = 2
+
+    def amplify_one_token(model):
+        embeddings = model.model.embed_tokens.weight.data
+        embeddings[:, 5], embeddings[token_id, 5] = 0, 1
+        model.model.layers[0].self_attn.v_proj.weight.data[:, 5] *= 1e6
+
+    write_model(tmp_path, "llama", amplify_one_token)
+    manifest = pack_manifest(tmp_path).content
+    job = JobInput(np.array([token_id], "<u4").tobytes(), 1, Sampling())
+    assert is_admissible(manifest, 1, *load_block(tmp_path, manifest, 0).replay([job]))
+
+
 @pytest.mark.parametrize("factor", [1e12, 1e38])
 def test_model_whose_states_no_range_admits_is_refused(tmp_path, factor):
     write_model(tmp_path, "llama", lambda model: scale_mlp_output(model, factor))
