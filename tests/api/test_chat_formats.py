@@ -20,9 +20,9 @@ TEMPLATE = "{{ tools }}{% for message in messages %}{% for call in message.tool_
 
 @pytest.fixture
 def install_template(monkeypatch, model_directory, gateway):
-    async def install(call_source, suffix=""):
+    async def install(call_source, suffix="", special_texts=()):
         native = Tokenizer.from_file(str(model_directory / "tokenizer.json"))
-        native.add_special_tokens(["[TOOL_CALLS]"])
+        native.add_special_tokens(["[TOOL_CALLS]", *special_texts])
         template = TEMPLATE.replace("CALL", call_source) + suffix
         files = {"tokenizer.json": native.to_str().encode(), "chat_template.jinja": template.encode()}
         tokenizer = await IsolatedTokenizer.load_files(files)
@@ -72,6 +72,34 @@ async def test_prompt_may_open_the_reasoning(install_template, gateway, client, 
     gateway.engine.scripts = [[*native.encode(start_text + '{"name": "add", "arguments": {}}').ids, 2]]
     (choice,) = (await client.post_json(PATH, BODY | {"tools": TOOLS} | fields))["choices"]
     assert bool(choice["message"].get("tool_calls")) == is_call
+
+
+@pytest.mark.parametrize("tag", ["<tool_call>", "[TOOL_CALLS]"])
+@pytest.mark.parametrize("special_texts", [(), ("<think>", "</think>")])
+@pytest.mark.parametrize(
+    ("prompt_suffix", "reply", "expected_values"),
+    [
+        ("", "<think>Perhaps CALL1? No.</think>CALL2", [2]),
+        ("", "<think>CALL1</think>Done.", []),
+        ("", "<think>No draft.</think>CALL1CALL2", [1, 2]),
+        ("", "\n<think>CALL1", []),
+        ("", "I write <think> first. CALL1", [1]),
+        ("<think>", "CALL1", []),
+        ("<think>", "CALL1</think>CALL2", [2]),
+        ("<think></think>", "CALL1", [1]),
+    ],
+)
+async def test_reasoning_tags_may_be_special_tokens(
+    monkeypatch, install_template, gateway, client, tag, special_texts, prompt_suffix, reply, expected_values
+):
+    monkeypatch.setattr("shardex.gateway.api.completions.check_token_ids", mock.Mock())  # The model lacks these IDs.
+    native = await install_template(tag + "{{ call.function | tojson }}", prompt_suffix, special_texts)
+    for value in (1, 2):
+        reply = reply.replace(f"CALL{value}", tag + json.dumps({"name": "add", "arguments": {"x": value}}))
+    gateway.engine.scripts = [[*native.encode(reply).ids, 2]]
+    (choice,) = (await client.post_json(PATH, BODY | {"tools": TOOLS, "max_tokens": 200}))["choices"]
+    calls = choice["message"].get("tool_calls") or []
+    assert [json.loads(call["function"]["arguments"])["x"] for call in calls] == expected_values
 
 
 async def test_user_text_does_not_open_the_reasoning(install_template, gateway, client):

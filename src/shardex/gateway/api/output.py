@@ -8,7 +8,7 @@ from shardex.errors import InvalidInputError
 from shardex.gateway.api.logprobs import LogprobEncoder
 from shardex.gateway.api.parameters import ChatParameters, Parameters
 from shardex.gateway.api.responses import ResponseEncoder
-from shardex.gateway.api.tool_calls import START_TAGS, ToolCallParser
+from shardex.gateway.api.tool_calls import ToolCallParser
 from shardex.gateway.request import GenerationRequest
 from shardex.ledger.records import RequestRecord
 from shardex.model.detokenizer import Detokenizer
@@ -45,10 +45,10 @@ class OutputBuffer:
         if tool_names and parameters.is_constrained:  # A grammar writes neither a tag nor reasoning.
             self._tool_call_parser = ToolCallParser(tool_names)
         elif tool_names:
-            suffix_ids: list[int] = []  # After the last special token, before which the text may be the user's.
+            suffix_ids: list[int] = []  # From the last special token, before which the text may be the user's.
             for token_id in request.prompt_token_ids[-_PROMPT_SUFFIX_TOKEN_COUNT:]:
-                suffix_ids = [] if token_id in tokenizer.special_texts else [*suffix_ids, token_id]
-            prompt_suffix = tokenizer.decode_tokens(suffix_ids)
+                suffix_ids = [token_id] if token_id in tokenizer.special_texts else [*suffix_ids, token_id]
+            prompt_suffix = tokenizer.special_texts.get(suffix_ids[0], "") + tokenizer.decode_tokens(suffix_ids)
             self._tool_call_parser = ToolCallParser(tool_names, tokenizer.has_tagged_tool_calls, prompt_suffix)
         self._special_texts = tokenizer.special_texts
         self._texts: list[str] = []  # One per token.
@@ -78,8 +78,8 @@ class OutputBuffer:
             self.error = error
             return False
         self._texts.append(self._tool_call_parser.filter_text(text) if self._tool_call_parser else text)
-        if self._tool_call_parser and self._special_texts.get(token_id) in START_TAGS:
-            self._tool_call_parser.begin_call(len(self._detokenizer.withheld_text))
+        if self._tool_call_parser and (special_text := self._special_texts.get(token_id)):
+            self._tool_call_parser.add_special_token(special_text, len(self._detokenizer.withheld_text))
         self.token_ids.append(token_id)
         return not (self._has_stop_token or self._detokenizer.is_stopped)
 

@@ -45,6 +45,7 @@ class ToolCallParser:
         self._withheld_text = ""
         self._contents: list[str] = []  # The non-empty results of `filter_text`.
         self._hidden_tag_indexes: list[int] = []  # In `_withheld_text`.
+        self._hidden_reasoning_end_index: int | None = None  # Likewise.
         self.is_in_call = False
         self.unparsed_text = ""  # After `finish_reply`: the remaining content if the calls are not accepted.
 
@@ -52,6 +53,15 @@ class ToolCallParser:
         """Report one of START_TAGS that is a special token, after `pending_length` more characters of the text."""
         self.is_in_call = True
         self._hidden_tag_indexes.append(len(self._withheld_text) + pending_length)
+
+    def add_special_token(self, text: str, pending_length: int) -> None:
+        """Report a special token, which the reply's text omits, after `pending_length` more characters of that text."""
+        if text in START_TAGS:
+            self.begin_call(pending_length)
+        elif text == _REASONING_START_TAG:
+            self._starts_in_reasoning |= not (self._contents or self._withheld_text.strip())
+        elif text == _REASONING_END_TAG and self._hidden_reasoning_end_index is None:
+            self._hidden_reasoning_end_index = len(self._withheld_text) + pending_length if self.is_in_call else 0
 
     def filter_text(self, new_text: str) -> str:
         """Return the text that is certainly content."""
@@ -76,8 +86,10 @@ class ToolCallParser:
         calls, later_content = self._parse_withheld_text(0)
         released_text = "".join(self._contents)
         if _REASONING_END_TAG not in released_text:  # A call before that tag is only a draft.
-            if _REASONING_END_TAG in later_content:  # The prompt may hold the start tag.
+            index = self._hidden_reasoning_end_index
+            if index is None and _REASONING_END_TAG in later_content:  # The prompt may hold the start tag.
                 index = text.index(_REASONING_END_TAG) + len(_REASONING_END_TAG)
+            if index is not None:
                 calls, later_content = self._parse_withheld_text(index)
                 later_content = text[:index] + later_content
             elif self._starts_in_reasoning or released_text.lstrip().startswith(_REASONING_START_TAG):
