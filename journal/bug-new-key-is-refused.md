@@ -8,6 +8,6 @@
 
 The first fix skipped that read after a long pause of the gateway, which a model-run test found.
 
-**Cost.** A 401 takes one store read, or 3 s without the store. Unknown keys can keep a gateway reading for a tenth of the time.
+**Cost.** A 401 takes one store read. Without the store, the answer is [503](bug-new-key-refused-without-store.md) after 3 s. Unknown keys can keep a gateway reading for a tenth of the time.
 
 **Test.** `test_key_works_as_soon_as_it_is_created` in `tests/api/test_access.py`.

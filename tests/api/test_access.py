@@ -235,6 +235,14 @@ async def test_key_that_the_store_cannot_confirm_gets_only_the_models(registry, 
     assert (await client.get_json("/v1/models"))["data"]
 
 
+async def test_new_key_is_not_called_unknown_without_the_store(gateway, registry, monkeypatch):
+    await add_api_key(registry, "sx-new", "alice")
+    monkeypatch.setattr(registry.api_keys, "refresh", mock.AsyncMock(side_effect=UnavailableError("no quorum")))
+    async with ApiClient([gateway.url], "sx-new") as client:
+        with pytest.raises(ApiError, match=r"cannot confirm API keys.*503"):
+            await client.get_json("/v1/balance")
+
+
 @pytest.mark.parametrize("is_mirror_expired", [False, True])
 async def test_key_works_as_soon_as_it_is_created(gateway, registry, is_mirror_expired):
     if not is_mirror_expired:

@@ -1,7 +1,6 @@
 """Authentication, request bodies, and the limits that keep one account from exhausting a gateway."""
 
 import asyncio
-import contextlib
 import math
 import time
 from collections import Counter, defaultdict
@@ -54,8 +53,7 @@ class KeyMirrorAge:
     async def authenticate_new_key(self, request: web.Request) -> ApiKeyRecord:
         """For a key that the mirror lacks, because it may have been created a moment ago."""
         if "Authorization" in request.headers:
-            with contextlib.suppress(UnavailableError):
-                await self._shared_confirmation.get_result()
+            await self._shared_confirmation.get_result()
         return authenticate_request(self._registry, request)
 
     async def confirm_keys(self) -> None:
