@@ -35,6 +35,10 @@ async def export_model(
     output_directory = output_directory.resolve()
     if output_directory.exists() and (not output_directory.is_dir() or any(output_directory.iterdir())):
         raise InvalidInputError(f"output_directory={output_directory} exists and is not an empty directory")
+    if output_directory.is_mount() or output_directory == Path.cwd():  # The last step replaces the directory.
+        raise InvalidInputError(
+            f"output_directory={output_directory} is a mount point or the working directory; name a subdirectory of it"
+        )
     output_directory.parent.mkdir(parents=True, exist_ok=True)
     files = [file for file in manifest.content.files if file.path.endswith(_EXPORTED_SUFFIXES)]
     with _create_staging_directory(output_directory) as directory:
