@@ -1,6 +1,7 @@
 """What follows a suspension whose edge never arrives."""
 
 import asyncio
+import time
 from unittest import mock
 
 from shardex.audit.policy import ExcuseCause
@@ -118,6 +119,17 @@ async def test_edge_that_reaches_an_adopter_ends_the_dispute(harness, gateway):
     harness.members[2].withheld_indices, adopter.members[2].session_key = set(), b"reconnected"
     await asyncio.sleep(3)
     assert (await harness.list_ids("disputes"), await harness.list_ids("convictions")) == ([], ["b"])
+
+
+@simulate
+async def test_adopter_with_a_slow_clock_leaves_the_disputed_request_tainted(harness, gateway):
+    await harness.start_gateway("adopter")
+    request, get_time_s = await suspend_pair(harness, gateway), time.time
+    gateway.kill()
+    with mock.patch.object(time, "time", lambda: get_time_s() - 900):
+        await asyncio.sleep(2 * SUSPENSION_DURATION_S)
+    assert (await harness.list_ids("suspensions"), await harness.list_ids("disputes")) == ([], ["b", "c"])
+    assert (await harness.cooperative.reader.get_request(request.request_id)).tainted
 
 
 @simulate

@@ -171,6 +171,11 @@ class LedgerWriter:
         heads = decode_heads(await self._store.read(HEADS_SELECTOR)).values()
         return min([now_s, *(head.get_evidence_time_s() for head in heads if head.has_duties)])
 
+    async def read_latest_time_s(self) -> float:
+        """Return the latest Unix time on any gateway's clock, as of its last write."""
+        heads = decode_heads(await self._store.read(HEADS_SELECTOR)).values()
+        return max([time.time(), *(head.written_at_s for head in heads)])
+
     def create_request_id(self) -> str:
         return create_request_id(self.writer_id, self._appender.head.sequence, time.time())
 

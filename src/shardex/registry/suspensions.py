@@ -56,14 +56,22 @@ async def set_suspension(
 
 
 async def readmit_member(
-    registry: Registry, member_id: str, check_key: str, job: DisputedJob, read_fence: FenceReader
+    registry: Registry,
+    member_id: str,
+    check_key: str,
+    job: DisputedJob,
+    read_fence: FenceReader,
+    read_time_s: Callable[[], Awaitable[float]],
 ) -> None:
-    """Replace the suspension or dispute that `check_key` causes, if any, with a dispute over `job`, written first."""
+    """Replace the suspension or dispute that `check_key` causes, if any, with a dispute over `job`, written first.
+
+    `read_time_s` must not lag any gateway's clock, because the result is compared with the times in request IDs.
+    """
     while True:
         suspension, suspension_revision = await registry.suspensions.get_with_revision(member_id)
         row, revision = await registry.disputes.get_with_revision(member_id)
         if suspension and check_key in suspension.check_keys:
-            row = DisputeRecord(time.time(), row.jobs if row else {})
+            row = DisputeRecord(await read_time_s(), row.jobs if row else {})
         elif row is None or row.jobs.get(check_key, job) == job:
             return
         row.jobs[check_key] = job

@@ -219,7 +219,13 @@ class CheckDriver:
         while True:
             if (job := self._checker.create_disputed_job(self._job)) != stored_job:
                 update = functools.partial(
-                    readmit_member, self._registry, member_id, self._check_key, job, self._checker.read_fence_conditions
+                    readmit_member,
+                    self._registry,
+                    member_id,
+                    self._check_key,
+                    job,
+                    self._checker.read_fence_conditions,
+                    self._checker.read_latest_time_s,
                 )
                 await retry_until_available(update)
                 stored_job = job

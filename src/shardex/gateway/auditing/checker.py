@@ -52,6 +52,7 @@ class Checker:
         self.outcome_counts: collections.Counter[Outcome] = collections.Counter()
         self.excuse_counts: collections.Counter[ExcuseCause] = collections.Counter()
         self.read_fence_conditions = writer.read_fence_conditions
+        self.read_latest_time_s = writer.read_latest_time_s
         self._saved_edges = saved_edges
         self._temporary_directory = temporary_directory
         self._directory = directory
