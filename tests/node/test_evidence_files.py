@@ -2,6 +2,7 @@ import contextlib
 import functools
 import random
 from types import SimpleNamespace
+from unittest import mock
 
 import aiohttp
 import pytest
@@ -11,6 +12,7 @@ from shardex.gateway.api.ledger_routes import LedgerRoutes
 from shardex.node import evidence
 from shardex.registry.records import ApiKeyRecord, ServiceRecord
 from shardex.registry.registry import Registry
+from shardex.replica import judging
 from shardex.store.connect import open_store
 from shardex.transport.endpoint import Endpoint
 from shardex.transport.messages import NodeAddress
@@ -50,3 +52,20 @@ async def test_evidence_above_the_blob_limit_is_served_from_the_replica(create_c
         path.write_bytes(content[:-1])
         with pytest.raises(aiohttp.ClientPayloadError):
             await (await client.get("/member")).read()
+
+
+async def test_second_mismatch_of_a_convicted_member_stores_no_evidence(tmp_path, monkeypatch, caplog):
+    """The replica's mirror of the convictions does not have the first one yet."""
+    monkeypatch.setattr(evidence, "MAX_BLOB_SIZE_BYTES", 0)
+    monkeypatch.setattr(judging, "encode_evidence_file", mock.Mock(side_effect=[b"first", b"second"]))
+    job_evidence = mock.Mock(**{"signed_receipt.receipt.member_id": "member"})
+    store = open_store(f"sqlite:///{tmp_path}/store.sqlite")
+    node = SimpleNamespace(registry=Registry(store), data_directory=tmp_path, node_id="replica")
+    judge = judging.Judge(node, mock.Mock(), mock.Mock())
+    try:
+        for _ in range(2):
+            await judge._convict_member(mock.Mock(), job_evidence, mock.Mock())
+    finally:
+        await store.close()
+    assert [path.read_bytes() for path in (tmp_path / "evidence").iterdir()] == [b"first"]
+    assert caplog.text.count("convicted member_id=member") == 1

@@ -170,7 +170,9 @@ class Judge:
     async def _convict_member(self, manifest: VerifiedManifest, evidence: Evidence, verdict: Verdict) -> None:
         receipt = evidence.signed_receipt.receipt
         self.mismatch_count += 1
-        if receipt.member_id not in self._node.registry.convictions.rows:
+        convictions = self._node.registry.convictions
+        # The mirror may not have this replica's own latest conviction yet.
+        if receipt.member_id not in convictions.rows and await convictions.get(receipt.member_id) is None:
             reason = f"block {receipt.block_index} of {manifest.content.name}: {verdict.reason}"
             content = encode_evidence_file(manifest.signed, evidence)
             await convict_with_evidence(self._node, receipt.member_id, reason, content)
