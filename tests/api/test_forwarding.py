@@ -56,6 +56,14 @@ async def test_request_is_served_by_cell_with_model(gateway, remote, client):
     assert (await client.get_json(f"/v1/models/{MODEL_NAME}"))["is_servable"]
 
 
+async def test_reports_of_a_forwarder_that_is_not_registered_yet_are_accepted(gateway, remote, client):
+    """A report of an unknown delivery would end the stream, and its tokens would be charged although not relayed."""
+    assert gateway.node.node_id not in remote.node.registry.services.rows
+    await wait_until(lambda: remote.node.endpoint.connections)
+    assert "shardex" in [event async for event in client.stream_events(PATH, BODY)][-1]
+    assert [gateway_id for gateway_id, _ in remote.api._deliveries._deliveries] == [gateway.node.node_id]
+
+
 async def test_stream_is_retried_after_a_failed_connection(monkeypatch, gateway, remote, client):
     forwarder = gateway.api._forwarder
     (live,) = [each for each in gateway.node.registry.list_services(Role.GATEWAY) if each.api_url == remote.url]

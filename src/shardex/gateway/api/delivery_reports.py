@@ -118,8 +118,15 @@ class DeliveryReceiver:
             verify_signature(gateway_id, _SIGNATURE_DOMAIN, delivery_id.encode(), bytes.fromhex(signature))
         except (ValueError, VerificationError):
             return None
-        service = self._node.registry.services.rows.get(gateway_id)
-        return (gateway_id, delivery_id) if service and service.role == Role.GATEWAY else None
+        return (gateway_id, delivery_id) if self._is_gateway(gateway_id) else None
+
+    def _is_gateway(self, node_id: str) -> bool:
+        """The mirror may lack a new gateway, whose connection for reports has its role from a certificate."""
+        if service := self._node.registry.services.rows.get(node_id):
+            return service.role == Role.GATEWAY
+        return any(
+            (each.peer_id, each.peer_role) == (node_id, Role.GATEWAY) for each in self._node.endpoint.connections
+        )
 
     async def _handle_report(self, connection: Connection, report: ReportDeliveries) -> list[str]:
         ended_ids = []
