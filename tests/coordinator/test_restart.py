@@ -1,12 +1,18 @@
 """Members when every coordinator restarts at once."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 
 from shardex.clock import get_monotonic_s
+from shardex.errors import UnavailableError
 from shardex.node import link
+from shardex.node.directory import SavedTrust
+from shardex.transport.messages import NodeAddress
+from shardex.trust.state import LEASE_DURATION_S, TrustState
 from tests.support import wait_until
+from tests.virtual_time import run_in_virtual_time
 
 MEMBER_COUNT = 6
 
@@ -109,6 +115,29 @@ async def test_member_dials_its_second_coordinator_when_the_first_fails(start_re
         )
         connection.close()
     await wait_until(lambda: member.link.pool.connections.keys() - {first_id})
+
+
+@run_in_virtual_time
+async def test_flapping_coordinator_does_not_hide_the_third():
+    """The first candidate closes each connection after 1 s, and the second is down."""
+    dialled_ports = []
+
+    async def connect(host, port, *_):
+        dialled_ports.append(port)
+        if port != dialled_ports[0]:
+            raise UnavailableError("connection refused")
+        closing = asyncio.create_task(asyncio.sleep(1))
+        return mock.Mock(peer_id="flapping", on_close=closing.add_done_callback, wait_closed=lambda: closing)
+
+    seeds = [NodeAddress("", "host", port) for port in (1, 2, 3)]
+    directory = mock.Mock(load_trust=SavedTrust)
+    member_link = link.CoordinatorLink(mock.Mock(connect=connect), TrustState(), directory, seeds, "member")
+    member_link._is_connected_to_all = False
+    task = asyncio.create_task(member_link._keep_connections())
+    await asyncio.sleep(LEASE_DURATION_S)
+    task.cancel()
+    member_link.pool.close()
+    assert set(dialled_ports) == {1, 2, 3}
 
 
 @pytest.mark.xfail(

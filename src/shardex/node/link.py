@@ -131,11 +131,14 @@ class CoordinatorLink:
         self._trust.add_revocations(push.revocations)
 
     async def _keep_connections(self) -> None:
+        keeps_order = False
         while True:
+            # The cancelled second candidate has not failed. But if it is down, a flapping first must not hide a third.
+            keeps_order = bool(self._single_until_s) and not keeps_order
             if self._single_until_s:
                 await wait_for_event(self._must_dial, self._single_until_s - get_monotonic_s())
                 self._single_until_s = 0.0
-            else:
+            if not keeps_order:
                 self._order_candidates()
             self.pool.set_addresses(self._candidates[: None if self._is_connected_to_all else MEMBER_CONNECTION_COUNT])
             self._must_dial.clear()
