@@ -1,14 +1,16 @@
 import asyncio
 import datetime
 import shutil
+import socket
 import time
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
 from shardex.cluster.operator import Operator
 from shardex.errors import InvalidInputError, UnauthorizedError, UnavailableError, VerificationError
-from shardex.node import runtime
+from shardex.node import enrolment, runtime
 from shardex.node.config import load_config
 from shardex.node.directory import NodeDirectory, load_key, save_key
 from shardex.node.enrolment import accept_invitation, call_coordinator_once, enrol_node, replace_invitation
@@ -66,6 +68,20 @@ async def test_enrolment_of_a_key_that_the_caller_does_not_hold_is_refused(plane
     credentials = Credentials(invitation.authority_pem, None)
     with pytest.raises(VerificationError):
         await call_coordinator_once(NodeDirectory(plane.directory), plane.operator.config, credentials, request)
+
+
+async def test_command_does_not_wait_for_the_handshake_of_a_paused_coordinator(plane, monkeypatch):
+    monkeypatch.setattr("shardex.transport.tls.HANDSHAKE_TIMEOUT_S", 3600)
+    member = await plane.start_node("member")
+    with socket.create_server(("127.0.0.1", 0)) as paused:  # The kernel accepts connections, and nothing answers.
+        port = paused.getsockname()[1]
+        config = replace(member.config, coordinators=[f"127.0.0.1:{port}", *member.config.coordinators])
+        generator = mock.Mock(
+            sample=lambda addresses, _: sorted(addresses, key=lambda each: str(port) not in str(each))
+        )
+        monkeypatch.setattr(enrolment, "random", generator)
+        call = call_coordinator_once(member.directory, config, member.directory.load_credentials(), RenewCertificate())
+        assert (await asyncio.wait_for(call, 30)).certificate_pem
 
 
 async def test_only_a_publisher_invitation_enrols_a_signer(plane):

@@ -13,6 +13,7 @@ from shardex.files import read_text_file, write_atomically
 from shardex.node.config import NodeConfig, parse_address, update_config
 from shardex.node.directory import NodeDirectory
 from shardex.node.messages import ENROLMENT_DOMAIN, Enrol, PushRevocations
+from shardex.transport.connection import Connection
 from shardex.transport.endpoint import Credentials, Endpoint
 from shardex.transport.messages import Request, ResponseT
 from shardex.trust.identity import Role
@@ -22,6 +23,8 @@ logger = logging.getLogger(__name__)
 
 CALL_TIMEOUT_S = 30.0
 MAX_RETRY_DELAY_S = 5.0
+# After this long without a connection, the next coordinator is dialled too. A paused one never ends a handshake.
+HEDGE_DELAY_S = 2.0
 
 
 def accept_invitation(data_directory: Path, role: Role, invitation_text: str, settings: Mapping[str, Any]) -> str:
@@ -92,25 +95,39 @@ async def _redeem_invitation(directory: NodeDirectory, config: NodeConfig, invit
     if not directory.authority_path.exists():
         write_atomically(directory.authority_path, invitation.authority_pem.encode())
     authority_pem = directory.authority_path.read_text()
-    issued = await call_coordinator_once(directory, config, Credentials(authority_pem, None), request)
+    # Hundreds of nodes may enrol together, and hedging would lengthen their queues of handshakes.
+    issued = await call_coordinator_once(directory, config, Credentials(authority_pem, None), request, None)
     directory.save_certificate(identity, issued.certificate_pem, issued.expires_at_s)
     if issued.authority_pem != authority_pem:  # Last, since the old authority is what makes a node enrol again.
         write_atomically(directory.authority_path, issued.authority_pem.encode())
 
 
 async def call_coordinator_once(
-    directory: NodeDirectory, config: NodeConfig, credentials: Credentials, request: Request[ResponseT]
+    directory: NodeDirectory,
+    config: NodeConfig,
+    credentials: Credentials,
+    request: Request[ResponseT],
+    hedge_delay_s: float | None = HEDGE_DELAY_S,
 ) -> ResponseT:
     """Dial the known coordinators in random order until one answers. This needs no running node."""
     addresses = [*map(parse_address, config.coordinators), *directory.load_trust().coordinators]
     endpoint = Endpoint(credentials)
     endpoint.on_message(PushRevocations, lambda *_: None, Role.COORDINATOR)
     error = UnavailableError("no coordinator is configured")
+    unique_addresses = list({(address.host, address.port) for address in addresses})
+    remaining_addresses = random.sample(unique_addresses, len(unique_addresses))
+    dials: set[asyncio.Task[Connection]] = set()
     try:
-        for address in random.sample(addresses, len(addresses)):
+        while remaining_addresses or dials:
+            if remaining_addresses:
+                dials.add(asyncio.create_task(endpoint.connect(*remaining_addresses.pop(0), Role.COORDINATOR)))
+            finished_dials, _ = await asyncio.wait(dials, timeout=hedge_delay_s, return_when=asyncio.FIRST_COMPLETED)
+            if not finished_dials:
+                continue
+            dials.remove(dial := finished_dials.pop())
             is_certificate_outdated = False
             try:
-                connection = await endpoint.connect(address.host, address.port, Role.COORDINATOR)
+                connection = dial.result()
                 is_certificate_outdated = bool(credentials.certificate_path) and connection.has_successor_authority()
                 return await connection.call(request, CALL_TIMEOUT_S)
             except UnavailableError as call_error:
@@ -120,5 +137,8 @@ async def call_coordinator_once(
                     ) from call_error
                 error = call_error
     finally:
+        for dial in dials:
+            dial.cancel()
         endpoint.close()
+        await asyncio.gather(*dials, return_exceptions=True)
     raise error
