@@ -5,7 +5,7 @@ from unittest import mock
 import pytest
 
 from shardex.cli.chat import _stream_reply
-from shardex.errors import UnavailableError
+from shardex.errors import NotFoundError, UnavailableError
 
 JOBS = [{"credit": 10, "state": "pending"}, {"credit": 20, "state": "voided"}]
 
@@ -26,3 +26,29 @@ async def test_cost_excludes_what_the_ledger_has_refunded(capsys, lookup_result,
     client = mock.Mock(stream_events=stream_events, get_json=mock.AsyncMock(side_effect=[lookup_result]))
     assert await _stream_reply(client, {"model": "model"}) == "Hi"
     assert capsys.readouterr().err == f"[model: 2 jobs, {expected} credit]\n"
+
+
+INTERIM_RECORD = {"jobs": [{"credit": 4, "state": "pending"}], "fee": 0, "interim": True}
+
+
+@pytest.mark.parametrize("error", [UnavailableError("a member failed"), None])
+@pytest.mark.parametrize(
+    ("lookup_results", "expected"),
+    [
+        ([NotFoundError("no record yet"), INTERIM_RECORD, {"jobs": JOBS, "fee": 3}], "2 jobs, 13 credit"),
+        ([INTERIM_RECORD, INTERIM_RECORD, UnavailableError("no quorum")], "1 jobs, 4 credit so far"),
+        ([UnavailableError("no quorum")] * 3, "cost unknown, request id"),
+    ],
+)
+async def test_stream_that_fails_midway_shows_its_cost(capsys, monkeypatch, error, lookup_results, expected):
+    async def stream_events(*_):
+        yield {"id": "id", "choices": [{"delta": {"content": "Hi"}}]}
+        if error:
+            raise error
+
+    monkeypatch.setattr("shardex.cli.chat.LOOKUP_ATTEMPT_COUNT", 3)
+    monkeypatch.setattr("shardex.cli.chat.LOOKUP_RETRY_DELAY_S", 0)
+    client = mock.Mock(stream_events=stream_events, get_json=mock.AsyncMock(side_effect=lookup_results))
+    with pytest.raises(UnavailableError, match=str(error or "before its last event")):
+        await _stream_reply(client, {"model": "model"})
+    assert capsys.readouterr() == ("Hi\n", f"[model: {expected}]\n")

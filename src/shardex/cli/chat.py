@@ -1,6 +1,7 @@
 """`shardex chat`."""
 
 import asyncio
+import contextlib
 import re
 import sys
 from typing import Annotated, Any
@@ -13,6 +14,8 @@ from shardex.cluster.description import read_cluster_file
 from shardex.errors import NotFoundError, ShardexError, UnavailableError
 
 LOOKUP_TIMEOUT_S = 15.0
+LOOKUP_ATTEMPT_COUNT = 20
+LOOKUP_RETRY_DELAY_S = 0.25
 
 
 def run_chat(
@@ -71,16 +74,40 @@ async def _find_default_model(client: ApiClient) -> str:
 async def _stream_reply(client: ApiClient, parameters: dict[str, Any]) -> str:
     """Print the reply as it arrives, and its cost on standard error. Return its text."""
     texts = []
-    provenance = None
-    async for event in client.stream_events("/v1/chat/completions", parameters):
-        texts.append(event["choices"][0]["delta"]["content"])
-        typer.echo(remove_control_characters(texts[-1]), nl=False)
-        provenance = event.get("shardex")
+    event: dict[str, Any] = {}
+
+    def print_cost(cost: str) -> None:
+        typer.secho(f"[{parameters['model']}: {cost}]", dim=True, err=True)
+
+    try:
+        async for event in client.stream_events("/v1/chat/completions", parameters):
+            texts.append(event["choices"][0]["delta"]["content"])
+            typer.echo(remove_control_characters(texts[-1]), nl=False)
+        if "shardex" not in event:
+            raise UnavailableError("the stream ended before its last event")
+    except ShardexError:
+        if event:  # The tokens that were sent are charged.
+            typer.echo()
+            print_cost(await _describe_interrupted_cost(client, event["id"]))
+        raise
     typer.echo()
-    if provenance is None:
-        raise UnavailableError("the stream ended before its last event")
-    typer.secho(f"[{parameters['model']}: {await _describe_cost(client, event['id'], provenance)}]", dim=True, err=True)
+    print_cost(await _describe_cost(client, event["id"], event["shardex"]))
     return "".join(texts)
+
+
+async def _describe_interrupted_cost(client: ApiClient, request_id: str) -> str:
+    """The final record may follow the end of the stream, and a gateway that has crashed writes none."""
+    cost = f"cost unknown, request {request_id}"
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(LOOKUP_TIMEOUT_S):
+            for _ in range(LOOKUP_ATTEMPT_COUNT):
+                with contextlib.suppress(ShardexError):
+                    record = await client.get_json(f"/v1/requests/{request_id}")
+                    if not record.get("interim"):
+                        return _format_cost(record)
+                    cost = f"{_format_cost(record)} so far"
+                await asyncio.sleep(LOOKUP_RETRY_DELAY_S)
+    return cost
 
 
 async def _describe_cost(client: ApiClient, request_id: str, provenance: dict[str, Any]) -> str:
@@ -89,6 +116,10 @@ async def _describe_cost(client: ApiClient, request_id: str, provenance: dict[st
         record, qualifier = await asyncio.wait_for(client.get_json(f"/v1/requests/{request_id}"), LOOKUP_TIMEOUT_S), ""
     except (ShardexError, TimeoutError):
         record, qualifier = provenance, "at most "
+    return _format_cost(record, qualifier)
+
+
+def _format_cost(record: dict[str, Any], qualifier: str = "") -> str:
     credit = sum(job["credit"] for job in record["jobs"] if job.get("state") != "voided") + record.get("fee", 0)
     return f"{len(record['jobs'])} jobs, {qualifier}{0 if record.get('subsidized') else credit:,} credit"
 
