@@ -9,6 +9,8 @@ import pytest
 from msgspec.structs import replace
 
 from shardex.audit.verdict import Verdict
+from shardex.cache.layout import get_shard_keys
+from shardex.cache.shard_cache import ShardCache
 from shardex.chain.checks import JudgeProbe, RunProbe
 from shardex.coordinator import leases, members
 from shardex.coordinator.admission import AdmissionService
@@ -182,6 +184,14 @@ async def test_member_that_fits_no_block_is_told_the_size_needed(plane, create_m
         return notice.startswith("no block") and notice
 
     assert re.search(r"smallest needs --memory \d+MiB", await wait_until(get_notice, 20))
+
+
+def test_block_fits_a_cache_whose_quota_is_its_estimated_size(create_manifest, tmp_path):
+    manifest = create_manifest(Identity.generate())
+    keys = get_shard_keys(manifest, manifest.content.blocks[0].file)
+    cache = ShardCache(tmp_path, quota_bytes := members.estimate_block_costs(manifest)[0].disk_bytes)
+    cache.pin_shards(keys)
+    assert cache.used_bytes == quota_bytes
 
 
 async def test_reports_of_an_idle_member_estimate_block_costs_once_per_change(plane, create_manifest, monkeypatch):

@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from shardex.cache.layout import get_shard_keys
 from shardex.manifest.schema import VerifiedManifest
 from shardex.model.layout import compute_loaded_size_bytes
 from shardex.node.config import WEIGHT_SHARE_OF_MEMORY
@@ -42,7 +43,7 @@ def estimate_block_costs(manifest: VerifiedManifest) -> tuple[BlockCost, ...]:
     for block in manifest.content.blocks:
         parameter_count = architecture.layer_parameter_count * (block.stop_layer - block.start_layer)
         weight_bytes = compute_loaded_size_bytes(architecture, block)
-        disk_bytes = sum(shard.size_bytes for shard in block.file.shards)
+        disk_bytes = sum(key.disk_size_bytes for key in get_shard_keys(manifest, block.file))
         costs.append(
             BlockCost(round(weight_bytes / WEIGHT_SHARE_OF_MEMORY), disk_bytes, parameter_count + _TOKEN_OVERHEAD)
         )
