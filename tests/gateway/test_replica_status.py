@@ -142,6 +142,21 @@ async def test_lost_larger_holder_leaves_its_checks_to_the_other(model, blocks, 
     assert not verdict.is_mismatch
 
 
+async def test_overloaded_larger_holder_keeps_its_check_after_an_earlier_failure(
+    model, blocks, start_replicas, monkeypatch
+):
+    async def call_larger(request, *arguments):
+        if isinstance(request, JudgeJobs) and errors:
+            raise errors.pop()
+        return await call(request, *arguments)
+
+    monkeypatch.setattr("shardex.gateway.auditing.judges._RETRY_INTERVAL_S", 0)
+    plane, errors = await start_replicas(1, 1 << 30), [OverloadedError("full"), UnavailableError("restarting")]
+    call, plane.replicas[1].call = plane.replicas[1].call, call_larger
+    assert not (await plane.judges.judge_job(model, create_evidence(model, blocks))).is_mismatch
+    assert [each.queue.judged_count for each in plane.replicas] == [0, 1]
+
+
 @pytest.mark.parametrize("is_down", [False, True])
 async def test_request_that_only_a_lost_holder_could_check_is_unavailable(model, start_replicas, is_down):
     plane = await start_replicas(1, 1 << 30)

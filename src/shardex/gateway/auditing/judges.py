@@ -187,14 +187,21 @@ class Judges:
             # No check may be dropped, so a holder with too little memory follows the others once they have all failed.
             have_failed = (self._failing_ids | self.prober.unresponsive_ids).issuperset(replica_ids)
             smaller_ids = [each for each in holder_ids if have_failed and each not in replica_ids]
+            is_overloaded = False
             for index, replica_id in enumerate(replica_ids + smaller_ids):
+                if is_overloaded and replica_id in smaller_ids:
+                    break  # A larger holder works again, although it is still in `_failing_ids`.
                 scale = 2 ** min(round_index, _MAX_TIMEOUT_DOUBLING_COUNT)
                 is_avoided = functools.partial(self._is_avoided, replica_id, holder_ids)
                 due_at_s = get_monotonic_s() + scale * (timeout_s - MIN_VERDICT_TIMEOUT_S + MAX_VERDICT_DELAY_S)
                 is_slow = functools.partial(self._is_slow, manifest_id, due_at_s, replica_ids[index + 1 :])
-                result = await self._call_replica(
-                    replica_id, manifest_id, request, size_bytes, scale * timeout_s, is_avoided, is_slow
-                )
+                try:
+                    result = await self._call_replica(
+                        replica_id, manifest_id, request, size_bytes, scale * timeout_s, is_avoided, is_slow
+                    )
+                except OverloadedError:
+                    is_overloaded |= replica_id in replica_ids
+                    continue
                 if result is not None:
                     return result
             await asyncio.sleep(_RETRY_INTERVAL_S)
@@ -237,7 +244,7 @@ class Judges:
                 call = asyncio.create_task(_send_call(connection, manifest_id, request, size_bytes, timeout_s))
                 return await self._wait_for_reply(call, (replica_id, manifest_id), timeout_s, is_avoided, is_slow)
             except OverloadedError:
-                return None
+                raise
             except ShardexError as error:
                 if isinstance(error, UnauthorizedError) and _is_witnessed(request):
                     raise RevokedError(f"the receipt's witness is no longer a gateway: {error}") from None
