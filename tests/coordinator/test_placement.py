@@ -388,3 +388,16 @@ def test_standbys_complete_every_block_within_capacity_and_stay(had_screeners):
 @pytest.mark.parametrize(("block_counts", "member_count"), [([4, 4], 23), ([4, 4], 40), ([4], 12)])
 def test_no_standby_without_three_holders_or_with_five_or_with_one_model(block_counts, member_count):
     assert not list_standbys(Simulation(block_counts, member_count).run_for(20))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="colluders-gather-by-capacity: an offer can fit only the smallest block"
+)
+def test_few_colluders_cannot_become_a_third_of_the_screeners_of_a_block():
+    simulation = Simulation([4] * 6, 0, uses_screens=True)
+    simulation.block_costs["model-0"] = (COST, COST._replace(memory_bytes=9), COST, COST)
+    simulation.add_members(152)
+    colluder_ids = simulation.add_members(8, memory_bytes=9)
+    records = simulation.run_for(60).records
+    loader_ids = {each for each, record in records.items() if BlockId("model-0", 1) in record.assigned_blocks}
+    assert 3 * len(loader_ids.intersection(colluder_ids)) <= len(loader_ids)
