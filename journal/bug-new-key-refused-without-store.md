@@ -1,6 +1,6 @@
 # A gateway without the store called a valid key unknown
 
-**Found by** a model-run test of the clients. A gateway that was cut off from the store answered 401 for a new key that the other gateway
+**Found by** model-run tests of the clients and of their histories. A gateway that was cut off from the store answered 401 for a new key that the other gateway
 accepted. Clients do not retry a 401.
 
 **Cause.** [The read of the keys](bug-new-key-is-refused.md) ignored its own failure.

@@ -19,6 +19,7 @@ from shardex.gateway.admission.slots import NoSlotError
 from shardex.gateway.api.access import FairShare, read_body
 from shardex.gateway.api.batch import Batch
 from shardex.gateway.api.delivery import Delivery
+from shardex.gateway.api.delivery_reports import FORWARDED_HEADER, MANIFEST_HEADER
 from shardex.gateway.api.errors import ChatContextLengthError
 from shardex.gateway.api.forwarding import Forwarder
 from shardex.gateway.api.metrics import ApiMetrics
@@ -43,6 +44,7 @@ from shardex.manifest.schema import VerifiedManifest
 from shardex.model.isolated_tokenizer import IsolatedTokenizer
 from shardex.model.tokenizer import ContextLengthError
 from shardex.registry.records import ApiKeyRecord
+from shardex.trust.state import TrustState
 
 
 @dataclasses.dataclass(slots=True)
@@ -66,8 +68,15 @@ class _Completion:
 
 class CompletionRoutes:
     def __init__(
-        self, models: ModelRoutes, engine: Engine, tokenizers: TokenizerCache, forwarder: Forwarder, metrics: ApiMetrics
+        self,
+        models: ModelRoutes,
+        engine: Engine,
+        tokenizers: TokenizerCache,
+        forwarder: Forwarder,
+        metrics: ApiMetrics,
+        trust: TrustState,
     ) -> None:
+        self._trust = trust
         self._models = models
         self._engine = engine
         self._tokenizers = tokenizers
@@ -184,8 +193,10 @@ class CompletionRoutes:
             return await stream.send_response(generation, admitted)
         with contextlib.closing(delivery):
             body = await generation
+            self._trust.require(manifest)  # No abort reaches a choice once its record is sent to the store.
             delivery.confirm_choices()
-        return web.Response(body=body, content_type="application/json")
+        headers = {MANIFEST_HEADER: manifest.manifest_id} if FORWARDED_HEADER in request.headers else None
+        return web.Response(body=body, content_type="application/json", headers=headers)
 
     def _require_capacity(self, manifest_id: str, account_id: str) -> None:
         """Refuse before the prompt is encoded, so that an overload costs the admitted requests little."""
@@ -260,6 +271,8 @@ class CompletionRoutes:
         try:
             record = await self._engine.generate(request, sink)
             last_bytes = await sink.output.finish_output(record)
+            if stream and not token_stream:
+                self._trust.require(request.manifest)
         except BaseException as error:
             sink.is_sent.set_result(False)
             if isinstance(error, OverloadedError) and not isinstance(error, NoSlotError):

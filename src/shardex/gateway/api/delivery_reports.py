@@ -23,7 +23,7 @@ from shardex.trust.identity import Role, verify_signature
 logger = logging.getLogger(__name__)
 
 FORWARDED_HEADER = "Shardex-Forwarded"  # The gateway's ID, then a delivery ID and its signature if it will report.
-MANIFEST_HEADER = "Shardex-Manifest"  # Of a forwarded stream, since two gateways may resolve a name differently.
+MANIFEST_HEADER = "Shardex-Manifest"  # Of a forwarded answer, since two gateways may resolve a name differently.
 REPORT_INTERVAL_S = 0.02  # The end of a forwarded stream waits for a report.
 REPORT_TIMEOUT_S = 2.0
 SWEEP_INTERVAL_S = 1.0
@@ -203,8 +203,10 @@ class DeliveryReporter:
         delivery_id = secrets.token_hex(16)
         header = f"{node.node_id} {delivery_id} {node.identity.sign(_SIGNATURE_DOMAIN, delivery_id.encode()).hex()}"
         delivery = ReportedDelivery(header, lambda each: self._add_change(gateway_id, each), delivery_id)
-        delivery.lease_expiry_s = get_monotonic_s() + LEASE_DURATION_S
+        # It is paused until its first report is acknowledged, because the connection may have failed unnoticed.
+        delivery.lease_expiry_s = get_monotonic_s() + LEASE_DURATION_S - PAUSE_TIMEOUT_S
         self._open_deliveries.add(delivery)
+        delivery.on_change(delivery)
         try:
             yield delivery
         finally:

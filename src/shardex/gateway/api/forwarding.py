@@ -143,13 +143,15 @@ class Forwarder:
         is_buffered: bool,
     ) -> web.StreamResponse:
         request[REQUEST_ID_KEY] = upstream.headers.get(REQUEST_ID_HEADER, request[REQUEST_ID_KEY])
+        served_manifest = self._node.registry.get_manifest(upstream.headers.get(MANIFEST_HEADER, "")) or manifest
         if upstream.content_type != STREAM_HEADERS["Content-Type"]:
             async with self._guard_request(url):
                 body = await upstream.read()
+            if upstream.ok:
+                self._node.trust.require(served_manifest)
             delivery.add_sent_bytes(len(body) * is_connection_open(request))
             headers = {key: upstream.headers[key] for key in ("Content-Type", "Retry-After") if key in upstream.headers}
             return web.Response(status=upstream.status, body=body, headers=headers)
-        served_manifest = self._node.registry.get_manifest(upstream.headers.get(MANIFEST_HEADER, "")) or manifest
 
         def require_sendable() -> None:
             self._node.trust.require(served_manifest)
@@ -162,6 +164,7 @@ class Forwarder:
                 async with self._guard_request(url):
                     async for events in _iterate_events(upstream):
                         if is_buffered:  # As in `Delivery`, a client that does not read must not delay the report.
+                            self._node.trust.require(served_manifest)
                             delivery.add_sent_bytes(len(events) * is_connection_open(request))
                             stream.send_event(events)
                         else:

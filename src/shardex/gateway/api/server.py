@@ -93,7 +93,7 @@ class Api:
         self._deliveries = DeliveryReceiver(node)
         self._models = ModelRoutes(node, engine, tokenizers, self._coverage, forwarder)
         self.use_reporter = self._models.use_reporter
-        self._completions = CompletionRoutes(self._models, engine, tokenizers, forwarder, metrics)
+        self._completions = CompletionRoutes(self._models, engine, tokenizers, forwarder, metrics, node.trust)
         self._ledger = LedgerRoutes(node, ledger_reader)
         self.health = HealthMonitor(node, engine, self._models.describe_models)
         self._status = StatusRoute(node, self._models, self._ledger, metrics, self.health)
