@@ -258,7 +258,7 @@ class LedgerWriter:
         If `has_remainder`, the job's credit may settle, but the check can be adopted until the next call.
         """
         check_id = get_check_id(resolution)
-        if check_id in self._appender.open_checks.entries:
+        if self.get_open_check(check_id):
             self._resolutions.setdefault(check_id, resolution)
             (self._retained_ids.add if has_remainder else self._retained_ids.discard)(check_id)
 
@@ -267,8 +267,9 @@ class LedgerWriter:
         return check_id in self._resolutions
 
     def get_open_check(self, check_id: CheckId) -> OpenCheck | None:
+        """A fenced writer owns no check until its claim of the log is confirmed, because an adopter may precede it."""
         entry = self._appender.open_checks.entries.get(check_id)
-        return entry[1] if entry else None
+        return entry[1] if entry and not self._is_fenced else None
 
     async def read_fence_conditions(self) -> dict[str, int]:
         """Return the conditions of a write that only the owner of this writer's checks may make."""

@@ -63,6 +63,7 @@ class _OpenAttempt:
     screen_rates: dict[int, float] = dataclasses.field(default_factory=dict)  # Likewise, in screen mode.
     saving_task: asyncio.Task[None] | None = None  # From the first draw that opens a check.
     may_be_adopted: bool = False  # This gateway was fenced after such a draw.
+    returned_check_ids: list[CheckId] = dataclasses.field(default_factory=list)  # Adopted back, and not started.
 
 
 class _Check(NamedTuple):
@@ -76,7 +77,10 @@ class _Check(NamedTuple):
 
 
 class Auditor:
-    """For each ticket: `open_attempt`, `draw_jobs` if any, `end_attempt`, then `start_checks` or `discard_attempt`."""
+    """For each ticket: `open_attempt`, `draw_jobs` if any, and `end_attempt`.
+
+    Then one of `start_checks`, `discard_attempt` and `abandon_attempt`.
+    """
 
     def __init__(self, node: Node, directory: Directory, writer: LedgerWriter) -> None:
         self._node = node
@@ -213,18 +217,26 @@ class Auditor:
     def start_checks(
         self, attempt: CommittedAttempt, jobs: list[JobRecord], payment: ExpectedPayment | None = None
     ) -> None:
-        """Check the drawn ones of the attempt's durable `jobs`, then release its edges."""
+        """Check the drawn ones of the attempt's durable `jobs`, then release its edges.
+
+        A fence since their record was applied may have moved their checks to an adopter, which reads the saved edges.
+        """
         state, now_s = self._attempts.pop(attempt.ticket.ticket_id), get_monotonic_s()
+        owned_jobs = []
         for member, job in zip(state.members, jobs, strict=True):
             self._stakes.add_job(member, job.credit, now_s)
-            if job.is_running:  # The final draw has no record.
+            is_owned = job.disposition.opens_check and self._get_unresolved_check(get_job_check_id(job)) is not None
+            if is_owned:
+                owned_jobs.append(job)
+            if job.is_running or not is_owned:  # The final draw has no record, or no check at this gateway.
                 member.lag.resolve_check(get_job_check_id(job))
         receipts = [job.signed_receipt.receipt for job in jobs]
         has_reused_prefix = attempt.ticket.cached_token_count > 0 and not attempt.ticket.is_resumed
         route = RouteEvidence(
             self._directory, self._relay, attempt.model, receipts, attempt.read_edge, has_reused_prefix, payment
         )
-        tasks = [self._start_check(route, job, is_adopted=False) for job in jobs if job.disposition.opens_check]
+        tasks = [self._start_check(route, job, is_adopted=False) for job in owned_jobs]
+        self._adopt_returned_checks(state)
         # Only a gateway that has owned every check of a ticket knows when none needs its edges. Otherwise they expire.
         if tasks and not state.may_be_adopted:
             self._release_tasks.add(task := start_task(self._release_after_checks(route, tasks)))
@@ -242,18 +254,26 @@ class Auditor:
 
     def discard_attempt(self, ticket_id: bytes) -> None:
         """Forget an attempt that has no record in the ledger."""
+        members = self._attempts[ticket_id].members
+        self.abandon_attempt(ticket_id)
+        self._releases.release_immediately(ticket_id, members)
+
+    def abandon_attempt(self, ticket_id: bytes) -> None:
+        """Forget an attempt whose last record may be in the ledger. Its edges stay, for the adopter of its checks."""
         state = self._attempts.pop(ticket_id)
         for index, check_id in state.check_ids.items():
             state.members[index].lag.resolve_check(check_id)
-        self._releases.release_immediately(ticket_id, state.members)
+        self._adopt_returned_checks(state)
 
     def adopt_checks(self, checks: list[OpenCheck]) -> None:
-        """Take over the checks of a fenced gateway. `start_checks` will start those of this gateway's open tickets."""
+        """Take over the checks of a fenced gateway. Those of this gateway's open tickets wait for their last record."""
         checks_by_ticket: dict[bytes, list[OpenCheck]] = collections.defaultdict(list)
         for check in checks:
             ticket_id = check.job.signed_receipt.receipt.ticket_id
             if ticket_id not in self._attempts or not check.job.disposition.opens_check:  # Or it is a remainder.
                 checks_by_ticket[ticket_id].append(check)
+            else:
+                self._attempts[ticket_id].returned_check_ids.append(get_job_check_id(check.job))
         for ticket_checks in checks_by_ticket.values():
             if manifest := self._node.registry.get_manifest(ticket_checks[0].job.signed_receipt.receipt.manifest_id):
                 self._adopt_ticket(Model(manifest, ChainLayout(manifest.content)), ticket_checks)
@@ -268,6 +288,7 @@ class Auditor:
             task.cancel()
         for state in self._attempts.values():
             state.may_be_adopted = state.saving_task is not None
+            state.returned_check_ids.clear()
 
     def expedite_checks(self, manifest_id: str) -> None:
         self._batches.start_now(manifest_id)
@@ -295,6 +316,16 @@ class Auditor:
             await self._checker.judge_rejected_job(block_index, attempt)
         finally:
             self._rejected_member_ids.remove(attempt.ticket.member_ids[block_index])
+
+    def _get_unresolved_check(self, check_id: CheckId) -> OpenCheck | None:
+        """Return the check if this gateway's writer owns it, and it is not a remainder."""
+        check = self._writer.get_open_check(check_id)
+        return check if check and check.job.disposition.opens_check else None
+
+    def _adopt_returned_checks(self, state: _OpenAttempt) -> None:
+        """Start the checks that `adopt_checks` deferred, unless a later record has closed them."""
+        if state.returned_check_ids:
+            self.adopt_checks(list(filter(None, map(self._get_unresolved_check, state.returned_check_ids))))
 
     def _start_adoption_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
         self._adoption_tasks.add(task := start_task(coroutine))

@@ -142,7 +142,7 @@ class Checker:
             self._writer.resolve(Resolution(*get_check_id(job.signed_receipt.receipt), Outcome.EXCUSED))
 
     def _get_open_check(self, job: JobRecord) -> OpenCheck:
-        """The writer lacks the check if it was fenced during the job's commit."""
+        """The writer lacks the check once its resolution is durable, or a later record has closed it."""
         return self._writer.get_open_check(get_check_id(job.signed_receipt.receipt)) or OpenCheck(job, 0.0, 0, [])
 
     async def _is_confirmed(

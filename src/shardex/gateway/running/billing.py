@@ -188,10 +188,11 @@ class Billing:
         """Release the reservation. If the last commit failed, check what an earlier one recorded."""
         self._writer.release(self._reservation)
         for ticket_id, entry in self._entries.items():
-            # The edges of a record that may be durable must stay with the members, for the adopter of its checks.
-            if entry.has_started_checks or self._is_commit_unknown:
+            if entry.has_started_checks:
                 continue
-            if attempt := entry.recorded_attempt:
+            if self._is_commit_unknown:
+                self._auditor.abandon_attempt(ticket_id)
+            elif attempt := entry.recorded_attempt:
                 self._auditor.start_checks(attempt, entry.recorded_jobs)
             else:
                 self._auditor.discard_attempt(ticket_id)
