@@ -4,12 +4,15 @@ import asyncio
 import time
 from unittest import mock
 
+import pytest
+
 from shardex.audit.policy import ExcuseCause
 from shardex.audit.rates import DISPUTED_MEMBER_RATE
 from shardex.audit.verdict import Verdict
 from shardex.gateway.auditing import auditor
 from shardex.gateway.routing.directory import WITNESSED_JOB_COUNT
 from shardex.ledger import accounts
+from shardex.ledger.batch import OpenCheck
 from shardex.ledger.records import Outcome
 from shardex.registry.suspensions import MIN_WITNESS_DURATION_S, SUSPENSION_DURATION_S, lift_suspension
 from tests.gateway.audit_harness import simulate
@@ -248,6 +251,25 @@ async def test_dispute_that_returns_to_the_fenced_gateway_follows_its_undrawn_re
     await asyncio.sleep(2 * ADOPTION_DELAY_S)
     record = await request.commit_record(30, "")
     await assert_held_until_conviction(harness, record.jobs[1].credit)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="upgraded-dispute-refunds-treasury: a carried check of ledger version 2 does not name its job's payer",
+)
+@simulate
+async def test_dispute_from_a_suspension_of_ledger_version_2_refunds_the_requester(harness, gateway):
+    def create_version_2_remainder(check):
+        remainder = create_remainder(check)
+        return OpenCheck(remainder.job, remainder.opened_at_s, remainder.job_revision, remainder.route)
+
+    create_remainder = OpenCheck.create_remainder
+    with mock.patch.object(OpenCheck, "create_remainder", create_version_2_remainder):
+        await suspend_pair(harness, gateway)
+    gateway.kill()
+    await harness.start_gateway()
+    await assert_held_until_conviction(harness, 10 * harness.model.manifest.content.credit_per_token)
 
 
 async def finalize_charge_after_fence(harness, gateway, is_sent):
