@@ -4,15 +4,28 @@ import contextlib
 import json
 import tarfile
 from pathlib import Path
+from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 
+from shardex.accounting.layout import FENCE_KEY
+from shardex.accounting.writer import LedgerWriter
 from shardex.cache.verification import verify_cache
 from shardex.cluster.api_client import ApiClient
 from shardex.cluster.local import LocalClusterOptions, start_local_cluster
 from shardex.cluster.processes import PortAllocator
+from shardex.coordinator.accounts import AccountService
+from shardex.errors import InvalidInputError
 from shardex.node.config import load_config, update_config
 from shardex.node.directory import NodeDirectory
+from shardex.node.messages import ReplaceMemberApiKey
+from shardex.registry.access import compute_secret_digest, find_api_key
+from shardex.registry.commands import Command
+from shardex.registry.registry import Registry
+from shardex.registry.suspensions import set_suspension
+from shardex.store.interface import Selector
+from shardex.store.sqlite import SqliteStore
 from shardex.trust.identity import Role
 from tests.support import run_shardex
 
@@ -75,6 +88,52 @@ def test_node_directories_load():
 
 def test_evidence_file_proves_the_conviction():
     assert json.loads(run_shardex("audit", "verify", "evidence.msgpack", "--model", "model", "--json"))["is_mismatch"]
+
+
+@pytest.fixture
+async def registry():
+    """The released store, which has neither the tables of `CommandOrder` nor FENCE_KEY."""
+    store = SqliteStore(Path("co-op/store.sqlite").absolute())
+    prefixes = ("model_commands/", "api_key_commands/", FENCE_KEY)
+    assert not (await store.read(*(Selector(prefix, is_prefix=True) for prefix in prefixes))).entries
+    await (registry := Registry(store)).refresh()
+    yield registry
+    await store.close()
+
+
+async def test_released_model_can_be_unpublished_and_published_in_order(registry):
+    (manifest,) = registry.list_current_manifests()
+    signer_id = manifest.content.signer_id
+    unpublishing = Command(await registry.model_commands.read_last_id("model"))
+    await registry.unpublish("model", signer_id, unpublishing)
+    assert await registry.models.get("model") is None
+    await registry.publish(manifest, command=Command(await registry.model_commands.read_last_id("model")))
+    with pytest.raises(InvalidInputError, match="another command has changed"):
+        await registry.unpublish("model", signer_id, unpublishing)
+    assert (await registry.models.get("model")).manifest_id == manifest.manifest_id
+
+
+async def test_released_member_can_claim_and_replace_its_api_key(registry):
+    member_id, released_keys = min(registry.members.rows), dict(registry.api_keys.rows)
+    for api_key in ("first", "second"):
+        service = AccountService(mock.Mock(), registry, None, "")  # Each one limits a member's rate of replacements.
+        command = Command(await registry.api_key_commands.read_last_id(member_id))
+        request = ReplaceMemberApiKey(compute_secret_digest(api_key), command)
+        await service._replace_api_key(SimpleNamespace(peer_id=member_id), request)
+        await registry.refresh()
+        assert find_api_key(registry, api_key).account_id == member_id
+    assert registry.api_keys.rows.keys() == {*released_keys, compute_secret_digest("second")}
+
+
+async def test_first_writer_creates_the_fence_key_and_can_suspend_until_it_closes(registry):
+    member_id, writer = min(registry.members.rows), LedgerWriter(registry.store, "new", 0, mock.Mock(), mock.Mock())
+    await writer.start()
+    conditions = await writer.read_fence_conditions()
+    assert conditions[FENCE_KEY] > 0
+    await set_suspension(registry, member_id, "00/0", True, writer.read_fence_conditions)
+    await writer.close()
+    assert not await registry.suspensions.write({}, [member_id], conditions)
+    assert (await registry.suspensions.get(member_id)).check_keys == {"00/0"}
 
 
 @pytest.mark.parametrize("is_restored", [False, True])
