@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from shardex.clock import get_monotonic_s
 from shardex.coordinator import catalog, leases
-from shardex.coordinator.placement.service import PlacementService
+from shardex.coordinator.placement.service import MAX_DEMAND_AGE_S, PlacementService
 from shardex.errors import UnauthorizedError
 from shardex.gateway.api.model_routes import ModelRoutes
 from shardex.manifest.signing import sign_manifest
@@ -16,7 +16,7 @@ from shardex.node.messages import PublishManifest
 from shardex.node.runtime import create_service_record
 from shardex.registry.commands import Command
 from shardex.registry.manifest_use import MAX_AGE_S, ManifestUseRecord, open_use_table
-from shardex.registry.records import BlockId, MemberRecord
+from shardex.registry.records import BlockId, DemandRecord, MemberRecord
 from shardex.registry.registry import Registry
 from shardex.trust.identity import Identity, Role
 from shardex.trust.revocation import Revocation, RevocationKind
@@ -55,6 +55,19 @@ async def test_unpublished_manifest_keeps_its_members_while_a_gateway_uses_it(
     else:
         await registry.revoke(Revocation(RevocationKind.SIGNER, manifest.content.signer_id))
     assert await run_round() is None
+
+
+@pytest.mark.parametrize("skew_s", [-900, 900])
+async def test_demand_report_expires_by_the_placement_leaders_clock(plane, monkeypatch, skew_s):
+    node = await plane.start_node("gateway", Role.GATEWAY)
+    placement = PlacementService(node, leases.LeaseService(node.endpoint, node.registry, node.identity), None)
+    await node.registry.demand.put("gateway", DemandRecord(time.time() + skew_s, {"manifest": 5.0}, ("member",)))
+    await node.registry.demand.refresh()
+    state = placement._create_input(set())
+    assert (state.demand, state.failing_ids) == ({"manifest": 5.0}, {"member"})
+    monkeypatch.setattr("shardex.store.revision_clock.get_monotonic_s", lambda: get_monotonic_s() + MAX_DEMAND_AGE_S)
+    state = placement._create_input(set())
+    assert (state.demand, state.failing_ids) == ({}, set())
 
 
 @pytest.fixture

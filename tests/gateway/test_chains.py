@@ -65,6 +65,16 @@ async def test_batch_interval_follows_the_active_models_and_the_output_length(
     assert attempt.ticket.batch_interval_s == expected_interval_s
 
 
+@pytest.mark.parametrize(("failure_count", "is_retry"), [(0, False), (1, True)])
+async def test_attempt_after_a_failure_is_routed_as_a_retry(model, tmp_path, monkeypatch, failure_count, is_retry):
+    monkeypatch.setattr("shardex.gateway.running.chains.Attempt", FakeAttempt)
+    select_route = mock.Mock(return_value=mock.Mock(members=[MemberState("member")], linked_by_s=0.0))
+    chains = create_chains(tmp_path, mock.Mock(select_route=select_route))
+    request = mock.Mock(prompt_token_ids=[1], max_tokens=1, max_position_count=1)
+    await chains.start_attempt(model, request, [], (), failure_count, None)
+    assert select_route.call_args.kwargs["is_retry"] == is_retry
+
+
 @run_in_virtual_time
 async def test_only_the_first_request_of_an_overload_waits_for_a_route(model, tmp_path):
     chains = create_chains(tmp_path, mock.Mock(select_route=mock.Mock(side_effect=OverloadedError("lag bound"))))
