@@ -209,7 +209,7 @@ def test_screen_fee_is_recomputed_from_the_epoch_and_the_stakes(
         events.Model("model", "manifest", "signer", "", 1024, 2),
         events.Epoch("gateway", 0.0, derive_rates(0.005), {"manifest": screened_indexes}),
         *[events.LedgerSnapshot(0.0, [], 0, 0, 0.0, [])] * 2,
-        *[replace(request, request_id="", ended_at_s=1.0)] * (0 if is_on_probation else 20),
+        *[replace(request, request_id="", sent_at_s=0.0, ended_at_s=1.0)] * (0 if is_on_probation else 20),
         *added_events,
         request,
     ]
@@ -220,3 +220,52 @@ def test_screen_fee_is_recomputed_from_the_epoch_and_the_stakes(
         return not any(violation and "has fee=" in violation for violation in check_credit(history))
 
     assert list(filter(is_valid, range(202))) == list(valid_fees)
+
+
+@pytest.mark.parametrize(
+    ("changes", "is_accepted"),
+    [
+        ({}, False),
+        ({"job_count": 199}, True),
+        ({"gateway_id": "other"}, True),
+        ({"started_at_s": 56.0}, True),
+        ({"started_at_s": 0.0}, True),
+        ({"started_at_s": 30.0}, True),
+        ({"interval_s": 0.05}, True),
+        ({"faults": [events.Fault(FaultKind.KILL, Role.GATEWAY, "gateway", 57.0, 58.0)]}, True),
+        ({"faults": [events.Fault(FaultKind.KILL, Role.GATEWAY, "other", 57.0, 58.0)]}, False),
+    ],
+    ids=[
+        "200 jobs",
+        "199 jobs",
+        "jobs of another gateway",
+        "jobs before the gateway knew the period",
+        "repeated period",
+        "possible suspension before the jobs",
+        "possible suspension after the jobs",
+        "restart of the gateway",
+        "restart of another gateway",
+    ],
+)
+def test_raised_screen_rate_ends_after_the_witnessed_jobs(changes, is_accepted):
+    """The member's earlier jobs start at 60 s. The last request, at 100 s, has the fee of the 50% rate."""
+
+    def create_request(gateway_id, sent_at_s):
+        request_id = create_request_id(blake3(gateway_id.encode()).hexdigest(8), 0, sent_at_s)
+        arrival, jobs = replace(ARRIVAL, prompt_tokens=99), [events.PaidJob("a", 0, 100)]
+        return events.Request("model", arrival, 0.0, sent_at_s, "url", 200, request_id, [1, 2], 0, sent_at_s + 1, jobs)
+
+    def create_events(started_at_s=50.0, gateway_id="gateway", job_count=200, interval_s=0.15, faults=()):
+        return [
+            events.Model("model", "manifest", "signer", "", 1024, 1),
+            *(events.Epoch(each, 0.0, derive_rates(0.005), {"manifest": [0]}) for each in ("gateway", "other")),
+            *[events.LedgerSnapshot(0.0, [], 0, 0, 0.0, [])] * 2,
+            events.WitnessedMembers({"a": started_at_s}),
+            *(create_request(gateway_id, 60.0 + index * interval_s) for index in range(job_count)),
+            *faults,
+        ]
+
+    request = create_request("gateway", 100.0)
+    lookup = events.RequestLookup(request.request_id, [JobView("a", 0, 100, JobState.PENDING)], fee=50)
+    violations = check_credit(History([*create_events(**changes), request, lookup]))
+    assert any(violation and "has fee=50" in violation for violation in violations) != is_accepted

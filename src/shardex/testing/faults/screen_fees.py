@@ -1,12 +1,15 @@
 """Recomputes a request's screen fee from the published epochs and the members' earlier jobs.
 
-A job has one rate, and may instead have DISPUTED_RATE once its member has been witnessed. Each gives one value, unless
+A job has one rate, and may instead have DISPUTED_RATE while its member may be witnessed. Each gives one value, unless
 the history leaves an input open: a changing mode, probation, a gateway's fault, or a failed attempt's positions.
 """
 
 import bisect
 import collections
+import itertools
 import math
+from collections.abc import Iterator
+from operator import attrgetter
 
 from blake3 import blake3
 
@@ -29,6 +32,8 @@ MAX_STANDING_AGE_S = 15.0
 MIN_EARLY_SCREEN_DELAY_S = 1.0  # An answer that waits longer may be screened before it is sent, at the actual pay.
 MIN_PENDING_JOB_COUNT = 1000  # Half of the jobs that stay pending, since some requests are not acknowledged.
 DISPUTED_RATE = 0.5
+WITNESSED_JOB_COUNT = 200  # Per gateway.
+MIN_SUSPENSION_GAP_S = 30.0 - MAX_DELAY_S  # A suspension, without jobs, precedes every dispute.
 HONEST_SCREENER_SHARE = 2 / 3
 _ROUNDING_ERROR = 1e-9
 _ADMISSIBLE_BEHAVIORS = ("skip", "tamper")  # Their outputs stay within the manifest's range.
@@ -47,6 +52,8 @@ class ScreenFees:
         self._witnessed_members = history.list_events(WitnessedMembers)
         if history.list_member_ids(lambda behavior: behavior.partition("=")[0] not in _ADMISSIBLE_BEHAVIORS):
             self._witnessed_members = []  # A gateway that rejects an output witnesses its sender without a record.
+        self._requests: dict[str, list[Request]] = collections.defaultdict(list)  # By member ID, as is the next.
+        self._dispute_times_s: dict[str, float] = {}
         members = history.list_events(LedgerSnapshot)[-1].members
         self._convicted_ids = {member.id for member in members if member.state == "convicted"}
         self._job_times_s: dict[str, list[float]] = collections.defaultdict(list)  # By member ID, as is the next.
@@ -56,6 +63,9 @@ class ScreenFees:
             for job in request.jobs or []:
                 self._job_times_s[job.member_id].append(request.ended_at_s)
                 self._total_credits[job.member_id].append(self._total_credits[job.member_id][-1] + job.credit)
+        for request in sorted(requests, key=lambda request: request.sent_at_s):
+            for member_id in {job.member_id for job in request.jobs or []}:
+                self._requests[member_id].append(request)
 
     def list_ranges(self, request: Request) -> list[tuple[int, int]]:
         """Return the inclusive ranges of the valid fees of a paid request."""
@@ -96,7 +106,50 @@ class ScreenFees:
     def _may_be_witnessed(self, request: Request, job: PaidJob) -> bool:
         """Return True too if the history does not say which members were witnessed."""
         times_s = [each.earliest_times_s.get(job.member_id, math.inf) for each in self._witnessed_members]
-        return min(times_s, default=0.0) <= request.ended_at_s + MAX_DELAY_S
+        started_at_s = min(times_s, default=0.0)
+        if not started_at_s:  # The start of the member's latest period is unknown.
+            return True
+        if started_at_s > request.ended_at_s + MAX_DELAY_S:
+            return False
+        if job.member_id not in self._dispute_times_s:
+            self._dispute_times_s[job.member_id] = self._bound_dispute_time_s(job.member_id, started_at_s)
+        may_be_disputed = self._dispute_times_s[job.member_id] <= request.ended_at_s
+        return may_be_disputed or not self._has_run_witnessed_jobs(request, job.member_id, started_at_s)
+
+    def _has_run_witnessed_jobs(self, request: Request, member_id: str, started_at_s: float) -> bool:
+        """Return whether the request's gateway had already given the member WITNESSED_JOB_COUNT jobs in its period.
+
+        After a fault, a gateway may learn of the period late, or restart its count.
+        """
+        gateway_id = self._get_gateway_id(request)
+        faults = self._list_faults(started_at_s, request.ended_at_s, gateway_id)
+        counted_from_s = max([started_at_s, *(fault.ended_at_s for fault in faults)]) + MAX_DELAY_S
+        earlier_requests = (
+            each
+            for each in self._iterate_requests(member_id, counted_from_s, request.sent_at_s)
+            if each.ended_at_s < request.sent_at_s and self._get_gateway_id(each) == gateway_id
+        )
+        return any(itertools.islice(earlier_requests, WITNESSED_JOB_COUNT - 1, None))
+
+    def _bound_dispute_time_s(self, member_id: str, started_at_s: float) -> float:
+        """Return a lower bound of the start of a dispute, which the history does not record: the first gap's end."""
+        last_job_at_s = started_at_s
+        for request in self._iterate_requests(member_id, started_at_s, math.inf):
+            # A gateway may miss a suspension during a fault.
+            faults = self._list_faults(request.sent_at_s, request.ended_at_s, self._get_gateway_id(request))
+            if not faults and request.ended_at_s < last_job_at_s + MIN_SUSPENSION_GAP_S:
+                last_job_at_s = request.sent_at_s
+        return last_job_at_s + MIN_SUSPENSION_GAP_S
+
+    def _iterate_requests(self, member_id: str, start_s: float, end_s: float) -> Iterator[Request]:
+        """Yield the member's acknowledged requests that were sent in that period, in the order of sending."""
+        requests = self._requests[member_id]
+        start, stop = (bisect.bisect(requests, each, key=attrgetter("sent_at_s")) for each in (start_s, end_s))
+        return map(requests.__getitem__, range(start, stop))
+
+    def _get_gateway_id(self, request: Request) -> str | None:
+        epochs = self._epochs[parse_request_id(request.request_id).writer_id]
+        return epochs[0].gateway_id if epochs else None
 
     def _list_faults(self, start_s: float, end_s: float, gateway_id: str | None = None) -> list[Fault]:
         """Return the faults near that period of the store, and of `gateway_id` or else of any gateway."""
