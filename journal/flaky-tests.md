@@ -36,7 +36,7 @@ About one test failed per CI run. The tests that start co-ops therefore ran 16 t
 | One failed full verification in the promise check | Restored | Replicas now add the tokens that failed attempts lack. None of 120 requests failed. |
 | One resumption in the test of experts | Kept | A neighbour may report the broken link first, and the retry then reaches the dead member. Every failover must still resume. |
 | Screen fees in both credit checkers | Recomputed | They had accepted any fee up to the price. The fault harness now derives it from the epochs: one value per job's rate for 3,539 of 4,747 requests, and a range during probation or a gateway's fault. The promise check requires the exact fee of 72 requests on an idle co-op. |
-| The 50% screen rate in the fault harness | Tightened | It was accepted for any job. The history now has the store's witness periods, and only a job after its member's first may have it. Its end is not checked, because each gateway counts 200 jobs in memory. |
+| The 50% screen rate in the fault harness | Tightened | It was accepted for any job. The history now has the store's witness periods, and only a job after its member's first may have it. It must end after 200 acknowledged jobs from one gateway, unless a period repeats or a gap of 25 s allows a dispute, which the history does not record. With a period written for each of 27 members, one real run passed, and a build that never lowers the count had 403 violations, against 0 with the earlier checker. |
 | Taints in the cheater trial | Replaced | A disputed member was allowed as many untainted wrong answers as it had later skips. Now each one that began before its latest readmission must be tainted. At e11171c there were no later ones, because a suspension did not end. |
 | Burst of store reads | Replaced | It counted reads, each of which now makes two calls. It counts the calls at each node, whose limit is still 16. |
 | Watchdog's bound of 0.55 s | Replaced | It holds for a paced chain under load, and on every chain for when new requests avoid the member. Other attempts wait exactly 0.75 s more, or a busy volunteer would cause failovers. Each bound now runs paced and unpaced, idle and loaded. |
@@ -51,3 +51,7 @@ The tests of 14 fixes to answers, `up`, placement and the store, and those of th
 their fix. Where only a changed signature failed them, the fix's lines were disabled instead. All failed. Three parts of fixes could still be
 removed without a failure, and now have a test: a node's call of `keep_service_registered`, the record in `published-models.json`, and
 the first `text_offset` of an output.
+
+The same was done for the fixes of retries in backoff, untagged calls, heartbeat revisions, the age of gateways' rows, pattern escapes, a judge's
+status without a lease, new API keys and reasoning opened by the prompt. All their tests failed. Two more parts had no test, and now do: that a
+failed attempt's successor is routed as a retry, and the age of a demand report.
