@@ -15,6 +15,7 @@ from shardex.store.etcd_database import EtcdDatabase
 from shardex.store.interface import ROLLBACK_KEY, Selector
 from shardex.store.server import inspection
 from shardex.store.server.guard import DiskSummary
+from shardex.store.server.wal import verify_log
 from shardex.transport.dispatcher import Dispatcher
 from tests.store.test_etcd_faults import cluster, copy_disk, damage_disk, read_keys, wait_for_log, write_key
 from tests.support import wait_until
@@ -104,6 +105,30 @@ async def test_damaged_disk_never_starts_and_is_replaced(cluster, damage):
         flip_bit(log_path if damage == "log" else get_database_path(cluster, 2))
     cluster.start_nodes(2, arguments=["--override-guard", "reset-membership"])
     assert cluster.processes[2].wait(60) == 1 and "the disk is damaged" in cluster.read_log(2)
+    cluster.start_nodes(0, 1, 2)
+    await assert_value_is_intact_everywhere(cluster)
+    assert "RESUME" not in cluster.read_log(2)
+
+
+async def test_disk_without_an_intact_snapshot_file_is_replaced(cluster):
+    await write_value(cluster)
+    etcd_directory, store = cluster.get_data_directory(2) / "etcd", cluster.open_store(timeout_s=60)
+    while not any(etcd_directory.glob("member/snap/*.snap")):
+        await asyncio.gather(*(store.transact({}, {f"filler/{index}": b""}) for index in range(16)))
+    await store.close()
+    await commit_operations(cluster, create_put_operation(b"later", b""))  # The log's record follows the file.
+    cluster.kill_nodes(0, 1, 2)
+    paths = list(etcd_directory.glob("member/snap/*.snap"))
+    torn_path = paths[0].with_stem(f"{paths[0].stem[:-8]}{1 << 20:08x}")  # A crash can leave it; etcd ignores it.
+    torn_path.write_bytes(paths[0].read_bytes()[:100])
+    assert verify_log(etcd_directory)
+    torn_path.unlink()
+    for path in paths:
+        content = bytearray(path.read_bytes())
+        content[len(content) // 2] ^= 1
+        path.write_bytes(content)
+    with pytest.raises(VerificationError, match=r"\.snap is corrupt"):
+        verify_log(etcd_directory)
     cluster.start_nodes(0, 1, 2)
     await assert_value_is_intact_everywhere(cluster)
     assert "RESUME" not in cluster.read_log(2)

@@ -13,7 +13,7 @@ from google.protobuf.message import DecodeError
 from shardex.errors import VerificationError
 from shardex.files import sync_descriptor
 
-_METADATA_RECORD, _ENTRY_RECORD, _STATE_RECORD, _CHECKSUM_RECORD = 1, 2, 3, 4
+_METADATA_RECORD, _ENTRY_RECORD, _STATE_RECORD, _CHECKSUM_RECORD, _SNAPSHOT_RECORD = 1, 2, 3, 4, 5
 _SECTOR_SIZE_BYTES = 512
 _LENGTH_MASK = (1 << 56) - 1
 _MAX_RECORD_SIZE_BYTES = 64 << 20
@@ -30,11 +30,13 @@ def _create_message_class(**fields: tuple[int, str]) -> Any:
     return message_factory.GetMessageClass(pool.FindMessageTypeByName("Message"))
 
 
-# From etcd's walpb/record.proto, raftpb/raft.proto and etcdserverpb/etcdserver.proto.
+# From etcd's walpb/record.proto, snappb/snap.proto, raftpb/raft.proto and etcdserverpb/etcdserver.proto.
 _Record = _create_message_class(type=(1, "TYPE_INT64"), crc=(2, "TYPE_UINT32"), data=(3, "TYPE_BYTES"))
 _Entry = _create_message_class(term=(2, "TYPE_UINT64"), index=(3, "TYPE_UINT64"))
 _State = _create_message_class(term=(1, "TYPE_UINT64"), vote=(2, "TYPE_UINT64"), commit=(3, "TYPE_UINT64"))
 _Metadata = _create_message_class(member_id=(1, "TYPE_UINT64"))
+_SnapshotPosition = _create_message_class(index=(1, "TYPE_UINT64"), term=(2, "TYPE_UINT64"))
+_SnapshotFile = _create_message_class(crc=(1, "TYPE_UINT32"), data=(2, "TYPE_BYTES"))
 
 
 class LogPosition(NamedTuple):
@@ -57,12 +59,19 @@ def read_log_position(etcd_directory: Path) -> LogPosition:
 
 
 def verify_log(etcd_directory: Path) -> int:
-    """Return the ID of the member that wrote the log. Raise VerificationError for a record that etcd would refuse."""
+    """Return the ID of the member that wrote the log. Raise VerificationError for a file that etcd would refuse."""
     member_id = 0
+    snapshot_paths: list[Path] = []
     for path in sorted(etcd_directory.glob("member/wal/*.wal")):
         for record, _ in _read_records(path):
             if record.type == _METADATA_RECORD:
                 member_id = _Metadata.FromString(record.data).member_id
+            elif record.type == _SNAPSHOT_RECORD:
+                position = _SnapshotPosition.FromString(record.data)
+                snapshot_paths += etcd_directory.glob(f"member/snap/{position.term:016x}-{position.index:016x}.snap")
+    # etcd starts from the newest intact snapshot that the log names. A file that a crash has torn has no record.
+    if snapshot_paths and not any(map(_is_intact_snapshot, snapshot_paths)):
+        raise VerificationError(f"{snapshot_paths[-1]} is corrupt, and no earlier snapshot is intact")
     return member_id
 
 
@@ -89,6 +98,14 @@ def commit_whole_log(etcd_directory: Path) -> None:
         file.write(header.to_bytes(8, "little") + content + bytes(padding_bytes))
         file.flush()
         sync_descriptor(file.fileno())
+
+
+def _is_intact_snapshot(path: Path) -> bool:
+    try:
+        snapshot = _SnapshotFile.FromString(path.read_bytes())
+    except DecodeError:
+        return False
+    return bool(snapshot.data and google_crc32c.value(snapshot.data) == snapshot.crc)
 
 
 def _read_snapshot_position(etcd_directory: Path) -> LogPosition:
