@@ -6,8 +6,8 @@ INSTALL := $(BIN)/python -m pip install --quiet --disable-pip-version-check --no
 PYTEST_ARGS ?=
 # Extra arguments of `shardex faults run`, for example: make soak SOAK_ARGS="--seed 7"
 SOAK_ARGS ?=
-# One test process more than the usable cores, because many tests wait for a timeout; at most 8.
-WORKER_COUNT ?= $(shell count=$$(nproc 2>/dev/null || echo 2); echo $$((count < 8 ? count + 1 : 8)))
+# One test process per usable core, and at most 8. With less than a core, a fault test's co-op refuses most of its load.
+WORKER_COUNT ?= $(shell count=$$(nproc 2>/dev/null || echo 2); echo $$((count < 8 ? count : 8)))
 
 # Otherwise each of the tests' thousands of processes would compile its modules again.
 unexport PYTHONDONTWRITEBYTECODE
