@@ -18,6 +18,9 @@ About one test failed per CI run. The tests that start co-ops therefore ran 16 t
 | Waiting choice without a route | 1 error in a fixture, then 0 of 6 | Unknown; the output was not kept. The harness released an ephemeral port before its gateway bound it, which any connection could take. | The API harness reserves the port. |
 | Build with one defect per checker | 1 run on overloaded cores | The defect that acknowledges early also delayed interim records past their successors. That removed a check whose resolution was queued, and the gateway exited. | It commits a delayed record before that request's next one. |
 
+On two cores of a busy machine, with three test processes, `test_outages_of_chain_neighbours_cost_no_credit` failed because only 388 of 778 requests completed; the others
+got 429, and every promise held. Beside one or two busy loops it passed 4 of 4 runs. `make test` now starts one process per core. The test is unchanged.
+
 ## Tests that had been weakened
 
 | Test | State | Reason |
