@@ -59,6 +59,16 @@ A model-run review asked whether a client alone can repeat the loss. It found tw
 
 Neither creates a loan. Only a record whose reservation a fence has taken borrows, so each loss needs another fence.
 
+A later model-run test of the ledger found, by reading, that the third fix misses a withheld tool call. Its tokens are charged only once the call is sent, so its interim
+records cost 0 and never wait for credit. On real processes, an account with 4,000 credit spent all of it during a fence, got the whole call, and borrowed 3,396. Tokens
+queued for a slow client are not recorded either. This is open, and two fixes were rejected without being built:
+
+- **Reserve the withheld tokens' cost again with each record.** A call that ends before the first such record would still be lent whole.
+- **Charge for a call before sending it,** as for a buffered answer. That would bound the loan, but a stream's record would have to be provisional for only some of its tokens,
+  and the ledger reverses only whole charges.
+
+`test_tool_call_whose_credit_was_spent_elsewhere_ends_at_its_next_record` in `tests/api/test_billing.py` is its expected failure.
+
 **Tests.** `tests/accounting/test_fenced_gateway.py`, where an expected failure shows the remainder, and
 `test_stream_whose_credit_was_spent_elsewhere_ends_at_its_next_record` in `tests/api/test_billing.py`. The random schedules of
 `test_open_request_schedules.py` now require every account to pay exactly. The script on real processes passes: the requester pays 8,008,

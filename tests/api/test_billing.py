@@ -22,6 +22,7 @@ from shardex.gateway.api.output import OutputBuffer
 from shardex.gateway.api.streaming import EventStream
 from shardex.gateway.committed import CommittedAttempt
 from shardex.gateway.engine import LEDGER_TIMEOUT_S, MAX_FULLY_VERIFIED_REQUEST_COUNT, Engine
+from shardex.gateway.running.generation import Generation
 from shardex.gateway.running.policy import INTERIM_RECORD_INTERVAL_S
 from shardex.ledger.records import Disposition
 from shardex.trust.identity import Identity
@@ -641,6 +642,24 @@ async def test_stream_is_recorded_soon_after_its_first_and_later_tokens(monkeypa
     await wait_until(is_recorded, INTERIM_RECORD_INTERVAL_S / 2)
 
 
+async def test_record_that_is_due_during_another_follows_it(monkeypatch, exchange):
+    monkeypatch.setattr("shardex.gateway.running.generation.MIN_INTERIM_RECORD_INTERVAL_S", 0.05)
+    monkeypatch.setattr("shardex.gateway.running.generation.INTERIM_RECORD_INTERVAL_S", 3600)
+    start_record = mock.create_autospec(Generation._start_record, side_effect=Generation._start_record)
+    monkeypatch.setattr(Generation, "_start_record", start_record)
+    attempt, engine = await exchange.send_request(stream=True), exchange.engine
+    async with engine.writer._append_lock:
+        attempt.emit_tokens(1)
+        await wait_until(lambda: exchange.pending_commit_count)
+        attempt.emit_tokens(TOKEN_COUNT - 1)
+        await wait_until(lambda: not engine.admission.running_count)
+        start_record.reset_mock()
+        await wait_until(lambda: start_record.called)
+    await wait_until(lambda: engine.auditor.start_checks.called, 30)
+    assert not exchange.final_records
+    assert count_tokens(await exchange.read_response()) == await exchange.wait_for_paid_count() == TOKEN_COUNT
+
+
 @pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="gateway-crash-mid-stream: a token is sent before its record is durable"
 )
@@ -686,6 +705,36 @@ async def test_stream_computes_nothing_while_its_record_awaits_credit(monkeypatc
     else:
         assert b"has spent this request's reservation" in await exchange.read_response()
         assert len(exchange.attempts) == 1
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="transfer-after-fence: the records of a withheld tool call cost nothing"
+)
+async def test_tool_call_whose_credit_was_spent_elsewhere_ends_at_its_next_record(monkeypatch, exchange):
+    texts = ['<tool_call>{"name": "add",', ' "arguments": {}}', "</tool_call>"]
+    monkeypatch.setattr("shardex.model.detokenizer.Detokenizer.add_token", mock.Mock(side_effect=texts))
+    monkeypatch.setattr("shardex.gateway.api.parameters.Parameters.get_callable_tool_names", lambda _: ["add"])
+    monkeypatch.setattr("shardex.gateway.running.generation.MIN_INTERIM_RECORD_INTERVAL_S", 0.05)
+    attempt = await exchange.send_request(stream=True, max_tokens=3, return_token_ids=False)
+    writer = exchange.engine.writer
+    allowances, reserve = writer._allowances, writer._allowances.reserve
+
+    async def reserve_from_empty_account(account_id, credit):
+        if credit:
+            raise InsufficientCreditError("")
+        return await reserve(account_id, credit)
+
+    allowances.reservations.clear()  # As a fence does.
+    allowances._allowances["alice"].free_credit = 0
+    monkeypatch.setattr(allowances, "reserve", reserve_from_empty_account)
+    monkeypatch.setattr(allowances, "plan_withdrawals", mock.AsyncMock(return_value=({}, {})))
+    monkeypatch.setattr(writer, "commit", mock.AsyncMock(side_effect=writer.commit))
+    attempt.emit_tokens(1)
+    await wait_until(lambda: writer.commit.called and not exchange.pending_commit_count)
+    attempt.emit_tokens(2)
+    await exchange.read_response()
+    await exchange.wait_for_paid_count()
+    assert sum(call.args[0].loan_credit for call in writer.commit.call_args_list) <= 1
 
 
 @pytest.mark.parametrize("has_success", [False, True])

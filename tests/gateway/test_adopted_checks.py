@@ -217,6 +217,32 @@ async def test_conviction_of_a_member_whose_suspension_was_lifted_clears_the_oth
     assert get_excuse_counts(gateway) == {ExcuseCause.LIFTED_SUSPENSION: 1, ExcuseCause.EXPLAINED_SPAN: 1}
 
 
+async def convict_lifted_member_after_adoption(harness, gateway, is_revoked):
+    await suspend_pair(harness, gateway)
+    await lift_suspension(harness.registry, "b")
+    await asyncio.sleep(3)
+    harness.is_revoked = is_revoked
+    gateway.kill()
+    await restart_gateway(harness)
+    await harness.registry.convict("b", "another job", b"")
+    await asyncio.sleep(OUTER_EDGE_TIMEOUT_S)
+
+
+@simulate
+async def test_adopter_replays_the_span_of_a_member_whose_suspension_was_lifted(harness, gateway):
+    await convict_lifted_member_after_adoption(harness, gateway, is_revoked=False)
+    assert await harness.list_unresolved_ids() == []
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="adopted-dispute-forgets-lifted-member: a mismatched span is not stored"
+)
+@simulate
+async def test_conviction_of_a_lifted_member_clears_the_others_at_an_adopter_of_a_revoked_model(harness, gateway):
+    await convict_lifted_member_after_adoption(harness, gateway, is_revoked=True)
+    assert await harness.list_unresolved_ids() == []
+
+
 async def resume_after_cheater(harness, gateway):
     """Member b replaces "cheater" and inherits its wrong rows. Neither b nor c supplies their edge."""
     request = await gateway.open_request()

@@ -388,14 +388,16 @@ class Generation:
 
     def _start_record(self, billing: Billing) -> None:
         self._record_timer = None
+        if self._record_task and not self._record_task.done():  # Its record lacks what has happened since it started.
+            self._schedule_record(billing, MIN_INTERIM_RECORD_INTERVAL_S)
+            return
         self._schedule_record(billing, INTERIM_RECORD_INTERVAL_S)
         if self.token_ids and not self._sink.is_buffered:
             interval_s = compute_stream_record_interval_s(self._chains.admission.running_count)
             self._on_token = functools.partial(self._schedule_stream_record, billing, interval_s)
         if (attempt := self._attempt) and attempt.committed_count and not attempt.ended.done():
             billing.update_attempt(attempt.get_committed(), True, self.request.is_fully_verified)
-        if self._record_task is None or self._record_task.done():
-            self._record_task = start_task(self._commit_interim_record(billing, self._sink.sent_count))
+        self._record_task = start_task(self._commit_interim_record(billing, self._sink.sent_count))
 
     async def _commit_interim_record(self, billing: Billing, delivered_count: int) -> None:
         watcher = start_task(self._pause_unfunded_stream(billing))
