@@ -136,6 +136,17 @@ async def test_adopter_with_a_slow_clock_leaves_the_disputed_request_tainted(har
 
 
 @simulate
+async def test_restart_with_a_slow_clock_leaves_the_disputed_request_tainted(harness, gateway):
+    request, get_time_s = await suspend_pair(harness, gateway), time.time
+    gateway.kill()
+    with mock.patch.object(time, "time", lambda: get_time_s() - 900):
+        await harness.start_gateway()
+        await asyncio.sleep(2 * SUSPENSION_DURATION_S)
+    assert (await harness.list_ids("suspensions"), await harness.list_ids("disputes")) == ([], ["b", "c"])
+    assert (await harness.cooperative.reader.get_request(request.request_id)).tainted
+
+
+@simulate
 async def test_lifted_dispute_settles_and_its_member_stays_witnessed(harness, gateway):
     request, _ = await dispute_pair(harness, gateway)
     await harness.registry.witness_periods.delete("c")

@@ -71,7 +71,9 @@ async def readmit_member(
         suspension, suspension_revision = await registry.suspensions.get_with_revision(member_id)
         row, revision = await registry.disputes.get_with_revision(member_id)
         if suspension and check_key in suspension.check_keys:
-            row = DisputeRecord(await read_time_s(), row.jobs if row else {})
+            # A clock may have stepped back since either row was written.
+            time_s = max(await read_time_s(), suspension.suspended_at_s, row.readmitted_at_s if row else 0.0)
+            row = DisputeRecord(time_s, row.jobs if row else {})
         elif row is None or row.jobs.get(check_key, job) == job:
             return
         row.jobs[check_key] = job
