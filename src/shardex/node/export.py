@@ -35,7 +35,8 @@ async def export_model(
     output_directory = output_directory.resolve()
     if output_directory.exists() and (not output_directory.is_dir() or any(output_directory.iterdir())):
         raise InvalidInputError(f"output_directory={output_directory} exists and is not an empty directory")
-    if output_directory.is_mount() or output_directory == Path.cwd():  # The last step replaces the directory.
+    # The last step replaces the directory.
+    if output_directory.is_mount() or (output_directory.exists() and output_directory.samefile(".")):
         raise InvalidInputError(
             f"output_directory={output_directory} is a mount point or the working directory; name a subdirectory of it"
         )
