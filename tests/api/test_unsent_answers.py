@@ -37,6 +37,18 @@ async def test_answer_of_an_untrusted_model_is_neither_sent_nor_charged(
     assert await read_net_credits(exchange, registry) == (0, 0)
 
 
+async def test_dropped_choice_reports_no_charge(monkeypatch, exchange, registry):
+    attempt = await exchange.send_request(max_tokens=5, stream=True, verification="full", n=2)
+    async with stall_commit(exchange, registry.store, attempt):
+        second_attempt = await exchange.wait_for_attempt(1)
+        monkeypatch.setattr(exchange.trust, "require", mock.Mock(side_effect=LeaseExpiredError("untrusted")))
+    second_attempt.emit_tokens(5)
+    response = await exchange.read_response()
+    assert b"untrusted" in response
+    assert b'"credit"' not in response
+    assert await read_net_credits(exchange, registry) == (0, 0)
+
+
 @pytest.mark.parametrize("is_forwarded", [True])
 async def test_forwarder_checks_the_manifest_of_the_answer(exchange, packed_model):
     forwarder, other_manifest = exchange.forwarder, copy.copy(packed_model.manifest)

@@ -270,9 +270,9 @@ class CompletionRoutes:
         self._fair_share.acquire(request.manifest.manifest_id, request.account_id)
         try:
             record = await self._engine.generate(request, sink)
-            last_bytes = await sink.output.finish_output(record)
-            if stream and not token_stream:
+            if stream and not token_stream:  # First, because `finish_output` reports the choice's charge.
                 self._trust.require(request.manifest)
+            last_bytes = await sink.output.finish_output(record)
         except BaseException as error:
             sink.is_sent.set_result(False)
             if isinstance(error, OverloadedError) and not isinstance(error, NoSlotError):
