@@ -21,6 +21,8 @@ from shardex.trust.api_certificates import create_host_name, encode_private_key
 from shardex.trust.identity import Role
 
 CERTIFICATE_LIFETIME = datetime.timedelta(days=3650)
+# The end is RFC 5280's value for a certificate that never expires.
+_UNLIMITED_VALIDITY = datetime.datetime(1970, 1, 1), datetime.datetime(9999, 12, 31, 23, 59, 59)
 
 
 class StoreCluster(NamedTuple):
@@ -54,8 +56,11 @@ def rotate_store_credentials(directory: Path) -> StoreCluster:
 
 
 def create_untrusted_certificate(host: str) -> tuple[str, str]:
-    """Return the certificate of a new authority, which no client knows, and one that it issues for `host`."""
-    authority = _Authority("shardex store node that joins")
+    """Return the certificate of a new authority, which no client knows, and one that it issues for `host`.
+
+    Their validity does not depend on the clock, which may be corrected after a node starts.
+    """
+    authority = _Authority("shardex store node that joins", _UNLIMITED_VALIDITY)
     return authority.certificate_pem, authority.issue_certificate(config.NODE_COMMON_NAME, Role.STORE, host)
 
 
@@ -91,7 +96,13 @@ def _get_config_directory(directory: Path, index: int) -> Path:
 
 
 class _Authority:
-    def __init__(self, common_name: str = "shardex store authority") -> None:
+    def __init__(
+        self,
+        common_name: str = "shardex store authority",
+        validity: tuple[datetime.datetime, datetime.datetime] | None = None,
+    ) -> None:
+        now = datetime.datetime.now(datetime.UTC)
+        self._valid_from, self._valid_until = validity or (now - datetime.timedelta(days=1), now + CERTIFICATE_LIFETIME)
         self._key = ec.generate_private_key(ec.SECP256R1())
         self._name = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, common_name)])
         self.certificate_pem = self._sign(self._name, self._key, x509.BasicConstraints(ca=True, path_length=0))
@@ -108,14 +119,13 @@ class _Authority:
         return self._sign(subject, key, x509.SubjectAlternativeName([create_host_name(host)])) + encode_private_key(key)
 
     def _sign(self, subject: x509.Name, key: ec.EllipticCurvePrivateKey, extension: x509.ExtensionType) -> str:
-        now = datetime.datetime.now(datetime.UTC)
         builder = x509.CertificateBuilder(
             issuer_name=self._name,
             subject_name=subject,
             public_key=key.public_key(),
             serial_number=x509.random_serial_number(),
-            not_valid_before=now - datetime.timedelta(days=1),
-            not_valid_after=now + CERTIFICATE_LIFETIME,
+            not_valid_before=self._valid_from,
+            not_valid_after=self._valid_until,
         )
         certificate = builder.add_extension(extension, critical=True).sign(self._key, hashes.SHA256())
         return certificate.public_bytes(serialization.Encoding.PEM).decode()

@@ -196,7 +196,7 @@ class StoreNode:
 
     async def _verify_copy(self) -> bool:
         """Return whether this node and those that it joined hold the same data. Give up once one of them stops."""
-        indexes = [self._config.index, *self._source_indexes]
+        indexes = all_indexes = [self._config.index, *self._source_indexes]
         while True:
             try:
                 summaries = await self._inspector.inspect_nodes(indexes, self._config.index)
@@ -206,8 +206,10 @@ class StoreNode:
             if len(set(summaries.values())) > 1 or any(summary.damage for summary in summaries.values()):
                 logger.error("stopping etcd, whose database or that of a peer is damaged: %s", summaries)
                 return False
-            if len(summaries) == len(indexes):
+            if len(summaries) == len(all_indexes):
                 return True
+            # A scan is costly, so the others repeat theirs, at a common revision, only after every node has answered.
+            indexes = [index for index in indexes if index not in summaries] or all_indexes
             await asyncio.sleep(RESTART_DELAY_S)
             # A stopped peer can start only after this node has stopped.
             reports = await asyncio.gather(*map(self._fetch_report, self._source_indexes))
