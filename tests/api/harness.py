@@ -100,7 +100,7 @@ class ScriptedEngine:
                     token_count += 1
                     if not sink.add_token(step) or token_count == request.max_tokens:
                         break
-            await sink.end_output()
+            await sink.end_output(lambda: False)
             await asyncio.sleep(self.step_duration_s)  # The commit of the receipts.
         except asyncio.CancelledError:
             self.cancelled.set()

@@ -59,8 +59,11 @@ class OutputSink(Protocol):
     def discard_tokens(self, kept_count: int = 0) -> None:
         """Forget the tokens after the first `kept_count`, which is at least `released_count`."""
 
-    async def end_output(self) -> None:
-        """Mark the output as complete. Raise a ShardexError if it cannot be sent."""
+    async def end_output(self, is_rejected: Callable[[], bool]) -> bool:
+        """Mark the output as complete. Raise a ShardexError if it cannot be sent.
+
+        Return False instead if a stream withholds tokens, and `is_rejected()` is true when they are ready to be sent.
+        """
 
     def abort(self, error: ShardexError) -> None:
         """Ensure that no further token of a stream is sent."""

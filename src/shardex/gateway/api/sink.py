@@ -69,13 +69,16 @@ class ChoiceSink:
         if self._stream and kept_count:
             self.output.take_events()  # The client has them already.
 
-    async def end_output(self) -> None:
+    async def end_output(self, is_rejected: Callable[[], bool]) -> bool:
         output = self.output
         await output.end_output()
         if self._stream and output.is_in_call:  # Like any other streamed output, it is sent and then charged.
+            if is_rejected():
+                return False
             on_sent = functools.partial(self._count_sent_event, len(output.token_ids), False)
             self._stream.send_event(output.take_withheld_event(), on_sent)
         self._on_end()
+        return True
 
     def abort(self, error: ShardexError) -> None:
         self.report_failure(None)

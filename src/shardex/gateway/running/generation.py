@@ -96,7 +96,10 @@ class Generation:
         try:
             try:
                 await self._run_attempts(billing)
-                await sink.end_output()
+                # A member may be convicted while a tool call is validated.
+                while not await sink.end_output(lambda: self._find_convicted_index() is not None):
+                    self._policy.reject_output(self._discard_convicted_tokens())
+                    await self._run_attempts(billing)
             except ShardexError:
                 if not sink.is_buffered:
                     await self._wait_for_sink(billing, release_capacity)
@@ -242,11 +245,9 @@ class Generation:
             self._chains.close_attempt(attempt, self.request, self.token_ids)
         if not self.request.is_fully_verified and len(self.token_ids) > first_index:
             self._routes[first_index] = [*attempt.members, *self._chains.resumption.get_predecessors(attempt)]
-        if (convicted_index := self._find_convicted_index()) is not None:
-            if not self._sink.can_discard_tokens():
-                raise policy.abort_error or UnavailableError("a member was convicted before its tool call was sent")
-            self._discard_tokens(convicted_index)
-            error = error or UnavailableError("a member was convicted before its output was sent")
+        if self._find_convicted_index() is not None:
+            conviction_error = self._discard_convicted_tokens()
+            error = error or conviction_error
         policy.end_attempt(error, attempt.committed_count > 0, attempt if self._is_resumable(attempt) else None)
         if policy.state is RequestState.REPLAYING:
             policy.end_replay(await self._verify_tokens(attempt))
@@ -258,10 +259,16 @@ class Generation:
                 return max(start, self._sink.released_count)
         return None
 
-    def _discard_tokens(self, first_index: int) -> None:
+    def _discard_convicted_tokens(self) -> UnavailableError:
+        """Return the reason for the next attempt. Raise a ShardexError if the client has a part of those tokens."""
+        first_index = self._find_convicted_index()
+        assert first_index is not None
+        if not self._sink.can_discard_tokens():
+            raise self._policy.abort_error or UnavailableError("a member was convicted before its tool call was sent")
         self._routes = {index: route for index, route in self._routes.items() if index < first_index}
         self.token_ids, self._policy.source = self.token_ids[:first_index], None
         self._sink.discard_tokens(first_index)
+        return UnavailableError("a member was convicted before its output was sent")
 
     def _schedule_reservation(self, attempt: Attempt) -> asyncio.TimerHandle:
         is_early = self._chains.admission.get_reservation(self.request).prompt_cost >= MIN_EARLY_RESERVATION_COST

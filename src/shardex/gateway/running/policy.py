@@ -82,6 +82,11 @@ class RequestPolicy(Generic[AttemptT]):
         assert self.state is RequestState.REPLAYING
         self._apply_result(error)
 
+    def reject_output(self, error: ShardexError) -> None:
+        """Continue a request whose last tokens were discarded after it succeeded."""
+        assert self.state is RequestState.SUCCEEDED
+        self._apply_result(error)
+
     def _apply_result(self, error: ShardexError | None) -> None:
         if error is None and not (self.abort_error and self._is_buffered):
             self.state, self.error = RequestState.SUCCEEDED, None
