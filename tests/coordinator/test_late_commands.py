@@ -1,10 +1,12 @@
 """A paused coordinator runs its copy of a command after the caller has sent later commands to another."""
 
+import contextlib
+
 import pytest
 from msgspec.structs import replace
 
 from shardex.coordinator import accounts
-from shardex.errors import InvalidInputError
+from shardex.errors import InvalidInputError, NotFoundError
 from shardex.manifest.signing import sign_manifest
 from shardex.node.messages import (
     GetApiKeyCommandId,
@@ -55,6 +57,24 @@ async def test_late_copy_does_not_undo_a_later_model_command(plane, create_manif
             await publisher.call_coordinator(late_request, TIMEOUT_S)
         model = await registry.models.get(name)
         assert (model and model.manifest_id) == (None if versions[2] is None else first.manifest_id)
+
+
+@pytest.mark.xfail(
+    strict=True, reason="late-publish-follows-refused-unpublish: a refusal records no command", raises=AssertionError
+)
+async def test_late_publish_does_not_follow_an_unpublish_of_an_absent_name(plane, create_manifest):  # noqa: F811
+    publisher = await plane.start_node("publisher", Role.PUBLISHER)
+    manifest = create_manifest(publisher.identity)
+    name = manifest.content.name
+    async with plane.operator.open_registry() as registry:
+        await registry.publishers.put(publisher.node_id, PublisherRecord(0))
+        previous_id = await publisher.call_coordinator(GetModelCommandId(name), TIMEOUT_S)
+        late_request = PublishManifest(manifest.signed, Command(previous_id), is_immediate=True)
+        with pytest.raises(NotFoundError, match="not published"):
+            await publisher.call_coordinator(UnpublishModel(name, Command(previous_id)), TIMEOUT_S)
+        with contextlib.suppress(InvalidInputError):
+            await publisher.call_coordinator(late_request, TIMEOUT_S)
+        assert await registry.models.get(name) is None
 
 
 async def test_late_copy_of_a_claim_revives_no_api_key(plane, monkeypatch):
