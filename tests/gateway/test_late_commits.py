@@ -133,6 +133,24 @@ async def test_provisional_check_that_returns_between_the_final_record_and_its_c
 
 
 @simulate
+async def test_adopted_checks_of_one_ticket_each_use_the_receipts_of_their_record(harness, gateway):
+    adopter = await harness.start_gateway("adopter")
+    await harness.register_gateways()
+    harness.verdict_delay_s = 10_000
+    request = await gateway.open_request()
+    await request.commit_record(10, "c", is_running=True)
+    await fence_gateway(gateway)
+    await request.commit_record(30, "b")
+    adopter.kill()
+    await wait_until(lambda: len(gateway.writer._appender.open_checks.entries) == 2, 30)
+    gateway.kill()
+    harness.verdict_delay_s = 0.05
+    await harness.start_gateway()
+    await asyncio.sleep(5)
+    assert sorted(harness.judged_jobs) == [("b", 30), ("c", 10)]
+
+
+@simulate
 async def test_check_is_not_started_while_the_claim_of_its_log_is_unconfirmed(harness, gateway):
     harness.verdict_delay_s = 10_000
     request = await gateway.open_request()

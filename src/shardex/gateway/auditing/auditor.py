@@ -34,6 +34,7 @@ from shardex.gateway.committed import CommittedAttempt, ExpectedPayment, Model
 from shardex.gateway.routing.directory import Directory, MemberState
 from shardex.gateway.running.pricing import compute_screen_credit
 from shardex.ledger.batch import CheckId, OpenCheck, get_check_id, get_job_check_id
+from shardex.ledger.receipt import Receipt
 from shardex.ledger.records import Disposition, JobRecord, Outcome
 from shardex.node.runtime import Node
 from shardex.registry.suspensions import record_witnessed_jobs
@@ -340,12 +341,15 @@ class Auditor:
                 self._checker.excuse_job(check.job.signed_receipt.receipt, ExcuseCause.REVOKED_MODEL)
 
     def _adopt_ticket(self, model: Model, checks: list[OpenCheck]) -> None:
-        route = RouteEvidence(self._directory, self._relay, model, checks[0].route)
+        """A provisional and a final check of one ticket come from different records, and so have different receipts."""
+        routes: dict[tuple[Receipt, ...], RouteEvidence] = {}
         for check in checks:
             if check.job.signed_receipt.receipt.salt in (SCREEN_SALT, b""):
                 self._start_adoption_task(self._check_adopted_screen(model, check.job))
             else:
-                self._start_check(route, check.job, is_adopted=True)
+                if (receipts := tuple(check.route)) not in routes:
+                    routes[receipts] = RouteEvidence(self._directory, self._relay, model, check.route)
+                self._start_check(routes[receipts], check.job, is_adopted=True)
 
     async def _check_adopted_screen(self, model: Model, job: JobRecord) -> None:
         """`job` may also have format version 1, and no salt. No gateway has its edges."""
