@@ -9,8 +9,7 @@ gap: no abort reaches an answer whose record has been sent to the store.
 **Fix.** Both gateways require trust in the manifest just before they count a buffered answer as sent. Otherwise the client gets the error,
 and the provisional charge is reversed.
 
-**Cost.** A finished answer is also lost, and its members are unpaid, if the gateway's trust lease has expired. A forwarding gateway without
-a connection for reports counts as the client, so an answer that it drops stays charged.
+**Cost.** A finished answer is also lost, and its members are unpaid, if the gateway's trust lease has expired.
 
 **Test.** `test_answer_of_an_untrusted_model_is_neither_sent_nor_charged` in `tests/api/test_unsent_answers.py`. The script on real
 processes passes.

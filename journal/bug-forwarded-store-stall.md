@@ -13,7 +13,7 @@ gateway, which reports over the nodes' own connection how many bytes it has pass
 last 9 s. Trusting the header without a signature: a client could send it, never report, and never pay.
 
 **Cost.** A new message, a connection from each gateway to each gateway of another cell, and one signature per forwarded request.
-Without that connection, the forwarding gateway still counts as the client.
+Without that connection, [nothing is forwarded](bug-forwarder-charges-for-dropped-answer.md).
 
 **Tests.** In `tests/api/test_billing.py`: `test_answer_that_is_lost_between_the_gateways_costs_nothing`,
 `test_answer_whose_forwarder_never_reports_is_orphaned` and `test_client_that_imitates_a_forwarder_pays`. The script on real processes passes.

@@ -92,15 +92,16 @@ async def test_request_that_exceeds_the_members_of_its_cell_is_forwarded(gateway
         await client.post_json(PATH, BODY)
 
 
-async def test_stream_is_not_forwarded_without_a_connection_for_reports(monkeypatch, gateway, remote, client):
-    """Its tokens would be charged before they are relayed, so a revocation could not drop them."""
+async def test_request_is_not_forwarded_without_a_connection_for_reports(monkeypatch, gateway, remote, client):
+    """Its answer would be charged before it is relayed, so a revocation could not drop it."""
     monkeypatch.setattr("shardex.gateway.api.forwarding.REPORT_CONNECTION_TIMEOUT_S", 0.05)
     monkeypatch.setattr(gateway.api._forwarder._reporter, "_gateways", mock.Mock(connections={}))
     with pytest.raises(ApiError, match=r"listen_port.*HTTP 503"):
         await anext(client.stream_events(PATH, BODY))
+    with pytest.raises(ApiError, match=r"listen_port.*HTTP 503"):
+        await client.post_json(PATH, BODY)
     assert not remote.engine.requests
-    await client.post_json(PATH, BODY)
-    assert len(remote.engine.requests) == 1
+    assert not (await client.get_json("/v1/models"))["data"][0]["is_servable"]
 
 
 async def test_remote_error_keeps_its_status(remote, client):
@@ -117,7 +118,10 @@ async def test_disconnect_cancels_remote_generation(remote, client):
     await wait_until(remote.engine.cancelled.is_set)
 
 
-async def test_paused_gateway_fails_its_open_request_and_gets_no_more(registry, packed_model, gateway, client):
+async def test_paused_gateway_fails_its_open_request_and_gets_no_more(
+    monkeypatch, registry, packed_model, gateway, client
+):
+    monkeypatch.setattr(gateway.api._forwarder._reporter, "is_connected", lambda _: True)  # Until a timeout.
     with socket.create_server(("127.0.0.1", 0)) as paused:  # It never accepts, so connections wait in its backlog.
         await register_cell(registry, packed_model.manifest, 1, [f"http://127.0.0.1:{paused.getsockname()[1]}"])
         gateway.engine.has_chain = False
@@ -175,7 +179,8 @@ async def test_https_serves_and_forwards(registry, packed_model, certificate_fil
         start_gateway(registry, packed_model, api_certificate_file=certificate_file, cell=1) as remote,
         aiohttp.TCPConnector(ssl=ssl.create_default_context(cafile=certificate_file)) as connector,
     ):
-        await register_cell(registry, packed_model.manifest, 1, [remote.url])
+        await register_cell(registry, packed_model.manifest, 1, [])
+        await register_gateway(remote)
         local.engine.has_chain = False
         await local.api.refresh()
         headers = {"Authorization": f"Bearer {API_KEYS['alice']}"}
@@ -196,7 +201,8 @@ async def test_gateway_without_a_certificate_forwards_to_one_with_the_co_ops(
 ):
     (path := tmp_path / "issued.pem").write_text(API_AUTHORITY.issue_certificate(["127.0.0.1"]))
     async with start_gateway(registry, packed_model, api_certificate_file=str(path), cell=1) as remote:
-        await register_cell(registry, packed_model.manifest, 1, [remote.url])
+        await register_cell(registry, packed_model.manifest, 1, [])
+        await register_gateway(remote)
         gateway.engine.has_chain = False
         await client.post_json(PATH, BODY)
         assert len(remote.engine.requests) == 1

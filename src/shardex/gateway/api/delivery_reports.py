@@ -5,7 +5,6 @@ import collections
 import contextlib
 import dataclasses
 import logging
-import math
 import secrets
 from collections.abc import Callable, Iterator
 
@@ -22,7 +21,7 @@ from shardex.trust.identity import Role, verify_signature
 
 logger = logging.getLogger(__name__)
 
-FORWARDED_HEADER = "Shardex-Forwarded"  # The gateway's ID, then a delivery ID and its signature if it will report.
+FORWARDED_HEADER = "Shardex-Forwarded"  # The gateway's ID, a delivery ID, and its signature.
 MANIFEST_HEADER = "Shardex-Manifest"  # Of a forwarded answer, since two gateways may resolve a name differently.
 REPORT_INTERVAL_S = 0.02  # The end of a forwarded stream waits for a report.
 REPORT_TIMEOUT_S = 2.0
@@ -153,8 +152,8 @@ class ReportedDelivery:
 
     header: str
     on_change: Callable[["ReportedDelivery"], None]
-    delivery_id: str = ""
-    lease_expiry_s: float = math.inf
+    delivery_id: str
+    lease_expiry_s: float
     sent_size_bytes: int = 0
     is_ended: bool = False
     is_server_stopping: bool = False
@@ -195,16 +194,15 @@ class DeliveryReporter:
 
     @contextlib.contextmanager
     def open_delivery(self, gateway_id: str) -> Iterator[ReportedDelivery]:
-        """Promise reports to `gateway_id` only if it is connected, since nobody or the treasury pays without them."""
+        """Promise reports to `gateway_id`. It must be connected, since nobody or the treasury pays without them."""
         node = self._node
-        if not self.is_connected(gateway_id):
-            yield ReportedDelivery(node.node_id, lambda _: None)
-            return
         delivery_id = secrets.token_hex(16)
         header = f"{node.node_id} {delivery_id} {node.identity.sign(_SIGNATURE_DOMAIN, delivery_id.encode()).hex()}"
-        delivery = ReportedDelivery(header, lambda each: self._add_change(gateway_id, each), delivery_id)
         # It is paused until its first report is acknowledged, because the connection may have failed unnoticed.
-        delivery.lease_expiry_s = get_monotonic_s() + LEASE_DURATION_S - PAUSE_TIMEOUT_S
+        lease_expiry_s = get_monotonic_s() + LEASE_DURATION_S - PAUSE_TIMEOUT_S
+        delivery = ReportedDelivery(
+            header, lambda each: self._add_change(gateway_id, each), delivery_id, lease_expiry_s
+        )
         self._open_deliveries.add(delivery)
         delivery.on_change(delivery)
         try:

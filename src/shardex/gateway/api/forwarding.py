@@ -51,8 +51,12 @@ class Forwarder:
 
     def list_target_urls(self, manifest: VerifiedManifest) -> list[str]:
         """Return the gateways that would take a request for `manifest`, as far as their latest probes show."""
-        healths = {gateway.api_url: self._get_health(gateway.api_url) for gateway in self._list_targets(manifest)}
-        return [url for url, health in healths.items() if health.check_health() and health.is_listening]
+        healths = {gateway: self._get_health(gateway.api_url) for gateway in self._list_targets(manifest)}
+        return [
+            gateway.api_url
+            for gateway, health in healths.items()
+            if health.check_health() and health.is_listening and self._reporter.is_connected(gateway.address.node_id)
+        ]
 
     async def forward_request(
         self, request: web.Request, body: bytes, manifest: VerifiedManifest, is_buffered: bool
@@ -63,13 +67,12 @@ class Forwarder:
         if not self._list_targets(manifest):
             self._coverage.refresh()
         targets = [each for each in self._list_targets(manifest) if self._get_health(each.api_url).check_health()]
-        if not is_buffered:
-            targets = await self._select_connected_targets(targets)
+        targets = await self._select_connected_targets(targets)
         for target in random.sample(targets, min(len(targets), MAX_ATTEMPT_COUNT)):
             url = target.api_url
+            if not self._reporter.is_connected(target.address.node_id):
+                continue
             with self._reporter.open_delivery(target.address.node_id) as delivery:
-                if not (is_buffered or delivery.delivery_id):
-                    continue
                 headers = {"Authorization": request.headers["Authorization"], FORWARDED_HEADER: delivery.header}
                 async with self._guard_request(url):
                     try:
@@ -98,13 +101,13 @@ class Forwarder:
         return [gateway for gateway in self._node.registry.list_services(Role.GATEWAY) if gateway.cell in cells]
 
     async def _select_connected_targets(self, targets: list[ServiceRecord]) -> list[ServiceRecord]:
-        """A stream needs delivery reports. Otherwise its tokens are charged before a revocation can drop them here."""
+        """Without delivery reports, an answer would be charged before a revocation can drop it here."""
         deadline_s = get_monotonic_s() + REPORT_CONNECTION_TIMEOUT_S
         while not (connected := [each for each in targets if self._reporter.is_connected(each.address.node_id)]):
             if self._stop_error or not any(self._get_health(each.api_url).is_listening for each in targets):
                 break
             if get_monotonic_s() >= deadline_s:
-                raise UnavailableError("cannot forward a stream: no serving gateway is reachable at its listen_port")
+                raise UnavailableError("cannot forward the request: no serving gateway is reachable at its listen_port")
             await asyncio.sleep(MIN_REDIAL_DELAY_S)
         return connected
 
