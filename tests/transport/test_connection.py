@@ -199,6 +199,12 @@ async def test_peer_without_the_co_ops_certificate_is_refused(server, create_cre
     assert not server.connections
 
 
+async def test_peers_authority_is_known_after_it_has_refused_the_certificate(server, create_credentials):
+    connection = await Endpoint(create_credentials(Role.MEMBER, Authority.generate())).connect("127.0.0.1", server.port)
+    await wait_until(lambda: connection.is_closed)
+    assert not connection.has_successor_authority()
+
+
 async def test_member_posing_as_gateway_is_refused(server, client):
     with pytest.raises(UnavailableError, match="expected gateway"):
         await client.connect("127.0.0.1", server.port, Role.GATEWAY)

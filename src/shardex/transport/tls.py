@@ -63,6 +63,7 @@ class TlsStream(asyncio.Protocol):
         self.peer_host = ""
         self.is_closed = False
         self._is_peer_outdated = False
+        self._peer_issuer: object = None  # `getpeercert` raises ValueError once the peer has sent an alert.
         self.close_reason = "closed by the peer"
         self._loop = asyncio.get_running_loop()
         self._incoming, self._outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
@@ -79,8 +80,7 @@ class TlsStream(asyncio.Protocol):
 
     def has_successor_authority(self) -> bool:
         """Whether the peer's certificate was issued not by this node's authority, but by one that it has certified."""
-        certificate = self._tls.getpeercert() or {}
-        return certificate.get("issuer") != self._tls.context.get_ca_certs()[0]["subject"]
+        return self._peer_issuer != self._tls.context.get_ca_certs()[0]["subject"]
 
     def read_min_round_trip_s(self) -> float:
         """Return the kernel's shortest round trip, which excludes both processes' delays, or 0 if it is unknown."""
@@ -145,6 +145,7 @@ class TlsStream(asyncio.Protocol):
         if certificate := self._tls.getpeercert():
             subject = dict(cast(tuple[str, str], names[0]) for names in certificate["subject"])
             self.peer_id, self.peer_role = subject["commonName"], Role(subject["organizationalUnitName"])
+            self._peer_issuer = certificate["issuer"]
         timer.cancel()
         self._handshake_timer = None
         self._handle_open()
