@@ -9,6 +9,7 @@ import pytest
 from shardex.accounting import adoption
 from shardex.accounting.writer import CommitUnknownError
 from shardex.audit.lag import MIN_WINDOW_JOB_COUNT
+from shardex.audit.verdict import Verdict
 from shardex.registry.suspensions import SUSPENSION_DURATION_S
 from tests.accounting.test_rollback import roll_back_store
 from tests.gateway.audit_harness import simulate
@@ -148,6 +149,56 @@ async def test_adopted_checks_of_one_ticket_each_use_the_receipts_of_their_recor
     await harness.start_gateway()
     await asyncio.sleep(5)
     assert sorted(harness.judged_jobs) == [("b", 30), ("c", 10)]
+
+
+async def dispute_final_job_after_an_honest_prefix(harness, gateway):
+    """Return the gateway that has adopted the job's provisional check. That check has no verdict yet."""
+    adopter = await harness.start_gateway("adopter")
+    await harness.register_gateways()
+    judge_span = harness._judge_span
+
+    async def judge_late_cheater(manifest_id, receipts, *edges):
+        if receipts[0].token_count == 10:
+            await wait_until(adopter.task.cancelled, 10_000)
+            return Verdict(False, False, 0.0, "")
+        return await judge_span(manifest_id, receipts, *edges)
+
+    harness.judges.judge_span, harness.members[1].is_wrong = judge_late_cheater, True
+    harness.withhold_edge(2)
+    request = await gateway.open_request()
+    await request.commit_record(10, "b", is_running=True)
+    await fence_gateway(gateway)
+    await request.commit_record(30, "b")
+    await asyncio.sleep(10)
+    assert await harness.list_unresolved_ids() == ["b", "c"]
+    return adopter
+
+
+@simulate
+async def test_restarted_provisional_check_does_not_end_the_final_checks_dispute(harness, gateway):
+    (await dispute_final_job_after_an_honest_prefix(harness, gateway)).kill()
+    adopter = await harness.start_gateway("adopter")
+    await harness.register_gateways()
+    await asyncio.sleep(2 * SUSPENSION_DURATION_S)
+    assert not adopter.writer._appender.open_checks.entries
+    assert await harness.list_ids("disputes") == ["b", "c"]
+
+
+@simulate
+async def test_adopted_provisional_check_does_not_replace_the_final_checks_remainder(harness, gateway):
+    (await dispute_final_job_after_an_honest_prefix(harness, gateway)).kill()
+    await asyncio.sleep(2 * ADOPTION_DELAY_S)
+    gateway.kill()
+    gateway = await harness.start_gateway()
+    await asyncio.sleep(2 * SUSPENSION_DURATION_S)
+    assert await harness.list_ids("disputes") == ["b", "c"]
+    gateway.kill()
+    for member in harness.members:
+        member.withheld_indices = set()
+    await harness.start_gateway()
+    await asyncio.sleep(20)
+    assert (await harness.list_unresolved_ids(), await harness.list_ids("convictions")) == ([], ["b"])
+    assert sorted(harness.judged_jobs) == [("b", 30), ("c", 30)]
 
 
 @simulate

@@ -184,9 +184,10 @@ class OpenChecks:
         return remaining[0][0], min(check.opened_at_s for _, check in remaining), member_ids
 
     def select_latest(self, check: OpenCheck) -> OpenCheck:
-        """An adoption may bring the provisional check of a job whose final check is already here."""
+        """An adoption may bring the provisional check of a job whose final check, or its remainder, is already here."""
         _, previous = self.entries.get(get_job_check_id(check.job), (0, check))
-        return previous if previous.job_revision > check.job_revision else check
+        is_superseded = check.job.is_running and not previous.job.is_running
+        return previous if is_superseded or previous.job_revision > check.job_revision else check
 
     def _append_check(self, check: OpenCheck, sequence: int) -> None:
         check, check_id = self.select_latest(check), get_job_check_id(check.job)

@@ -103,7 +103,7 @@ class ConvictionRecord(Struct, frozen=True):
 
 class SuspensionRecord(Struct, frozen=True):
     suspended_at_s: float
-    check_keys: frozenset[str]  # "TICKET_ID/BLOCK_INDEX" of each check with the member in a mismatched span.
+    check_keys: frozenset[str]  # "TICKET_ID/BLOCK_INDEX[/final]" of each check whose mismatched span has the member.
 
 
 class DisputeRecord(Struct, frozen=True):

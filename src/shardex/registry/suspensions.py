@@ -21,8 +21,13 @@ WITNESS_HALF_LIFE_S = 6 * 3600.0
 FenceReader = Callable[[], Awaitable[dict[str, int]]]
 
 
-def create_check_key(ticket_id: bytes, block_index: int) -> str:
-    return f"{ticket_id.hex()}/{block_index}"
+def create_check_keys(ticket_id: bytes, block_index: int, is_provisional: bool) -> list[str]:
+    """Return the keys of the suspensions that a check may end. The first is that of the ones that it causes.
+
+    A provisional check covers only a prefix of its job, so it must not end those of the final check.
+    """
+    check_key = f"{ticket_id.hex()}/{block_index}"
+    return [check_key] if is_provisional else [f"{check_key}/final", check_key]
 
 
 def list_check_keys(registry: Registry, member_id: str) -> set[str]:

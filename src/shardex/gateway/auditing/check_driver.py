@@ -22,7 +22,7 @@ from shardex.ledger.records import Disposition, JobRecord, Outcome
 from shardex.node.runtime import Node
 from shardex.registry.suspensions import (
     SUSPENSION_DURATION_S,
-    create_check_key,
+    create_check_keys,
     list_check_keys,
     readmit_member,
     refresh_suspensions,
@@ -60,7 +60,7 @@ class CheckDriver:
         priced_job = replace(job, credit=route.payment.credit) if route.payment else job
         self._disposition = _select_disposition(priced_job, route.model.manifest.content.credit_per_token)
         self._receipt = job.signed_receipt.receipt
-        self._check_key = create_check_key(self._receipt.ticket_id, self._receipt.block_index)
+        self._check_keys = create_check_keys(self._receipt.ticket_id, self._receipt.block_index, job.is_running)
         self._edges: dict[int, Edge] = {}  # The last two that were loaded.
         self._reservation: contextlib.AsyncExitStack | None = None
         self._round_snapshot: tuple[policy.RouteStatus, list[bytes | None], bool] | None = None
@@ -197,16 +197,19 @@ class CheckDriver:
     async def _set_suspensions(self, block_indices: Iterable[int], is_suspended: bool) -> None:
         for index in block_indices:
             member_id = self._route.members[index].member_id
-            logger.warning("check=%s sets is_suspended=%s for member_id=%s", self._check_key, is_suspended, member_id)
-            update = functools.partial(
-                set_suspension,
-                self._registry,
-                member_id,
-                self._check_key,
-                is_suspended,
-                self._checker.read_fence_conditions,
+            logger.warning(
+                "check=%s sets is_suspended=%s for member_id=%s", self._check_keys[0], is_suspended, member_id
             )
-            await retry_until_available(update)
+            for check_key in self._check_keys[: 1 if is_suspended else None]:
+                update = functools.partial(
+                    set_suspension,
+                    self._registry,
+                    member_id,
+                    check_key,
+                    is_suspended,
+                    self._checker.read_fence_conditions,
+                )
+                await retry_until_available(update)
 
     def _schedule_readmission(self, block_indices: Set[int]) -> None:
         """This is no action of the policy, whose rounds a suspended member can prolong by supplying an edge slowly."""
@@ -218,16 +221,17 @@ class CheckDriver:
         member_id, stored_job = self._route.members[block_index].member_id, None
         while True:
             if (job := self._checker.create_disputed_job(self._job)) != stored_job:
-                update = functools.partial(
-                    readmit_member,
-                    self._registry,
-                    member_id,
-                    self._check_key,
-                    job,
-                    self._checker.read_fence_conditions,
-                    self._checker.read_latest_time_s,
-                )
-                await retry_until_available(update)
+                for check_key in self._check_keys:
+                    update = functools.partial(
+                        readmit_member,
+                        self._registry,
+                        member_id,
+                        check_key,
+                        job,
+                        self._checker.read_fence_conditions,
+                        self._checker.read_latest_time_s,
+                    )
+                    await retry_until_available(update)
                 stored_job = job
             await asyncio.sleep(_POLL_INTERVAL_S)
 
@@ -243,7 +247,7 @@ class CheckDriver:
             {
                 index
                 for index, member in members
-                if self._check_key in list_check_keys(self._registry, member.member_id)
+                if list_check_keys(self._registry, member.member_id).intersection(self._check_keys)
             },
             {index for index, member in members if relay.get_session_id(member) is not None},
             relay.has_absent_gateway(),
