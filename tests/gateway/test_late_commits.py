@@ -201,6 +201,52 @@ async def test_adopted_provisional_check_does_not_replace_the_final_checks_remai
     assert sorted(harness.judged_jobs) == [("b", 30), ("c", 30)]
 
 
+async def suspend_after_the_final_check_has_started(harness, gateway):
+    """The provisional check at another gateway suspends "b" and "c", and that gateway is then lost."""
+    adopter = await harness.start_gateway("adopter")
+    await harness.register_gateways()
+    judge_span, is_final_started, is_adopter_lost = harness._judge_span, asyncio.Event(), asyncio.Event()
+
+    async def judge_in_order(manifest_id, receipts, *edges):
+        await (is_final_started if receipts[0].token_count == 10 else is_adopter_lost).wait()
+        return await judge_span(manifest_id, receipts, *edges)
+
+    harness.judges.judge_span = harness._judge_span = judge_in_order
+    harness.members[1].is_wrong = True
+    harness.withhold_edge(2)
+    request = await gateway.open_request()
+    await request.commit_record(10, "b", is_running=True)
+    await fence_gateway(gateway)
+    await asyncio.sleep(5)
+    for member in harness.members:
+        member.withheld_indices = set()
+    await request.commit_record(30, "b")
+    await asyncio.sleep(1)
+    harness.withhold_edge(2)
+    is_final_started.set()
+    await asyncio.sleep(5)
+    assert await harness.list_ids("suspensions") == ["b", "c"]
+    adopter.kill()
+    await asyncio.sleep(2 * ADOPTION_DELAY_S)
+    return is_adopter_lost
+
+
+@simulate
+async def test_final_check_lifts_the_suspensions_of_a_provisional_check_that_it_supersedes(harness, gateway):
+    """Only the final check, which is waiting for its verdict, has the cheater's output."""
+    (await suspend_after_the_final_check_has_started(harness, gateway)).set()
+    await asyncio.sleep(60)
+    assert (await harness.list_unresolved_ids(), await harness.list_ids("convictions")) == ([], ["b"])
+    assert not gateway.writer._appender.open_checks.entries
+
+
+@simulate
+async def test_final_check_readmits_the_members_of_a_provisional_check_that_it_supersedes(harness, gateway):
+    await suspend_after_the_final_check_has_started(harness, gateway)
+    await asyncio.sleep(2 * SUSPENSION_DURATION_S)
+    assert (await harness.list_ids("suspensions"), await harness.list_ids("disputes")) == ([], ["b", "c"])
+
+
 @simulate
 async def test_check_is_not_started_while_the_claim_of_its_log_is_unconfirmed(harness, gateway):
     harness.verdict_delay_s = 10_000

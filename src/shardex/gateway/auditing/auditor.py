@@ -374,6 +374,8 @@ class Auditor:
         check_id = get_job_check_id(job)
         if check := self._checks.get(check_id):
             if job.is_running or not check.job.is_running:
+                if is_adopted:  # The adopted check of the same job was dropped in favor of this one.
+                    check.driver.adopt_suspensions()
                 return check.task
             check.cancel()  # The job's final check replaces its provisional one.
         driver = CheckDriver(self._node, self._checker, self._budgets, route, job)

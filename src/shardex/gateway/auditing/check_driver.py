@@ -66,12 +66,31 @@ class CheckDriver:
         self._round_snapshot: tuple[policy.RouteStatus, list[bytes | None], bool] | None = None
         self._watch: contextlib.ExitStack | None = None
         self._readmission_tasks: list[asyncio.Task[None]] = []
+        self._is_judging = False
+        self._has_unread_suspensions = False
 
     async def run_check(self, is_adopted: bool) -> None:
         """Raise CancelledError if this gateway is revoked, so that the check stays open for its adopter."""
-        index, self.started_at_s = self._receipt.block_index, get_monotonic_s()
+        self.started_at_s = get_monotonic_s()
+        await self._judge_route(is_adopted or self._has_unread_suspensions)
+        while self._has_unread_suspensions:
+            await self._judge_route(is_adopted=True)
+        if self.is_resolved:
+            self._checker.close_remainder(self._job)
+        else:
+            self._resolve_job(Outcome.EXCUSED, has_remainder=False)
+
+    def adopt_suspensions(self) -> None:
+        """Take over those of another check of the job, once the policy ends. A restart would lose the loaded edges."""
+        self._has_unread_suspensions = True
+        if self._is_judging:
+            self._schedule_readmission(self._route.members.keys())
+
+    async def _judge_route(self, is_adopted: bool) -> None:
+        index, self._has_unread_suspensions = self._receipt.block_index, False
         status = await self._read_status() if is_adopted else self._get_status()
         try:
+            self._is_judging = True
             if is_adopted:
                 self._watch_members()
             self._schedule_readmission(status.suspended_indices)
@@ -80,16 +99,13 @@ class CheckDriver:
             elif not self.is_resolved:
                 self._checker.excuse_counts[policy.ExcuseCause.CONVICTED_MEMBER] += 1
         finally:
+            self._is_judging = False
             while self._readmission_tasks:
                 self._readmission_tasks.pop().cancel()
             if self._watch:
                 self._watch.close()
                 self._watch = None
             await self._release_edges()
-        if self.is_resolved:
-            self._checker.close_remainder(self._job)
-        else:
-            self._resolve_job(Outcome.EXCUSED, has_remainder=False)
 
     def block_window(self) -> None:
         """Give the member no job until the verdict, because its lag since the checked job is unknown."""
@@ -144,7 +160,7 @@ class CheckDriver:
                 if is_suspended:
                     self._schedule_readmission(block_indices)
             case policy.ResolveJob(outcome, has_remainder):
-                self._resolve_job(outcome, has_remainder)
+                self._resolve_job(outcome, has_remainder or self._has_unread_suspensions)
             case policy.ReleaseWindows():
                 self.release_windows()
             case policy.CountExcuse(cause):

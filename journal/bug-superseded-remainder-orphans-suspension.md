@@ -1,0 +1,15 @@
+# A provisional check's suspensions lost their owner
+
+**Found by** a model-run test of recent fixes. A provisional check suspended two members after the job's final check had started at another
+gateway, which then adopted it. They stayed suspended, in one case even after both gateways restarted.
+
+**Cause.** The adopter drops the provisional check in favor of the final one, which read the suspensions only when it started.
+
+**Fix.** Such an adoption makes the final check schedule their readmission at once, and judge the route again when its policy ends.
+Restarting it was tried first, but that lost an edge which a cheater had supplied only once, and so a conviction.
+
+**Cost.** One more round of that check. A suspension still loses its owner if a provisional check returns to its running ticket before its
+resolution is durable; that is from reading only.
+
+**Test.** The two tests with `supersedes` in their names in `tests/gateway/test_late_commits.py`. The script on real processes passes in
+both forms.
