@@ -83,6 +83,35 @@ async def test_stream_is_retried_after_a_failed_connection(monkeypatch, gateway,
     assert "shardex" in events[-1] and len(remote.engine.requests) == 1
 
 
+async def test_request_waits_for_a_restarted_gateway_while_the_other_drains(monkeypatch, gateway, remote, client):
+    forwarder, is_redialled = gateway.api._forwarder, False
+    (restarted,) = [each for each in gateway.node.registry.list_services(Role.GATEWAY) if each.api_url == remote.url]
+    await wait_until(lambda: forwarder._reporter.is_connected(remote.node.node_id))
+
+    def is_connected(gateway_id):  # The cell's other gateway has closed only its API port.
+        return is_redialled or gateway_id != remote.node.node_id
+
+    async def redial_gateway(_):
+        nonlocal is_redialled
+        is_redialled = True
+
+    monkeypatch.setattr(forwarder._reporter, "is_connected", is_connected)
+    monkeypatch.setattr("shardex.gateway.api.forwarding.asyncio", mock.Mock(wraps=asyncio, sleep=redial_gateway))
+    forwarder._get_health(restarted.api_url).is_listening = False  # The latest probe preceded the restart.
+    await client.post_json(PATH, BODY)
+    assert len(remote.engine.requests) == 1
+
+
+async def test_only_target_is_dialled_again_after_a_timeout(monkeypatch, gateway, remote, client):
+    forwarder = gateway.api._forwarder
+    targets = [each for each in gateway.node.registry.list_services(Role.GATEWAY) if each.api_url == remote.url]
+    post = mock.Mock(wraps=forwarder._session.post, side_effect=[aiohttp.ConnectionTimeoutError(), mock.DEFAULT])
+    monkeypatch.setattr(forwarder, "_list_targets", lambda _: targets)
+    monkeypatch.setattr(forwarder, "_session", mock.Mock(wraps=forwarder._session, post=post))
+    await client.post_json(PATH, BODY)
+    assert len(remote.engine.requests) == 1
+
+
 async def test_request_that_exceeds_the_members_of_its_cell_is_forwarded(gateway, remote, client):
     gateway.engine.has_chain = True
     gateway.engine.require_member_capacity = mock.Mock(side_effect=OversizedRequestError("too large"))

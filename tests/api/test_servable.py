@@ -24,7 +24,8 @@ async def is_servable(client):
     return (await client.get_json("/v1/models"))["data"][0]["is_servable"]
 
 
-async def test_model_behind_a_stopped_gateway_is_unavailable(gateway, client, registry, packed_model):
+async def test_model_behind_a_stopped_gateway_is_unavailable(monkeypatch, gateway, client, registry, packed_model):
+    monkeypatch.setattr(gateway.api._forwarder._reporter, "is_connected", lambda _: True)  # As while it drains.
     await register_cell(registry, packed_model.manifest, 1, [f"http://127.0.0.1:{find_free_port()}"])
     gateway.engine.has_chain = False
     await gateway.api.refresh()

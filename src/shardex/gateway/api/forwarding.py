@@ -17,7 +17,7 @@ from shardex.gateway.api.delivery import is_connection_open
 from shardex.gateway.api.delivery_reports import FORWARDED_HEADER, MANIFEST_HEADER, DeliveryReporter, ReportedDelivery
 from shardex.gateway.api.responses import REQUEST_ID_HEADER, REQUEST_ID_KEY, STREAM_HEADERS
 from shardex.gateway.api.streaming import POLL_INTERVAL_BYTES, EventStream
-from shardex.gateway.api.target_health import TargetHealth
+from shardex.gateway.api.target_health import PROBE_INTERVAL_S, TargetHealth
 from shardex.manifest.schema import VerifiedManifest
 from shardex.node.runtime import Node
 from shardex.registry.coverage import Coverage
@@ -67,11 +67,11 @@ class Forwarder:
         if not self._list_targets(manifest):
             self._coverage.refresh()
         targets = [each for each in self._list_targets(manifest) if self._get_health(each.api_url).check_health()]
-        targets = await self._select_connected_targets(targets)
-        for target in random.sample(targets, min(len(targets), MAX_ATTEMPT_COUNT)):
+        for _ in range(MAX_ATTEMPT_COUNT):
+            if not (connected_targets := await self._select_connected_targets(targets)):
+                break
+            target = random.sample(connected_targets, 1)[0]
             url = target.api_url
-            if not self._reporter.is_connected(target.address.node_id):
-                continue
             with self._reporter.open_delivery(target.address.node_id) as delivery:
                 headers = {"Authorization": request.headers["Authorization"], FORWARDED_HEADER: delivery.header}
                 async with self._guard_request(url):
@@ -79,6 +79,9 @@ class Forwarder:
                         upstream = await self._session.post(url + request.path, data=body, headers=headers)
                     except (aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError) as error:
                         logger.debug("cannot forward to %s: %s", url, error)  # Nothing was sent, or can be charged.
+                        # A stall of this process also causes a timeout, so the last target is then dialled again.
+                        if len(targets) > 1 or not isinstance(error, aiohttp.ConnectionTimeoutError):
+                            targets.remove(target)
                         continue
                 self.forwarded_count += 1
                 async with upstream:
@@ -102,11 +105,14 @@ class Forwarder:
 
     async def _select_connected_targets(self, targets: list[ServiceRecord]) -> list[ServiceRecord]:
         """Without delivery reports, an answer would be charged before a revocation can drop it here."""
-        deadline_s = get_monotonic_s() + REPORT_CONNECTION_TIMEOUT_S
+        started_at_s = get_monotonic_s()
         while not (connected := [each for each in targets if self._reporter.is_connected(each.address.node_id)]):
-            if self._stop_error or not any(self._get_health(each.api_url).is_listening for each in targets):
+            delay_s = get_monotonic_s() - started_at_s
+            is_listening = any(self._get_health(each.api_url).is_listening for each in targets)
+            # An earlier probe may have preceded a target's restart.
+            if self._stop_error or not targets or (not is_listening and delay_s > 2 * PROBE_INTERVAL_S):
                 break
-            if get_monotonic_s() >= deadline_s:
+            if delay_s >= REPORT_CONNECTION_TIMEOUT_S:
                 raise UnavailableError("cannot forward the request: no serving gateway is reachable at its listen_port")
             await asyncio.sleep(MIN_REDIAL_DELAY_S)
         return connected
