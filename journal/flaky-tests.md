@@ -19,7 +19,8 @@ About one test failed per CI run. The tests that start co-ops therefore ran 16 t
 | Build with one defect per checker | 1 run on overloaded cores | The defect that acknowledges early also delayed interim records past their successors. That removed a check whose resolution was queued, and the gateway exited. | It commits a delayed record before that request's next one. |
 
 On two cores of a busy machine, with three test processes, `test_outages_of_chain_neighbours_cost_no_credit` failed because only 388 of 778 requests completed; the others
-got 429, and every promise held. Beside one or two busy loops it passed 4 of 4 runs. `make test` now starts one process per core. The test is unchanged.
+got 429, and every promise held. Beside one or two busy loops it passed 4 of 4 runs. `make test` now starts one process per core. The test is unchanged, and passed in the next such run,
+which took 37 minutes and showed [another failure](bug-rolling-restart-refuses-forwarded-requests.md).
 
 ## Tests that had been weakened
 
