@@ -102,9 +102,10 @@ async def test_request_waits_for_a_restarted_gateway_while_the_other_drains(monk
     assert len(remote.engine.requests) == 1
 
 
-async def test_only_target_is_dialled_again_after_a_timeout(monkeypatch, gateway, remote, client):
-    forwarder = gateway.api._forwarder
-    targets = [each for each in gateway.node.registry.list_services(Role.GATEWAY) if each.api_url == remote.url]
+@pytest.mark.parametrize("has_stopped_gateway", [False, True])
+async def test_only_target_is_dialled_again_after_a_timeout(monkeypatch, gateway, remote, client, has_stopped_gateway):
+    forwarder, services = gateway.api._forwarder, gateway.node.registry.list_services(Role.GATEWAY)
+    targets = [each for each in services if has_stopped_gateway or each.api_url == remote.url]
     post = mock.Mock(wraps=forwarder._session.post, side_effect=[aiohttp.ConnectionTimeoutError(), mock.DEFAULT])
     monkeypatch.setattr(forwarder, "_list_targets", lambda _: targets)
     monkeypatch.setattr(forwarder, "_session", mock.Mock(wraps=forwarder._session, post=post))

@@ -79,8 +79,8 @@ class Forwarder:
                         upstream = await self._session.post(url + request.path, data=body, headers=headers)
                     except (aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError) as error:
                         logger.debug("cannot forward to %s: %s", url, error)  # Nothing was sent, or can be charged.
-                        # A stall of this process also causes a timeout, so the last target is then dialled again.
-                        if len(targets) > 1 or not isinstance(error, aiohttp.ConnectionTimeoutError):
+                        # A stall of this process also causes a timeout, so the only connected target is dialled again.
+                        if len(connected_targets) > 1 or not isinstance(error, aiohttp.ConnectionTimeoutError):
                             targets.remove(target)
                         continue
                 self.forwarded_count += 1
