@@ -8,6 +8,6 @@ as one.
 
 **Fix.** Only connected targets count.
 
-**Cost.** None.
+**Cost.** None. In one run, a request just after the loss still got 503, probably because a health probe had failed; that was not confirmed.
 
 **Test.** `test_only_target_is_dialled_again_after_a_timeout` in `tests/api/test_forwarding.py`. The script on real processes passes.

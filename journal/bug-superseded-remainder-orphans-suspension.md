@@ -8,8 +8,12 @@ gateway, which then adopted it. They stayed suspended, in one case even after bo
 **Fix.** Such an adoption makes the final check schedule their readmission at once, and judge the route again when its policy ends.
 Restarting it was tried first, but that lost an edge which a cheater had supplied only once, and so a conviction.
 
-**Cost.** One more round of that check. A suspension still loses its owner if a provisional check returns to its running ticket before its
-resolution is durable; that is from reading only.
+**Cost.** One more round of that check.
+
+**Remainder.** A suspension still loses its owner if a provisional check returns to its running ticket before its resolution is durable, because
+the ticket's next record closes it. This was shown on the virtual clock only, by the expected failure
+`test_suspension_ends_if_its_provisional_check_returns_without_a_resolution`. Starting such a check at once was considered and not built: that
+record would still close it, and its dispute would then have no payer.
 
 **Test.** The two tests with `supersedes` in their names in `tests/gateway/test_late_commits.py`. The script on real processes passes in
 both forms.

@@ -263,3 +263,26 @@ async def test_check_is_not_started_while_the_claim_of_its_log_is_unconfirmed(ha
     gateway.store.is_partitioned = False
     await asyncio.sleep(5)
     assert [each.auditor.count_unresolved_checks() for each in (gateway, adopter)] == [0, 1]
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="superseded-remainder-orphans-suspension: a later record closes a returned check that has suspensions",
+)
+@simulate
+async def test_suspension_ends_if_its_provisional_check_returns_without_a_resolution(harness, gateway):
+    adopter = await harness.start_gateway("adopter")
+    await harness.register_gateways()
+    adopter.writer.resolve = mock.Mock()  # It crashes before the resolution is durable.
+    harness.members[1].is_wrong = True
+    harness.withhold_edge(2)
+    request = await gateway.open_request()
+    await request.commit_record(10, "b", is_running=True)
+    await fence_gateway(gateway)
+    await wait_until(lambda: harness.list_ids("suspensions"), 30)
+    adopter.kill()
+    await asyncio.sleep(2 * ADOPTION_DELAY_S)
+    await request.commit_record(30, "")
+    await asyncio.sleep(4 * SUSPENSION_DURATION_S)
+    assert await harness.list_ids("suspensions") == []
