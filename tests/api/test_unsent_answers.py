@@ -79,3 +79,18 @@ async def test_new_stream_relays_no_token_before_a_report_is_acknowledged(exchan
     assert delivery.sent_size_bytes == 0
     is_reachable.set()
     assert count_tokens(await exchange.read_response()) == await exchange.wait_for_paid_count() == 5
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="failed-request-logs-traceback: the waiter gets a second result"
+)
+async def test_request_that_ends_as_it_is_failed_logs_no_traceback(exchange, caplog):
+    async def end_generation(_):
+        exchange.engine._fail_requests(error := RevokedError("failed"))
+        return error
+
+    exchange.engine._run_generation = end_generation
+    exchange.attempts.append(mock.Mock())  # `send_request` waits for one.
+    await exchange.send_request()
+    await exchange.read_response()
+    assert "InvalidStateError" not in caplog.text
