@@ -13,7 +13,7 @@ import numpy as np
 from benchmarks.kernels import measure_ms
 from shardex.manifest.schema import Architecture, BlockEntry, FileEntry, Manifest, NumericContract
 from shardex.model.arrays import BFLOAT16_DTYPE, VALUE_DTYPE, Array
-from shardex.model.block import Block, BlockStep
+from shardex.model.execution.block import Block, BlockStep
 from shardex.model.layout import get_tensor_shapes
 from shardex.model.quantization import Q4_DTYPE, Q8_DTYPE, quantize_values
 from shardex.model.wire import encode_states

@@ -22,7 +22,7 @@ from pathlib import Path
 
 import numpy as np
 
-from shardex.model.block import Block, BlockStep
+from shardex.model.execution.block import Block, BlockStep
 from shardex.model.job import JobInput, Sampling
 from shardex.model.kernels.launch import load_kernels
 from shardex.model.reference import encode_tokens, open_model

@@ -15,11 +15,11 @@ from tokenizers import Tokenizer
 
 from shardex.cluster.api_client import ApiClient
 from shardex.cluster.local import LocalCluster, LocalClusterOptions, start_local_cluster
-from shardex.model.block import Block
+from shardex.model.checkpoints.packing import read_block_file
+from shardex.model.checkpoints.safetensors_format import read_tensors
+from shardex.model.execution.block import Block
 from shardex.model.job import JobInput, Sampling
-from shardex.model.packing import read_block_file
 from shardex.model.reference import encode_tokens
-from shardex.model.safetensors_format import read_tensors
 from shardex.trust.identity import Role
 
 BLOCK_INDEX = 1

@@ -18,7 +18,7 @@ from msgspec.structs import replace
 
 from shardex.audit.judge import judge_jobs
 from shardex.audit.score import do_outputs_agree
-from shardex.model.block import Block, BlockStep
+from shardex.model.execution.block import Block, BlockStep
 from shardex.model.job import JobInput, Sampling
 from shardex.model.reference import encode_tokens, open_model
 

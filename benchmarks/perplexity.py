@@ -10,11 +10,11 @@ from pathlib import Path
 import numpy as np
 from tokenizers import Tokenizer
 
-from shardex.model.block import Block
+from shardex.model.checkpoints.packing import PackingOptions, pack_model, read_block_file
+from shardex.model.checkpoints.safetensors_format import read_tensors
+from shardex.model.execution.block import Block
 from shardex.model.job import JobInput, Sampling
-from shardex.model.packing import PackingOptions, pack_model, read_block_file
 from shardex.model.reference import encode_tokens
-from shardex.model.safetensors_format import read_tensors
 from shardex.node.resources import measure_core_count
 from shardex.trust.identity import Identity
 

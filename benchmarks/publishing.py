@@ -22,10 +22,10 @@ from pathlib import Path
 import numpy as np
 
 from shardex.cluster.local import LocalClusterOptions, start_local_cluster
-from shardex.model.checkpoint import INDEX_FILE_NAME, WEIGHTS_FILE_NAME
-from shardex.model.huggingface_config import read_config
+from shardex.model.checkpoints.checkpoint import INDEX_FILE_NAME, WEIGHTS_FILE_NAME
+from shardex.model.checkpoints.huggingface_config import read_config
+from shardex.model.checkpoints.safetensors_format import encode_header
 from shardex.model.layout import get_tensor_shapes
-from shardex.model.safetensors_format import encode_header
 from shardex.model.standin import write_standin
 
 # The layers of Llama 3 8B, which take 416 MiB each in bfloat16.
@@ -34,7 +34,7 @@ LAYER_SIZE_GIB = 416 / 1024
 LAYERS_PER_FILE = 4
 PACK_SCRIPT = """
 import sys, pathlib
-from shardex.model.packing import pack_model
+from shardex.model.checkpoints.packing import pack_model
 from shardex.trust.identity import Identity
 pack_model(pathlib.Path(sys.argv[1]), "model", Identity.generate())
 """

@@ -24,7 +24,7 @@ from shardex.cluster.local import LocalClusterOptions, start_local_cluster
 from shardex.manifest.merkle import compute_root, hash_leaf
 from shardex.manifest.schema import Shard
 from shardex.manifest.signing import sign_manifest
-from shardex.model.packing import PackedModel, pack_model
+from shardex.model.checkpoints.packing import PackedModel, pack_model
 from shardex.model.standin import write_standin
 from shardex.node.publishing import publish_model
 from shardex.node.runtime import open_node

@@ -65,4 +65,4 @@ failing. Of 251 failovers, 212 were resumed, and 6 rebuilds refused; all 2,511 c
 ## Limits
 
 - A member may choose among experts within 0.01 of a tie. That saves no work.
-- A span that ends in the last block has no trace of its earlier blocks. If that leaves it undecided, [its job is disputed](bug-expert-ties-leave-check-undecided.md).
+- A span that ends in the last block has no trace of its earlier blocks. If that leaves it undecided, [its job is disputed](bugs/expert-ties-leave-check-undecided.md).

@@ -14,13 +14,13 @@ About one test failed per CI run. The tests that start co-ops therefore ran 16 t
 | Peak memory | 1 run | It needed 8 checks from 6 requests, which was likely only while each gateway ran its own probation. | It repeats its burst up to six times, which is slightly weaker. |
 | Write that survives an old disk | 1 of 32 on 2 cores | It copied a running node's disk, the log before the database. A write in between gave a database newer than its log, which the guard rightly called damaged, not old. No crash leaves that state: 867 scans of nodes suspended under load found no damage. | The node is suspended during the copy. The inconsistent copy is now a case of its own, `short-log`. |
 | Write read with its revision, on etcd | 1 CI run | The leader writes the store's ID after etcd first answers: up to 0.1 s later in 2 of 3 starts. That write followed the first test's last one. The product is right, because a read may be newer than a write. | The shared cluster waits for the ID. Its other writes are those of a full quota and of `reset-membership`, and no test with its own cluster needs a constant revision before the ID. |
-| Name moves without a failed request | 1 CI run | [A product bug](bug-republished-name-is-not-found.md). | The product. |
+| Name moves without a failed request | 1 CI run | [A product bug](bugs/republished-name-is-not-found.md). | The product. |
 | Waiting choice without a route | 1 error in a fixture, then 0 of 6 | Unknown; the output was not kept. The harness released an ephemeral port before its gateway bound it, which any connection could take. | The API harness reserves the port. |
 | Build with one defect per checker | 1 run on overloaded cores | The defect that acknowledges early also delayed interim records past their successors. That removed a check whose resolution was queued, and the gateway exited. | It commits a delayed record before that request's next one. |
 
 On two cores of a busy machine, with three test processes, `test_outages_of_chain_neighbours_cost_no_credit` failed because only 388 of 778 requests completed; the others
 got 429, and every promise held. Beside one or two busy loops it passed 4 of 4 runs. `make test` now starts one process per core. The test is unchanged, and passed in the next such run,
-which took 37 minutes and showed [another failure](bug-rolling-restart-refuses-forwarded-requests.md).
+which took 37 minutes and showed [another failure](bugs/rolling-restart-refuses-forwarded-requests.md).
 
 ## Tests that had been weakened
 
@@ -34,7 +34,7 @@ which took 37 minutes and showed [another failure](bug-rolling-restart-refuses-f
 | P4 in screen mode at 99.5% | Kept | It is a computed value. 99.8% needs 12% of jobs screened instead of 10%; the promise is 99%. |
 | Replica outage; full verification among cheaters | Kept | Each follows an intended change; see [protocol-2-testing.md](protocol-2-testing.md). Counting only new, finished draws corrected a double count. |
 | Adoption's longer wait | Kept | A conviction now takes two verdicts, and the test delays each by 3 s. |
-| 429 from a resumed gateway | Restored | It failed in some runs, because of [a product bug](bug-resumed-gateway-refuses-requests.md). One run failed on 34 other 429s, while a browser and a second co-op shared its 3 cores. |
+| 429 from a resumed gateway | Restored | It failed in some runs, because of [a product bug](bugs/resumed-gateway-refuses-requests.md). One run failed on 34 other 429s, while a browser and a second co-op shared its 3 cores. |
 | 429 under `withhold-all` | Kept | 11 of 11 runs had none. But every holder withholds, and such a member gets no jobs meanwhile, so 429 is a correct answer. |
 | `long-prompts` at 80 requests/s | Kept | At 20 it passed on 3 cores, with 124 refusals. It requires refusals, so a faster machine needs more load, and its other checks get no easier. |
 | One failed full verification in the promise check | Restored | Replicas now add the tokens that failed attempts lack. None of 120 requests failed. |

@@ -10,7 +10,7 @@ Why each of the README's limits stays.
 | Abandoned work is free. | A disconnect cannot be told from a network fault, and an error must cost nothing. Paying members from the treasury would let a coalition farm it. Every [limit per account](abandoned-work.md) refuses an honest client, or bounds nothing. |
 | Near ties differ between routes. | Routes differ in hardware and in the positions that are batched, so their rounding differs. |
 | A restore loses later credit. | It replaces the only copy of the balances with an earlier one, and the archive [cannot rebuild them](#replaying-the-archive). |
-| Two frozen clocks defeat a lease. | A node whose clocks did not advance cannot measure the pause without a round trip before each job. A [corrected wall clock](bug-frozen-clock-extends-lease.md) now shortens the lease. |
+| Two frozen clocks defeat a lease. | A node whose clocks did not advance cannot measure the pause without a round trip before each job. A [corrected wall clock](bugs/frozen-clock-extends-lease.md) now shortens the lease. |
 | Members steer routing. | A slow link has two ends, and each can blame the other. A member can tell which jobs are timed. |
 | Members make nodes dial private addresses. | Members on one private network must be reachable there, and [from outside](#dialling-a-private-member). |
 | Services share the store's credentials. | Every service writes the ledger or the registry, so each is trusted. [Separate users](#one-store-user-per-service) would not change that. |

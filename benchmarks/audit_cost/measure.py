@@ -31,7 +31,7 @@ import uvloop
 
 from shardex.cluster.api_client import ApiClient, ApiError
 from shardex.cluster.local import LocalCluster, LocalClusterOptions, start_local_cluster
-from shardex.gateway.auditing.check_batches import MAX_CHECK_DELAY_S
+from shardex.gateway.scheduler.auditing.check_batches import MAX_CHECK_DELAY_S
 from shardex.model.standin import CONTEXT_LENGTH, VOCABULARY_SIZE, write_standin
 from shardex.testing.workloads import Arrival, create_prompt, generate_arrivals
 from shardex.trust.identity import Role

@@ -26,7 +26,7 @@ from shardex.cluster.members import list_member_settings
 from shardex.cluster.operator import Operator
 from shardex.cluster.readiness import find_unmet_condition, find_unreached_service
 from shardex.cluster.services import OPERATOR_DIRECTORY_NAME
-from shardex.model.packing import PackingOptions
+from shardex.model.checkpoints.packing import PackingOptions
 from shardex.model.standin import get_standin_name, write_standin
 from shardex.node.publishing import publish_model
 from shardex.node.runtime import Node

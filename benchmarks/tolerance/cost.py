@@ -9,10 +9,10 @@ from pathlib import Path
 import numpy as np
 
 from shardex.audit.judge import estimate_working_memory_bytes, judge_jobs
-from shardex.model.block import Block
+from shardex.model.checkpoints.packing import pack_model, read_block_file
+from shardex.model.checkpoints.safetensors_format import read_tensors
+from shardex.model.execution.block import Block
 from shardex.model.job import JobInput, Sampling
-from shardex.model.packing import pack_model, read_block_file
-from shardex.model.safetensors_format import read_tensors
 from shardex.model.standin import STANDIN_SIZES, write_standin
 from shardex.trust.identity import Identity
 

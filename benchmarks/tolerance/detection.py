@@ -20,7 +20,7 @@ from msgspec.structs import replace
 from benchmarks.tolerance.cheats import CHEATS, MLP_MATRICES, alter_matrices, quantize_matrix
 from benchmarks.tolerance.inputs import Model
 from shardex.audit.judge import judge_jobs
-from shardex.model.block import Block
+from shardex.model.execution.block import Block
 from shardex.model.job import JobInput
 
 FLOORS = (1e-3, 1e-4, 1e-5)

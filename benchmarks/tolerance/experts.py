@@ -19,7 +19,7 @@ from benchmarks.tolerance.ties import create_tied_states
 from shardex.audit.judge import judge_jobs, replay_job
 from shardex.audit.routing import MAX_SWAP_COUNT
 from shardex.audit.span import judge_span_states
-from shardex.model.block import Block
+from shardex.model.execution.block import Block
 from shardex.model.job import JobInput, Sampling
 from shardex.model.reference import encode_tokens, open_model
 from tests.model.checkpoints import VOCABULARY_SIZE, create_config, write_checkpoint

@@ -27,7 +27,7 @@ from benchmarks.tolerance.remote import CPU_FEATURES, start_remote_member
 from shardex.audit.judge import judge_jobs
 from shardex.audit.score import do_outputs_agree
 from shardex.model.arrays import REFERENCE_DTYPE, VALUE_DTYPE
-from shardex.model.block import Block
+from shardex.model.execution.block import Block
 from shardex.model.job import JobInput
 
 SCORE_THRESHOLDS = (1e-6, 1e-5, 3e-5, 1e-4, 1e-3, 1e-2, 0.1)

@@ -12,7 +12,7 @@ from tokenizers import Tokenizer
 from benchmarks.tolerance.members import TransformersBlock
 from shardex.manifest.schema import WireDtype
 from shardex.model.arrays import Array
-from shardex.model.block import Block
+from shardex.model.execution.block import Block
 from shardex.model.job import JobInput, Sampling
 from shardex.model.reference import encode_tokens, open_model
 from shardex.model.wire import encode_states

@@ -10,9 +10,9 @@ from transformers import LlamaConfig
 from transformers.models.llama.modeling_llama import LlamaDecoderLayer
 
 from shardex.model.arrays import Array
-from shardex.model.block import Block, BlockStep
+from shardex.model.execution.block import Block, BlockStep
+from shardex.model.execution.rope import compute_frequencies
 from shardex.model.job import JobInput
-from shardex.model.rope import compute_frequencies
 
 Member = Callable[[Sequence[JobInput]], list[bytes]]
 

@@ -11,7 +11,7 @@ import sys
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
-from shardex.model.block import Block
+from shardex.model.execution.block import Block
 from shardex.model.job import JobInput
 from shardex.model.reference import open_model
 

@@ -3,8 +3,8 @@
 import numpy as np
 
 from shardex.model.arrays import Array
-from shardex.model.block import Block
-from shardex.model.routing import Router, select_largest
+from shardex.model.execution.block import Block
+from shardex.model.execution.routing import Router, select_largest
 
 _ITERATION_COUNT = 12
 

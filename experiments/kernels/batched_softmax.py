@@ -9,7 +9,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from shardex.model.arrays import Array, Matmul
-from shardex.model.attention import _MAX_WEIGHT_SUM, _MIN_WEIGHT_SUM, attend
+from shardex.model.execution.attention import _MAX_WEIGHT_SUM, _MIN_WEIGHT_SUM, attend
 
 
 def attend_batch(queries: Array, histories: Sequence[tuple[Array, Array]], context: Array, matmul: Matmul) -> None:

@@ -21,14 +21,14 @@ from cryptography.hazmat.primitives.asymmetric import ec
 from shardex.accounting.service import create_reader
 from shardex.clock import get_monotonic_s
 from shardex.cluster.processes import PortAllocator
-from shardex.gateway.admission.control import AdmissionControl
-from shardex.gateway.admission.schedule import Deadlines
-from shardex.gateway.api.server import Api, serve_api
+from shardex.gateway.frontend.server import Api, serve_api
 from shardex.gateway.request import GenerationRequest, OutputSink
-from shardex.gateway.routing.directory import MemberState
+from shardex.gateway.scheduler.admission.control import AdmissionControl
+from shardex.gateway.scheduler.admission.schedule import Deadlines
+from shardex.gateway.scheduler.routing.directory import MemberState
 from shardex.ledger.receipt import Receipt, SignedReceipt
 from shardex.ledger.records import Disposition, JobRecord, RequestRecord
-from shardex.model.packing import PackedModel, pack_model
+from shardex.model.checkpoints.packing import PackedModel, pack_model
 from shardex.model.standin import write_standin
 from shardex.node.config import NodeConfig
 from shardex.node.directory import NodeDirectory

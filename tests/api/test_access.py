@@ -14,10 +14,10 @@ from shardex.audit.draw import AuditEpoch
 from shardex.audit.rates import REPLICA_MODE_RATES
 from shardex.cluster.api_client import ApiClient, ApiError
 from shardex.errors import OverloadedError, UnavailableError
-from shardex.gateway.api import access, large_bodies, ledger_routes
-from shardex.gateway.api.access import FairShare
-from shardex.gateway.api.shared_query import SharedQuery
-from shardex.gateway.auditing.epochs import Epochs
+from shardex.gateway.frontend import access, large_bodies, ledger_routes
+from shardex.gateway.frontend.access import FairShare
+from shardex.gateway.frontend.shared_query import SharedQuery
+from shardex.gateway.scheduler.auditing.epochs import Epochs
 from shardex.registry.access import add_api_key, compute_secret_digest
 from shardex.registry.records import Settings
 from shardex.store.interface import ROLLBACK_KEY
@@ -114,7 +114,7 @@ async def test_unread_response_counts_until_it_is_read_or_times_out(monkeypatch,
     monkeypatch.setattr(access, "MAX_OPEN_BODY_BYTES_PER_ACCOUNT", size_bytes)
     monkeypatch.setattr(large_bodies, "SEND_TIMEOUT_S", 60 if is_read else 0.1)
     monkeypatch.setattr(
-        "shardex.gateway.api.output.OutputBuffer.finish_output", lambda *_: asyncio.sleep(0, b"x" * size_bytes)
+        "shardex.gateway.frontend.output.OutputBuffer.finish_output", lambda *_: asyncio.sleep(0, b"x" * size_bytes)
     )
     body = json.dumps(COMPLETION_BODY | {"stream": is_streamed})
     headers = f"Host: a\r\nAuthorization: Bearer alice-key\r\nConnection: close\r\nContent-Length: {len(body)}"

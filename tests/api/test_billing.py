@@ -16,14 +16,14 @@ from shardex.chain.ticket import Ticket
 from shardex.clock import get_monotonic_s
 from shardex.cluster.api_client import ApiClient
 from shardex.errors import InsufficientCreditError, InvalidInputError, LeaseExpiredError, RevokedError, UnavailableError
-from shardex.gateway.api import delivery_reports, server
-from shardex.gateway.api.batch import MAX_RUNNING_CHOICE_COUNT
-from shardex.gateway.api.output import OutputBuffer
-from shardex.gateway.api.streaming import EventStream
-from shardex.gateway.committed import CommittedAttempt
-from shardex.gateway.engine import LEDGER_TIMEOUT_S, MAX_FULLY_VERIFIED_REQUEST_COUNT, Engine
-from shardex.gateway.running.generation import Generation
-from shardex.gateway.running.policy import INTERIM_RECORD_INTERVAL_S
+from shardex.gateway.frontend import delivery_reports, server
+from shardex.gateway.frontend.batch import MAX_RUNNING_CHOICE_COUNT
+from shardex.gateway.frontend.output import OutputBuffer
+from shardex.gateway.frontend.streaming import EventStream
+from shardex.gateway.scheduler.committed import CommittedAttempt
+from shardex.gateway.scheduler.engine import LEDGER_TIMEOUT_S, MAX_FULLY_VERIFIED_REQUEST_COUNT, Engine
+from shardex.gateway.scheduler.running.generation import Generation
+from shardex.gateway.scheduler.running.policy import INTERIM_RECORD_INTERVAL_S
 from shardex.ledger.records import Disposition
 from shardex.trust.identity import Identity
 from tests.api.harness import API_KEYS, MEMBER_ID, MODEL_NAME, register_cell, register_gateway, start_gateway
@@ -81,7 +81,10 @@ class Exchange:
         self.config = node.config  # Of the gateway that the client connects to.
         self.trust = node.trust
         node = SimpleNamespace(**vars(node), store=node.registry.store)
-        with mock.patch("shardex.gateway.engine.Chains"), mock.patch("shardex.gateway.engine.Auditor"):
+        with (
+            mock.patch("shardex.gateway.scheduler.engine.Chains"),
+            mock.patch("shardex.gateway.scheduler.engine.Auditor"),
+        ):
             self.engine = engine = Engine(node)
         engine.chains.prefixes.find_prefix.return_value = None
         engine.chains.start_attempt = self._start_attempt
@@ -246,7 +249,7 @@ async def test_stopping_gateway_charges_what_a_slow_client_receives(monkeypatch,
 async def test_client_that_does_not_read_gets_bounded_unpaid_work(
     monkeypatch, exchange, limit_name, limit, max_unpaid_count
 ):
-    monkeypatch.setattr(f"shardex.gateway.api.{limit_name}", limit)
+    monkeypatch.setattr(f"shardex.gateway.frontend.{limit_name}", limit)
     attempt = await exchange.start_stream()
     attempt.emit_tokens(TOKEN_COUNT)
     paid_count = await exchange.wait_for_paid_count()
@@ -320,7 +323,7 @@ async def test_record_that_is_applied_late_is_reversed_unless_output_was_sent(ex
 
 
 async def test_answer_whose_member_is_convicted_during_its_commit_is_computed_again(monkeypatch, exchange, registry):
-    monkeypatch.setattr("shardex.gateway.running.generation.STALLED_COMMIT_DURATION_S", 0)
+    monkeypatch.setattr("shardex.gateway.scheduler.running.generation.STALLED_COMMIT_DURATION_S", 0)
     attempt, member = await exchange.send_request(max_tokens=5), mock.Mock(is_convicted=False)
     attempt.members.append(member)
     async with stall_commit(exchange, registry.store, attempt):
@@ -336,7 +339,7 @@ async def test_answer_whose_member_is_convicted_during_its_commit_is_computed_ag
 async def test_answer_whose_member_is_convicted_during_its_commit_is_neither_sent_nor_charged(
     monkeypatch, exchange, registry
 ):
-    monkeypatch.setattr("shardex.gateway.running.generation.STALLED_COMMIT_DURATION_S", 0)
+    monkeypatch.setattr("shardex.gateway.scheduler.running.generation.STALLED_COMMIT_DURATION_S", 0)
     attempt, member = await exchange.send_request(max_tokens=5), mock.Mock(is_convicted=False)
     attempt.members.append(member)
     async with stall_commit(exchange, registry.store, attempt):
@@ -348,7 +351,7 @@ async def test_answer_whose_member_is_convicted_during_its_commit_is_neither_sen
 
 
 async def test_conviction_during_a_short_commit_reverses_no_charge(monkeypatch, exchange, registry):
-    monkeypatch.setattr("shardex.gateway.running.generation.STALLED_COMMIT_DURATION_S", 1000)
+    monkeypatch.setattr("shardex.gateway.scheduler.running.generation.STALLED_COMMIT_DURATION_S", 1000)
     attempt, member = await exchange.send_request(max_tokens=5), mock.Mock(is_convicted=False)
     attempt.members.append(member)
     async with stall_commit(exchange, registry.store, attempt):
@@ -361,7 +364,9 @@ async def test_conviction_during_a_short_commit_reverses_no_charge(monkeypatch, 
     strict=True, raises=AssertionError, reason="conviction-during-commit: only a commit of 2 s or more repeats the test"
 )
 async def test_answer_is_not_sent_after_a_conviction_during_a_short_commit(monkeypatch, exchange, registry):
-    monkeypatch.setattr("shardex.gateway.running.generation.get_monotonic_s", mock.Mock(return_value=get_monotonic_s()))
+    monkeypatch.setattr(
+        "shardex.gateway.scheduler.running.generation.get_monotonic_s", mock.Mock(return_value=get_monotonic_s())
+    )
     attempt, member = await exchange.send_request(max_tokens=5), mock.Mock(is_convicted=False)
     attempt.members.append(member)
     async with stall_commit(exchange, registry.store, attempt):
@@ -373,8 +378,8 @@ async def test_answer_is_not_sent_after_a_conviction_during_a_short_commit(monke
 async def test_tool_call_with_token_ids_does_not_wait_for_its_record(monkeypatch, exchange):
     """A conviction during that wait would otherwise precede the call."""
     texts = ["Yes.", '<tool_call>{"name": "add",', ' "arguments": {}}', "</tool_call>"]
-    monkeypatch.setattr("shardex.model.detokenizer.Detokenizer.add_token", mock.Mock(side_effect=texts))
-    monkeypatch.setattr("shardex.gateway.api.parameters.Parameters.get_callable_tool_names", lambda _: ["add"])
+    monkeypatch.setattr("shardex.model.text.detokenizer.Detokenizer.add_token", mock.Mock(side_effect=texts))
+    monkeypatch.setattr("shardex.gateway.frontend.parameters.Parameters.get_callable_tool_names", lambda _: ["add"])
     attempt = await exchange.start_stream(max_tokens=4)
     with mock.patch.object(OutputBuffer, "take_withheld_event", return_value=b"data: {}\n\n") as take_event:
         async with exchange.engine.writer._append_lock:
@@ -422,7 +427,7 @@ async def test_sent_answer_is_confirmed(exchange, registry, fields):
 @pytest.mark.parametrize("fields", [{}, {"stream": True, "verification": "full"}])
 async def test_answer_that_is_lost_between_the_gateways_costs_nothing(monkeypatch, exchange, registry, fields):
     monkeypatch.setattr("aiohttp.ClientResponse.read", mock.AsyncMock(side_effect=TimeoutError))
-    monkeypatch.setattr("shardex.gateway.api.forwarding._iterate_events", mock.Mock(side_effect=TimeoutError))
+    monkeypatch.setattr("shardex.gateway.frontend.forwarding._iterate_events", mock.Mock(side_effect=TimeoutError))
     (await exchange.send_request(max_tokens=5, **fields)).emit_tokens(5)
     assert b"lost the gateway" in await exchange.read_response()
     assert await read_provisional_charges(exchange, registry) == []
@@ -431,7 +436,7 @@ async def test_answer_that_is_lost_between_the_gateways_costs_nothing(monkeypatc
 
 @pytest.mark.parametrize("is_forwarded", [True])
 async def test_answer_whose_forwarder_never_reports_is_orphaned(monkeypatch, exchange, registry):
-    monkeypatch.setattr("shardex.gateway.api.delivery_reports.MAX_SILENT_SWEEP_COUNT", 1)
+    monkeypatch.setattr("shardex.gateway.frontend.delivery_reports.MAX_SILENT_SWEEP_COUNT", 1)
     monkeypatch.setattr(exchange.forwarder.api._forwarder._reporter, "_add_change", mock.Mock())
     (await exchange.send_request(max_tokens=5)).emit_tokens(5)
     await exchange.read_response()
@@ -440,7 +445,7 @@ async def test_answer_whose_forwarder_never_reports_is_orphaned(monkeypatch, exc
 
 @pytest.mark.parametrize("is_forwarded", [True])
 async def test_checks_do_not_wait_for_a_silent_forwarder(monkeypatch, exchange):
-    monkeypatch.setattr("shardex.gateway.api.delivery_reports.MAX_SILENT_SWEEP_COUNT", 1000)
+    monkeypatch.setattr("shardex.gateway.frontend.delivery_reports.MAX_SILENT_SWEEP_COUNT", 1000)
     monkeypatch.setattr(exchange.forwarder.api._forwarder._reporter, "_add_change", mock.Mock())
     (await exchange.send_request(max_tokens=5)).emit_tokens(5)
     await exchange.read_response()
@@ -631,7 +636,7 @@ async def test_edges_of_a_record_with_an_unknown_outcome_are_not_released(monkey
 
 async def test_stream_is_recorded_soon_after_its_first_and_later_tokens(monkeypatch, exchange, registry):
     for module in ("policy", "generation"):
-        monkeypatch.setattr(f"shardex.gateway.running.{module}.MIN_INTERIM_RECORD_INTERVAL_S", 0.05)
+        monkeypatch.setattr(f"shardex.gateway.scheduler.running.{module}.MIN_INTERIM_RECORD_INTERVAL_S", 0.05)
     reader, attempt = create_reader(registry.store, registry, endpoint=None), await exchange.start_stream()
 
     async def is_recorded():
@@ -643,8 +648,8 @@ async def test_stream_is_recorded_soon_after_its_first_and_later_tokens(monkeypa
 
 
 async def test_record_that_is_due_during_another_follows_it(monkeypatch, exchange):
-    monkeypatch.setattr("shardex.gateway.running.generation.MIN_INTERIM_RECORD_INTERVAL_S", 0.05)
-    monkeypatch.setattr("shardex.gateway.running.generation.INTERIM_RECORD_INTERVAL_S", 3600)
+    monkeypatch.setattr("shardex.gateway.scheduler.running.generation.MIN_INTERIM_RECORD_INTERVAL_S", 0.05)
+    monkeypatch.setattr("shardex.gateway.scheduler.running.generation.INTERIM_RECORD_INTERVAL_S", 3600)
     start_record = mock.create_autospec(Generation._start_record, side_effect=Generation._start_record)
     monkeypatch.setattr(Generation, "_start_record", start_record)
     attempt, engine = await exchange.send_request(stream=True), exchange.engine
@@ -664,13 +669,15 @@ async def test_record_that_is_due_during_another_follows_it(monkeypatch, exchang
     strict=True, raises=AssertionError, reason="gateway-crash-mid-stream: a token is sent before its record is durable"
 )
 async def test_crash_would_leave_no_sent_token_unpaid(monkeypatch, exchange, registry):
-    monkeypatch.setattr("shardex.gateway.running.generation.MIN_INTERIM_RECORD_INTERVAL_S", INTERIM_RECORD_INTERVAL_S)
+    monkeypatch.setattr(
+        "shardex.gateway.scheduler.running.generation.MIN_INTERIM_RECORD_INTERVAL_S", INTERIM_RECORD_INTERVAL_S
+    )
     await exchange.start_stream()
     assert (await create_reader(registry.store, registry, endpoint=None).get_balance(MEMBER_ID)).pending_credit == 1
 
 
 async def test_stream_whose_credit_was_spent_elsewhere_ends_at_its_next_record(monkeypatch, exchange):
-    monkeypatch.setattr("shardex.gateway.running.generation.MIN_INTERIM_RECORD_INTERVAL_S", 0.05)
+    monkeypatch.setattr("shardex.gateway.scheduler.running.generation.MIN_INTERIM_RECORD_INTERVAL_S", 0.05)
     attempt = await exchange.send_request(stream=True)
     allowances = exchange.engine.writer._allowances
     allowances.reservations.clear()  # As a fence does.
@@ -683,7 +690,7 @@ async def test_stream_whose_credit_was_spent_elsewhere_ends_at_its_next_record(m
 
 @pytest.mark.parametrize("is_funded", [False, True])
 async def test_stream_computes_nothing_while_its_record_awaits_credit(monkeypatch, exchange, is_funded):
-    monkeypatch.setattr("shardex.gateway.running.generation.MIN_INTERIM_RECORD_INTERVAL_S", 0.05)
+    monkeypatch.setattr("shardex.gateway.scheduler.running.generation.MIN_INTERIM_RECORD_INTERVAL_S", 0.05)
     attempt, allowances = await exchange.send_request(stream=True), exchange.engine.writer._allowances
     reserve, is_decided = allowances.reserve, asyncio.Event()
 
@@ -712,9 +719,9 @@ async def test_stream_computes_nothing_while_its_record_awaits_credit(monkeypatc
 )
 async def test_tool_call_whose_credit_was_spent_elsewhere_ends_at_its_next_record(monkeypatch, exchange):
     texts = ['<tool_call>{"name": "add",', ' "arguments": {}}', "</tool_call>"]
-    monkeypatch.setattr("shardex.model.detokenizer.Detokenizer.add_token", mock.Mock(side_effect=texts))
-    monkeypatch.setattr("shardex.gateway.api.parameters.Parameters.get_callable_tool_names", lambda _: ["add"])
-    monkeypatch.setattr("shardex.gateway.running.generation.MIN_INTERIM_RECORD_INTERVAL_S", 0.05)
+    monkeypatch.setattr("shardex.model.text.detokenizer.Detokenizer.add_token", mock.Mock(side_effect=texts))
+    monkeypatch.setattr("shardex.gateway.frontend.parameters.Parameters.get_callable_tool_names", lambda _: ["add"])
+    monkeypatch.setattr("shardex.gateway.scheduler.running.generation.MIN_INTERIM_RECORD_INTERVAL_S", 0.05)
     attempt = await exchange.send_request(stream=True, max_tokens=3, return_token_ids=False)
     writer = exchange.engine.writer
     allowances, reserve = writer._allowances, writer._allowances.reserve
@@ -755,8 +762,8 @@ async def test_last_event_states_the_charge_of_a_failed_choice(exchange, has_suc
 @pytest.mark.parametrize("is_finished", [False, True])
 async def test_streamed_tool_call_is_charged_only_once_it_is_sent(monkeypatch, exchange, is_finished):
     texts = ["Yes.", '<tool_call>{"name": "add",', ' "arguments": {}}', "</tool_call>"]
-    monkeypatch.setattr("shardex.model.detokenizer.Detokenizer.add_token", mock.Mock(side_effect=texts))
-    monkeypatch.setattr("shardex.gateway.api.parameters.Parameters.get_callable_tool_names", lambda _: ["add"])
+    monkeypatch.setattr("shardex.model.text.detokenizer.Detokenizer.add_token", mock.Mock(side_effect=texts))
+    monkeypatch.setattr("shardex.gateway.frontend.parameters.Parameters.get_callable_tool_names", lambda _: ["add"])
     attempt = await exchange.start_stream(max_tokens=4, return_token_ids=False)
     attempt.emit_tokens(2 + is_finished)
     attempt.end(RevokedError("revoked"))
@@ -767,8 +774,8 @@ async def test_streamed_tool_call_is_charged_only_once_it_is_sent(monkeypatch, e
 @pytest.mark.parametrize("is_complete", [False, True])
 async def test_tool_call_whose_token_ids_were_sent_fails_after_a_conviction(monkeypatch, exchange, is_complete):
     texts = ["Yes.", '<tool_call>{"name": "add",', ' "arguments": {}}', "</tool_call>"]
-    monkeypatch.setattr("shardex.model.detokenizer.Detokenizer.add_token", mock.Mock(side_effect=texts))
-    monkeypatch.setattr("shardex.gateway.api.parameters.Parameters.get_callable_tool_names", lambda _: ["add"])
+    monkeypatch.setattr("shardex.model.text.detokenizer.Detokenizer.add_token", mock.Mock(side_effect=texts))
+    monkeypatch.setattr("shardex.gateway.frontend.parameters.Parameters.get_callable_tool_names", lambda _: ["add"])
     attempt = await exchange.start_stream(max_tokens=4)
     attempt.members.append(mock.Mock(is_convicted=True))
     attempt.emit_tokens(2 + is_complete)
@@ -809,7 +816,9 @@ async def test_batch_with_more_choices_than_slots_pays_for_all(exchange, is_stre
 
 @pytest.mark.parametrize(("is_streamed", "method"), [(False, "add_token"), (False, "flush_text"), (True, "add_token")])
 async def test_output_that_cannot_be_decoded_costs_nothing(monkeypatch, exchange, is_streamed, method):
-    monkeypatch.setattr(f"shardex.model.detokenizer.Detokenizer.{method}", mock.Mock(side_effect=InvalidInputError("")))
+    monkeypatch.setattr(
+        f"shardex.model.text.detokenizer.Detokenizer.{method}", mock.Mock(side_effect=InvalidInputError(""))
+    )
     (await exchange.send_request(stream=is_streamed)).emit_tokens(TOKEN_COUNT)
     assert (await exchange.read_response()).startswith(b"HTTP/1.0 400")
     assert await exchange.wait_for_paid_count() == 0

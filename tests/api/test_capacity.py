@@ -8,8 +8,8 @@ import pytest
 
 from shardex.chain.layout import JobSize
 from shardex.cluster.api_client import ApiClient, ApiError
-from shardex.gateway import engine
-from shardex.gateway.routing.directory import MemberState
+from shardex.gateway.scheduler import engine
+from shardex.gateway.scheduler.routing.directory import MemberState
 from tests.api.harness import API_KEYS, MODEL_NAME, start_gateway
 from tests.api.test_billing import Exchange
 from tests.support import wait_until
@@ -39,8 +39,10 @@ class Clients:
 async def clients(registry, packed_model, monkeypatch):
     monkeypatch.setattr(engine, "MAX_FULLY_VERIFIED_REQUEST_COUNT", SLOT_COUNT)
     monkeypatch.setattr(engine, "MAX_SELECTING_REQUEST_COUNT", SLOT_COUNT)
-    monkeypatch.setattr("shardex.gateway.admission.control.get_monotonic_s", lambda: 0.0)  # No prompt is ever late.
-    monkeypatch.setattr("shardex.gateway.running.generation.Generation._reserve_jobs", mock.AsyncMock())
+    monkeypatch.setattr(
+        "shardex.gateway.scheduler.admission.control.get_monotonic_s", lambda: 0.0
+    )  # No prompt is ever late.
+    monkeypatch.setattr("shardex.gateway.scheduler.running.generation.Generation._reserve_jobs", mock.AsyncMock())
     async with start_gateway(registry, packed_model) as gateway, ApiClient([gateway.url], API_KEYS["admin"]) as admin:
         for account_id in ("alice", "bob"):
             await admin.post_json("/v1/grants", {"account_id": account_id, "credit": 10**9, "grant_id": account_id})

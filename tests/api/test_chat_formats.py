@@ -8,8 +8,8 @@ import pytest
 from tokenizers import Tokenizer
 
 from shardex.cluster.api_client import ApiError
-from shardex.model import tool_arguments
-from shardex.model.isolated_tokenizer import IsolatedTokenizer
+from shardex.model.text import tool_arguments
+from shardex.model.text.isolated_tokenizer import IsolatedTokenizer
 from tests.api.harness import MODEL_NAME
 
 PATH = "/v1/chat/completions"
@@ -30,7 +30,7 @@ def install_template(monkeypatch, model_directory, gateway):
         async def get_tokenizer(*_):
             return tokenizer
 
-        monkeypatch.setattr("shardex.gateway.api.tokenizer_cache.TokenizerCache.get_tokenizer", get_tokenizer)
+        monkeypatch.setattr("shardex.gateway.frontend.tokenizer_cache.TokenizerCache.get_tokenizer", get_tokenizer)
         return native
 
     return install
@@ -92,7 +92,9 @@ async def test_prompt_may_open_the_reasoning(install_template, gateway, client, 
 async def test_reasoning_tags_may_be_special_tokens(
     monkeypatch, install_template, gateway, client, tag, special_texts, prompt_suffix, reply, expected_values
 ):
-    monkeypatch.setattr("shardex.gateway.api.completions.check_token_ids", mock.Mock())  # The model lacks these IDs.
+    monkeypatch.setattr(
+        "shardex.gateway.frontend.completions.check_token_ids", mock.Mock()
+    )  # The model lacks these IDs.
     native = await install_template(tag + "{{ call.function | tojson }}", prompt_suffix, special_texts)
     for value in (1, 2):
         reply = reply.replace(f"CALL{value}", tag + json.dumps({"name": "add", "arguments": {"x": value}}))

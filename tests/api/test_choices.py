@@ -8,12 +8,12 @@ import pytest
 from openai import AsyncOpenAI
 
 from shardex.errors import NoRouteError, OverloadedError
-from shardex.gateway.api import batch, output
-from shardex.gateway.api.logprobs import LogprobEncoder
-from shardex.gateway.api.tokenizer_cache import TokenizerCache
-from shardex.model.isolated_tokenizer import IsolatedTokenizer
+from shardex.gateway.frontend import batch, output
+from shardex.gateway.frontend.logprobs import LogprobEncoder
+from shardex.gateway.frontend.tokenizer_cache import TokenizerCache
 from shardex.model.selection import SelectedToken
-from shardex.model.tokenizer import ModelTokenizer
+from shardex.model.text.isolated_tokenizer import IsolatedTokenizer
+from shardex.model.text.tokenizer import ModelTokenizer
 from shardex.registry.manifest_use import MAX_AGE_S, list_used_ids, open_use_table
 from shardex.store.revision_clock import RevisionClock
 from tests.api.harness import API_KEYS, BLOCK, MODEL_NAME

@@ -7,9 +7,9 @@ import pytest
 from openai import AsyncOpenAI
 
 from shardex.errors import OverloadedError, UnavailableError
-from shardex.gateway.api import streaming
-from shardex.model.isolated_tokenizer import IsolatedTokenizer
-from shardex.model.tokenizer import ModelTokenizer
+from shardex.gateway.frontend import streaming
+from shardex.model.text.isolated_tokenizer import IsolatedTokenizer
+from shardex.model.text.tokenizer import ModelTokenizer
 from tests.api.harness import API_KEYS, BLOCK, MODEL_NAME
 from tests.api.test_completions import BODY, HEADERS, PATH
 
@@ -45,7 +45,7 @@ async def test_streamed_tool_call_returns_as_history(monkeypatch, gateway, model
     async def get_tokenizer(*_):
         return isolated_tokenizer
 
-    monkeypatch.setattr("shardex.gateway.api.tokenizer_cache.TokenizerCache.get_tokenizer", get_tokenizer)
+    monkeypatch.setattr("shardex.gateway.frontend.tokenizer_cache.TokenizerCache.get_tokenizer", get_tokenizer)
     gateway.engine.scripts = [[*tokenizer.encode_text(text), 2] for text in (reply, reply[:-20])]
     options = {"model": MODEL_NAME, "tools": [{"type": "function", "function": {"name": "add"}}]}
     async with AsyncOpenAI(base_url=gateway.url + "/v1", api_key=API_KEYS["alice"]) as sdk:

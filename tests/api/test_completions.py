@@ -6,7 +6,7 @@ import pytest
 
 from shardex import errors
 from shardex.cluster.api_client import ApiClient, ApiError
-from shardex.gateway.api import streaming
+from shardex.gateway.frontend import streaming
 from tests.api.harness import API_KEYS, BLOCK, DISCARD, MEMBER_ID, MODEL_NAME, start_gateway
 from tests.support import wait_until
 

@@ -6,7 +6,7 @@ import socket
 
 import pytest
 
-from shardex.gateway.api import connections
+from shardex.gateway.frontend import connections
 from tests.api.harness import API_KEYS, BLOCK, MODEL_NAME, start_gateway
 from tests.support import wait_until
 

@@ -5,7 +5,7 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from shardex.gateway.api.output import OutputBuffer
+from shardex.gateway.frontend.output import OutputBuffer
 from tests.api.test_billing import exchange, is_forwarded, uses_tls  # noqa: F401
 from tests.support import wait_until
 
@@ -23,8 +23,8 @@ async def test_call_is_not_sent_after_a_conviction_during_its_validation(monkeyp
         member.is_convicted = True
         return False  # The call becomes text, which is all that this route sends.
 
-    monkeypatch.setattr("shardex.model.detokenizer.Detokenizer.add_token", mock.Mock(side_effect=texts))
-    monkeypatch.setattr("shardex.gateway.api.parameters.Parameters.get_callable_tool_names", lambda _: ["add"])
+    monkeypatch.setattr("shardex.model.text.detokenizer.Detokenizer.add_token", mock.Mock(side_effect=texts))
+    monkeypatch.setattr("shardex.gateway.frontend.parameters.Parameters.get_callable_tool_names", lambda _: ["add"])
     monkeypatch.setattr(OutputBuffer, "_follow_strict_schemas", convict_member)
     attempt = await exchange.start_stream(max_tokens=4, return_token_ids=has_token_ids)
     attempt.members.append(member)

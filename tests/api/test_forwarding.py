@@ -11,9 +11,9 @@ from msgspec.structs import replace
 
 from shardex.cluster.api_client import ApiClient, ApiError
 from shardex.errors import InsufficientCreditError, InvalidInputError, UnavailableError
-from shardex.gateway.api.certificate import load_api_certificate
-from shardex.gateway.api.target_health import TargetHealth
-from shardex.gateway.engine import OversizedRequestError
+from shardex.gateway.frontend.certificate import load_api_certificate
+from shardex.gateway.frontend.target_health import TargetHealth
+from shardex.gateway.scheduler.engine import OversizedRequestError
 from shardex.node.config import NodeConfig
 from shardex.node.directory import NodeDirectory
 from shardex.trust.identity import Role
@@ -72,7 +72,7 @@ async def test_stream_is_retried_after_a_failed_connection(monkeypatch, gateway,
         dead = replace(live, api_url=f"http://127.0.0.1:{closed.getsockname()[1]}")  # Its node port still answers.
         monkeypatch.setattr(forwarder, "_list_targets", lambda _: [dead, live])
         monkeypatch.setattr(TargetHealth, "check_health", lambda _: True)
-        monkeypatch.setattr("shardex.gateway.api.forwarding.random", mock.Mock(sample=lambda targets, _: targets))
+        monkeypatch.setattr("shardex.gateway.frontend.forwarding.random", mock.Mock(sample=lambda targets, _: targets))
         post = mock.Mock(wraps=forwarder._session.post)
         monkeypatch.setattr(forwarder, "_session", mock.Mock(wraps=forwarder._session, post=post))
         events = [event async for event in client.stream_events(PATH, BODY)]
@@ -96,7 +96,7 @@ async def test_request_waits_for_a_restarted_gateway_while_the_other_drains(monk
         is_redialled = True
 
     monkeypatch.setattr(forwarder._reporter, "is_connected", is_connected)
-    monkeypatch.setattr("shardex.gateway.api.forwarding.asyncio", mock.Mock(wraps=asyncio, sleep=redial_gateway))
+    monkeypatch.setattr("shardex.gateway.frontend.forwarding.asyncio", mock.Mock(wraps=asyncio, sleep=redial_gateway))
     forwarder._get_health(restarted.api_url).is_listening = False  # The latest probe preceded the restart.
     await client.post_json(PATH, BODY)
     assert len(remote.engine.requests) == 1
@@ -124,7 +124,7 @@ async def test_request_that_exceeds_the_members_of_its_cell_is_forwarded(gateway
 
 async def test_request_is_not_forwarded_without_a_connection_for_reports(monkeypatch, gateway, remote, client):
     """Its answer would be charged before it is relayed, so a revocation could not drop it."""
-    monkeypatch.setattr("shardex.gateway.api.forwarding.REPORT_CONNECTION_TIMEOUT_S", 0.05)
+    monkeypatch.setattr("shardex.gateway.frontend.forwarding.REPORT_CONNECTION_TIMEOUT_S", 0.05)
     monkeypatch.setattr(gateway.api._forwarder._reporter, "_gateways", mock.Mock(connections={}))
     with pytest.raises(ApiError, match=r"listen_port.*HTTP 503"):
         await anext(client.stream_events(PATH, BODY))
@@ -179,7 +179,7 @@ async def test_target_that_recovers_long_after_its_last_request_is_healthy():
 async def test_stopping_forwarder_ends_its_requests_with_an_error(
     monkeypatch, registry, packed_model, remote, is_streamed
 ):
-    monkeypatch.setattr("shardex.gateway.api.server.DRAIN_TIMEOUT_S", 0)
+    monkeypatch.setattr("shardex.gateway.frontend.server.DRAIN_TIMEOUT_S", 0)
     remote.engine.scripts = [[400, BLOCK]]
     body, headers = {**BODY, "stream": is_streamed}, {"Authorization": f"Bearer {API_KEYS['alice']}"}
 

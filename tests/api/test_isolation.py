@@ -9,12 +9,12 @@ from tokenizers import AddedToken, Tokenizer, decoders, models, normalizers
 
 from shardex.cluster.api_client import ApiError
 from shardex.errors import InvalidInputError
-from shardex.gateway.api import tokenizer_cache
+from shardex.gateway.frontend import tokenizer_cache
 from shardex.manifest.schema import FileEntry
-from shardex.model import grammar, isolated_tokenizer
-from shardex.model.chat_template import render_template
-from shardex.model.isolated_tokenizer import IsolatedTokenizer, check_tokenizer_files
-from shardex.model.tokenizer import ModelTokenizer
+from shardex.model.text import grammar, isolated_tokenizer
+from shardex.model.text.chat_template import render_template
+from shardex.model.text.isolated_tokenizer import IsolatedTokenizer, check_tokenizer_files
+from shardex.model.text.tokenizer import ModelTokenizer
 from tests.api.harness import MODEL_NAME
 
 PATH = "/v1/chat/completions"

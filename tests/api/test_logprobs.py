@@ -1,8 +1,8 @@
 import pytest
 from tokenizers import AddedToken, Tokenizer, decoders, models, pre_tokenizers
 
-from shardex.gateway.api.logprobs import LogprobEncoder
-from shardex.model.tokenizer import ModelTokenizer
+from shardex.gateway.frontend.logprobs import LogprobEncoder
+from shardex.model.text.tokenizer import ModelTokenizer
 
 
 @pytest.mark.parametrize("option", ["lstrip", "rstrip"])

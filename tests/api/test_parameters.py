@@ -5,7 +5,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from shardex.errors import InvalidInputError
-from shardex.gateway.api.parameters import ChatParameters, CompletionParameters, parse_body
+from shardex.gateway.frontend.parameters import ChatParameters, CompletionParameters, parse_body
 from shardex.model.sampling import is_valid_sampling
 
 

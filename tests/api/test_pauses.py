@@ -22,7 +22,7 @@ def advance_clock(monkeypatch, duration_s):
 
 
 def pause_gateway(monkeypatch, engine, duration_s):
-    monkeypatch.setattr("shardex.gateway.admission.pauses.MAX_RECOVERY_S", duration_s)  # For a busy machine.
+    monkeypatch.setattr("shardex.gateway.scheduler.admission.pauses.MAX_RECOVERY_S", duration_s)  # For a busy machine.
     engine.admission.recovery.record_activity()
     advance_clock(monkeypatch, duration_s)
 

@@ -8,10 +8,10 @@ import pytest
 
 from shardex.clock import get_monotonic_s
 from shardex.errors import UnavailableError
-from shardex.gateway.api.forwarding import Forwarder
-from shardex.gateway.api.shared_query import SharedQuery
-from shardex.gateway.routing.directory import MemberState
-from shardex.model.generation_config import SamplingDefaults
+from shardex.gateway.frontend.forwarding import Forwarder
+from shardex.gateway.frontend.shared_query import SharedQuery
+from shardex.gateway.scheduler.routing.directory import MemberState
+from shardex.model.checkpoints.generation_config import SamplingDefaults
 from shardex.registry.records import ServiceRecord
 from shardex.transport.messages import NodeAddress
 from shardex.trust.identity import Role

@@ -2,7 +2,7 @@
 
 from unittest import mock
 
-from shardex.gateway.api.sink import ChoiceSink
+from shardex.gateway.frontend.sink import ChoiceSink
 
 
 class FakeOutput:

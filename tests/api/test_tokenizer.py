@@ -6,10 +6,10 @@ from hypothesis import strategies as st
 from tokenizers import Tokenizer, decoders, models, pre_tokenizers
 
 from shardex.errors import InvalidInputError
-from shardex.model import isolated_tokenizer
-from shardex.model.detokenizer import Detokenizer
-from shardex.model.isolated_tokenizer import RENDER_LIMITS, IsolatedTokenizer
-from shardex.model.tokenizer import TOKENIZER_FILE_PATHS, ModelTokenizer
+from shardex.model.text import isolated_tokenizer
+from shardex.model.text.detokenizer import Detokenizer
+from shardex.model.text.isolated_tokenizer import RENDER_LIMITS, IsolatedTokenizer
+from shardex.model.text.tokenizer import TOKENIZER_FILE_PATHS, ModelTokenizer
 
 MESSAGES = [{"role": "system", "content": "Be brief."}, {"role": "user", "content": "Grüße, 世界 🙂"}]
 

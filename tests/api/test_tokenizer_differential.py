@@ -14,12 +14,12 @@ from tokenizers import Tokenizer, decoders, models, normalizers, pre_tokenizers,
 from transformers import AutoTokenizer
 
 from shardex.errors import InvalidInputError
-from shardex.gateway.api.logprobs import LogprobEncoder
-from shardex.gateway.api.parameters import ChatMessage
-from shardex.model.detokenizer import Detokenizer
-from shardex.model.packing import list_metadata_paths
-from shardex.model.text_parts import join_unread_parts
-from shardex.model.tokenizer import ModelTokenizer, select_tokenizer_files
+from shardex.gateway.frontend.logprobs import LogprobEncoder
+from shardex.gateway.frontend.parameters import ChatMessage
+from shardex.model.checkpoints.packing import list_metadata_paths
+from shardex.model.text.detokenizer import Detokenizer
+from shardex.model.text.text_parts import join_unread_parts
+from shardex.model.text.tokenizer import ModelTokenizer, select_tokenizer_files
 from tests.api.test_tokenizer import detokenize
 
 TEXT = "a b <|turn|> 123<|end|>\nGrüße <b>& 世界🙂</s> a"

@@ -7,7 +7,7 @@ from tokenizers import Tokenizer, decoders, models
 
 from shardex.cluster.api_client import ApiError
 from shardex.errors import InvalidInputError
-from shardex.model.isolated_tokenizer import IsolatedTokenizer
+from shardex.model.text.isolated_tokenizer import IsolatedTokenizer
 from tests.api.harness import MODEL_NAME
 
 PATH = "/v1/completions"
@@ -45,7 +45,7 @@ async def test_failure_ends_only_its_request(
             return [event async for event in client.stream_events(PATH, body)][-1]
         return await client.post_json(PATH, body)
 
-    monkeypatch.setattr("shardex.gateway.api.tokenizer_cache.TokenizerCache.get_tokenizer", get_tokenizer)
+    monkeypatch.setattr("shardex.gateway.frontend.tokenizer_cache.TokenizerCache.get_tokenizer", get_tokenizer)
     gateway.engine.scripts = [script]
     with pytest.raises(ApiError, match=expected_message):
         await send_request({**BODY, "prompt": prompt})

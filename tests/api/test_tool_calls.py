@@ -4,7 +4,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from shardex.gateway.api.tool_calls import START_TAGS, ToolCallParser
+from shardex.gateway.frontend.tool_calls import START_TAGS, ToolCallParser
 
 VALUE = '{"name": "f", "arguments": {"x": "</tool_call>"}}'
 CALL = f"<tool_call>\n{VALUE}\n</tool_call>"

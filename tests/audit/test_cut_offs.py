@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from shardex.audit.judge import judge_jobs
-from shardex.model.block import Block
+from shardex.model.execution.block import Block
 from shardex.model.job import JobInput, Sampling
 from shardex.model.reference import encode_tokens, open_model
 from shardex.model.standin import write_standin

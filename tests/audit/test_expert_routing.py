@@ -17,17 +17,17 @@ from shardex.chain.checks import JudgeTokens, RunScreen
 from shardex.chain.layout import ChainLayout
 from shardex.chain.ticket import Ticket
 from shardex.errors import VerificationError
-from shardex.gateway.auditing.judges import Judges
-from shardex.gateway.auditing.screens import _call_screener
+from shardex.gateway.scheduler.auditing.judges import Judges
+from shardex.gateway.scheduler.auditing.screens import _call_screener
 from shardex.ledger.receipt import Receipt, compute_digest
 from shardex.member.job import Job, LoadedBlock
 from shardex.member.recomputation import Recomputer
 from shardex.member.selftest import check_block
-from shardex.model.block import Block, BlockStep
+from shardex.model.execution.block import Block, BlockStep
+from shardex.model.execution.routing import Router, select_largest
 from shardex.model.job import JobInput, Sampling
 from shardex.model.job_layout import BlockLayout
 from shardex.model.reference import encode_tokens, open_model
-from shardex.model.routing import Router, select_largest
 from shardex.transport.file_buffer import FileBuffer
 from shardex.trust.identity import Identity
 from tests.model.checkpoints import VOCABULARY_SIZE, create_config, write_checkpoint
@@ -212,7 +212,7 @@ async def test_token_check_of_a_span_ignores_the_trace(model):
             return judge_tokens(blocks[block_index], [(request.job, request.output)])[0]
         return replay_job(blocks[block_index], request.job, request.noisy_run_index, request.routing)
 
-    with mock.patch("shardex.gateway.auditing.judges.ConnectionPool"):
+    with mock.patch("shardex.gateway.scheduler.auditing.judges.ConnectionPool"):
         judges = Judges(None, mock.MagicMock(), None)
     judges._call_holders = call_holders
     chain_model = SimpleNamespace(manifest=mock.Mock(content=model[0]), layout=ChainLayout(model[0]))
@@ -256,7 +256,7 @@ async def test_span_never_loads_a_whole_edge(model, tmp_path, monkeypatch, block
             return judge_tokens(block, [(request.job, FileBuffer.__getitem__(request.output, slice(None)))])[0]
         return replay_job(block, replace(request.job, payload=job.payload), request.noisy_run_index, request.routing)
 
-    with mock.patch("shardex.gateway.auditing.judges.ConnectionPool"):
+    with mock.patch("shardex.gateway.scheduler.auditing.judges.ConnectionPool"):
         judges = Judges(None, mock.MagicMock(), None, tmp_path)
     judges._call_holders = call_holders
     receipt = Receipt(b"", "", block_index, "", POSITION_COUNT, job.prompt_token_count, job.sampling, b"", b"")

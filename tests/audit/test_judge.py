@@ -16,7 +16,7 @@ from shardex.audit.probe import create_probe_input
 from shardex.audit.score import do_outputs_agree
 from shardex.audit.span import judge_span_states
 from shardex.model.admissibility import is_job_admissible
-from shardex.model.block import Block
+from shardex.model.execution.block import Block
 from shardex.model.job import JobInput, Sampling
 from shardex.model.reference import open_model
 from shardex.model.standin import write_standin

@@ -3,7 +3,7 @@ from types import SimpleNamespace
 import pytest
 
 from shardex.cluster.published_models import PublishedModels
-from shardex.model.packing import PackingOptions, pack_model
+from shardex.model.checkpoints.packing import PackingOptions, pack_model
 from shardex.model.standin import write_standin
 from shardex.registry.records import PublisherRecord
 from shardex.registry.registry import Registry

@@ -10,7 +10,7 @@ from shardex.clock import get_monotonic_s
 from shardex.coordinator import catalog, leases
 from shardex.coordinator.placement.service import MAX_DEMAND_AGE_S, PlacementService
 from shardex.errors import UnauthorizedError
-from shardex.gateway.api.model_routes import ModelRoutes
+from shardex.gateway.frontend.model_routes import ModelRoutes
 from shardex.manifest.signing import sign_manifest
 from shardex.node.messages import PublishManifest
 from shardex.node.runtime import create_service_record

@@ -6,7 +6,7 @@ import torch
 import transformers
 
 from shardex.errors import ShardexError
-from shardex.model.hub import resolve_model_directory
+from shardex.model.checkpoints.hub import resolve_model_directory
 from tests.support import run_up_command, skip_missing_dependency
 
 # The client marks /v1/completions as deprecated.

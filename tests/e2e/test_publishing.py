@@ -15,8 +15,8 @@ from shardex.cluster.client import open_client_node, open_publisher_node
 from shardex.errors import NotFoundError, OverloadedError, UnauthorizedError, UnavailableError, VerificationError
 from shardex.manifest.schema import CHUNK_SIZE_BYTES
 from shardex.manifest.signing import sign_manifest
+from shardex.model.checkpoints.packing import PackingOptions
 from shardex.model.job import Sampling
-from shardex.model.packing import PackingOptions
 from shardex.model.reference import ReferenceModel
 from shardex.model.standin import write_standin
 from shardex.node import publishing

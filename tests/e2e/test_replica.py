@@ -13,9 +13,9 @@ from shardex.chain.checks import JudgeJobs, JudgeProbe
 from shardex.cluster.client import open_registry
 from shardex.errors import NotFoundError, TooLargeError, UnauthorizedError, VerificationError
 from shardex.ledger.receipt import Receipt, compute_digest, sign_receipt
-from shardex.model.block import Block
-from shardex.model.packing import read_block_file
-from shardex.model.safetensors_format import read_tensors
+from shardex.model.checkpoints.packing import read_block_file
+from shardex.model.checkpoints.safetensors_format import read_tensors
+from shardex.model.execution.block import Block
 from shardex.model.standin import write_standin
 from shardex.node.directory import NodeDirectory
 from shardex.replica.judging import MAX_EVIDENCE_COUNT

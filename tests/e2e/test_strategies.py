@@ -13,7 +13,7 @@ import pytest
 from shardex.accounting.operations import grant_credit
 from shardex.audit.rates import JOB_HORIZON
 from shardex.cluster.api_client import ApiClient, ApiError
-from shardex.model.block import Block
+from shardex.model.execution.block import Block
 from shardex.model.job import JobInput, Sampling
 from shardex.model.reference import ReferenceModel, encode_tokens, open_model
 from shardex.registry.access import add_api_key

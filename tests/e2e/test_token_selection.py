@@ -12,7 +12,7 @@ import pytest
 import torch
 import transformers
 
-from shardex.gateway.running.watchdog import MIN_STEP_TIMEOUT_S
+from shardex.gateway.scheduler.running.watchdog import MIN_STEP_TIMEOUT_S
 from shardex.model.standin import write_standin
 from tests.support import run_up_command
 

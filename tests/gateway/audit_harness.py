@@ -17,11 +17,11 @@ from shardex.chain.checks import FetchEdge
 from shardex.chain.messages import ExpireJobs, ReleaseJobs
 from shardex.chain.ticket import Ticket
 from shardex.errors import NotFoundError, RevokedError, UnavailableError
-from shardex.gateway.auditing import auditor
-from shardex.gateway.committed import CommittedAttempt
 from shardex.gateway.request import GenerationRequest
-from shardex.gateway.routing.directory import Directory
-from shardex.gateway.running.billing import Billing
+from shardex.gateway.scheduler.auditing import auditor
+from shardex.gateway.scheduler.committed import CommittedAttempt
+from shardex.gateway.scheduler.routing.directory import Directory
+from shardex.gateway.scheduler.running.billing import Billing
 from shardex.ledger.receipt import compute_digest, verify_receipt
 from shardex.ledger.records import Disposition
 from shardex.model.job import Sampling

@@ -1,10 +1,10 @@
 import pytest
 
 from shardex.chain.layout import ChainLayout
-from shardex.gateway.committed import Model
-from shardex.model.block import Block
-from shardex.model.packing import pack_model, read_block_file
-from shardex.model.safetensors_format import read_tensors
+from shardex.gateway.scheduler.committed import Model
+from shardex.model.checkpoints.packing import pack_model, read_block_file
+from shardex.model.checkpoints.safetensors_format import read_tensors
+from shardex.model.execution.block import Block
 from shardex.model.standin import write_standin
 from shardex.trust.identity import Identity
 

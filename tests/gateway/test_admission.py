@@ -9,10 +9,15 @@ import types
 import pytest
 
 from shardex.errors import OverloadedError
-from shardex.gateway.admission.control import INTERVAL_S, MAX_LOOP_DELAY_S, MIN_LOOP_DELAYING_COUNT, AdmissionControl
-from shardex.gateway.admission.limit import BURST_LEVEL, LoadLimit
-from shardex.gateway.admission.schedule import INITIAL_COST_PER_S, Deadlines
-from shardex.gateway.running.chains import MAX_STREAM_BATCH_INTERVAL_S
+from shardex.gateway.scheduler.admission.control import (
+    INTERVAL_S,
+    MAX_LOOP_DELAY_S,
+    MIN_LOOP_DELAYING_COUNT,
+    AdmissionControl,
+)
+from shardex.gateway.scheduler.admission.limit import BURST_LEVEL, LoadLimit
+from shardex.gateway.scheduler.admission.schedule import INITIAL_COST_PER_S, Deadlines
+from shardex.gateway.scheduler.running.chains import MAX_STREAM_BATCH_INTERVAL_S
 
 DEADLINES = Deadlines()
 MODEL_COUNT = 20
@@ -81,7 +86,7 @@ class SimulatedGateway:
 @pytest.fixture
 def gateway(model, monkeypatch):
     gateway = SimulatedGateway(copy.copy(model.layout))
-    monkeypatch.setattr("shardex.gateway.admission.control.get_monotonic_s", lambda: gateway.now_s)
+    monkeypatch.setattr("shardex.gateway.scheduler.admission.control.get_monotonic_s", lambda: gateway.now_s)
     return gateway
 
 

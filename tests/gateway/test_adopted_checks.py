@@ -14,9 +14,9 @@ from shardex.audit.evidence import Evidence
 from shardex.audit.lag import MIN_WINDOW_JOB_COUNT
 from shardex.audit.policy import OUTER_EDGE_TIMEOUT_S, WINDOW_TIMEOUT_S, ExcuseCause
 from shardex.chain.checks import SCREEN_SALT, RunScreen
-from shardex.gateway.auditing import auditor, checker
-from shardex.gateway.auditing.evidence import RouteEvidence
-from shardex.gateway.auditing.screens import Screen
+from shardex.gateway.scheduler.auditing import auditor, checker
+from shardex.gateway.scheduler.auditing.evidence import RouteEvidence
+from shardex.gateway.scheduler.auditing.screens import Screen
 from shardex.ledger.batch import OpenCheck
 from shardex.ledger.receipt import SignedReceipt, compute_digest
 from shardex.ledger.records import Disposition, Outcome
@@ -257,7 +257,7 @@ async def resume_after_cheater(harness, gateway):
     )
     harness.members[1].is_wrong = True  # For the span check, which replays the inherited positions.
     harness.withhold_edge(2)
-    with mock.patch("shardex.gateway.running.billing.price_attempts", return_value=[10, 10]):
+    with mock.patch("shardex.gateway.scheduler.running.billing.price_attempts", return_value=[10, 10]):
         await request.commit_record(20, "c")
 
 

@@ -12,10 +12,10 @@ from shardex.chain.messages import FailureCause, JobFailed, Step
 from shardex.chain.spool import Spool
 from shardex.chain.ticket import Ticket, TicketVerifier
 from shardex.errors import OverloadedError
-from shardex.gateway.routing.directory import MemberState
-from shardex.gateway.routing.failures import FAILURE_MEMORY_S, FailureHistory
-from shardex.gateway.running.attempt import Attempt
-from shardex.gateway.running.selecting_attempt import SelectingAttempt
+from shardex.gateway.scheduler.routing.directory import MemberState
+from shardex.gateway.scheduler.routing.failures import FAILURE_MEMORY_S, FailureHistory
+from shardex.gateway.scheduler.running.attempt import Attempt
+from shardex.gateway.scheduler.running.selecting_attempt import SelectingAttempt
 from shardex.ledger.receipt import compute_digest
 from shardex.member.job import Job, LoadedBlock
 from shardex.model.job import Sampling
@@ -210,7 +210,7 @@ async def test_member_is_failing_from_lasting_failures_until_a_complete_job(
         return chain
 
     for now_s in range(0, (4 if interval_s == 290 else 3) * interval_s, interval_s):
-        monkeypatch.setattr("shardex.gateway.running.attempt.get_monotonic_s", lambda now_s=now_s: now_s)
+        monkeypatch.setattr("shardex.gateway.scheduler.running.attempt.get_monotonic_s", lambda now_s=now_s: now_s)
         create_next_chain().attempt.handle_failure("member-1", JobFailed(TICKET_ID, cause, ""))
     assert [index for index, history in enumerate(histories) if history.is_failing(now_s)] == expected_indices
     assert not histories[1].is_failing(now_s + FAILURE_MEMORY_S)

@@ -7,12 +7,12 @@ import pytest
 
 from shardex.chain.layout import JobSize
 from shardex.errors import OverloadedError, UnavailableError
-from shardex.gateway.admission.control import MAX_IDLE_REQUEST_COUNT, AdmissionControl
-from shardex.gateway.admission.schedule import Deadlines
 from shardex.gateway.request import GenerationRequest
-from shardex.gateway.routing.directory import MemberState
-from shardex.gateway.routing.router import MAX_LINK_WAIT_S
-from shardex.gateway.running.chains import (
+from shardex.gateway.scheduler.admission.control import MAX_IDLE_REQUEST_COUNT, AdmissionControl
+from shardex.gateway.scheduler.admission.schedule import Deadlines
+from shardex.gateway.scheduler.routing.directory import MemberState
+from shardex.gateway.scheduler.routing.router import MAX_LINK_WAIT_S
+from shardex.gateway.scheduler.running.chains import (
     IDLE_WINDOW_TIMEOUT_S,
     MAX_BATCH_INTERVAL_S,
     MAX_OVERLOAD_BATCH_INTERVAL_S,
@@ -56,7 +56,7 @@ def create_chains(data_directory, router, is_saturated=False):
 async def test_batch_interval_follows_the_active_models_and_the_output_length(
     model, tmp_path, monkeypatch, model_count, is_saturated, max_tokens, expected_interval_s
 ):
-    monkeypatch.setattr("shardex.gateway.running.chains.Attempt", FakeAttempt)
+    monkeypatch.setattr("shardex.gateway.scheduler.running.chains.Attempt", FakeAttempt)
     route = mock.Mock(members=[MemberState("member")], linked_by_s=0.0)
     chains = create_chains(tmp_path, mock.Mock(select_route=mock.Mock(return_value=route)), is_saturated)
     request = mock.Mock(prompt_token_ids=[1], max_tokens=max_tokens, max_position_count=max_tokens)
@@ -67,7 +67,7 @@ async def test_batch_interval_follows_the_active_models_and_the_output_length(
 
 @pytest.mark.parametrize(("failure_count", "is_retry"), [(0, False), (1, True)])
 async def test_attempt_after_a_failure_is_routed_as_a_retry(model, tmp_path, monkeypatch, failure_count, is_retry):
-    monkeypatch.setattr("shardex.gateway.running.chains.Attempt", FakeAttempt)
+    monkeypatch.setattr("shardex.gateway.scheduler.running.chains.Attempt", FakeAttempt)
     select_route = mock.Mock(return_value=mock.Mock(members=[MemberState("member")], linked_by_s=0.0))
     chains = create_chains(tmp_path, mock.Mock(select_route=select_route))
     request = mock.Mock(prompt_token_ids=[1], max_tokens=1, max_position_count=1)
@@ -93,7 +93,7 @@ async def test_only_the_first_request_of_an_overload_waits_for_a_route(model, tm
 @pytest.fixture
 def create_full_chains(model, tmp_path, monkeypatch):
     """Return a function that creates chains whose window is full for `duration_s`, and a function to send requests."""
-    monkeypatch.setattr("shardex.gateway.running.chains.Attempt", FakeAttempt)
+    monkeypatch.setattr("shardex.gateway.scheduler.running.chains.Attempt", FakeAttempt)
 
     def create(duration_s):
         loop, request_ids = asyncio.get_running_loop(), itertools.count()
@@ -158,7 +158,7 @@ async def test_wait_for_a_window_ends_at_its_timeout_an_abort_or_an_outage_of_re
     loop = asyncio.get_running_loop()
     aborted_at_s = loop.time() + 5
     assert await send_request(is_aborted=lambda: loop.time() > aborted_at_s) == pytest.approx(-5, abs=0.01)
-    monkeypatch.setattr("shardex.gateway.running.chains.list_holders", lambda *_: ["first", "second"])
+    monkeypatch.setattr("shardex.gateway.scheduler.running.chains.list_holders", lambda *_: ["first", "second"])
     chains.auditor.replica_prober.unresponsive_ids = unresponsive_ids = {"first"}
     loop.call_later(5, unresponsive_ids.add, "second")
     assert await send_request() == pytest.approx(-5, abs=0.01)
@@ -169,7 +169,7 @@ async def test_wait_for_a_window_ends_at_its_timeout_an_abort_or_an_outage_of_re
 async def test_job_that_waits_for_a_larger_member_does_not_delay_smaller_ones(
     model, tmp_path, monkeypatch, is_failover
 ):
-    monkeypatch.setattr("shardex.gateway.running.chains.Attempt", FakeAttempt)
+    monkeypatch.setattr("shardex.gateway.scheduler.running.chains.Attempt", FakeAttempt)
     router, directory = create_router(1)
     for member in directory.members.values():
         member.max_job_size = JobSize(1 << 20, 1 << 20)
@@ -190,7 +190,7 @@ async def test_job_that_waits_for_a_larger_member_does_not_delay_smaller_ones(
 
 @run_in_virtual_time
 async def test_request_waits_for_a_late_member_but_not_for_a_disconnected_one(model, tmp_path, monkeypatch):
-    monkeypatch.setattr("shardex.gateway.running.chains.Attempt", FakeAttempt)
+    monkeypatch.setattr("shardex.gateway.scheduler.running.chains.Attempt", FakeAttempt)
     results = [UnavailableError("unreachable")] * 50 + [mock.Mock(members=[MemberState("member")], linked_by_s=0.0)]
     router = mock.Mock(select_route=mock.Mock(side_effect=results))
     chains = create_chains(tmp_path, router)
@@ -210,7 +210,7 @@ async def test_request_waits_for_a_late_member_but_not_for_a_disconnected_one(mo
 async def test_only_a_long_stream_waits_for_links(
     model, tmp_path, monkeypatch, max_tokens, link_delay_s, expected_wait_s
 ):
-    monkeypatch.setattr("shardex.gateway.running.chains.Attempt", FakeAttempt)
+    monkeypatch.setattr("shardex.gateway.scheduler.running.chains.Attempt", FakeAttempt)
     loop = asyncio.get_running_loop()
     started_at_s = loop.time()
     route = mock.Mock(members=[MemberState("member")], linked_by_s=started_at_s + link_delay_s)
@@ -223,8 +223,8 @@ async def test_only_a_long_stream_waits_for_links(
 @pytest.fixture
 async def start_drafting_job(model, tmp_path, monkeypatch):
     """Return a function that starts a job whose second member has `spool_bytes`, and returns its ticket."""
-    monkeypatch.setattr("shardex.gateway.running.chains.Attempt", FakeAttempt)
-    monkeypatch.setattr("shardex.gateway.running.chains.SpeculativeAttempt", FakeAttempt)
+    monkeypatch.setattr("shardex.gateway.scheduler.running.chains.Attempt", FakeAttempt)
+    monkeypatch.setattr("shardex.gateway.scheduler.running.chains.SpeculativeAttempt", FakeAttempt)
     members = [MemberState(str(index)) for index in range(model.layout.block_count)]
     route = mock.Mock(members=members, linked_by_s=0.0)
     chains = create_chains(tmp_path, mock.Mock(select_route=mock.Mock(return_value=route)))
@@ -256,7 +256,7 @@ async def test_failover_reserves_no_spool_for_drafts(start_drafting_job):
 
 @run_in_virtual_time
 async def test_job_that_every_member_can_hold_can_fail_over(model, tmp_path, monkeypatch):
-    monkeypatch.setattr("shardex.gateway.running.chains.Attempt", FakeAttempt)
+    monkeypatch.setattr("shardex.gateway.scheduler.running.chains.Attempt", FakeAttempt)
     router, directory = create_router(1)
     memory_bytes = max(size.memory_bytes for size in model.layout.list_job_sizes(1000, 1))
     for member in directory.members.values():

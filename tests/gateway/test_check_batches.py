@@ -2,7 +2,7 @@ import asyncio
 
 import pytest
 
-from shardex.gateway.auditing.check_batches import MAX_CHECK_DELAY_S, CheckBatches
+from shardex.gateway.scheduler.auditing.check_batches import MAX_CHECK_DELAY_S, CheckBatches
 
 
 @pytest.fixture

@@ -14,9 +14,9 @@ from shardex.audit.probation import STAKE_WINDOW_S, compute_probation_rate
 from shardex.audit.rates import derive_rates
 from shardex.clock import get_monotonic_s
 from shardex.errors import NotFoundError
-from shardex.gateway.auditing import auditor, check_batches, checker
-from shardex.gateway.auditing.overdue_checks import REPORT_LIFETIME_S
-from shardex.gateway.auditing.releases import EXPIRY_INTERVAL_S, EXPIRY_MARGIN_S, MAX_RELEASE_DELAY_S
+from shardex.gateway.scheduler.auditing import auditor, check_batches, checker
+from shardex.gateway.scheduler.auditing.overdue_checks import REPORT_LIFETIME_S
+from shardex.gateway.scheduler.auditing.releases import EXPIRY_INTERVAL_S, EXPIRY_MARGIN_S, MAX_RELEASE_DELAY_S
 from shardex.ledger.records import Disposition
 from shardex.ledger.views import Standing
 from shardex.registry.records import Settings

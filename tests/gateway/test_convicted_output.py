@@ -7,8 +7,8 @@ import pytest
 
 from shardex.errors import UnavailableError
 from shardex.gateway.request import GenerationRequest
-from shardex.gateway.routing.directory import MemberState
-from shardex.gateway.running.generation import Generation
+from shardex.gateway.scheduler.routing.directory import MemberState
+from shardex.gateway.scheduler.running.generation import Generation
 from shardex.model.job import Sampling
 from tests.gateway.test_generation import create_billing
 from tests.virtual_time import run_in_virtual_time

@@ -6,7 +6,7 @@ from shardex.chain.layout import JobSize
 from shardex.chain.messages import MemberStatus
 from shardex.clock import get_monotonic_s
 from shardex.coordinator.members import _set_capacity
-from shardex.gateway.routing.directory import Directory, MemberState
+from shardex.gateway.scheduler.routing.directory import Directory, MemberState
 from shardex.registry.records import BlockId, Capacity, MemberRecord
 
 
@@ -50,7 +50,7 @@ def test_member_cannot_choose_its_ring_position_by_its_id():
 def test_relayed_job_count_doubles_only_while_delays_recur(monkeypatch):
     member, job_counts = MemberState("member"), []
     for now_s in [*range(1000, 1008), 2000]:
-        monkeypatch.setattr("shardex.gateway.routing.directory.get_monotonic_s", lambda now_s=now_s: now_s)
+        monkeypatch.setattr("shardex.gateway.scheduler.routing.directory.get_monotonic_s", lambda now_s=now_s: now_s)
         for _ in range(20):  # One delay affects all of the member's streams.
             member.relay_after_delay()
         job_counts.append(member.relayed_job_count)
@@ -73,7 +73,9 @@ def test_absent_member_counts_toward_the_largest_job_until_it_loses_its_block_or
     directory._close_session(large_member.connection)
     assert not directory.is_oversized(key, job_size)
     assert directory.is_oversized(key, JobSize(101, 100))
-    with mock.patch("shardex.gateway.routing.directory.get_monotonic_s", return_value=get_monotonic_s() + 301):
+    with mock.patch(
+        "shardex.gateway.scheduler.routing.directory.get_monotonic_s", return_value=get_monotonic_s() + 301
+    ):
         assert directory.is_oversized(key, job_size)
         with mock.patch.object(large_member, "connection", mock.Mock()):  # It is back, and loads its block.
             assert not directory.is_oversized(key, job_size)
@@ -90,7 +92,7 @@ def test_holder_that_offers_no_block_is_reported_unless_most_do_not(monkeypatch)
     directory = Directory(mock.Mock(), registry, mock.Mock(is_convicted=lambda _: False), cell=0)
 
     def find_failing_holders(now_s, offering_ids):
-        monkeypatch.setattr("shardex.gateway.routing.directory.get_monotonic_s", lambda: now_s)
+        monkeypatch.setattr("shardex.gateway.scheduler.routing.directory.get_monotonic_s", lambda: now_s)
         for member in map(directory.get_member, "abcd"):
             blocks = [key] if member.member_id in offering_ids else []
             directory._apply_status(member, MemberStatus(None, blocks, [], JobSize(1, 1)))

@@ -9,15 +9,15 @@ import msgspec
 import pytest
 
 from shardex.errors import InvalidInputError, UnavailableError
-from shardex.gateway.drafting import model_pool
-from shardex.gateway.drafting.draft_model import DraftModel, DraftStream
-from shardex.gateway.drafting.lookup import encode_sequence
 from shardex.gateway.request import GenerationRequest
-from shardex.model.block import Block, BlockStep
+from shardex.gateway.scheduler.drafting import model_pool
+from shardex.gateway.scheduler.drafting.draft_model import DraftModel, DraftStream
+from shardex.gateway.scheduler.drafting.lookup import encode_sequence
+from shardex.model.checkpoints.packing import DRAFT_FILE_NAME, PackingOptions, pack_model
+from shardex.model.checkpoints.safetensors_format import read_tensors
+from shardex.model.execution.block import Block, BlockStep
 from shardex.model.job import Sampling
 from shardex.model.layout import compute_loaded_size_bytes
-from shardex.model.packing import DRAFT_FILE_NAME, PackingOptions, pack_model
-from shardex.model.safetensors_format import read_tensors
 from shardex.trust.identity import Identity
 from tests.support import wait_until
 

@@ -3,8 +3,8 @@ import random
 
 import pytest
 
-from shardex.gateway.drafting.drafter import DraftCounts, Drafter
-from shardex.gateway.drafting.lookup import Match, encode_sequence, find_match
+from shardex.gateway.scheduler.drafting.drafter import DraftCounts, Drafter
+from shardex.gateway.scheduler.drafting.lookup import Match, encode_sequence, find_match
 
 
 @pytest.mark.parametrize(

@@ -7,12 +7,12 @@ import pytest
 
 from shardex.chain.spool import Spool
 from shardex.errors import OverloadedError, UnavailableError
-from shardex.gateway.admission.control import AdmissionControl
-from shardex.gateway.admission.schedule import Deadlines
 from shardex.gateway.request import GenerationRequest
-from shardex.gateway.routing.directory import MemberState
-from shardex.gateway.running.generation import Generation
-from shardex.gateway.running.recomputation_queue import MAX_RECOMPUTATION_COUNT, RecomputationQueue
+from shardex.gateway.scheduler.admission.control import AdmissionControl
+from shardex.gateway.scheduler.admission.schedule import Deadlines
+from shardex.gateway.scheduler.routing.directory import MemberState
+from shardex.gateway.scheduler.running.generation import Generation
+from shardex.gateway.scheduler.running.recomputation_queue import MAX_RECOMPUTATION_COUNT, RecomputationQueue
 from shardex.model.job import Sampling
 from tests.gateway.test_attempt import Chain
 from tests.virtual_time import run_in_virtual_time

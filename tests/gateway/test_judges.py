@@ -9,12 +9,12 @@ import pytest
 
 from shardex.chain.checks import JudgeTokens, ReplayBlock
 from shardex.chain.layout import ChainLayout
-from shardex.gateway.auditing.judges import Judges
+from shardex.gateway.scheduler.auditing.judges import Judges
 from shardex.ledger.receipt import Receipt
-from shardex.model.block import Block
+from shardex.model.checkpoints.packing import pack_model, read_block_file
+from shardex.model.checkpoints.safetensors_format import read_tensors
+from shardex.model.execution.block import Block
 from shardex.model.job import JobInput, Sampling
-from shardex.model.packing import pack_model, read_block_file
-from shardex.model.safetensors_format import read_tensors
 from shardex.model.standin import write_standin
 from shardex.registry.records import ServiceRecord
 from shardex.replica.judge_queue import JudgeQueue
@@ -62,7 +62,7 @@ async def chain(tmp_path, monkeypatch, request):
         handlers = {ReplayBlock: judge.answer_replay, JudgeTokens: judge.answer_tokens}
         connection = SimpleNamespace(call=lambda request, *_, **__: handlers[type(request)](None, request))
         pool = mock.Mock(connections=dict.fromkeys("abcd", connection))
-        with mock.patch("shardex.gateway.auditing.judges.ConnectionPool", return_value=pool):
+        with mock.patch("shardex.gateway.scheduler.auditing.judges.ConnectionPool", return_value=pool):
             judges = Judges(None, registry, SimpleNamespace(is_revoked=lambda _: False))
         blocks = [load_block(index, content.contract.drift_bound) for index in range(4)]
         yield SimpleNamespace(model=model, judges=judges, blocks=blocks, load_block=load_block, judge_span=judge_span)

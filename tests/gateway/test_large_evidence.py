@@ -15,10 +15,10 @@ from shardex.audit.verdict import Verdict
 from shardex.chain.checks import FetchEdge, JudgeJobs, JudgeTokens, ReplayBlock, RunScreen
 from shardex.chain.spool import Spool
 from shardex.errors import ProtocolError, RevokedError, UnauthorizedError
-from shardex.gateway.auditing.evidence import RouteEvidence
-from shardex.gateway.auditing.judges import Judges
-from shardex.gateway.auditing.relay import Relay
-from shardex.gateway.auditing.screens import _call_screener
+from shardex.gateway.scheduler.auditing.evidence import RouteEvidence
+from shardex.gateway.scheduler.auditing.judges import Judges
+from shardex.gateway.scheduler.auditing.relay import Relay
+from shardex.gateway.scheduler.auditing.screens import _call_screener
 from shardex.ledger.receipt import Receipt, compute_digest, sign_receipt
 from shardex.member.behavior import Behavior
 from shardex.member.evidence import EvidenceServer
@@ -62,7 +62,8 @@ async def test_burst_of_large_checks_gets_verdicts(model, connect_gateway):
     replica.on_request(JudgeJobs, mock.AsyncMock(return_value=[verdict]), Role.GATEWAY)
     registry = mock.MagicMock(list_services=lambda _: [SimpleNamespace(address=NodeAddress("replica", "127.0.0.1", 1))])
     with mock.patch(
-        "shardex.gateway.auditing.judges.ConnectionPool", return_value=mock.Mock(connections={"replica": connection})
+        "shardex.gateway.scheduler.auditing.judges.ConnectionPool",
+        return_value=mock.Mock(connections={"replica": connection}),
     ):
         judges = Judges(None, registry, SimpleNamespace(is_revoked=lambda _: connection.is_closed))
     evidence = create_witnessed_evidence(model)
@@ -78,11 +79,13 @@ async def test_check_goes_to_the_holder_that_can_answer(model, monkeypatch, caus
             await asyncio.Event().wait()
         return ["first"]
 
-    monkeypatch.setattr("shardex.gateway.auditing.judges.list_holders", lambda *_: ["first", "second"])
-    monkeypatch.setattr("shardex.gateway.auditing.judges.MIN_VERDICT_TIMEOUT_S", 3600)
+    monkeypatch.setattr("shardex.gateway.scheduler.auditing.judges.list_holders", lambda *_: ["first", "second"])
+    monkeypatch.setattr("shardex.gateway.scheduler.auditing.judges.MIN_VERDICT_TIMEOUT_S", 3600)
     connections = {"first": SimpleNamespace(call=answer_first), "second": mock.AsyncMock()}
     connections["second"].call.return_value = ["second"]
-    with mock.patch("shardex.gateway.auditing.judges.ConnectionPool", return_value=mock.Mock(connections=connections)):
+    with mock.patch(
+        "shardex.gateway.scheduler.auditing.judges.ConnectionPool", return_value=mock.Mock(connections=connections)
+    ):
         judges = Judges(mock.Mock(), mock.MagicMock(), SimpleNamespace(is_revoked=lambda _: False))
     judges.prober.unresponsive_ids = {"pause": {"first"}, "both are slow": {"first", "second"}}.get(cause, set())
     if cause == "backlog":
@@ -99,10 +102,12 @@ async def test_slow_holder_is_left_only_for_one_without_a_backlog(
     async def answer_slowly(*_):
         return await asyncio.sleep(1.5, ["first"])
 
-    monkeypatch.setattr("shardex.gateway.auditing.judges.list_holders", lambda *_: ["first", "second"])
+    monkeypatch.setattr("shardex.gateway.scheduler.auditing.judges.list_holders", lambda *_: ["first", "second"])
     calls = {"first": mock.AsyncMock(side_effect=answer_slowly), "second": mock.AsyncMock(return_value=["second"])}
     connections = {name: SimpleNamespace(call=call) for name, call in calls.items()}
-    with mock.patch("shardex.gateway.auditing.judges.ConnectionPool", return_value=mock.Mock(connections=connections)):
+    with mock.patch(
+        "shardex.gateway.scheduler.auditing.judges.ConnectionPool", return_value=mock.Mock(connections=connections)
+    ):
         judges = Judges(mock.Mock(), mock.MagicMock(), SimpleNamespace(is_revoked=lambda _: False))
     judges.prober.responses = {"first": {}, "second": {model.manifest.manifest_id: second_backlog_s}}
     for _ in range(3):
@@ -114,7 +119,7 @@ async def test_receipt_of_a_removed_witness_is_not_retried(model):
     registry, pool = mock.MagicMock(), mock.Mock()
     registry.list_services.return_value = [SimpleNamespace(address=NodeAddress("replica", "127.0.0.1", 1))]
     pool.connections = {"replica": SimpleNamespace(call=mock.AsyncMock(side_effect=UnauthorizedError("removed")))}
-    with mock.patch("shardex.gateway.auditing.judges.ConnectionPool", return_value=pool):
+    with mock.patch("shardex.gateway.scheduler.auditing.judges.ConnectionPool", return_value=pool):
         judges = Judges(mock.Mock(), registry, SimpleNamespace(is_revoked=lambda _: False))
     with pytest.raises(RevokedError, match="witness"):
         await asyncio.wait_for(judges.judge_job(model, create_witnessed_evidence(model)), 30)
@@ -174,7 +179,7 @@ async def test_large_replay_goes_to_disk_and_other_response_types_are_checked(co
 
 
 async def test_large_screen_goes_to_disk(model, blocks, connect_gateway, tmp_path, monkeypatch):
-    monkeypatch.setattr("shardex.gateway.edges.PART_SIZE_BYTES", 100_000)
+    monkeypatch.setattr("shardex.gateway.scheduler.edges.PART_SIZE_BYTES", 100_000)
     (member, connection), identity, manifest = await connect_gateway(Role.MEMBER), Identity.generate(), model.manifest
     loaded_blocks = {(manifest.manifest_id, 0): LoadedBlock(manifest, 0, blocks[0], model.layout)}
     Recomputer(mock.Mock(endpoint=member, identity=identity), Behavior(), loaded_blocks)

@@ -8,11 +8,11 @@ from unittest import mock
 import pytest
 
 from shardex.errors import OverloadedError
-from shardex.gateway.admission.control import INTERVAL_S, MIN_LOOP_DELAYING_COUNT, AdmissionControl
-from shardex.gateway.admission.limit import BURST_LEVEL
-from shardex.gateway.admission.pauses import MAX_RECOVERY_S
-from shardex.gateway.admission.schedule import INITIAL_COST_PER_S, Deadlines
 from shardex.gateway.request import GenerationRequest
+from shardex.gateway.scheduler.admission.control import INTERVAL_S, MIN_LOOP_DELAYING_COUNT, AdmissionControl
+from shardex.gateway.scheduler.admission.limit import BURST_LEVEL
+from shardex.gateway.scheduler.admission.pauses import MAX_RECOVERY_S
+from shardex.gateway.scheduler.admission.schedule import INITIAL_COST_PER_S, Deadlines
 from shardex.model.job import Sampling
 from tests.virtual_time import run_in_virtual_time
 

@@ -4,8 +4,13 @@ import random
 
 import pytest
 
-from shardex.gateway.routing import prefix_index
-from shardex.gateway.routing.prefix_index import CHUNK_TOKEN_COUNT, PrefixIndex, RetainedPrefix, compute_prefix_hashes
+from shardex.gateway.scheduler.routing import prefix_index
+from shardex.gateway.scheduler.routing.prefix_index import (
+    CHUNK_TOKEN_COUNT,
+    PrefixIndex,
+    RetainedPrefix,
+    compute_prefix_hashes,
+)
 
 
 def add_job(index, name, prompt, output=(), account_id="alice"):

@@ -6,9 +6,9 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from shardex.chain.ticket import Ticket
-from shardex.gateway.committed import CommittedAttempt
 from shardex.gateway.request import GenerationRequest
-from shardex.gateway.running.pricing import (
+from shardex.gateway.scheduler.committed import CommittedAttempt
+from shardex.gateway.scheduler.running.pricing import (
     compute_fee,
     compute_max_credit,
     get_cached_token_count,

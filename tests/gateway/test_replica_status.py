@@ -15,11 +15,11 @@ from shardex.audit.probe import create_probe_input
 from shardex.chain.checks import GetBacklog, GetJudgeStatus, JudgeJobs, JudgeProbe
 from shardex.cluster.limits import compute_check_limits
 from shardex.errors import OverloadedError, UnavailableError
-from shardex.gateway.auditing.judges import Judges
-from shardex.gateway.engine import Engine, OversizedRequestError
-from shardex.gateway.routing.directory import MemberState
+from shardex.gateway.scheduler.auditing.judges import Judges
+from shardex.gateway.scheduler.engine import Engine, OversizedRequestError
+from shardex.gateway.scheduler.routing.directory import MemberState
 from shardex.ledger.receipt import Receipt, SignedReceipt, compute_digest
-from shardex.model.block import Block
+from shardex.model.execution.block import Block
 from shardex.node.config import CHECK_RUNTIME_MEMORY_BYTES, NodeConfig
 from shardex.registry.records import ServiceRecord
 from shardex.replica.judge_queue import JudgeQueue
@@ -35,9 +35,9 @@ BLOCK_INDEX = 1
 @pytest.fixture
 async def start_replicas(model, blocks, monkeypatch):
     """`await start_replicas(*limits_bytes)` starts one replica per limit, and a gateway's client of them."""
-    monkeypatch.setattr("shardex.gateway.prober.PROBE_INTERVAL_S", 0.01)
-    monkeypatch.setattr("shardex.gateway.auditing.replica_status.UPDATE_INTERVAL_S", 0.01)
-    monkeypatch.setattr("shardex.gateway.auditing.judges.MIN_VERDICT_TIMEOUT_S", 3600)
+    monkeypatch.setattr("shardex.gateway.scheduler.prober.PROBE_INTERVAL_S", 0.01)
+    monkeypatch.setattr("shardex.gateway.scheduler.auditing.replica_status.UPDATE_INTERVAL_S", 0.01)
+    monkeypatch.setattr("shardex.gateway.scheduler.auditing.judges.MIN_VERDICT_TIMEOUT_S", 3600)
     monkeypatch.setattr("shardex.replica.judge_queue.MAX_INLINE_MULTIPLICATION_COUNT", 0)
     registry = mock.MagicMock(get_manifest=lambda _: model.manifest)
     registry.declined_blocks.rows = registry.holdings.rows = {}
@@ -62,7 +62,7 @@ async def start_replicas(model, blocks, monkeypatch):
         registry.services.rows = {key: ServiceRecord(Role.REPLICA, NodeAddress(key, "host", 1)) for key in replicas}
         registry.list_services = lambda _: list(registry.services.rows.values())
         pool, member = mock.Mock(connections=replicas), MemberState("member")
-        with mock.patch("shardex.gateway.auditing.judges.ConnectionPool", return_value=pool):
+        with mock.patch("shardex.gateway.scheduler.auditing.judges.ConnectionPool", return_value=pool):
             judges = Judges(None, registry, SimpleNamespace(is_revoked=lambda _: False))
         task = asyncio.create_task(judges.status.run(SimpleNamespace(get_member={"member": member}.get)))
         stack.callback(task.cancel)
@@ -150,7 +150,7 @@ async def test_overloaded_larger_holder_keeps_its_check_after_an_earlier_failure
             raise errors.pop()
         return await call(request, *arguments)
 
-    monkeypatch.setattr("shardex.gateway.auditing.judges._RETRY_INTERVAL_S", 0)
+    monkeypatch.setattr("shardex.gateway.scheduler.auditing.judges._RETRY_INTERVAL_S", 0)
     plane, errors = await start_replicas(1, 1 << 30), [OverloadedError("full"), UnavailableError("restarting")]
     call, plane.replicas[1].call = plane.replicas[1].call, call_larger
     assert not (await plane.judges.judge_job(model, create_evidence(model, blocks))).is_mismatch

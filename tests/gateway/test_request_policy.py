@@ -3,7 +3,7 @@ import random
 import pytest
 
 from shardex.errors import RevokedError, UnavailableError, VerificationError
-from shardex.gateway.running.policy import MAX_ATTEMPT_COUNT, MAX_FAILURE_COUNT, RequestPolicy, RequestState
+from shardex.gateway.scheduler.running.policy import MAX_ATTEMPT_COUNT, MAX_FAILURE_COUNT, RequestPolicy, RequestState
 
 LOSS, ABORT, REVOCATION = UnavailableError("lost"), UnavailableError("aborted"), RevokedError("revoked")
 

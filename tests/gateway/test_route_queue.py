@@ -3,7 +3,7 @@ import asyncio
 import pytest
 
 from shardex.errors import OverloadedError
-from shardex.gateway.routing.route_queue import RouteQueue
+from shardex.gateway.scheduler.routing.route_queue import RouteQueue
 
 
 class Routes:

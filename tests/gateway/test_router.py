@@ -9,8 +9,8 @@ from shardex.audit.lag import compute_lag_share
 from shardex.chain.layout import JobSize
 from shardex.chain.messages import MAX_LINK_COUNT
 from shardex.errors import OverloadedError, UnavailableError
-from shardex.gateway.routing.directory import MemberState, get_ring_position
-from shardex.gateway.routing.router import PACED_TURN_DURATION_S, Router
+from shardex.gateway.scheduler.routing.directory import MemberState, get_ring_position
+from shardex.gateway.scheduler.routing.router import PACED_TURN_DURATION_S, Router
 from shardex.transport.messages import NodeAddress
 
 BLOCK_COUNT = 4
@@ -161,7 +161,9 @@ def test_backlog_of_long_prompts_spreads_over_holders_and_standbys(monkeypatch, 
 
 def test_link_that_does_not_open_is_awaited_once(monkeypatch):
     monkeypatch.setattr(LinkingMember, "send", lambda *_: None)
-    monkeypatch.setattr("shardex.gateway.routing.router.get_monotonic_s", iter([100.0, 110.0, 200.0]).__next__)
+    monkeypatch.setattr(
+        "shardex.gateway.scheduler.routing.router.get_monotonic_s", iter([100.0, 110.0, 200.0]).__next__
+    )
     router, directory = create_router(1)
     directory.members["1-0"].round_trip_s = 0.02
     assert [select_route(router).linked_by_s for _ in range(3)] == pytest.approx([100.2, 100.2, 200.2])

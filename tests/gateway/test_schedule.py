@@ -7,7 +7,7 @@ import random
 import pytest
 
 from shardex.errors import OverloadedError
-from shardex.gateway.admission.schedule import Deadlines, ModelSchedule
+from shardex.gateway.scheduler.admission.schedule import Deadlines, ModelSchedule
 
 DEADLINES = Deadlines()
 TICK_S = 0.01

@@ -4,7 +4,7 @@ import pytest
 
 from shardex.chain.messages import RequestSession
 from shardex.clock import get_monotonic_s
-from shardex.gateway.routing.directory import Directory
+from shardex.gateway.scheduler.routing.directory import Directory
 
 
 @pytest.mark.parametrize("has_job", [False, True])

@@ -2,7 +2,7 @@ import collections
 import contextlib
 import random
 
-from shardex.gateway.admission.slots import MAX_OVERCOMMIT_FACTOR, NoSlotError, SlotPool
+from shardex.gateway.scheduler.admission.slots import MAX_OVERCOMMIT_FACTOR, NoSlotError, SlotPool
 
 SLOT_COUNT = 32
 

@@ -14,9 +14,9 @@ from shardex.chain.messages import Step
 from shardex.chain.spool import Spool
 from shardex.chain.ticket import Ticket, TicketVerifier
 from shardex.errors import InvalidInputError
-from shardex.gateway.committed import Model
-from shardex.gateway.routing.directory import MemberState
-from shardex.gateway.running.speculative_attempt import SpeculativeAttempt
+from shardex.gateway.scheduler.committed import Model
+from shardex.gateway.scheduler.routing.directory import MemberState
+from shardex.gateway.scheduler.running.speculative_attempt import SpeculativeAttempt
 from shardex.ledger.receipt import compute_digest
 from shardex.member.job import LoadedBlock
 from shardex.member.speculative_job import SpeculativeJob

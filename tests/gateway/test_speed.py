@@ -6,7 +6,7 @@ import types
 from unittest import mock
 
 from shardex.chain.messages import MAX_LINK_COUNT
-from shardex.gateway.routing import speed
+from shardex.gateway.scheduler.routing import speed
 from tests.gateway.test_attempt import Chain
 from tests.gateway.test_router import BLOCK_COUNT, create_router
 
@@ -75,6 +75,6 @@ async def test_only_decode_steps_between_relayed_edges_are_timed(model, monkeypa
             chain.run_step()
         return [any(times.get_median_s() for times in member.step_times.values()) for member in chain.members]
 
-    monkeypatch.setattr("shardex.gateway.running.attempt.MIN_TIMED_PARAMETER_COUNT", 0)
+    monkeypatch.setattr("shardex.gateway.scheduler.running.attempt.MIN_TIMED_PARAMETER_COUNT", 0)
     assert has_samples(True, 1) == has_samples(False, 2) == [False] * 4
     assert has_samples(True, 2) == [True] * 4

@@ -5,10 +5,10 @@ from unittest import mock
 import pytest
 
 from shardex.chain.messages import JobProgress, Ping
-from shardex.gateway.admission.control import AdmissionControl
-from shardex.gateway.admission.schedule import Deadlines
-from shardex.gateway.routing.directory import MemberState
-from shardex.gateway.running.watchdog import Watchdog
+from shardex.gateway.scheduler.admission.control import AdmissionControl
+from shardex.gateway.scheduler.admission.schedule import Deadlines
+from shardex.gateway.scheduler.routing.directory import MemberState
+from shardex.gateway.scheduler.running.watchdog import Watchdog
 from tests.virtual_time import run_in_virtual_time
 
 BLOCK_COUNT = 6

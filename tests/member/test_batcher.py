@@ -12,7 +12,7 @@ from shardex.chain.layout import ROWS_PER_MEMORY_READ
 from shardex.chain.messages import Step
 from shardex.member.batcher import INITIAL_COST_PER_S, MAX_BURST_TOKEN_COUNT, MAX_INLINE_COST, Batcher
 from shardex.member.job import LoadedBlock, PendingStep
-from shardex.model.block import BlockStep
+from shardex.model.execution.block import BlockStep
 from tests.virtual_time import run_in_virtual_time
 
 BLOCK_COUNT = 6

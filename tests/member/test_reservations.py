@@ -14,7 +14,7 @@ from shardex.errors import UnavailableError
 from shardex.member import runner
 from shardex.member.behavior import Behavior
 from shardex.member.job import LoadedBlock
-from shardex.model.block import Block
+from shardex.model.execution.block import Block
 from shardex.model.job import JobInput, Sampling
 from shardex.model.reference import open_model
 from shardex.model.standin import write_standin

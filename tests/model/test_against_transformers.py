@@ -10,12 +10,12 @@ from huggingface_hub import snapshot_download
 from transformers import AutoConfig, AutoModelForCausalLM, AutoTokenizer
 
 from shardex.member.selftest import check_block
-from shardex.model.block import Block
-from shardex.model.huggingface_config import read_config
+from shardex.model.checkpoints.huggingface_config import read_config
+from shardex.model.checkpoints.packing import PackingOptions, pack_model
+from shardex.model.checkpoints.safetensors_format import read_tensors
+from shardex.model.execution.block import Block
 from shardex.model.job import JobInput, Sampling
-from shardex.model.packing import PackingOptions, pack_model
 from shardex.model.reference import ReferenceModel, encode_tokens, generate_tokens, open_model
-from shardex.model.safetensors_format import read_tensors
 from shardex.trust.identity import Identity
 from tests.model.checkpoints import FAMILY_SETTINGS, create_config, write_checkpoint
 

@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from shardex.model.arrays import run_unchecked
-from shardex.model.attention import attend
+from shardex.model.execution.attention import attend
 
 
 @pytest.mark.parametrize("offset", [0, -300, -95, -42, 55, 85, 300])

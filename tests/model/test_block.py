@@ -7,7 +7,7 @@ import pytest
 
 from shardex.errors import InvalidInputError, TooLargeError
 from shardex.model.admissibility import is_admissible, is_job_admissible
-from shardex.model.block import Block, BlockStep
+from shardex.model.execution.block import Block, BlockStep
 from shardex.model.job import JobInput, Sampling
 from shardex.model.reference import ReferenceModel, encode_tokens, generate_tokens, open_model
 from shardex.model.standin import write_standin

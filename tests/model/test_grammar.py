@@ -10,9 +10,9 @@ import pytest
 from tokenizers import Tokenizer, decoders, models, normalizers, pre_tokenizers
 
 from shardex.errors import InvalidInputError
-from shardex.model.grammar import create_json_grammar
-from shardex.model.matchers import create_matcher_cache
-from shardex.model.tokenizer import ModelTokenizer
+from shardex.model.text.grammar import create_json_grammar
+from shardex.model.text.matchers import create_matcher_cache
+from shardex.model.text.tokenizer import ModelTokenizer
 from tests.model.schema_generator import SPECIAL_TEXT, create_schema
 
 EOS_ID = 256

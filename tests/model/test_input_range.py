@@ -9,10 +9,10 @@ from shardex.audit.judge import judge_jobs
 from shardex.errors import InvalidInputError
 from shardex.manifest.schema import NumericContract
 from shardex.model.admissibility import is_admissible
-from shardex.model.block import Block
+from shardex.model.checkpoints.packing import PackingOptions, pack_model, read_block_file
+from shardex.model.checkpoints.safetensors_format import read_tensors
+from shardex.model.execution.block import Block
 from shardex.model.job import JobInput, Sampling
-from shardex.model.packing import PackingOptions, pack_model, read_block_file
-from shardex.model.safetensors_format import read_tensors
 from shardex.model.wire import encode_states
 from shardex.trust.identity import Identity
 from tests.model.checkpoints import create_config, write_checkpoint

@@ -14,7 +14,7 @@ from llvmlite import binding
 from shardex.errors import InvalidInputError
 from shardex.manifest.schema import Architecture, BlockEntry, FileEntry, Manifest, NumericContract
 from shardex.model.arrays import BFLOAT16_DTYPE, REFERENCE_DTYPE
-from shardex.model.block import Block, BlockStep
+from shardex.model.execution.block import Block, BlockStep
 from shardex.model.job import JobInput, Sampling
 from shardex.model.kernels import launch, program
 from shardex.model.layout import OUTPUT_HEAD_NAME, get_tensor_shapes
@@ -106,7 +106,7 @@ def test_helper_keeps_its_scratch_memory_when_its_thread_local_values_are_freed(
 
 @pytest.mark.parametrize("dtype", [BFLOAT16_DTYPE, Q4_DTYPE])
 def test_threaded_loading_copies_every_slice(monkeypatch, dtype):
-    monkeypatch.setattr("shardex.model.matrix.MAX_SLICE_WEIGHT_COUNT", 1024)  # One panel per slice.
+    monkeypatch.setattr("shardex.model.execution.matrix.MAX_SLICE_WEIGHT_COUNT", 1024)  # One panel per slice.
     manifest, tensors = create_model(np.random.default_rng(0), dtype=dtype)
     matrix = Block(manifest, 0, tensors, thread_count=2).get_head().matrix
     rows = matrix.read_rows(np.arange(matrix.output_size))

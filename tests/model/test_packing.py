@@ -12,14 +12,14 @@ from msgspec.structs import replace
 from shardex.errors import InvalidInputError, NotFoundError
 from shardex.manifest.merkle import compute_root, hash_leaf
 from shardex.manifest.schema import CHUNK_SIZE_BYTES, Architecture, RopeScaling
-from shardex.model import hub
-from shardex.model.hub import resolve_model_directory
-from shardex.model.huggingface_config import read_config
+from shardex.model.checkpoints import hub
+from shardex.model.checkpoints.hub import resolve_model_directory
+from shardex.model.checkpoints.huggingface_config import read_config
+from shardex.model.checkpoints.packing import PackingOptions, pack_model
+from shardex.model.checkpoints.safetensors_format import encode_header, read_tensors
 from shardex.model.layout import get_tensor_shapes, partition_layers
-from shardex.model.packing import PackingOptions, pack_model
-from shardex.model.safetensors_format import encode_header, read_tensors
 from shardex.model.standin import write_standin
-from shardex.model.tokenizer import ModelTokenizer
+from shardex.model.text.tokenizer import ModelTokenizer
 from shardex.trust.identity import Identity
 
 IDENTITY = Identity(bytes(32))

@@ -7,9 +7,9 @@ import sys
 
 import pytest
 
+from shardex.model.execution.kv_cache import KvCache
+from shardex.model.execution.page_pool import PagePool
 from shardex.model.kernels.program import PAGE_LENGTH
-from shardex.model.kv_cache import KvCache
-from shardex.model.page_pool import PagePool
 
 
 @pytest.mark.parametrize("page_size_bytes", [8704, 65536, 688_128, 3_670_016])
@@ -37,7 +37,7 @@ def test_pages_keep_their_content_and_an_idle_pool_is_small(page_size_bytes):
 def test_cache_that_is_alive_at_exit_prints_no_error():
     source = """
 import sys
-from shardex.model.kv_cache import KvCache, PagePool
+from shardex.model.execution.kv_cache import KvCache, PagePool
 sys.main_module = sys.modules[__name__]  # The cache then outlives the globals of other modules.
 cache = KvCache(PagePool(1 << 22), 1024)
 cache.reserve_pages(1024)

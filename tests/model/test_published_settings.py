@@ -6,13 +6,13 @@ import pytest
 from transformers import AutoConfig, GenerationConfig
 
 from shardex.errors import InvalidInputError
-from shardex.model import generation_config
+from shardex.model.checkpoints import generation_config
+from shardex.model.checkpoints.huggingface_config import read_config
+from shardex.model.checkpoints.packing import pack_model
 from shardex.model.families import FAMILIES
-from shardex.model.huggingface_config import read_config
-from shardex.model.packing import pack_model
 from shardex.model.standin import write_standin
-from shardex.model.tokenizer import ModelTokenizer
-from shardex.model.tokenizer_config import get_source_path
+from shardex.model.text.tokenizer import ModelTokenizer
+from shardex.model.text.tokenizer_config import get_source_path
 from shardex.trust.identity import Identity
 from tests.model.checkpoints import create_config
 

@@ -7,13 +7,13 @@ import pytest
 from shardex.audit.judge import judge_jobs
 from shardex.audit.probe import create_probe_input
 from shardex.errors import InvalidInputError
-from shardex.model.block import Block
-from shardex.model.checkpoint import open_checkpoint
+from shardex.model.checkpoints.checkpoint import open_checkpoint
+from shardex.model.checkpoints.packing import PackingOptions, pack_model, read_block_file
+from shardex.model.checkpoints.safetensors_format import read_tensors
+from shardex.model.execution.block import Block
 from shardex.model.layout import OUTPUT_HEAD_NAME
-from shardex.model.packing import PackingOptions, pack_model, read_block_file
 from shardex.model.quantization import Q4_DTYPE, Q8_DTYPE, quantize_values, widen_values
 from shardex.model.reference import open_model
-from shardex.model.safetensors_format import read_tensors
 from shardex.model.standin import write_standin
 from shardex.trust.identity import Identity
 

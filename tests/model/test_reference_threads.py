@@ -1,8 +1,8 @@
 import numpy as np
 
-from shardex.model import matrix
 from shardex.model.arrays import allocate_pages
-from shardex.model.drift import Drift, NoisyMatmul
+from shardex.model.execution import matrix
+from shardex.model.execution.drift import Drift, NoisyMatmul
 
 
 def test_threaded_product_is_reproducible_and_has_the_serial_noise_level(monkeypatch):

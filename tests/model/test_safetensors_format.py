@@ -8,7 +8,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from shardex.errors import InvalidInputError
-from shardex.model.safetensors_format import are_values_finite, encode_header, read_tensors
+from shardex.model.checkpoints.safetensors_format import are_values_finite, encode_header, read_tensors
 
 VALUES = np.array([[1.0, -2.5, 0.0], [0.15625, 96.0, -1.0]], np.float32)
 FILE = safetensors.numpy.save({"single": VALUES, "half": VALUES.astype(np.float16)})

@@ -7,7 +7,7 @@ from msgspec.structs import replace
 from shardex.audit.score import compute_token_scores
 from shardex.manifest.schema import BlockEntry, FileEntry, NumericContract
 from shardex.model.admissibility import is_admissible
-from shardex.model.block import Block, BlockStep
+from shardex.model.execution.block import Block, BlockStep
 from shardex.model.job import JobInput, Sampling
 from shardex.model.reference import encode_tokens
 from shardex.model.wire import compute_rounding_bounds, decode_states, encode_states

@@ -7,8 +7,8 @@ import psutil
 import pytest
 
 from shardex.errors import InvalidInputError, UnavailableError
-from shardex.model.worker import Limits
-from shardex.model.worker_pool import MAX_WORKER_COUNT, WorkerPool
+from shardex.model.text.worker import Limits
+from shardex.model.text.worker_pool import MAX_WORKER_COUNT, WorkerPool
 from tests.support import wait_until
 
 LIMITS = Limits("the input", 5.0, 64 << 20)
@@ -104,6 +104,6 @@ async def test_stopped_worker_times_out_and_is_replaced(pool, monkeypatch):
     pid = await evaluate_code(pool, "alice", GET_PID)
     os.kill(pid, signal.SIGSTOP)
     with monkeypatch.context() as patch, pytest.raises(UnavailableError, match="did not answer"):
-        patch.setattr("shardex.model.worker_pool.MIN_TIMEOUT_S", 0)
+        patch.setattr("shardex.model.text.worker_pool.MIN_TIMEOUT_S", 0)
         await asyncio.wait_for(evaluate_code(pool, "alice", "1", LIMITS._replace(cpu_time_s=0.02)), 20)
     assert await evaluate_code(pool, "alice", GET_PID) != pid

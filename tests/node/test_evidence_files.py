@@ -8,7 +8,7 @@ import aiohttp
 import pytest
 from aiohttp import test_utils, web
 
-from shardex.gateway.api.ledger_routes import LedgerRoutes
+from shardex.gateway.frontend.ledger_routes import LedgerRoutes
 from shardex.node import evidence
 from shardex.registry.records import ApiKeyRecord, ServiceRecord
 from shardex.registry.registry import Registry

@@ -12,7 +12,7 @@ import pytest
 from shardex.cluster.description import read_cluster_file
 from shardex.errors import InvalidInputError
 from shardex.files import write_atomically
-from shardex.model.huggingface_config import read_config
+from shardex.model.checkpoints.huggingface_config import read_config
 from shardex.model.standin import write_standin
 from shardex.node.config import create_config, read_config_file
 from tests.store.etcd_cluster import find_free_ports

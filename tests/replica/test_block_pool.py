@@ -5,7 +5,7 @@ from unittest import mock
 
 import pytest
 
-from shardex.model.packing import pack_model
+from shardex.model.checkpoints.packing import pack_model
 from shardex.model.standin import write_standin
 from shardex.replica import block_pool
 from shardex.trust.identity import Identity

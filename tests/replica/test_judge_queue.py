@@ -11,9 +11,9 @@ import pytest
 from shardex.audit.probe import create_probe_input
 from shardex.audit.verdict import Verdict
 from shardex.errors import OverloadedError, UnavailableError
-from shardex.model.block import Block
-from shardex.model.packing import pack_model, read_block_file
-from shardex.model.safetensors_format import read_tensors
+from shardex.model.checkpoints.packing import pack_model, read_block_file
+from shardex.model.checkpoints.safetensors_format import read_tensors
+from shardex.model.execution.block import Block
 from shardex.model.standin import write_standin
 from shardex.replica import judge_queue
 from shardex.replica.judge_queue import Claim, JudgeQueue, compute_claim_key

@@ -3,7 +3,7 @@
 from unittest import mock
 
 from shardex.gateway.health import Cause, HealthMonitor
-from shardex.gateway.prober import MAX_FAILED_PROBE_COUNT
+from shardex.gateway.scheduler.prober import MAX_FAILED_PROBE_COUNT
 from shardex.store.connect import open_store
 from tests.store.etcd_cluster import find_free_ports
 

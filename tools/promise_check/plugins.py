@@ -16,7 +16,7 @@ from shardex.chain.messages import MemberStatus, Step, Steps
 from shardex.chain.ticket import Ticket
 from shardex.member.behavior import Behavior
 from shardex.member.job import Job, LoadedBlock
-from shardex.model.block import Block
+from shardex.model.execution.block import Block
 from shardex.node.runtime import Node
 from shardex.tasks import start_task
 from shardex.testing.behaviors.cheater import copy_output

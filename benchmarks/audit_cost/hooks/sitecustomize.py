@@ -32,7 +32,7 @@ def patch_gateway(data_directory, delay_s):
     make_draws_optional(data_directory.parents[1] / "undrawn")
     if delay_s:
         from shardex.audit.lag import LagWindow
-        from shardex.gateway.auditing.auditor import Auditor
+        from shardex.gateway.scheduler.auditing.auditor import Auditor
 
         for owner, name in ((LagWindow, "start_job"), (LagWindow, "end_job"), (Auditor, "start_checks")):
             postpone_method(owner, name, delay_s)

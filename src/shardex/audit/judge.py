@@ -19,16 +19,16 @@ from shardex.audit.verdict import Verdict
 from shardex.manifest.schema import Manifest
 from shardex.model.admissibility import is_job_admissible, is_refused_by_every_member
 from shardex.model.arrays import REFERENCE_DTYPE, Array, Matmul
-from shardex.model.block import Block, KvCache
-from shardex.model.drift import Drift, NoisyMatmul
-from shardex.model.executor import MAX_PASS_ROW_COUNT
-from shardex.model.head import MAX_BATCH_ROW_COUNT
+from shardex.model.execution.block import Block, KvCache
+from shardex.model.execution.drift import Drift, NoisyMatmul
+from shardex.model.execution.executor import MAX_PASS_ROW_COUNT
+from shardex.model.execution.head import MAX_BATCH_ROW_COUNT
+from shardex.model.execution.layer import MAX_TILE_ROW_COUNT
+from shardex.model.execution.matrix import MAX_SLICE_WEIGHT_COUNT
+from shardex.model.execution.routing import Router
 from shardex.model.job import VALUE_SIZE_BYTES, JobInput, list_row_sizes_bytes
 from shardex.model.kernels.program import pad_to_panels
-from shardex.model.layer import MAX_TILE_ROW_COUNT
 from shardex.model.layout import compute_kv_size_bytes, compute_loaded_size_bytes
-from shardex.model.matrix import MAX_SLICE_WEIGHT_COUNT
-from shardex.model.routing import Router
 
 TOLERANCE_FACTOR = 8
 MAX_TOLERANCE = 0.1  # Above this, a token's tolerance could admit skipped work.

@@ -4,9 +4,9 @@ import numpy as np
 from msgspec import Struct
 
 from shardex.model.arrays import Array
+from shardex.model.execution.routing import DIGEST_DTYPE, Router, hash_choices, hash_rows, select_largest
 from shardex.model.job import TRACE_STRIDE, JobInput
 from shardex.model.job_layout import BlockLayout
-from shardex.model.routing import DIGEST_DTYPE, Router, hash_choices, hash_rows, select_largest
 from shardex.model.row_tiles import iterate_tiles
 
 MAX_TIE_GAP = 1e-2  # A member may swap two experts whose logits are this close.

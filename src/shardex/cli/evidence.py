@@ -15,10 +15,10 @@ from shardex.errors import NotFoundError, VerificationError
 from shardex.ledger.receipt import SignedReceipt
 from shardex.manifest.schema import Manifest, VerifiedManifest
 from shardex.manifest.signing import verify_manifest
-from shardex.model.block import Block
-from shardex.model.hub import resolve_model_directory
-from shardex.model.packing import read_block_file
-from shardex.model.safetensors_format import read_tensors
+from shardex.model.checkpoints.hub import resolve_model_directory
+from shardex.model.checkpoints.packing import read_block_file
+from shardex.model.checkpoints.safetensors_format import read_tensors
+from shardex.model.execution.block import Block
 from shardex.model.standin import find_standin, write_standin
 from shardex.node.loading import get_block_file, load_block
 from shardex.node.resources import measure_core_count

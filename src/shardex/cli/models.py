@@ -11,8 +11,8 @@ from shardex.cli.options import ClusterOption, JsonOption, print_json, run_async
 from shardex.cluster.client import open_client_node, open_publisher_node
 from shardex.cluster.description import read_cluster_file
 from shardex.manifest.schema import Quantization, VerifiedManifest, WireDtype
-from shardex.model.hub import resolve_model_directory
-from shardex.model.packing import PackingOptions
+from shardex.model.checkpoints.hub import resolve_model_directory
+from shardex.model.checkpoints.packing import PackingOptions
 from shardex.node.export import export_model
 from shardex.node.messages import GetModelCommandId, UnpublishModel
 from shardex.node.publishing import publish_model

@@ -12,8 +12,8 @@ from shardex.cli.options import JsonOption, print_json, run_async
 from shardex.cluster.client import open_client_node
 from shardex.errors import VerificationError
 from shardex.member.selftest import SelftestResult, check_block
-from shardex.model.block import Block
-from shardex.model.hub import resolve_model_directory
+from shardex.model.checkpoints.hub import resolve_model_directory
+from shardex.model.execution.block import Block
 from shardex.model.reference import open_model
 from shardex.model.standin import write_standin
 from shardex.node.loading import load_block

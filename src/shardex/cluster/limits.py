@@ -6,8 +6,8 @@ from typing import Any
 
 from shardex.chain.layout import ChainLayout
 from shardex.manifest.schema import Manifest
+from shardex.model.checkpoints.packing import MIN_BLOCK_COUNT
 from shardex.model.kernels.launch import count_useful_threads
-from shardex.model.packing import MIN_BLOCK_COUNT
 from shardex.node.config import DEFAULT_MAX_JOB_MEMORY_BYTES, ENVIRONMENT_PREFIX
 from shardex.node.resources import measure_core_count, measure_memory_bytes
 from shardex.trust.identity import Role

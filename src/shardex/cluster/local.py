@@ -33,9 +33,9 @@ from shardex.cluster.readiness import find_unmet_condition, find_unreached_servi
 from shardex.cluster.services import OPERATOR_DIRECTORY_NAME, provision_services, replace_revoked_services, start_store
 from shardex.coordinator.placement.model import MIN_HOLDER_COUNT
 from shardex.errors import InvalidInputError, RevokedError, UnavailableError
-from shardex.model.hub import resolve_model_directory
+from shardex.model.checkpoints.hub import resolve_model_directory
+from shardex.model.checkpoints.packing import PackingOptions
 from shardex.model.kernels.launch import load_kernels
-from shardex.model.packing import PackingOptions
 from shardex.model.standin import get_standin_name, write_standin
 from shardex.node.publishing import publish_model
 from shardex.node.runtime import Node, open_node

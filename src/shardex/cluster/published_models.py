@@ -7,7 +7,7 @@ import msgspec
 
 from shardex.files import write_atomically
 from shardex.manifest.schema import VerifiedManifest
-from shardex.model.packing import PackingOptions, pack_model
+from shardex.model.checkpoints.packing import PackingOptions, pack_model
 from shardex.node.runtime import Node
 from shardex.registry.registry import Registry
 

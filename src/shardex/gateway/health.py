@@ -11,8 +11,8 @@ from msgspec import Struct
 from shardex.accounting.log import HEADS_SELECTOR, decode_heads
 from shardex.accounting.progress import SUMMARY_SELECTOR, SettlementProgress
 from shardex.errors import UnavailableError
-from shardex.gateway.engine import Engine
-from shardex.gateway.prober import MAX_FAILED_PROBE_COUNT, PROBE_TIMEOUT_S, ServiceProber
+from shardex.gateway.scheduler.engine import Engine
+from shardex.gateway.scheduler.prober import MAX_FAILED_PROBE_COUNT, PROBE_TIMEOUT_S, ServiceProber
 from shardex.node.replication import GetRedundancy
 from shardex.node.runtime import Node
 from shardex.registry.replicas import list_holders

@@ -8,10 +8,10 @@ import array
 from collections.abc import Awaitable, Callable
 
 from shardex.model.arrays import Array
-from shardex.model.grammar import Constraint
-from shardex.model.head import MAX_BATCH_ROW_COUNT
+from shardex.model.execution.head import MAX_BATCH_ROW_COUNT
 from shardex.model.job import Sampling
 from shardex.model.selection import Adjustments, SelectedToken, Selection
+from shardex.model.text.grammar import Constraint
 
 # Takes float32 states, and one selection for each.
 CallReplica = Callable[[bytes, list[Selection]], Awaitable[list[SelectedToken]]]

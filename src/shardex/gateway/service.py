@@ -6,9 +6,9 @@ import contextlib
 from shardex.accounting.service import create_reader
 from shardex.accounting.writer import FLUSH_TIMEOUT_S
 from shardex.errors import RevokedError
-from shardex.gateway.api.server import run_api
-from shardex.gateway.auditing.relay import MEMBER_REDIAL_TIMEOUT_S
-from shardex.gateway.engine import Engine
+from shardex.gateway.frontend.server import run_api
+from shardex.gateway.scheduler.auditing.relay import MEMBER_REDIAL_TIMEOUT_S
+from shardex.gateway.scheduler.engine import Engine
 from shardex.node.memory import collect_garbage_periodically
 from shardex.node.runtime import Node
 from shardex.tasks import run_cleanup, run_together, start_task

@@ -16,7 +16,7 @@ from collections.abc import Callable, Iterable
 from shardex.chain.layout import ROWS_PER_MEMORY_READ, compute_prompt_rank_s
 from shardex.clock import get_monotonic_s
 from shardex.member.job import Job
-from shardex.model.block import BlockStep
+from shardex.model.execution.block import BlockStep
 from shardex.tasks import start_task
 from shardex.transport.connection import Connection
 

@@ -7,7 +7,7 @@ from shardex.chain.checks import FetchEdge, RunScreen
 from shardex.chain.messages import Step
 from shardex.ledger.receipt import Receipt
 from shardex.member.job import Job, LoadedBlock
-from shardex.model.block import Block
+from shardex.model.execution.block import Block
 from shardex.node.runtime import Node
 
 

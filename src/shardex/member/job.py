@@ -14,7 +14,7 @@ from shardex.chain.messages import FailureCause, JobFailed, Step
 from shardex.chain.ticket import Ticket
 from shardex.errors import InvalidInputError, VerificationError
 from shardex.manifest.schema import VerifiedManifest
-from shardex.model.block import Block, BlockStep, KvCache
+from shardex.model.execution.block import Block, BlockStep, KvCache
 from shardex.transport.connection import Connection
 
 

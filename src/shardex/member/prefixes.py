@@ -13,7 +13,7 @@ from shardex.clock import get_monotonic_s
 from shardex.errors import NotFoundError
 from shardex.member.behavior import Behavior
 from shardex.member.job import Job, LoadedBlock
-from shardex.model.block import KvCache
+from shardex.model.execution.block import KvCache
 
 # A byte is kept in proportion to the work that it saves; see journal/memory.md.
 RETAINED_BYTE_SECONDS_PER_MULTIPLICATION = 1.0

@@ -33,7 +33,7 @@ from shardex.member.lockstep import LockstepBatcher
 from shardex.member.prefixes import Prefixes
 from shardex.member.rebuilding import rebuild_cache
 from shardex.member.speculative_job import SpeculativeJob
-from shardex.model.block import KvCache
+from shardex.model.execution.block import KvCache
 from shardex.node.memory import trim_heap
 from shardex.node.runtime import Node
 from shardex.tasks import start_task

@@ -7,7 +7,7 @@ from shardex.audit.probe import create_probe_input
 from shardex.audit.routing import ClaimedRouter, read_routing_claim
 from shardex.audit.score import compute_token_scores
 from shardex.model.arrays import REFERENCE_DTYPE
-from shardex.model.block import Block, BlockStep
+from shardex.model.execution.block import Block, BlockStep
 from shardex.model.job import JobInput
 
 PROBE_COUNT = 8

@@ -9,7 +9,7 @@ from shardex.chain.spool import Spool
 from shardex.chain.ticket import Ticket
 from shardex.errors import InvalidInputError
 from shardex.member.job import Job, LoadedBlock, PendingStep
-from shardex.model.block import BlockStep, KvCache
+from shardex.model.execution.block import BlockStep, KvCache
 from shardex.transport.connection import Connection
 
 

@@ -17,7 +17,7 @@ from shardex.member.job import LoadedBlock
 from shardex.member.links import Links
 from shardex.member.recomputation import Recomputer
 from shardex.member.runner import GATEWAY_PING_AFTER_S, GatewaySession, JobRunner
-from shardex.model.block import Block
+from shardex.model.execution.block import Block
 from shardex.model.layout import compute_loaded_size_bytes
 from shardex.node.config import WEIGHT_SHARE_OF_MEMORY
 from shardex.node.runtime import Node

@@ -4,6 +4,7 @@ import numpy as np
 
 from shardex.manifest.schema import Manifest
 from shardex.model.arrays import TOKEN_DTYPE, Array
+from shardex.model.execution.routing import DIGEST_DTYPE, insert_digests
 from shardex.model.job import (
     TOKEN_SIZE_BYTES,
     TRACE_STRIDE,
@@ -14,7 +15,6 @@ from shardex.model.job import (
     get_trace_size_bytes,
     list_row_sizes_bytes,
 )
-from shardex.model.routing import DIGEST_DTYPE, insert_digests
 from shardex.model.wire import decode_states, encode_states
 
 

@@ -16,9 +16,9 @@ from shardex.manifest.schema import (
 )
 from shardex.model.admissibility import is_job_admissible
 from shardex.model.arrays import TOKEN_DTYPE, Array
-from shardex.model.block import Block, BlockStep
-from shardex.model.checkpoint import map_tensors, open_checkpoint
-from shardex.model.input_range import select_input_range
+from shardex.model.checkpoints.checkpoint import map_tensors, open_checkpoint
+from shardex.model.checkpoints.input_range import select_input_range
+from shardex.model.execution.block import Block, BlockStep
 from shardex.model.job import TOKEN_SIZE_BYTES, JobInput, Sampling
 from shardex.model.layout import partition_layers
 from shardex.model.quantization import quantize_values, select_group_dtype

@@ -12,10 +12,10 @@ from tokenizers import Tokenizer, decoders, models, pre_tokenizers
 
 from shardex.errors import InvalidInputError
 from shardex.manifest.schema import Manifest
-from shardex.model.checkpoint import WEIGHTS_FILE_NAME
-from shardex.model.huggingface_config import read_config
+from shardex.model.checkpoints.checkpoint import WEIGHTS_FILE_NAME
+from shardex.model.checkpoints.huggingface_config import read_config
+from shardex.model.checkpoints.safetensors_format import encode_header
 from shardex.model.layout import EMBEDDING_NAME, get_tensor_shapes
-from shardex.model.safetensors_format import encode_header
 
 VOCABULARY_SIZE = 1024
 CONTEXT_LENGTH = 8192

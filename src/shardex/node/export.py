@@ -14,12 +14,12 @@ import numpy as np
 from shardex.errors import InvalidInputError
 from shardex.files import sync_directory, write_atomically
 from shardex.manifest.schema import Manifest, VerifiedManifest
-from shardex.model.checkpoint import INDEX_FILE_NAME
+from shardex.model.checkpoints.checkpoint import INDEX_FILE_NAME
+from shardex.model.checkpoints.safetensors_format import encode_header, read_tensors
+from shardex.model.execution.matrix import iterate_row_slices
 from shardex.model.layout import get_tensor_shapes
-from shardex.model.matrix import iterate_row_slices
 from shardex.model.quantization import get_value_shape, widen_values
-from shardex.model.safetensors_format import encode_header, read_tensors
-from shardex.model.tokenizer_config import get_source_path
+from shardex.model.text.tokenizer_config import get_source_path
 from shardex.node.directory import hold_lock
 from shardex.node.loading import ProgressCallback
 from shardex.node.runtime import Node

@@ -8,9 +8,9 @@ from typing import TypeVar
 from shardex.errors import NotFoundError, VerificationError
 from shardex.manifest.schema import FileEntry, Manifest, VerifiedManifest
 from shardex.model.arrays import release_pages
-from shardex.model.block import Block
-from shardex.model.safetensors_format import read_tensors
-from shardex.model.weights import MAX_LOADING_THREAD_COUNT
+from shardex.model.checkpoints.safetensors_format import read_tensors
+from shardex.model.execution.block import Block
+from shardex.model.execution.weights import MAX_LOADING_THREAD_COUNT
 from shardex.node.runtime import Node
 from shardex.swarm.progress import Progress
 

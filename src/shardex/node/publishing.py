@@ -15,7 +15,7 @@ from typing import Literal
 from shardex.clock import get_monotonic_s
 from shardex.errors import NotFoundError, OverloadedError, RevokedError, UnavailableError, VerificationError
 from shardex.manifest.schema import VerifiedManifest
-from shardex.model.packing import PackedModel, PackingOptions, list_metadata_paths, pack_model
+from shardex.model.checkpoints.packing import PackedModel, PackingOptions, list_metadata_paths, pack_model
 from shardex.node.messages import GetModelCommandId, ListReplicas, PublishManifest
 from shardex.node.replication import ReplicateModel, ReplicationStatus
 from shardex.node.runtime import Node

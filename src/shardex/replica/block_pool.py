@@ -8,7 +8,7 @@ from collections.abc import AsyncIterator, Callable
 from shardex.chain.layout import BlockKey
 from shardex.clock import get_monotonic_s
 from shardex.manifest.schema import VerifiedManifest
-from shardex.model.block import Block
+from shardex.model.execution.block import Block
 from shardex.model.layout import compute_loaded_size_bytes
 from shardex.node.loading import get_block_file, load_block
 from shardex.node.runtime import Node

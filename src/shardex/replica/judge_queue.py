@@ -18,7 +18,7 @@ from shardex.chain.layout import ChainLayout
 from shardex.clock import get_monotonic_s
 from shardex.errors import OverloadedError
 from shardex.manifest.schema import VerifiedManifest
-from shardex.model.block import Block
+from shardex.model.execution.block import Block
 from shardex.model.job import JobInput
 from shardex.tasks import start_task
 

@@ -16,7 +16,7 @@ from blake3 import blake3
 from shardex.audit.judge import SuspicionCallback, judge_extension
 from shardex.audit.verdict import Verdict
 from shardex.clock import get_monotonic_s
-from shardex.model.block import Block, KvCache
+from shardex.model.execution.block import Block, KvCache
 from shardex.model.job import JobInput
 from shardex.model.layout import compute_kv_size_bytes
 

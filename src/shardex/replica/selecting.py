@@ -11,7 +11,7 @@ from shardex.chain.layout import ROWS_PER_MEMORY_READ
 from shardex.errors import InvalidInputError
 from shardex.manifest.schema import VerifiedManifest
 from shardex.model.arrays import VALUE_DTYPE
-from shardex.model.head import MAX_BATCH_ROW_COUNT, Head
+from shardex.model.execution.head import MAX_BATCH_ROW_COUNT, Head
 from shardex.model.job import VALUE_SIZE_BYTES
 from shardex.model.selection import SelectedToken, select_token
 from shardex.node.runtime import Node

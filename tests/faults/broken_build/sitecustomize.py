@@ -122,7 +122,7 @@ def commit_twice():
 
 
 def alter_streamed_tokens():
-    from shardex.gateway.api.sink import ChoiceSink
+    from shardex.gateway.frontend.sink import ChoiceSink
 
     add_token = ChoiceSink.add_token
 

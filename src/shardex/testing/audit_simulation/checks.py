@@ -5,12 +5,12 @@ from collections.abc import Generator
 
 from shardex.audit import policy
 from shardex.audit.verdict import Verdict
-from shardex.gateway.auditing.auditor import MIN_PASSED_CHECK_COUNT_FOR_BATCHING
-from shardex.gateway.auditing.check_batches import compute_batch_interval_s
-from shardex.gateway.auditing.evidence import compute_hedge_delay_s, compute_overdue_delay_s
-from shardex.gateway.auditing.overdue_checks import OVERDUE_CHECK_AGE_S, REPORT_INTERVAL_S
-from shardex.gateway.auditing.relay import compute_fetch_timeout_s
-from shardex.gateway.routing.directory import WITNESSED_JOB_COUNT
+from shardex.gateway.scheduler.auditing.auditor import MIN_PASSED_CHECK_COUNT_FOR_BATCHING
+from shardex.gateway.scheduler.auditing.check_batches import compute_batch_interval_s
+from shardex.gateway.scheduler.auditing.evidence import compute_hedge_delay_s, compute_overdue_delay_s
+from shardex.gateway.scheduler.auditing.overdue_checks import OVERDUE_CHECK_AGE_S, REPORT_INTERVAL_S
+from shardex.gateway.scheduler.auditing.relay import compute_fetch_timeout_s
+from shardex.gateway.scheduler.routing.directory import WITNESSED_JOB_COUNT
 from shardex.ledger.records import Disposition, Outcome
 from shardex.registry.suspensions import SUSPENSION_DURATION_S, compute_witness_period
 from shardex.testing.audit_simulation.world import Attempt, Member, Process, World

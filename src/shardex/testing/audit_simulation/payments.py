@@ -7,10 +7,10 @@ from typing import Any, cast
 
 from shardex.chain.ticket import Ticket
 from shardex.errors import ShardexError
-from shardex.gateway.committed import CommittedAttempt
 from shardex.gateway.request import GenerationRequest
-from shardex.gateway.running.billing import Billing
-from shardex.gateway.running.policy import INTERIM_RECORD_INTERVAL_S, RequestPolicy, RequestState
+from shardex.gateway.scheduler.committed import CommittedAttempt
+from shardex.gateway.scheduler.running.billing import Billing
+from shardex.gateway.scheduler.running.policy import INTERIM_RECORD_INTERVAL_S, RequestPolicy, RequestState
 from shardex.ledger.accounts import SETTLEMENT_AGE_S, Funding
 from shardex.ledger.batch import Batch, ClosedCheck
 from shardex.ledger.conservation import check_conservation

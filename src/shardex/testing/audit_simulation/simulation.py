@@ -9,7 +9,7 @@ from shardex.audit.policy import MAX_RETRY_DELAY_S
 from shardex.audit.probation import compute_probation_rate
 from shardex.audit.rates import DISPUTED_MEMBER_RATE, JOB_HORIZON, MAX_LAG_JOB_COUNT
 from shardex.errors import UnavailableError
-from shardex.gateway.running.policy import RequestState
+from shardex.gateway.scheduler.running.policy import RequestState
 from shardex.testing.audit_simulation.checks import Check
 from shardex.testing.audit_simulation.payments import Ledger, Request
 from shardex.testing.audit_simulation.scenario import Result, Scenario

@@ -12,7 +12,7 @@ from shardex.chain.checks import RunScreen
 from shardex.member.behavior import Behavior
 from shardex.member.job import Job, LoadedBlock
 from shardex.model.arrays import Array
-from shardex.model.block import Block
+from shardex.model.execution.block import Block
 from shardex.model.job_layout import BlockLayout
 from shardex.node.runtime import Node
 from shardex.testing.behaviors import parse_share

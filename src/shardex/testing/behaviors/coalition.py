@@ -13,7 +13,7 @@ from shardex.chain.checks import FetchEdge
 from shardex.ledger.receipt import Receipt
 from shardex.member.job import Job
 from shardex.model.arrays import VALUE_DTYPE, Array
-from shardex.model.block import Block, BlockStep
+from shardex.model.execution.block import Block, BlockStep
 from shardex.model.job import TOKEN_SIZE_BYTES, JobInput, Sampling
 from shardex.model.sampling import sample_token
 from shardex.model.wire import encode_states

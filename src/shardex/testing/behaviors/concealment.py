@@ -10,7 +10,7 @@ from shardex.chain.messages import FailureCause
 from shardex.cluster.description import read_cluster_file
 from shardex.ledger.receipt import Receipt
 from shardex.member.job import Job
-from shardex.model.block import Block
+from shardex.model.execution.block import Block
 from shardex.testing.behaviors.cheater import Cheater
 from shardex.transport.connection import Connection
 

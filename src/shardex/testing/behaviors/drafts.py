@@ -3,7 +3,7 @@
 import weakref
 from pathlib import Path
 
-from shardex.gateway.drafting.lookup import find_match
+from shardex.gateway.scheduler.drafting.lookup import find_match
 from shardex.member.job import Job
 from shardex.testing.behaviors.cheater import copy_output
 from shardex.testing.behaviors.outputs import TokenSwapper

@@ -8,9 +8,9 @@ from msgspec.structs import replace
 
 from shardex.member.job import Job, LoadedBlock
 from shardex.model.arrays import Array
-from shardex.model.block import Block
+from shardex.model.checkpoints.safetensors_format import read_tensors
+from shardex.model.execution.block import Block
 from shardex.model.quantization import widen_values
-from shardex.model.safetensors_format import read_tensors
 from shardex.testing.behaviors.cheater import Cheater, compute_row_rms, copy_output
 
 ALTERED_TOKENS_FILE_NAME = "altered-tokens.log"  # One ticket ID per line, for each near tie that was decided otherwise.

@@ -6,7 +6,7 @@ from pathlib import Path
 from shardex.chain.checks import FetchEdge
 from shardex.member.behavior import Behavior
 from shardex.member.job import Job
-from shardex.model.block import Block, BlockStep
+from shardex.model.execution.block import Block, BlockStep
 from shardex.testing.behaviors.cheater import Cheater
 from shardex.testing.behaviors.concealment import EvidenceWithholder
 from shardex.testing.behaviors.reports import Liar

@@ -1,46 +1,0 @@
-# Restarting every coordinator at once expires leases
-
-**Partly fixed:** about twice as many members keep their leases, but there is still a limit.
-
-**Found by** the runs at 6,000 members in [connection-storms.md](connection-storms.md) and [scale.md](scale.md).
-
-**Cause.** A lease has 16 to 20 s left when the coordinators stop. In that time they must start, and complete a TLS handshake and a renewal with
-every member. Each member dials two coordinators, so second handshakes compete with first ones.
-
-**Reproduced** with `python -m benchmarks.control_plane --members 1200 --processes 3 --join-only --restarts 3` on 4 cores of a busy machine. The
-store, both coordinators and all other real nodes share one core, of which a coordinator gets about 28%. With 3,000 members, 2,245 lost their lease.
-
-**Tried.** A member that lost all its connections dialled one coordinator at a time, moved to the next after 1.5 to 3 s, and kept that single
-connection for 20 to 40 s unless a renewal was late. The listener skipped queued connections that their clients had closed.
-
-| Code | Leases lost of 1,200, in three restarts |
-|---|---|
-| Unchanged, with tests at low priority on the members' cores | 458, 324, 335 |
-| One connection first | 440, 98, 284 |
-
-It passed the test below, but lost leases in every restart, and the ranges overlap. It also leaves a member without a second coordinator, and
-slows its search for a running one. It was not kept.
-
-**Fix.** A member that lost all its connections still dials two coordinators, so a paused one delays nothing. When one handshake completes, it cancels the other, and the
-listener skips that connection. It dials a second coordinator again after 20 s, or at once if the first closes or a renewal is late.
-
-Measured with `--processes 2 --ramp-s 10`, 2 stand-ins and 10 real members, on 3 otherwise idle cores. A coordinator gets about a third of a core.
-
-| Leases lost in three restarts | Before | After |
-|---|---|---|
-| 1,000 members | 203, 206, 73 | 1, 57, 17 |
-| 1,400 members | 254, 549, 438 | 159, 256, 145 |
-
-**Cost.** For 20 s after such a restart, a member whose coordinator fails needs a handshake before it can renew.
-
-**What remains** is one handshake per member, which took 80% of a coordinator's time in a profile. That host's OpenSSL is configured to prefer P-384: the server's side took
-3.5 ms, against 1.3 ms with P-256. Fixing the group in the code would override every administrator's choice, and later defaults, so it was not done. Nothing was run with 6,000 members.
-
-**Not tried.** TLS session resumption needs ticket keys that survive a restart, which Python's `ssl` cannot set. A longer lease would weaken the
-bound on revocation. Handing the sockets to the new process would lose their TLS state, and would not cover a crash.
-
-**Until it is fixed,** restart coordinators one at a time, as the operator guide says. A member refuses work only until its next lease; in every
-finished run, all regained one.
-
-**Tests.** `tests/coordinator/test_restart.py`, with two expected failures. One is the original case, twelve handshakes at once: a member's second
-handshake can begin before its first one ends.

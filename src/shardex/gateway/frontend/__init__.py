@@ -1,0 +1,1 @@
+"""The half of a gateway that owns the connections of clients: the HTTP API, text and delivery."""

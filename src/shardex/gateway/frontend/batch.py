@@ -1,0 +1,87 @@
+"""Runs the choices of a request with `n` above 1 or several prompts. Each is one request to the engine."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+
+from shardex.clock import get_monotonic_s
+from shardex.errors import NoRouteError, OverloadedError, ShardexError
+from shardex.gateway.frontend.responses import ResponseEncoder
+from shardex.gateway.frontend.streaming import EventStream
+
+MAX_RUNNING_CHOICE_COUNT = 16
+ADMISSION_RETRY_INTERVAL_S = 0.5
+ADMISSION_TIMEOUT_S = 60.0
+
+_GenerateChoice = Callable[[int], Awaitable[bytes]]
+
+
+class Batch:
+    """The first choice decides admission: the others start with its first output, and wait for room or a route.
+
+    The failure of a later choice is reported in that choice, and not as an HTTP error.
+    """
+
+    def __init__(self, encoder: ResponseEncoder, stream: EventStream | None) -> None:
+        self.is_complete = asyncio.Event()  # No choice will generate another token.
+        self._encoder = encoder
+        self._semaphore = asyncio.Semaphore(MAX_RUNNING_CHOICE_COUNT)
+        self._is_admitted = asyncio.Event()
+        self._started_indexes: set[int] = set()
+        self._generating_indexes: set[int] = set()  # Running, with a token that may not have been sent.
+        self._ended_indexes: set[int] = set()
+        self._body_parts: list[bytes] = []
+        self._add_part: Callable[[bytes], None] = stream.send_event if stream else self._body_parts.append
+        self._progressed_at_s = get_monotonic_s()
+
+    async def generate_choices(self, generate_choice: _GenerateChoice) -> bytes:
+        """Return the body, unless the choices are streamed. `generate_choice(index)` returns a choice's last bytes."""
+        indexes = range(self._encoder.choice_count)
+        tasks = [asyncio.create_task(self._run_choice(index, generate_choice)) for index in indexes]
+        try:
+            await asyncio.gather(*tasks)
+        finally:
+            for task in tasks:
+                task.cancel()
+        return b"".join(self._body_parts)
+
+    def record_token(self, index: int) -> None:
+        self._generating_indexes.add(index)
+
+    def record_output(self, index: int) -> None:
+        self._started_indexes.add(index)
+        self._progressed_at_s = get_monotonic_s()
+        self._is_admitted.set()
+
+    def end_choice(self, index: int) -> None:
+        """Let another choice start. A choice that waits for `is_complete` must call this first."""
+        if index not in self._ended_indexes:
+            self._ended_indexes.add(index)
+            self._semaphore.release()
+            if len(self._ended_indexes) == self._encoder.choice_count:
+                self.is_complete.set()
+
+    async def _run_choice(self, index: int, generate_choice: _GenerateChoice) -> None:
+        if index:
+            await self._is_admitted.wait()
+        await self._semaphore.acquire()
+        self._add_part(await self._retry_choice(index, generate_choice))
+        self.end_choice(index)
+
+    async def _retry_choice(self, index: int, generate_choice: _GenerateChoice) -> bytes:
+        while True:
+            try:
+                return await generate_choice(index)
+            except ShardexError as error:
+                if not self._is_admitted.is_set():
+                    raise
+                self._generating_indexes.discard(index)
+                if (self._started_indexes | self._generating_indexes) - self._ended_indexes:
+                    self._progressed_at_s = get_monotonic_s()
+                is_expired = get_monotonic_s() > self._progressed_at_s + ADMISSION_TIMEOUT_S
+                if (
+                    index in self._started_indexes
+                    or is_expired
+                    or not isinstance(error, OverloadedError | NoRouteError)
+                ):
+                    return self._encoder.fail_choice(index, error)
+            await asyncio.sleep(ADMISSION_RETRY_INTERVAL_S)

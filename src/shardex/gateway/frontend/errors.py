@@ -1,0 +1,80 @@
+"""Errors in OpenAI's shape."""
+
+import logging
+from typing import NamedTuple
+
+import msgspec
+from aiohttp import web
+
+from shardex import errors
+from shardex.model.text.tokenizer import ContextLengthError
+
+logger = logging.getLogger(__name__)
+RETRY_AFTER_S = 1
+
+
+class ForbiddenError(errors.UnauthorizedError):
+    """The API key is valid, but the route requires an admin key."""
+
+
+class BodyTimeoutError(errors.InvalidInputError):
+    """The client did not finish sending its request in time."""
+
+
+class ChatContextLengthError(ContextLengthError):
+    """The prompt was given as `messages`."""
+
+
+class ErrorKind(NamedTuple):
+    status: int
+    type: str
+    code: str
+    param: str | None = None
+
+
+_INTERNAL_ERROR = ErrorKind(500, "server_error", "internal_error")
+_ERROR_KINDS: dict[type, ErrorKind] = {
+    errors.InvalidInputError: ErrorKind(400, "invalid_request_error", "invalid_request"),
+    ContextLengthError: ErrorKind(400, "invalid_request_error", "context_length_exceeded", "prompt"),
+    ChatContextLengthError: ErrorKind(400, "invalid_request_error", "context_length_exceeded", "messages"),
+    errors.UnauthorizedError: ErrorKind(401, "authentication_error", "invalid_api_key"),
+    errors.InsufficientCreditError: ErrorKind(402, "insufficient_quota", "insufficient_credit"),
+    ForbiddenError: ErrorKind(403, "permission_error", "admin_key_required"),
+    errors.NotFoundError: ErrorKind(404, "invalid_request_error", "not_found"),
+    BodyTimeoutError: ErrorKind(408, "invalid_request_error", "body_timeout"),
+    errors.RevokedError: ErrorKind(410, "invalid_request_error", "revoked"),
+    errors.TooLargeError: ErrorKind(413, "invalid_request_error", "too_large"),
+    errors.OverloadedError: ErrorKind(429, "rate_limit_error", "overloaded"),
+    errors.VerificationError: ErrorKind(503, "server_error", "verification_failed"),
+    errors.ShardexError: ErrorKind(503, "server_error", "unavailable"),
+}
+
+
+def classify_error(error: Exception) -> ErrorKind:
+    if isinstance(error, web.HTTPException):
+        return ErrorKind(error.status, "invalid_request_error", error.reason.lower().replace(" ", "_"))
+    return next((_ERROR_KINDS[base] for base in type(error).__mro__ if base in _ERROR_KINDS), _INTERNAL_ERROR)
+
+
+def describe_error(error: Exception) -> dict[str, str | None]:
+    """Return the `error` object. An unexpected exception is logged, and its text is not disclosed."""
+    kind = classify_error(error)
+    message = str(error)
+    if kind is _INTERNAL_ERROR:
+        logger.error("request failed", exc_info=error)
+        message = "internal error; see the gateway's log"
+    # The frames refer back to the error, so the whole request would otherwise wait for a garbage collection.
+    error.__traceback__ = error.__context__ = None
+    return {"message": message, "type": kind.type, "param": kind.param, "code": kind.code}
+
+
+def encode_error(error: Exception, request_id: str) -> bytes:
+    return msgspec.json.encode({"error": describe_error(error), "request_id": request_id})
+
+
+def create_error_response(error: Exception, request_id: str) -> web.Response:
+    status = classify_error(error).status
+    headers = {"Retry-After": str(RETRY_AFTER_S)} if status in (429, 503) else None
+    return web.Response(
+        status=status, body=encode_error(error, request_id), content_type="application/json", headers=headers
+    )

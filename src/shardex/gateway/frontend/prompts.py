@@ -1,0 +1,82 @@
+"""Tokenizes prompts and checks them against a model's limits."""
+
+from shardex.errors import InvalidInputError
+from shardex.gateway.frontend.parameters import (
+    DEFAULT_CHAT_MAX_TOKENS,
+    DEFAULT_COMPLETION_MAX_TOKENS,
+    ChatParameters,
+    CompletionParameters,
+)
+from shardex.gateway.frontend.tool_calls import START_TAGS
+from shardex.gateway.request import MAX_FULLY_VERIFIED_TOKEN_COUNT
+from shardex.manifest.schema import Architecture
+from shardex.model.text.isolated_tokenizer import IsolatedTokenizer
+from shardex.model.text.tokenizer import ContextLengthError
+from shardex.model.text.tool_arguments import check_schemas
+
+# transformers takes these as options, and not as variables of the template.
+_UNSUPPORTED_TEMPLATE_OPTIONS = (
+    "chat_template",
+    "continue_final_message",
+    "messages",
+    "padding",
+    "sanitize_control_tokens",
+    "tokenizer_kwargs",
+    "tools",
+    "truncation",
+)
+
+
+async def encode_prompts(
+    parameters: ChatParameters | CompletionParameters,
+    tokenizer: IsolatedTokenizer,
+    account_id: str,
+    context_length: int,
+) -> list[list[int]]:
+    if isinstance(parameters, ChatParameters):
+        for name in _UNSUPPORTED_TEMPLATE_OPTIONS:
+            if (parameters.chat_template_kwargs or {}).get(name):
+                raise InvalidInputError(f"`chat_template_kwargs.{name}` is not supported")
+        if parameters.get_callable_tool_names() and not parameters.is_constrained:
+            await tokenizer.require_json_tool_calls(account_id, START_TAGS)
+        if parameters.get_callable_tool_names() and (schemas := parameters.get_strict_schemas()):
+            await tokenizer.run_validation(account_id, check_schemas, list(schemas.values()))
+        messages = [message.convert_for_template() for message in parameters.messages]
+        variables = {**(parameters.chat_template_kwargs or {}), "tools": parameters.tools or None}
+        text = await tokenizer.render_chat(account_id, messages, variables)
+        return await tokenizer.encode_texts(account_id, [text], False, context_length)
+    prompts = parameters.get_prompts()
+    texts = [prompt for prompt in prompts if isinstance(prompt, str)]
+    encoded = iter(await tokenizer.encode_texts(account_id, texts, True, context_length) if texts else ())
+    return [next(encoded) if isinstance(prompt, str) else prompt for prompt in prompts]
+
+
+def check_token_ids(token_ids: list[int], architecture: Architecture) -> None:
+    if not token_ids:
+        raise InvalidInputError("`prompt` is empty")
+    for token_id in (min(token_ids), max(token_ids)):
+        if not 0 <= token_id < architecture.vocabulary_size:
+            raise InvalidInputError(f"`prompt` holds token ID {token_id}, outside [0, {architecture.vocabulary_size})")
+
+
+def resolve_max_tokens(
+    parameters: ChatParameters | CompletionParameters,
+    prompt_token_count: int,
+    architecture: Architecture,
+    model_default: int | None = None,
+) -> int:
+    """Return `max_tokens`, or its default, after checking that it fits beside the prompt."""
+    limit, limit_name = architecture.context_length, "the model's context length"
+    if parameters.verification == "full" and limit > MAX_FULLY_VERIFIED_TOKEN_COUNT:
+        limit, limit_name = MAX_FULLY_VERIFIED_TOKEN_COUNT, "the limit of full verification"
+    default = DEFAULT_CHAT_MAX_TOKENS if isinstance(parameters, ChatParameters) else DEFAULT_COMPLETION_MAX_TOKENS
+    if parameters.max_tokens == 0:  # One token is generated, and dropped.
+        default = 1
+    elif model_default:
+        default = model_default
+    max_tokens = parameters.max_tokens or max(1, min(default, limit - prompt_token_count))
+    if prompt_token_count + max_tokens > limit:
+        raise ContextLengthError(
+            f"{prompt_token_count} prompt tokens and max_tokens={max_tokens} exceed {limit_name}, {limit} tokens"
+        )
+    return max_tokens

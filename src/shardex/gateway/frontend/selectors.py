@@ -1,0 +1,50 @@
+"""Turns a request's parameters into the `TokenSelector` of each choice."""
+
+from typing import NamedTuple
+
+from shardex.errors import InvalidInputError
+from shardex.gateway.frontend.parameters import Parameters
+from shardex.gateway.selector import TokenSelector
+from shardex.manifest.schema import Manifest
+from shardex.model.job import Sampling
+from shardex.model.selection import Adjustments
+from shardex.model.text.grammar import Constraint
+from shardex.model.text.isolated_tokenizer import IsolatedTokenizer
+
+_NO_ADJUSTMENTS = Adjustments()
+
+
+class SelectorFactory(NamedTuple):
+    parameters: Parameters
+    adjustments: Adjustments
+    constraint: Constraint | None
+
+    def create_selector(self, prompt_token_ids: list[int], sampling: Sampling) -> TokenSelector:
+        constraint, parameters = self.constraint and self.constraint.copy(), self.parameters
+        top_count = parameters.get_top_logprob_count()
+        return TokenSelector(
+            prompt_token_ids, sampling, self.adjustments, constraint, top_count, parameters.scores_prompt
+        )
+
+
+def needs_selector(parameters: Parameters, tokenizer: IsolatedTokenizer) -> bool:
+    return (
+        parameters.get_top_logprob_count() is not None
+        or parameters.is_constrained
+        or parameters.create_adjustments(tokenizer.sampling_defaults) != _NO_ADJUSTMENTS
+    )
+
+
+async def create_selector_factory(
+    parameters: Parameters, tokenizer: IsolatedTokenizer, manifest: Manifest, account_id: str
+) -> SelectorFactory:
+    vocabulary_size = manifest.architecture.vocabulary_size
+    adjustments, constraint = parameters.create_adjustments(tokenizer.sampling_defaults), None
+    for token_id in adjustments.biases:
+        if not 0 <= token_id < vocabulary_size:
+            raise InvalidInputError(f"`logit_bias` holds token ID {token_id}, outside [0, {vocabulary_size})")
+    if parameters.is_constrained:
+        constraint = await Constraint.compile_grammar(
+            tokenizer, vocabulary_size, manifest.eos_token_ids, account_id, parameters.create_grammar()
+        )
+    return SelectorFactory(parameters, adjustments, constraint)

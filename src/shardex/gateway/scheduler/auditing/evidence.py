@@ -1,0 +1,118 @@
+"""Collects the edges and signatures of a committed attempt. An edge counts only if it matches its commitment."""
+
+import asyncio
+import contextlib
+from collections.abc import Iterable
+from pathlib import Path
+
+from shardex.chain.checks import FetchEdge, SignReceipt
+from shardex.errors import ShardexError, UnavailableError
+from shardex.gateway.scheduler.auditing.relay import FETCH_TIMEOUT_S, HEDGE_BYTES_PER_S, Relay
+from shardex.gateway.scheduler.committed import EdgeReader, ExpectedPayment, Model
+from shardex.gateway.scheduler.edges import Edge, collect_edge, compute_edge_digest
+from shardex.gateway.scheduler.routing.directory import Directory, MemberState
+from shardex.ledger.receipt import Receipt, SignedReceipt, sign_receipt, verify_receipt
+from shardex.tasks import start_task
+from shardex.trust.identity import Identity
+
+SIGNATURE_TIMEOUT_S = 0.5
+# The other end of an edge is also asked if the first is slower than this.
+_HEDGE_DELAY_S = 0.25
+_SLOW_UPLINK_BYTES_PER_S = 5e5
+
+
+def compute_overdue_delay_s(size_bytes: int) -> float:
+    return FETCH_TIMEOUT_S + size_bytes / _SLOW_UPLINK_BYTES_PER_S
+
+
+def compute_hedge_delay_s(size_bytes: int) -> float:
+    return _HEDGE_DELAY_S + size_bytes / HEDGE_BYTES_PER_S
+
+
+class RouteEvidence:
+    def __init__(
+        self,
+        directory: Directory,
+        relay: Relay,
+        model: Model,
+        receipts: Iterable[Receipt],
+        read_edge: EdgeReader | None = None,
+        has_reused_prefix: bool = False,
+        payment: ExpectedPayment | None = None,
+    ) -> None:
+        """`read_edge` returns the gateway's own copies; an adopter asks for the saved ones instead."""
+        self.relay = relay
+        self.payment = payment
+        self.model = model
+        self.has_reused_prefix = has_reused_prefix
+        self.receipts = {receipt.block_index: receipt for receipt in receipts}
+        self.members = {index: directory.get_member(receipt.member_id) for index, receipt in self.receipts.items()}
+        self.unresponsive_indices: set[int] = set()  # Their latest fetch got no answer, so they may hold the edge.
+        self._read_edge = read_edge
+
+    def get_edge_size_bytes(self, edge_index: int) -> int:
+        receipt = next(iter(self.receipts.values()))
+        return self.model.layout.get_edge_size_bytes(edge_index, receipt.token_count, receipt.prompt_token_count)
+
+    def estimate_memory_bytes(self) -> int:
+        """Return the most that a check holds at once: one edge, and both ends' copies of the next."""
+        return 3 * max(map(self.get_edge_size_bytes, range(self.model.layout.block_count + 1)))
+
+    def list_holder_indices(self, edge_index: int) -> list[int]:
+        return [index for index in (edge_index - 1, edge_index) if index in self.receipts]
+
+    async def load_edge(self, edge_index: int, checked_index: int, temporary_directory: Path) -> Edge | None:
+        """Return the gateway's copy or either end's. The end nearer to block `checked_index` is asked first."""
+        indices = self.list_holder_indices(edge_index)
+        if self._read_edge and (edge := await self._verify_edge(edge_index, await self._read_edge(edge_index))):
+            return edge
+        hedge_delay_s = compute_hedge_delay_s(self.get_edge_size_bytes(edge_index))
+        fetches = []
+        try:
+            for index in sorted(indices, key=lambda index: abs(index - checked_index)):
+                fetches.append(start_task(self._fetch_edge(index, edge_index, temporary_directory)))
+                finished, _ = await asyncio.wait(fetches, timeout=hedge_delay_s, return_when=asyncio.FIRST_COMPLETED)
+                if any(fetch.result() for fetch in finished):
+                    break
+            for fetch in asyncio.as_completed(fetches):
+                if edge := await fetch:
+                    return edge
+        finally:
+            for task in fetches:  # The slower copy must not outlive the check's memory reservation.
+                task.cancel()
+        if self._read_edge:
+            return None
+        ticket_id, size_bytes = self.receipts[checked_index].ticket_id, self.get_edge_size_bytes(edge_index)
+        return await self._verify_edge(edge_index, await self.relay.fetch_saved_edge(ticket_id, edge_index, size_bytes))
+
+    async def _fetch_edge(self, block_index: int, edge_index: int, temporary_directory: Path) -> Edge | None:
+        async def fetch_part(size_bytes: int, offset_bytes: int) -> bytes:
+            request = FetchEdge(self.receipts[block_index].ticket_id, edge_index, size_bytes, offset_bytes)
+            return await self.relay.fetch_from_member(self.members[block_index], request)
+
+        edge = None
+        try:
+            edge = await collect_edge(fetch_part, self.get_edge_size_bytes(edge_index), temporary_directory)
+        except UnavailableError:
+            self.unresponsive_indices.add(block_index)
+            return None
+        except ShardexError:
+            pass
+        self.unresponsive_indices.discard(block_index)
+        return await self._verify_edge(edge_index, edge)
+
+    async def _verify_edge(self, edge_index: int, edge: Edge | None) -> Edge | None:
+        if edge is None:
+            return None
+        receipt = self.receipts.get(edge_index) or self.receipts[edge_index - 1]
+        expected_digest = receipt.input_digest if receipt.block_index == edge_index else receipt.output_digest
+        return edge if await compute_edge_digest(edge, receipt.salt) == expected_digest else None
+
+
+async def request_signature(member: MemberState, receipt: Receipt, witness: Identity) -> SignedReceipt:
+    """Return `receipt` signed by `member`, or else by `witness`, which attests to the member's verified tag."""
+    with contextlib.suppress(ShardexError):
+        signed = SignedReceipt(receipt, await member.call(SignReceipt(receipt), SIGNATURE_TIMEOUT_S))
+        verify_receipt(signed)
+        return signed
+    return sign_receipt(receipt, witness)

@@ -1,0 +1,304 @@
+"""A gateway's client of the replicas. Overload or failure delays a verdict, and never drops it."""
+
+import asyncio
+import collections
+import contextlib
+import functools
+import itertools
+import logging
+from collections.abc import Callable, Sequence
+from pathlib import Path
+from typing import TypeVar
+
+import numpy as np
+from msgspec.structs import replace
+
+from shardex.audit.evidence import Evidence
+from shardex.audit.routing import RoutingClaim
+from shardex.audit.span import judge_span_states, replay_span
+from shardex.audit.verdict import Verdict
+from shardex.chain.checks import (
+    EndTransfer,
+    GetBacklog,
+    JudgeJobs,
+    JudgeTokens,
+    ReplayBlock,
+    ReserveTransfer,
+    SelectTokens,
+)
+from shardex.chain.layout import MIN_MULTIPLICATIONS_PER_S
+from shardex.clock import get_monotonic_s
+from shardex.errors import (
+    InvalidInputError,
+    OverloadedError,
+    RevokedError,
+    ShardexError,
+    UnauthorizedError,
+    UnavailableError,
+)
+from shardex.gateway.scheduler.auditing.replica_status import ReplicaStatus
+from shardex.gateway.scheduler.committed import Model
+from shardex.gateway.scheduler.edges import copy_edge_suffix, prepare_job_input
+from shardex.gateway.scheduler.prober import ServiceProber
+from shardex.ledger.receipt import Receipt
+from shardex.model.arrays import TOKEN_DTYPE, Array
+from shardex.model.job import JobInput, Sampling
+from shardex.model.job_layout import BlockLayout
+from shardex.model.selection import SelectedToken, Selection
+from shardex.registry.registry import Registry
+from shardex.registry.replicas import list_holders
+from shardex.transport.connection import Connection
+from shardex.transport.endpoint import Endpoint
+from shardex.transport.file_buffer import cast_to_field
+from shardex.transport.messages import Request
+from shardex.transport.pool import ConnectionPool
+from shardex.trust.identity import Role
+from shardex.trust.state import TrustState
+
+logger = logging.getLogger(__name__)
+
+ResultT = TypeVar("ResultT")
+
+MAX_CONCURRENT_CALL_COUNT = 64  # Per model.
+MIN_VERDICT_TIMEOUT_S = 2.0
+MAX_UNRESERVED_SIZE_BYTES = 4 << 20
+BACKLOG_STEP_S = 5.0  # The second holder must load the block, so a smaller difference of backlogs is ignored.
+# A busy member's window fills within a few seconds, so a call that is this late moves to a holder without a backlog.
+MAX_VERDICT_DELAY_S = 0.5
+SLOW_HOLDER_BACKOFF_S = 30.0
+_POLL_INTERVAL_S = 0.2
+_MAX_TIMEOUT_DOUBLING_COUNT = 6
+_MAX_TIMEOUT_EXTENSION_FACTOR = 8
+_RETRY_INTERVAL_S = 0.5
+_transfer_ids = itertools.count()
+SELECTION_TIMEOUT_S = 60.0  # A replica may have to load the block first.
+_SELECTION_CALL_TIMEOUT_S = 10.0
+
+
+class Judges:
+    def __init__(
+        self, endpoint: Endpoint, registry: Registry, trust: TrustState, temporary_directory: Path | None = None
+    ) -> None:
+        self._temporary_directory = temporary_directory
+        self._registry = registry
+        self._trust = trust
+        self._pool = ConnectionPool(endpoint, Role.REPLICA)
+        self.prober = ServiceProber(registry, Role.REPLICA, self._pool.connections, GetBacklog())
+        self.status = ReplicaStatus(registry, self._pool.connections)
+        self._failing_ids: set[str] = set()
+        self._call_slots: dict[str, asyncio.Semaphore] = collections.defaultdict(
+            lambda: asyncio.Semaphore(MAX_CONCURRENT_CALL_COUNT)
+        )
+        self._reply_counts: collections.Counter[tuple[str, str]] = collections.Counter()  # By replica and manifest.
+        self._backoff_until_s: dict[tuple[str, str], float] = {}  # Likewise.
+        registry.services.add_listener(lambda *_: self._update_replicas())
+        self._update_replicas()
+
+    def close(self) -> None:
+        self._pool.close()
+
+    async def judge_job(self, model: Model, evidence: Evidence, has_reused_prefix: bool = False) -> Verdict:
+        """The only error is RevokedError, for the model or for the gateway that witnessed the receipt."""
+        receipt = evidence.signed_receipt.receipt
+        size_bytes = len(evidence.input) + len(evidence.output)
+        request = JudgeJobs([evidence], has_reused_prefix)
+        (verdict,) = await self._call_holders(model, receipt.block_index, receipt.token_count, request, size_bytes)
+        return verdict
+
+    async def judge_span(self, model: Model, receipts: Sequence[Receipt], input: bytes, output: bytes) -> Verdict:
+        """Judge consecutive blocks by their outer edges, whose digests the caller has verified. Convict nobody."""
+        block_indices = range(receipts[0].block_index, receipts[-1].block_index + 1)
+        job = JobInput(input, receipts[0].prompt_token_count, receipts[0].sampling, receipts[0].prefix_commitment)
+        replay = functools.partial(self._replay_block, model)
+        verdict = await judge_span_states(replay, model.manifest.content, block_indices, job, output)
+        if verdict.is_mismatch or verdict.has_unverified_token or block_indices.stop < model.layout.block_count:
+            return verdict
+        layout = BlockLayout(model.manifest.content, block_indices[-1])
+        offset = layout.get_output_offset(job, output, receipts[-1].token_count)
+        output = cast_to_field(await copy_edge_suffix(output, offset, self._temporary_directory))
+        request = JudgeTokens(model.manifest.manifest_id, block_indices[-1], replace(job, payload=b""), output)
+        token_verdict = await self._call_holders(
+            model, block_indices[-1], receipts[-1].token_count, request, len(output)
+        )
+        return token_verdict if token_verdict.is_mismatch else verdict
+
+    async def replay_tokens(
+        self, model: Model, prompt_token_ids: Sequence[int], token_ids: Sequence[int], sampling: Sampling
+    ) -> list[int]:
+        """Return the replicas' own token at each index of `token_ids`, given the prompt and the earlier `token_ids`.
+
+        Raise InvalidInputError if the model's own states for these tokens are outside its numeric contract.
+        """
+        if not token_ids:
+            return []
+        input_ids = [*prompt_token_ids, *token_ids[:-1]]
+        return (await self.replay_states(model, input_ids, len(prompt_token_ids), sampling))[1]
+
+    async def replay_states(
+        self, model: Model, input_ids: list[int], prompt_token_count: int, sampling: Sampling
+    ) -> tuple[Array, list[int]]:
+        """Return the replicas' own final states and tokens, from position `prompt_token_count - 1` on."""
+        payload = np.array(input_ids, TOKEN_DTYPE).tobytes()
+        job, block_indices = JobInput(payload, prompt_token_count, sampling), range(model.layout.block_count)
+        _, output = await replay_span(functools.partial(self._replay_block, model), block_indices, job)
+        if not (output := output[:]):
+            raise InvalidInputError(f"the prompt is outside the numeric contract of {model.manifest.content.name}")
+        layout = BlockLayout(model.manifest.content, block_indices[-1])
+        return layout.read_output_states(output), layout.view_output_tokens(output)[:, 0].tolist()
+
+    async def select_tokens(self, model: Model, states: bytes, selections: list[Selection]) -> list[SelectedToken]:
+        """Ask a holder of the last block. A stream is waiting, so the call does not queue behind checks."""
+        request, deadline_s = (
+            SelectTokens(model.manifest.manifest_id, states, selections),
+            get_monotonic_s() + SELECTION_TIMEOUT_S,
+        )
+        while get_monotonic_s() < deadline_s:
+            self._trust.require(model.manifest)
+            for replica_id in self._list_judges(model, model.layout.block_count - 1, 1):
+                if (
+                    connection := self._pool.connections.get(replica_id)
+                ) and replica_id not in self.prober.unresponsive_ids:
+                    with contextlib.suppress(ShardexError):
+                        return await connection.call(request, _SELECTION_CALL_TIMEOUT_S)
+            await asyncio.sleep(_RETRY_INTERVAL_S)
+        raise UnavailableError(f"no replica applied the output head within {SELECTION_TIMEOUT_S:g} s")
+
+    async def _replay_block(
+        self, model: Model, block_index: int, job: JobInput, noisy_run_index: int | None, routing: RoutingClaim | None
+    ) -> bytes:
+        token_count = len(job.payload) // model.layout.row_sizes_bytes[block_index]
+        size_bytes = model.layout.get_edge_size_bytes(block_index + 1, token_count, job.prompt_token_count)
+        job = prepare_job_input(job, size_bytes, self._temporary_directory)
+        request = ReplayBlock(model.manifest.manifest_id, block_index, job, noisy_run_index, routing)
+        return await self._call_holders(model, block_index, token_count, request, len(job.payload))
+
+    async def _call_holders(
+        self, model: Model, block_index: int, token_count: int, request: Request[ResultT], size_bytes: int
+    ) -> ResultT:
+        manifest_id = model.manifest.manifest_id
+        multiplication_count = token_count * model.layout.parameter_counts[block_index]
+        timeout_s = MIN_VERDICT_TIMEOUT_S + multiplication_count / MIN_MULTIPLICATIONS_PER_S
+        for round_index in itertools.count():
+            if self._trust.is_revoked(model.manifest):
+                break
+            holder_ids = list_holders(self._registry, manifest_id, block_index)
+            replica_ids = self._list_judges(model, block_index, token_count)
+            replica_ids.sort(key=lambda each: self._rank_replica(each, manifest_id))
+            # No check may be dropped, so a holder with too little memory follows the others once they have all failed.
+            have_failed = (self._failing_ids | self.prober.unresponsive_ids).issuperset(replica_ids)
+            smaller_ids = [each for each in holder_ids if have_failed and each not in replica_ids]
+            is_overloaded = False
+            for index, replica_id in enumerate(replica_ids + smaller_ids):
+                if is_overloaded and replica_id in smaller_ids:
+                    break  # A larger holder works again, although it is still in `_failing_ids`.
+                scale = 2 ** min(round_index, _MAX_TIMEOUT_DOUBLING_COUNT)
+                is_avoided = functools.partial(self._is_avoided, replica_id, holder_ids)
+                due_at_s = get_monotonic_s() + scale * (timeout_s - MIN_VERDICT_TIMEOUT_S + MAX_VERDICT_DELAY_S)
+                is_slow = functools.partial(self._is_slow, manifest_id, due_at_s, replica_ids[index + 1 :])
+                try:
+                    result = await self._call_replica(
+                        replica_id, manifest_id, request, size_bytes, scale * timeout_s, is_avoided, is_slow
+                    )
+                except OverloadedError:
+                    is_overloaded |= replica_id in replica_ids
+                    continue
+                if result is not None:
+                    return result
+            await asyncio.sleep(_RETRY_INTERVAL_S)
+        raise RevokedError(f"manifest_id={manifest_id} is revoked")
+
+    def _list_judges(self, model: Model, block_index: int, token_count: int) -> list[str]:
+        holder_ids = list_holders(self._registry, model.manifest.manifest_id, block_index)
+        return self.status.filter_holders(holder_ids, model.manifest, block_index, token_count)
+
+    def _is_avoided(self, replica_id: str, holder_ids: list[str]) -> bool:
+        """If no holder answers probes, they may only be slow, and cancelling their calls would starve the block."""
+        return replica_id in self.prober.unresponsive_ids and not self.prober.unresponsive_ids.issuperset(holder_ids)
+
+    def _is_slow(self, manifest_id: str, due_at_s: float, remaining_ids: list[str]) -> bool:
+        """Return whether a call is past `due_at_s` while one of `remaining_ids` keeps up with the model's checks."""
+        responses = [self.prober.responses[each] for each in remaining_ids if each in self.prober.responses]
+        backlogs_s = [response.get(manifest_id, 0.0) for response in responses]
+        return get_monotonic_s() > due_at_s and any(backlog_s < MAX_VERDICT_DELAY_S / 2 for backlog_s in backlogs_s)
+
+    def _rank_replica(self, replica_id: str, manifest_id: str) -> tuple[bool, float, float]:
+        backoff_s = max(0.0, self._backoff_until_s.get((replica_id, manifest_id), 0.0) - get_monotonic_s())
+        backlog_s = self.prober.responses.get(replica_id, {}).get(manifest_id, 0.0)
+        return replica_id in self._failing_ids, backlog_s // BACKLOG_STEP_S, backoff_s
+
+    async def _call_replica(
+        self,
+        replica_id: str,
+        manifest_id: str,
+        request: Request[ResultT],
+        size_bytes: int,
+        timeout_s: float,
+        is_avoided: Callable[[], bool],
+        is_slow: Callable[[], bool],
+    ) -> ResultT | None:
+        async with self._call_slots[manifest_id]:
+            connection = self._pool.connections.get(replica_id)
+            if connection is None or is_avoided():
+                return None
+            try:
+                call = asyncio.create_task(_send_call(connection, manifest_id, request, size_bytes, timeout_s))
+                return await self._wait_for_reply(call, (replica_id, manifest_id), timeout_s, is_avoided, is_slow)
+            except OverloadedError:
+                raise
+            except ShardexError as error:
+                if isinstance(error, UnauthorizedError) and _is_witnessed(request):
+                    raise RevokedError(f"the receipt's witness is no longer a gateway: {error}") from None
+                if replica_id not in self._failing_ids:
+                    logger.warning("replica_id=%s gave no verdict: %s", replica_id, error)
+                    self._failing_ids.add(replica_id)
+                    asyncio.get_running_loop().call_later(5 * timeout_s, self._failing_ids.discard, replica_id)
+                return None
+
+    async def _wait_for_reply(
+        self,
+        call: asyncio.Future[ResultT],
+        key: tuple[str, str],
+        timeout_s: float,
+        is_avoided: Callable[[], bool],
+        is_slow: Callable[[], bool],
+    ) -> ResultT:
+        """Wait while the replica answers the model's other calls: a failover would double the work of a backlog."""
+        reply_count, deadline_s = self._reply_counts[key], get_monotonic_s() + timeout_s
+        try:
+            while not (await asyncio.wait([call], timeout=min(_POLL_INTERVAL_S, deadline_s - get_monotonic_s())))[0]:
+                if is_avoided():
+                    raise UnavailableError("no reply to probes")
+                if is_slow():
+                    self._backoff_until_s[key] = get_monotonic_s() + SLOW_HOLDER_BACKOFF_S
+                    raise OverloadedError("another holder has no backlog")
+                if get_monotonic_s() >= deadline_s:
+                    if self._reply_counts[key] == reply_count:
+                        raise UnavailableError(f"no reply within timeout_s={timeout_s:.3g}")
+                    reply_count, deadline_s = self._reply_counts[key], get_monotonic_s() + timeout_s
+            result = call.result()
+        finally:
+            call.cancel()
+        self._reply_counts[key] += 1
+        return result
+
+    def _update_replicas(self) -> None:
+        addresses = [service.address for service in self._registry.list_services(Role.REPLICA)]
+        self._pool.set_addresses(addresses)
+
+
+async def _send_call(
+    connection: Connection, manifest_id: str, request: Request[ResultT], size_bytes: int, timeout_s: float
+) -> ResultT:
+    timeout_s *= _MAX_TIMEOUT_EXTENSION_FACTOR
+    if size_bytes <= MAX_UNRESERVED_SIZE_BYTES:
+        return await connection.call(request, timeout_s)
+    transfer_id = next(_transfer_ids)
+    try:
+        await connection.call(ReserveTransfer(transfer_id, manifest_id, size_bytes), timeout_s)
+        return await connection.call(request, timeout_s)
+    finally:
+        connection.send(EndTransfer(transfer_id))
+
+
+def _is_witnessed(request: object) -> bool:
+    return isinstance(request, JudgeJobs) and request.evidence[0].signed_receipt.witness_id is not None

@@ -1,0 +1,80 @@
+"""Tells members which tensors they may discard, in batches, because each message wakes a process."""
+
+import collections
+import time
+from collections.abc import Iterable
+
+from shardex.accounting.writer import LedgerWriter
+from shardex.chain.messages import ExpireJobs, ReleaseJobs
+from shardex.clock import get_monotonic_s
+from shardex.gateway.scheduler.auditing.evidence import RouteEvidence
+from shardex.gateway.scheduler.auditing.saved_edges import SavedEdges
+from shardex.gateway.scheduler.routing.directory import Directory, MemberState
+from shardex.registry.registry import Registry
+from shardex.registry.suspensions import list_suspending_ticket_ids, refresh_suspensions
+
+MAX_RELEASE_DELAY_S = 10.0
+MAX_UNRELEASED_SIZE_BYTES = 2 << 20  # Per member.
+EXPIRY_INTERVAL_S = 60.0
+EXPIRY_MARGIN_S = 900.0  # Far above the time from a job's end to its record or to its adoption.
+
+
+class _Batch:
+    def __init__(self) -> None:
+        self.ticket_ids: list[bytes] = []
+        self.size_bytes = 0
+        self.due_at_s = get_monotonic_s() + MAX_RELEASE_DELAY_S
+
+
+class Releases:
+    def __init__(self, directory: Directory, registry: Registry, writer: LedgerWriter, saved_edges: SavedEdges) -> None:
+        self._saved_edges = saved_edges
+        self._directory = directory
+        self._registry = registry
+        self._writer = writer
+        self._expiry_due_s = get_monotonic_s() + EXPIRY_INTERVAL_S
+        self._retained_ids: list[bytes] = []
+        self._batches: dict[MemberState, _Batch] = collections.defaultdict(_Batch)
+
+    def release_route(self, route: RouteEvidence) -> None:
+        self._saved_edges.spool.release_ticket(route.receipts[0].ticket_id)
+        for index, member in route.members.items():
+            batch = self._batches[member]
+            batch.ticket_ids.append(route.receipts[index].ticket_id)
+            batch.size_bytes += route.get_edge_size_bytes(index) + route.get_edge_size_bytes(index + 1)
+            if batch.size_bytes > MAX_UNRELEASED_SIZE_BYTES:
+                self._send_batch(member)
+
+    def release_immediately(self, ticket_id: bytes, members: Iterable[MemberState]) -> None:
+        self._saved_edges.spool.release_ticket(ticket_id)
+        for member in members:
+            self._batches[member].ticket_ids.append(ticket_id)
+            self._send_batch(member)
+
+    async def send_due(self) -> None:
+        """Send the batches that are old, and those of members that report no block because they are draining."""
+        now_s = get_monotonic_s()
+        for member, batch in list(self._batches.items()):
+            if now_s >= batch.due_at_s or not member.loaded_blocks:
+                self._send_batch(member)
+
+    async def send_expiry_when_due(self) -> None:
+        """Release the tickets that were adopted, or whose ReleaseJobs was lost: no check is as old as they."""
+        if get_monotonic_s() < self._expiry_due_s and self._retained_ids == list_suspending_ticket_ids(self._registry):
+            return
+        oldest_check_time_s = await self._writer.read_oldest_check_time_s()
+        await refresh_suspensions(self._registry)  # Afterwards, because a check suspends before it is resolved.
+        self._retained_ids = list_suspending_ticket_ids(self._registry)
+        self._expiry_due_s = get_monotonic_s() + EXPIRY_INTERVAL_S
+        message = ExpireJobs(time.time() - oldest_check_time_s + EXPIRY_MARGIN_S, self._retained_ids)
+        self._saved_edges.expire_tickets(message.max_age_s, message.retained_ids)
+        for member in self._directory.members.values():
+            member.send(message)
+
+    def send_all(self) -> None:
+        for member in list(self._batches):
+            self._send_batch(member)
+
+    def _send_batch(self, member: MemberState) -> None:
+        if member.connection or member.is_convicted:  # Otherwise the batch waits for a reconnection.
+            member.send(ReleaseJobs(self._batches.pop(member).ticket_ids))

@@ -1,0 +1,122 @@
+"""Has another member recompute a drawn job."""
+
+import asyncio
+import random
+from collections.abc import Container
+from pathlib import Path
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from shardex.audit.draw import compute_draw
+from shardex.audit.evidence import Evidence
+from shardex.audit.policy import MIN_RETRY_DELAY_S, OUTER_EDGE_ROUND_COUNT
+from shardex.audit.rates import MIN_SCREENER_COUNT
+from shardex.chain.checks import SCREEN_SALT, RunScreen
+from shardex.chain.layout import MIN_MULTIPLICATIONS_PER_S
+from shardex.errors import ProtocolError, ShardexError, UnavailableError
+from shardex.gateway.scheduler.auditing.epochs import Epochs
+from shardex.gateway.scheduler.auditing.relay import Relay
+from shardex.gateway.scheduler.committed import Model
+from shardex.gateway.scheduler.edges import Edge, compute_edge_digest, prepare_job_input
+from shardex.gateway.scheduler.routing.directory import Directory, MemberState
+from shardex.ledger.receipt import Receipt, SignedReceipt, verify_receipt
+from shardex.transport.connection import MIN_BYTES_PER_S
+from shardex.transport.file_buffer import FileBuffer, cast_to_field
+
+MIN_SCREEN_TIMEOUT_S = 1.5
+MAX_SCREENER_ATTEMPT_COUNT = 4
+_SIGNATURE_SIZE_BYTES = 64  # Ed25519.
+_random = random.SystemRandom()
+
+
+class Screen(NamedTuple):
+    evidence: Evidence  # The screener's own signed job.
+    is_drawn: bool  # A replica checks the screen itself.
+
+
+async def run_screen(
+    directory: Directory,
+    epochs: Epochs,
+    model: Model,
+    screened: Evidence,
+    route_ids: Container[str],
+    temporary_directory: Path,
+) -> Screen | None:
+    """Return the result of a screener chosen uniformly, or None if the block lacks screeners that answer.
+
+    Members of the job's route are excluded, because one of them holds the output and could copy it.
+    """
+    receipt, job = screened.signed_receipt.receipt, screened.create_job_input()
+    loaders = directory.loaders[receipt.manifest_id, receipt.block_index]
+    screeners = [member for member in loaders if member.member_id != receipt.member_id]
+    if len(screeners) < MIN_SCREENER_COUNT:
+        return None
+    screeners = [member for member in screeners if member.member_id not in route_ids and not member.is_unresponsive]
+    for _ in range(min(len(screeners), MAX_SCREENER_ATTEMPT_COUNT)):
+        screener = screeners.pop(_random.randrange(len(screeners)))
+        try:
+            ticket_id, epoch = epochs.open_ticket()
+        except UnavailableError:
+            break
+        try:
+            request = RunScreen(ticket_id, receipt.manifest_id, receipt.block_index, job)
+            evidence = await _call_screener(screener, model, request, receipt, temporary_directory)
+        except ShardexError:
+            screener.back_off()
+            continue
+        finally:
+            epochs.close_ticket(epoch)
+        draw = compute_draw(epoch.seed, ticket_id, receipt.block_index, screener.member_id)
+        return Screen(evidence, draw < epoch.screen_mode_rates.replica_rate)
+    return None
+
+
+async def load_screen(relay: Relay, model: Model, signed: SignedReceipt) -> Evidence | None:
+    """Return an adopted screen with the edges that its gateway saved, or None once no gateway has them."""
+    with relay.watch_members([signed.receipt.member_id]):
+        failed_round_count = 0
+        while failed_round_count < OUTER_EDGE_ROUND_COUNT:
+            has_absent_gateway = relay.has_absent_gateway()
+            if evidence := await _fetch_screen(relay, model, signed):
+                return evidence
+            failed_round_count = 0 if has_absent_gateway else failed_round_count + 1
+            await asyncio.sleep(MIN_RETRY_DELAY_S)
+    return None
+
+
+async def _fetch_screen(relay: Relay, model: Model, signed: SignedReceipt) -> Evidence | None:
+    receipt = signed.receipt
+
+    async def fetch_edge(edge_index: int, digest: bytes) -> bytes:
+        size_bytes = model.layout.get_edge_size_bytes(edge_index, receipt.token_count, receipt.prompt_token_count)
+        edge = await relay.fetch_saved_edge(receipt.ticket_id, edge_index, size_bytes)
+        return cast_to_field(edge) if edge and await compute_edge_digest(edge, receipt.salt) == digest else b""
+
+    if not (input_edge := await fetch_edge(receipt.block_index, receipt.input_digest)):
+        return None
+    output_edge = await fetch_edge(receipt.block_index + 1, receipt.output_digest)
+    return Evidence(signed, input_edge, output_edge) if output_edge else None
+
+
+async def _call_screener(
+    screener: MemberState, model: Model, request: RunScreen, receipt: Receipt, temporary_directory: Path | None = None
+) -> Evidence:
+    layout, index = model.layout, receipt.block_index
+    size_bytes = layout.get_edge_size_bytes(index + 1, receipt.token_count, receipt.prompt_token_count)
+    compute_s = receipt.token_count * layout.parameter_counts[index] / MIN_MULTIPLICATIONS_PER_S
+    transfer_s = (len(request.job.payload) + size_bytes) / MIN_BYTES_PER_S
+    request = replace(request, job=prepare_job_input(request.job, size_bytes, temporary_directory))
+    reply_size_bytes = size_bytes + _SIGNATURE_SIZE_BYTES
+    output: Edge = await screener.call(request, MIN_SCREEN_TIMEOUT_S + compute_s + transfer_s, reply_size_bytes)
+    if len(output) != reply_size_bytes:
+        raise ProtocolError(f"the screen has {len(output)} bytes; expected {reply_size_bytes}")
+    signature = bytes(output[size_bytes:])
+    if isinstance(output, FileBuffer):
+        output.truncate(size_bytes)
+    else:
+        output = output[:size_bytes]
+    digests = [await compute_edge_digest(edge, SCREEN_SALT) for edge in (request.job.payload, output)]
+    signed = SignedReceipt(request.create_receipt(screener.member_id, layout, *digests), signature)
+    verify_receipt(signed)
+    return Evidence(signed, request.job.payload, cast_to_field(output))

@@ -1,0 +1,226 @@
+"""Connects routing, running and auditing, and takes a request from admission to its durable record."""
+
+import asyncio
+import collections
+import contextlib
+
+from shardex.accounting.writer import LedgerWriter
+from shardex.chain.layout import ChainLayout
+from shardex.errors import ShardexError, UnavailableError
+from shardex.gateway.request import GenerationRequest, OutputSink
+from shardex.gateway.scheduler.admission.control import AdmissionControl
+from shardex.gateway.scheduler.admission.schedule import Deadlines
+from shardex.gateway.scheduler.admission.slots import SlotPool
+from shardex.gateway.scheduler.auditing.auditor import Auditor
+from shardex.gateway.scheduler.committed import Model
+from shardex.gateway.scheduler.routing.directory import Directory
+from shardex.gateway.scheduler.routing.router import Router
+from shardex.gateway.scheduler.running.billing import Billing
+from shardex.gateway.scheduler.running.chains import Chains
+from shardex.gateway.scheduler.running.generation import Generation
+from shardex.gateway.scheduler.running.pricing import compute_max_credit
+from shardex.gateway.scheduler.running.slow_members import SWEEP_INTERVAL_S, SlowMemberMonitor
+from shardex.gateway.scheduler.running.watchdog import Watchdog
+from shardex.ledger.batch import OpenCheck
+from shardex.ledger.records import RequestRecord
+from shardex.manifest.schema import VerifiedManifest
+from shardex.model.text.tokenizer import ContextLengthError
+from shardex.node.runtime import Node
+from shardex.tasks import retry_until_available, run_periodically, run_together, start_task
+from shardex.trust.identity import Role
+
+DEMAND_REPORT_INTERVAL_S = 5.0
+LEDGER_TIMEOUT_S = 20.0  # As long as a trust lease, so no outage that the co-op survives fails a request.
+ABORT_RECORD_TIMEOUT_S = 0.5  # A stopping gateway closes its connections 1 s after it aborts their requests.
+MAX_FULLY_VERIFIED_REQUEST_COUNT = 32  # Per gateway.
+MAX_SELECTING_REQUEST_COUNT = 256  # Per gateway. Their tokens may each need a replica.
+_CANCELLATION_MESSAGE = "the client disconnected, or the gateway is stopping"
+
+
+class OversizedRequestError(ContextLengthError):
+    """The request exceeds the limits of this cell's members, or of the replicas."""
+
+
+class Engine:
+    def __init__(self, node: Node) -> None:
+        self.directory = Directory(node.endpoint, node.registry, node.trust, node.config.cell)
+        self.admission = AdmissionControl(Deadlines(node.config.first_token_deadline_s, node.config.token_interval_s))
+        self.writer = LedgerWriter(node.store, node.node_id, node.config.cell, self._adopt_checks, self._drop_checks)
+        self._gateway_count = 1
+        self.auditor = Auditor(node, self.directory, self.writer)
+        self._node = node
+        self._router = Router(self.directory)
+        self.chains = Chains(node, self.directory, self._router, self.auditor, self.admission)
+        self._full_verifications = SlotPool(MAX_FULLY_VERIFIED_REQUEST_COUNT, "requests with verification='full'")
+        self._selections = SlotPool(
+            MAX_SELECTING_REQUEST_COUNT, "requests with penalties, biases, a schema or logprobs"
+        )
+        self._waiters: dict[Generation, asyncio.Future[RequestRecord | ShardexError]] = {}
+        self.unrecorded_count = 0  # Requests whose last record is not durable yet.
+        self.is_starting = False
+        self._stop_error: UnavailableError | None = None
+        self._models: dict[str, Model] = {}
+        self._demand: collections.Counter[str] = collections.Counter()  # Tokens since the last report.
+        node.registry.services.add_listener(lambda *_: self._update_gateways())
+        node.trust.add_listener(self._abort_untrusted_requests)
+        self._update_gateways()
+
+    async def start(self) -> None:
+        """Wait until the store has accepted this gateway's first writes. Requests are refused meanwhile."""
+        self.is_starting = True
+        await retry_until_available(self.auditor.start)
+        await self.writer.start()
+        self.is_starting = False
+
+    async def run(self) -> None:
+        slow_members = SlowMemberMonitor(
+            self._router, self.admission, self.chains.recomputations, self.chains.attempts.values()
+        )
+        await run_together(
+            self.writer.run(),
+            self.admission.run(),
+            self.auditor.run(),
+            Watchdog(self.directory, self._router, self.admission, self.chains.attempts.values()).run(),
+            run_periodically(slow_members.inspect_streams, SWEEP_INTERVAL_S),
+            run_periodically(self._fail_stalled_requests, LEDGER_TIMEOUT_S / 20),
+            run_periodically(self._report_demand, DEMAND_REPORT_INTERVAL_S),
+        )
+
+    def create_request_id(self) -> str:
+        return self.writer.create_request_id()
+
+    def is_servable(self, manifest_id: str) -> bool:
+        manifest = None if self.is_starting else self._node.registry.get_manifest(manifest_id)
+        return manifest is not None and self._router.is_servable(manifest_id, len(manifest.content.blocks))
+
+    def require_member_capacity(self, manifest: VerifiedManifest, prompt_token_count: int, max_tokens: int) -> None:
+        """Raise OversizedRequestError if even idle members or replicas could not hold the request, so a retry fails."""
+        position_count = prompt_token_count + max_tokens - 1
+        sizes = self._get_model(manifest).layout.list_job_sizes(position_count, prompt_token_count)
+        for block_index, size in enumerate(sizes):
+            if self.directory.is_oversized((manifest.manifest_id, block_index), size):
+                raise OversizedRequestError(
+                    f"{prompt_token_count} prompt tokens and max_tokens={max_tokens} exceed what any member with "
+                    f"block_index={block_index} can hold: they need {size.memory_bytes} bytes of memory and "
+                    f"{size.spool_bytes} bytes of spool"
+                )
+        if check := self.auditor.judges.status.find_oversized_check(manifest, position_count):
+            raise OversizedRequestError(
+                f"{prompt_token_count} prompt tokens and max_tokens={max_tokens} exceed what any replica with "
+                f"block_index={check[0]} can check: they need {check[1]} bytes of its max_memory_bytes"
+            )
+
+    async def generate(self, request: GenerationRequest, sink: OutputSink) -> RequestRecord:
+        """Run a `Generation`, and return once its record is durable.
+
+        A cancellation stops it at once, and the tokens already sent are paid in the background.
+        """
+        if self._stop_error:
+            raise self._stop_error
+        if self.is_starting:
+            raise UnavailableError("the store has accepted no write of this gateway since it started")
+        self._node.trust.require(request.manifest)
+        generation = Generation(request, self._get_model(request.manifest), self.chains, sink)
+        self._waiters[generation] = waiter = asyncio.shield(start_task(self._run_generation(generation)))
+        try:
+            result = await waiter
+        except asyncio.CancelledError:
+            generation.abort(UnavailableError(_CANCELLATION_MESSAGE))
+            raise
+        finally:
+            del self._waiters[generation]
+        if isinstance(result, ShardexError):
+            raise result
+        return result
+
+    def _admit_request(self, request: GenerationRequest) -> None:
+        # Gateways fill the same chains first, so an unused chain shortens no queue.
+        first_holders = self.directory.holders[request.manifest.manifest_id, 0]
+        chain_count = sum([holder.lag.running_count > 0 for holder in first_holders]) or 1
+        gateways_per_chain = max(1.0, self._gateway_count / chain_count)
+        model = self._get_model(request.manifest)
+        prefix = self.chains.prefixes.find_prefix(model, request)
+        healthy_chain_count = 1
+        if self.admission.get_schedule(model).is_remote and not prefix:
+            keys = [(request.manifest.manifest_id, index) for index in range(model.layout.block_count)]
+            healthy_chain_count = min(map(self._router.count_preferred_members, keys)) or 1
+        self.admission.admit_request(
+            request, model, gateways_per_chain, prefix.token_count if prefix else 0, healthy_chain_count
+        )
+
+    async def _run_generation(self, generation: Generation) -> RequestRecord | ShardexError:
+        request, capacity = generation.request, contextlib.AsyncExitStack()
+        self.unrecorded_count += 1
+        try:
+            reservation = await self.writer.reserve(
+                request.account_id, compute_max_credit(request, self.auditor.charges_screens)
+            )
+            with contextlib.closing(Billing(request, reservation, self.writer, self.auditor)) as billing:
+                # Admission follows the wait for credit, which it would otherwise count as the members' delay.
+                if request.is_fully_verified or request.selector:
+                    slots = self._full_verifications if request.is_fully_verified else self._selections
+                    capacity.enter_context(slots.hold_slot(request.account_id))
+                self._demand[request.manifest.manifest_id] += len(request.prompt_token_ids)
+                await self.admission.recovery.wait_for_admission(lambda: self._admit_request(request))
+                capacity.callback(self.admission.release_request, request)
+                return await generation.run(billing, capacity.aclose)
+        except ShardexError as error:
+            return error
+        finally:
+            self.unrecorded_count -= 1
+            await capacity.aclose()
+            self._demand[request.manifest.manifest_id] += len(generation.token_ids)
+
+    def abort_requests(self, error: UnavailableError) -> None:
+        self._stop_error = error
+        for generation in self._waiters:
+            generation.abort(error)
+        asyncio.get_running_loop().call_later(ABORT_RECORD_TIMEOUT_S, self._fail_requests, error)
+
+    def _abort_untrusted_requests(self) -> None:
+        """A request without a running attempt may still hold output, for a slow client or for other choices."""
+        for generation in self._waiters:
+            try:
+                self._node.trust.require(generation.request.manifest)
+            except ShardexError as error:
+                generation.abort(error)
+
+    async def _fail_stalled_requests(self) -> None:
+        """Answer 503 instead of waiting for a full or absent store. Tokens that were sent are paid when it recovers."""
+        if self.writer.get_failure_duration_s() < LEDGER_TIMEOUT_S:
+            return
+        self._fail_requests(UnavailableError(f"the store has accepted no ledger write for {LEDGER_TIMEOUT_S:g} s"))
+
+    def _fail_requests(self, error: UnavailableError) -> None:
+        """Answer every request with `error`, without waiting for its record."""
+        for generation, waiter in self._waiters.items():
+            generation.abort(error)
+            if not waiter.done():
+                waiter.set_result(error)
+
+    def _get_model(self, manifest: VerifiedManifest) -> Model:
+        if manifest.manifest_id not in self._models:
+            self._models[manifest.manifest_id] = Model(manifest, ChainLayout(manifest.content))
+        return self._models[manifest.manifest_id]
+
+    def _adopt_checks(self, checks: list[OpenCheck]) -> None:
+        self.auditor.adopt_checks(checks)
+
+    def _drop_checks(self) -> None:
+        self.auditor.drop_checks()
+
+    def _update_gateways(self) -> None:
+        node = self._node
+        gateways = node.registry.list_services(Role.GATEWAY)
+        addresses = [gateway.address for gateway in gateways if gateway.cell == node.config.cell]
+        other_addresses = [address for address in addresses if address.node_id != node.node_id]
+        self.chains.prefixes.set_gateways(other_addresses)
+        self.auditor.set_other_gateways(other_addresses)
+        ids = sorted({node.node_id, *(address.node_id for address in addresses)})
+        self._gateway_count = len(ids)
+        self._router.set_gateways(ids.index(node.node_id), len(ids))
+
+    async def _report_demand(self) -> None:
+        tokens_per_s = {manifest_id: count / DEMAND_REPORT_INTERVAL_S for manifest_id, count in self._demand.items()}
+        self._demand.clear()
+        await self._node.registry.report_demand(self._node.node_id, tokens_per_s, self.directory.find_failing_holders())

@@ -1,0 +1,72 @@
+"""Keeps one index of retained prefixes at every gateway of a cell. A lost announcement only costs a prefill."""
+
+from collections.abc import Iterable, Sequence
+from typing import NamedTuple
+
+from shardex.chain.ticket import Ticket
+from shardex.gateway.request import GenerationRequest
+from shardex.gateway.scheduler.committed import Model
+from shardex.gateway.scheduler.routing.directory import Directory, MemberState
+from shardex.gateway.scheduler.routing.prefix_index import PrefixIndex, RetainedPrefix, compute_prefix_hashes
+from shardex.node.runtime import Node
+from shardex.transport.connection import Connection
+from shardex.transport.messages import NodeAddress
+from shardex.transport.pool import ConnectionPool
+from shardex.trust.identity import Role
+
+# A popular system prompt must not draw all its requests to one chain. The next chain then retains it too.
+MAX_RUNNING_JOB_COUNT = 8
+
+
+class Prefix(NamedTuple):
+    ticket_id: bytes
+    token_count: int
+    members: list[MemberState]
+    digests: tuple[bytes, ...] = ()  # Those of a failed attempt, by edge index.
+
+
+class PrefixSharing:
+    def __init__(self, node: Node, directory: Directory) -> None:
+        self._directory = directory
+        self._min_multiplication_count = node.config.min_prefix_multiplication_count
+        self._index = PrefixIndex()
+        self._gateways = ConnectionPool(node.endpoint, Role.GATEWAY)
+        node.endpoint.on_message(RetainedPrefix, self._handle_announcement, Role.GATEWAY)
+
+    def set_gateways(self, addresses: Iterable[NodeAddress]) -> None:
+        self._gateways.set_addresses(addresses)
+
+    def is_worth_retaining(self, model: Model, token_count: int) -> bool:
+        return token_count * sum(model.layout.parameter_counts) >= self._min_multiplication_count
+
+    def find_prefix(self, model: Model, request: GenerationRequest) -> Prefix | None:
+        """Return a prefix of the prompt that omits at least its last position, from which a token is sampled."""
+        token_ids = request.prompt_token_ids
+        if request.is_fully_verified or not self.is_worth_retaining(model, len(token_ids)):
+            return None
+        hashes = compute_prefix_hashes(request.account_id, model.manifest.manifest_id, token_ids[:-1])
+        match = self._index.find_prefix(hashes)
+        if match is None or not self.is_worth_retaining(model, match[1]):
+            return None
+        members = [self._directory.get_member(member_id) for member_id in match[0].member_ids]
+        # The gateway must see every byte of a suspect's edges.
+        if any(
+            member.is_witnessed or member.relayed_job_count or member.lag.running_count >= MAX_RUNNING_JOB_COUNT
+            for member in members
+        ):
+            return None
+        return Prefix(match[0].ticket_id, match[1], members)
+
+    def announce_prefix(self, request: GenerationRequest, ticket: Ticket, token_ids: Sequence[int]) -> None:
+        """`token_ids` are those at the ticket's committed positions."""
+        hashes = compute_prefix_hashes(request.account_id, ticket.manifest_id, token_ids)
+        entry = RetainedPrefix(ticket.ticket_id, ticket.member_ids, ticket.prompt_token_count, hashes)
+        self._index.add_entry(entry)
+        for connection in self._gateways.connections.values():
+            connection.send(entry)
+
+    def forget_prefix(self, ticket_id: bytes) -> None:
+        self._index.remove_entry(ticket_id)
+
+    def _handle_announcement(self, _: Connection, entry: RetainedPrefix) -> None:
+        self._index.add_entry(entry)

@@ -1,0 +1,324 @@
+"""One attempt: a request running along one route, until it ends or a member fails."""
+
+import array
+import asyncio
+import contextlib
+import functools
+import itertools
+import weakref
+from collections.abc import Callable
+
+from blake3 import blake3
+
+from shardex.chain.branches import Hasher
+from shardex.chain.commitments import DIGEST_SIZE_BYTES, find_invalid_tag, split_digests
+from shardex.chain.messages import FailureCause, JobFailed, StartJob, Step
+from shardex.chain.outbox import StepOutbox
+from shardex.chain.spool import Spool
+from shardex.chain.ticket import Ticket, seal_ticket
+from shardex.clock import get_monotonic_s
+from shardex.errors import NotFoundError, OverloadedError, ProtocolError, ShardexError, UnavailableError
+from shardex.gateway.scheduler.committed import CommittedAttempt, Model
+from shardex.gateway.scheduler.edges import Edge, collect_edge
+from shardex.gateway.scheduler.routing.directory import WITNESSED_JOB_COUNT, MemberState
+from shardex.gateway.scheduler.routing.failures import MIN_FAILURE_DURATION_S, MIN_FULL_DURATION_S
+from shardex.gateway.scheduler.routing.speed import MIN_TIMED_PARAMETER_COUNT, StepTimer
+from shardex.model.admissibility import is_admissible
+from shardex.model.job import TOKEN_SIZE_BYTES, get_trace_size_bytes
+from shardex.transport.file_buffer import FileBuffer
+
+_START_TIMEOUT_S = 5.0
+
+TokenHandler = Callable[["Attempt", int], bool]
+
+
+class EdgeCopies:
+    """The gateway's evidence: the outer edges in buffers, and witnessed edges in the spool until this is dropped."""
+
+    def __init__(self, model: Model, ticket: Ticket, spool: Spool, witnessed_indices: list[int]) -> None:
+        self._layout, self._ticket, self._spool = model.layout, ticket, spool
+        self._witnessed_indices = witnessed_indices
+        self._buffers = {index: FileBuffer(spool.directory) for index in (0, model.layout.block_count)}
+        if witnessed_indices:
+            token_count = ticket.max_token_count + ticket.max_rejected_count
+            sizes_bytes = (self._get_size_bytes(index, token_count) for index in witnessed_indices)
+            spool.reserve(ticket.ticket_id, sum(sizes_bytes))
+            loop = asyncio.get_running_loop()
+            weakref.finalize(self, _release_ticket, loop, spool, ticket.ticket_id)
+
+    def append_payload(self, edge_index: int, payload: bytes) -> None:
+        if edge_index in self._buffers:
+            self._buffers[edge_index].append_bytes(payload)
+        elif edge_index in self._witnessed_indices:
+            self._spool.append_parts([(self._ticket.ticket_id, edge_index, payload)])
+
+    def discard_rows(self, edge_index: int, row_count: int) -> None:
+        size_bytes = row_count * self._layout.row_sizes_bytes[edge_index]
+        if buffer := self._buffers.get(edge_index):
+            buffer.truncate(len(buffer) - size_bytes)
+        elif edge_index in self._witnessed_indices:
+            self._spool.discard_tail(self._ticket.ticket_id, edge_index, size_bytes)
+
+    async def read_edge(self, token_count: int, edge_index: int, offset_bytes: int = 0) -> Edge | None:
+        size_bytes = self._get_size_bytes(edge_index, token_count) - offset_bytes
+        read_part = functools.partial(self._read_part, edge_index, offset_bytes)
+        with contextlib.suppress(NotFoundError):
+            return await collect_edge(read_part, size_bytes, self._spool.directory)
+        return None
+
+    async def _read_part(self, edge_index: int, start_offset_bytes: int, size_bytes: int, offset_bytes: int) -> bytes:
+        offset_bytes += start_offset_bytes
+        if edge_index in self._buffers:
+            return self._buffers[edge_index][offset_bytes : offset_bytes + size_bytes]
+        return await self._spool.read_edge(self._ticket.ticket_id, edge_index, size_bytes, offset_bytes)
+
+    def _get_size_bytes(self, edge_index: int, token_count: int) -> int:
+        return self._layout.get_edge_size_bytes(edge_index, token_count, self._ticket.prompt_token_count)
+
+
+def _release_ticket(loop: asyncio.AbstractEventLoop, spool: Spool, ticket_id: bytes) -> None:
+    if not loop.is_closed():  # The garbage collector may call this in any thread, and inside any spool method.
+        loop.call_soon_threadsafe(spool.release_ticket, ticket_id)
+
+
+class Attempt:
+    """`handle_token` receives each committed token and returns whether to continue, or raises a ShardexError."""
+
+    def __init__(
+        self,
+        model: Model,
+        ticket: Ticket,
+        members: list[MemberState],
+        outbox: StepOutbox,
+        handle_token: TokenHandler,
+    ) -> None:
+        self.model = model
+        self.ticket = ticket
+        self.members = members
+        self.ended: asyncio.Future[ShardexError | None] = asyncio.get_running_loop().create_future()
+        self.issued_count = ticket.cached_token_count  # Positions that the first block was sent, or has cached.
+        self.committed_count = 0  # Positions that every member's commitment covers.
+        self.relayed_counts = [ticket.cached_token_count] * len(members)  # Positions relayed, by inner edge index.
+        self.issued_at_s = 0.0  # When the step that leads to the next token was sent.
+        self.branch = 0
+        # A block whose inadmissible output ended the attempt, and the positions up to that output.
+        self.rejected_job: tuple[int, CommittedAttempt] | None = None
+        self._outbox = outbox
+        self._handle_token = handle_token
+        self._edge_digests = b""  # Of the committed positions.
+        self._hashers: dict[int, Hasher] = {
+            index: blake3(ticket.ticket_id) for index, is_relayed in enumerate(ticket.relayed_edges) if is_relayed
+        }
+        # The edges whose every byte passes through the gateway. Only the members hold a cached prefix.
+        self._complete_edge_indices = [len(members)] if ticket.cached_token_count else list(self._hashers)[1:]
+        self._timers: dict[int, StepTimer] = {}  # By block index.
+        if max(model.layout.parameter_counts) >= MIN_TIMED_PARAMETER_COUNT:
+            for index in self._hashers.keys() & {index - 1 for index in self._hashers}:
+                self._timers[index] = StepTimer(members[index].step_times[ticket.manifest_id, index])
+
+    def start(self, gateway_id: str, token_ids: list[int], spool: Spool) -> None:
+        """Send the prompt, in steps that follow one another through the chain."""
+        members = self.members
+        pairs = enumerate(itertools.pairwise(members), 1)
+        witnessed_indices = [
+            index for index, (sender, receiver) in pairs if sender.is_witnessed or receiver.is_witnessed
+        ]
+        try:
+            self._copies = EdgeCopies(self.model, self.ticket, spool, witnessed_indices)
+        except OverloadedError as error:
+            self.end(error)
+            return
+        self._sealed_ticket, self._job_keys = seal_ticket(
+            self.ticket, gateway_id, [each.session_key for each in members]
+        )
+        step_token_count = self.model.layout.prefill_step_token_count
+        cached_payload = array.array("I", token_ids[: self.issued_count]).tobytes()
+        for member in members:
+            member.waiting_prompts[self.ticket.ticket_id] = len(token_ids) - self.issued_count
+        self._hashers[0].update(cached_payload)
+        self._copies.append_payload(0, cached_payload)
+        for start in range(self.issued_count, len(token_ids), step_token_count):
+            self._issue_tokens(array.array("I", token_ids[start : start + step_token_count]).tobytes())
+
+    async def reserve_jobs(self) -> bool:
+        """Return whether every member has reserved its job. Otherwise each does so when the prompt reaches it."""
+        if self.ended.done():
+            return False
+        calls = [
+            member.call(StartJob(self.ticket.ticket_id, block_index, self._sealed_ticket), _START_TIMEOUT_S)
+            for block_index, member in enumerate(self.members)
+        ]
+        return not any(await asyncio.gather(*calls, return_exceptions=True)) and not self.ended.done()
+
+    @property
+    def is_first_token(self) -> bool:
+        return self.committed_count == self.ticket.prompt_token_count
+
+    def get_committed(self) -> CommittedAttempt:
+        read_edge = functools.partial(self._copies.read_edge, self.committed_count)
+        return CommittedAttempt(
+            self.model, self.ticket, self.committed_count, split_digests(self._edge_digests), read_edge
+        )
+
+    def end(self, error: ShardexError | None) -> None:
+        if not self.ended.done():
+            self.ended.set_result(error)
+
+    def remove_waiting_prompt(self) -> None:
+        for member in self.members:
+            member.waiting_prompts.pop(self.ticket.ticket_id, None)
+
+    def handle_step(self, member_id: str, edge_index: int, step: Step) -> bool:
+        """Return whether the attempt was waiting for that member, as does `handle_failure`."""
+        if self.ended.done() or member_id not in self.ticket.member_ids:
+            return False
+        block_index = self.ticket.member_ids.index(member_id)
+        try:
+            if edge_index != block_index + 1 or edge_index not in self._hashers:
+                raise ProtocolError(f"edge_index={edge_index} is not a relayed edge of this member")
+            self._accept_step(edge_index, step)
+        except ProtocolError as error:
+            self.avoid_suspects(block_index)
+            self.fail_block(block_index, str(error))
+        except ShardexError as error:
+            self.end(error)
+        return True
+
+    def handle_failure(self, member_id: str, failure: JobFailed) -> bool:
+        if self.ended.done() or member_id not in self.ticket.member_ids:
+            return False
+        block_index = self.ticket.member_ids.index(member_id)
+        member = self.members[block_index]
+        if failure.cause == FailureCause.INPUT:
+            self.avoid_suspects(block_index)
+        elif failure.cause == FailureCause.LINK and not all(self.ticket.relayed_edges[block_index : block_index + 2]):
+            member.relay_edges(1)
+        elif failure.cause != FailureCause.NO_PREFIX or self.committed_count or not self.ticket.cached_token_count:
+            member.back_off()
+            min_duration_s = MIN_FULL_DURATION_S if failure.cause == FailureCause.FULL else MIN_FAILURE_DURATION_S
+            member.failures.record_failure(get_monotonic_s(), min_duration_s)
+        if failure.cause == FailureCause.FULL:
+            self.end(OverloadedError(f"the member with block_index={block_index} is full: {failure.reason}"))
+        elif failure.cause == FailureCause.INPUT:  # It may have refused rightly, so the error does not name it.
+            self.end(UnavailableError(f"the input of block_index={block_index} was refused: {failure.reason}"))
+        else:
+            self.fail_block(block_index, failure.reason)
+        return True
+
+    def avoid_suspects(self, block_index: int, has_failed: bool = True) -> None:
+        """Avoid the member at `block_index` or, if its input edge was direct, relay all that could be the cause."""
+        first_index = max(index for index in self._hashers if index <= block_index)
+        for member in self.members[first_index : block_index + 1]:
+            if has_failed:
+                member.relay_edges()
+            else:
+                member.relay_after_delay()
+        if first_index == block_index:
+            self.members[block_index].back_off()
+            if has_failed:
+                self.members[block_index].failures.record_failure(get_monotonic_s())
+
+    def fail_block(self, block_index: int, reason: str) -> None:
+        member_id = self.ticket.member_ids[block_index]
+        self.end(UnavailableError(f"member_id={member_id} failed at block_index={block_index}: {reason}"))
+
+    def _accept_step(self, edge_index: int, step: Step) -> None:
+        if timer := self._timers.get(edge_index - 1):
+            timer.record_output(step.position)
+        if edge_index == len(self.members):
+            self._accept_token(step)
+        else:
+            self._relay_step(edge_index, step)
+
+    def _get_digest(self, edge_index: int, token_count: int) -> bytes:
+        """Return the digest of a relayed edge's first `token_count` positions. Without drafts, it has no others."""
+        return self._hashers[edge_index].digest()
+
+    def _continue_after(self, token_bytes: bytes) -> None:
+        self._issue_tokens(token_bytes)
+
+    def _issue_tokens(self, payload: bytes) -> None:
+        self._hashers[0].update(payload)
+        self._send_step(0, Step(self.ticket.ticket_id, self.issued_count, payload))
+        self.issued_count += len(payload) // TOKEN_SIZE_BYTES
+        self.issued_at_s = get_monotonic_s()
+
+    def _send_step(self, edge_index: int, step: Step) -> None:
+        step.ticket = self._sealed_ticket if step.position == self.ticket.cached_token_count else None
+        self._copies.append_payload(edge_index, step.payload)
+        if (timer := self._timers.get(edge_index)) and step.position >= self.ticket.prompt_token_count:
+            timer.record_input(step.position)
+        if connection := self.members[edge_index].connection:
+            self._outbox.add_step(connection, edge_index, step, step.position < self.ticket.prompt_token_count)
+
+    def _relay_step(self, edge_index: int, step: Step) -> None:
+        layout, position = self.model.layout, self.relayed_counts[edge_index]
+        token_count, remainder = divmod(len(step.payload), layout.row_sizes_bytes[edge_index])
+        prompt_count = self.ticket.prompt_token_count
+        limit = min(self.issued_count - position, max(1, prompt_count - position), layout.prefill_step_token_count)
+        if remainder or step.position != position or not 0 < token_count <= limit:
+            raise ProtocolError(f"unexpected step with position={step.position} and {len(step.payload)} bytes")
+        if not is_admissible(self.model.manifest.content, edge_index, step.payload):
+            for member in self.members[: edge_index - 1]:  # An input near the limit makes an honest output exceed it.
+                member.back_off()
+            self._reject_output(edge_index, step.payload, position + token_count)
+            self.avoid_suspects(edge_index - 1)
+            raise UnavailableError(  # The model itself may be the cause, so the error names no member.
+                f"the output of block_index={edge_index - 1} at position={position} is outside the manifest's range"
+            )
+        self._hashers[edge_index].update(step.payload)
+        self.relayed_counts[edge_index] += token_count
+        if position + token_count >= prompt_count:
+            self._verify_commitments(edge_index, step, position + token_count)
+        self._send_step(edge_index, step)
+
+    def _reject_output(self, edge_index: int, payload: bytes, token_count: int) -> None:
+        """No draw covers this output. A replica can judge it only if its member was already witnessed."""
+        self.members[edge_index - 1].witnessed_job_count = WITNESSED_JOB_COUNT
+        if not self.ticket.cached_token_count:
+            self._copies.append_payload(edge_index, payload)
+            read_edge = functools.partial(self._copies.read_edge, token_count)
+            self.rejected_job = edge_index - 1, CommittedAttempt(self.model, self.ticket, token_count, [], read_edge)
+
+    def _verify_commitments(self, edge_index: int, step: Step, token_count: int) -> bytes:
+        """Return the digests of the edges up to `edge_index`, for `token_count` positions, or raise ProtocolError."""
+        digests = self._get_digest(0, token_count) + step.digests
+        if len(step.digests) != edge_index * DIGEST_SIZE_BYTES:
+            raise ProtocolError(f"the step on edge_index={edge_index} has {len(step.digests)} bytes of digests")
+        for index in self._complete_edge_indices:
+            offset = index * DIGEST_SIZE_BYTES
+            if index <= edge_index and not digests.startswith(self._get_digest(index, token_count), offset):
+                raise ProtocolError(f"the digest of edge_index={index} is not that of the bytes received")
+        invalid_index = find_invalid_tag(self._job_keys[:edge_index], token_count, digests, step.tags, self.branch)
+        if invalid_index is not None:
+            raise ProtocolError(f"the step lacks a valid commitment of block_index={invalid_index}")
+        return digests
+
+    def _accept_token(self, step: Step) -> None:
+        token_count = max(self.committed_count + 1, self.ticket.prompt_token_count)
+        row = step.payload
+        if not self.committed_count:
+            self.remove_waiting_prompt()
+            row = row[get_trace_size_bytes(self.model.manifest.content, token_count) :]
+        if step.position != token_count - 1 or len(row) != self.model.layout.row_sizes_bytes[-1]:
+            raise ProtocolError(f"unexpected token with position={step.position} and {len(step.payload)} bytes")
+        if token_count > self.issued_count:
+            raise ProtocolError(f"position={step.position} was not issued")
+        token_bytes, edge_index = step.payload[-TOKEN_SIZE_BYTES:], len(self.members)
+        token_id = int.from_bytes(token_bytes, "little")
+        if token_id >= self.model.manifest.content.architecture.vocabulary_size:
+            raise ProtocolError(f"token_id={token_id} is outside the vocabulary")
+        self._hashers[edge_index].update(step.payload)
+        self._edge_digests = self._verify_commitments(edge_index, step, token_count)
+        self._copies.append_payload(edge_index, step.payload)
+        self.committed_count = token_count
+        self._release_token(token_id, row)
+
+    def _release_token(self, token_id: int, row: bytes) -> None:
+        """`row` ends in `token_id`."""
+        if self._handle_token(self, token_id) and self.committed_count < self.ticket.max_token_count:
+            self._continue_after(row[-TOKEN_SIZE_BYTES:])
+        else:
+            for member in self.members:
+                member.failures.clear_failures()
+            self.end(None)

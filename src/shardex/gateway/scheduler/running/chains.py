@@ -1,0 +1,336 @@
+"""Starts attempts, delivers their members' messages to them, and ends those whose member or model is lost."""
+
+import collections
+import math
+import shutil
+from collections.abc import Callable, Sequence
+
+from shardex.chain.layout import JobSize
+from shardex.chain.messages import EndJob, JobFailed, Steps
+from shardex.chain.outbox import StepOutbox
+from shardex.chain.spool import Spool
+from shardex.chain.ticket import Ticket
+from shardex.clock import get_monotonic_s
+from shardex.errors import OverloadedError, ShardexError, UnavailableError
+from shardex.gateway.request import GenerationRequest
+from shardex.gateway.scheduler.admission.control import AdmissionControl
+from shardex.gateway.scheduler.auditing.auditor import Auditor
+from shardex.gateway.scheduler.committed import Model
+from shardex.gateway.scheduler.drafting.speculation import Speculation
+from shardex.gateway.scheduler.routing.directory import Directory, MemberState
+from shardex.gateway.scheduler.routing.prefix_sharing import Prefix, PrefixSharing
+from shardex.gateway.scheduler.routing.route_queue import RETRY_INTERVAL_S, RouteQueue
+from shardex.gateway.scheduler.routing.router import (
+    MAX_LINK_WAIT_S,
+    PACED_TURN_DURATION_S,
+    TURN_DURATION_S,
+    Route,
+    Router,
+)
+from shardex.gateway.scheduler.running.attempt import Attempt
+from shardex.gateway.scheduler.running.recomputation_queue import RecomputationQueue
+from shardex.gateway.scheduler.running.resumption import Resumption
+from shardex.gateway.scheduler.running.selecting_attempt import SelectingAttempt, SelectToken
+from shardex.gateway.scheduler.running.speculative_attempt import SpeculativeAttempt
+from shardex.node.runtime import Node
+from shardex.registry.replicas import list_holders
+from shardex.transport.connection import Connection
+from shardex.trust.identity import Role
+
+NEW_REQUEST_ROUTE_TIMEOUT_S = 0.5  # Longer if its first token would still be on time.
+ROUTE_TIMEOUT_MEMORY_S = 0.5  # After a model's request has found no route, its new requests do not wait for one.
+FAILOVER_ROUTE_TIMEOUT_S = 10.0
+IDLE_WINDOW_TIMEOUT_S = 30.0  # An idle gateway's requests wait this long for room in an audit window.
+_MAX_FAILURE_COUNT_PER_ROUTE = 3
+_MAX_PREFIX_MISS_COUNT = 1  # A shorter prefix, such as the system prompt, may still be held.
+# A few busy chains form batches by queueing. Load that is spread over many models does not, and costs one process
+# wake-up per step, so there the first members wait for steps. See journal/batching.md.
+MAX_SHORT_OUTPUT_TOKEN_COUNT = 20
+MAX_BATCH_INTERVAL_S = 0.06  # For short outputs, whose first token matters most.
+MAX_OVERLOAD_BATCH_INTERVAL_S = 0.1
+MAX_STREAM_BATCH_INTERVAL_S = 0.12
+MAX_PACED_PARAMETER_COUNT = 8_000_000  # A wake-up is a small part of a larger block's pass.
+_UNPACED_MODEL_COUNT = 3
+_FULLY_PACED_MODEL_COUNT = 10
+
+
+class Chains:
+    def __init__(
+        self,
+        node: Node,
+        directory: Directory,
+        router: Router,
+        auditor: Auditor,
+        admission: AdmissionControl,
+    ) -> None:
+        self.attempts: dict[bytes, Attempt] = {}  # By ticket ID.
+        self._attempt_counts: collections.Counter[str] = collections.Counter()  # By manifest ID; never zero.
+        # By manifest ID and whether the attempts are failovers, whose timeout is longer.
+        self._route_queues = collections.defaultdict[tuple[str, bool], RouteQueue[Attempt]](RouteQueue)
+        self._route_timed_out_at_s: dict[str, float] = {}  # By manifest ID.
+        self.failover_count = 0
+        self.trust = node.trust
+        self.speculation = Speculation(node)
+        self.prefixes = PrefixSharing(node, directory)
+        self.resumption = Resumption(node, router)
+        self.recomputations = RecomputationQueue()
+        self._outbox = StepOutbox()
+        # Only the process that relayed an edge reads its copy.
+        shutil.rmtree(node.data_directory / "spool", ignore_errors=True)
+        self._spool = Spool(node.data_directory / "spool", node.config.max_spool_bytes)
+        self._node = node
+        self._router = router
+        self.auditor = auditor
+        self.admission = admission
+        directory.handle_loss = self._fail_member_attempts
+        node.trust.add_listener(self._fail_untrusted_attempts)
+        node.endpoint.on_message(Steps, self._handle_steps, Role.MEMBER)
+        node.endpoint.on_message(JobFailed, self._handle_failure, Role.MEMBER)
+
+    async def start_attempt(
+        self,
+        model: Model,
+        request: GenerationRequest,
+        generated_ids: list[int],
+        previous_members: Sequence[MemberState],
+        failure_count: int,
+        handle_token: Callable[[Attempt, int], bool],
+        source: Attempt | None = None,
+        select_token: SelectToken | None = None,
+        is_aborted: Callable[[], bool] = lambda: False,
+    ) -> Attempt:
+        """Continue `request` after `generated_ids`. The caller must call `close_attempt` once it has ended.
+
+        `failure_count` is the number of failed attempts since the last token. `source` is the attempt that committed
+        that token, if the new one may reuse its members' KV caches.
+        """
+        manifest_id = model.manifest.manifest_id
+        is_failover = bool(previous_members)
+        deadline_s = link_deadline_s = get_monotonic_s()
+        window_deadline_s = deadline_s + IDLE_WINDOW_TIMEOUT_S
+        is_small = max(model.layout.parameter_counts) <= MAX_PACED_PARAMETER_COUNT
+        if is_small and request.max_tokens > MAX_SHORT_OUTPUT_TOKEN_COUNT:
+            link_deadline_s += MAX_LINK_WAIT_S  # A relayed edge would add a hop to every token.
+            if source is None and self._compute_pacing_share(model):
+                previous_members = ()  # They keep no cache, and would have to recompute all of their streams at once.
+        if is_failover:
+            deadline_s += FAILOVER_ROUTE_TIMEOUT_S
+        elif deadline_s > self._route_timed_out_at_s.get(manifest_id, -math.inf) + ROUTE_TIMEOUT_MEMORY_S:
+            deadline_s += max(NEW_REQUEST_ROUTE_TIMEOUT_S, self.admission.compute_route_slack_s(request))
+        prompt_token_count = len(request.prompt_token_ids) + len(generated_ids)
+        job_sizes = model.layout.list_job_sizes(request.max_position_count, prompt_token_count)
+        can_be_overtaken = False
+
+        def start_if_routed() -> Attempt | None:
+            nonlocal can_be_overtaken
+            self._node.trust.require(model.manifest)
+            can_reuse = not generated_ids and failure_count <= _MAX_PREFIX_MISS_COUNT
+            prefix = self.prefixes.find_prefix(model, request) if can_reuse else None
+            try:
+                route = self._select_route(
+                    model, request, prefix.members if prefix else previous_members, failure_count, job_sizes
+                )
+            except UnavailableError as error:
+                if isinstance(error, OverloadedError):
+                    self.auditor.expedite_checks(manifest_id)
+                if not (is_failover or self._router.is_servable(manifest_id, model.layout.block_count)):
+                    raise
+                needs_larger_member = not self._router.has_unavailable_block(manifest_id, model.layout.block_count)
+                now_s = get_monotonic_s()
+                awaits_window = (
+                    isinstance(error, OverloadedError) and not is_aborted() and self._can_await_checks(model)
+                )
+                can_be_overtaken = needs_larger_member or awaits_window  # Later waiters must postpone theirs too.
+                if awaits_window and now_s < window_deadline_s:
+                    if not generated_ids:
+                        self.admission.postpone_deadlines(request)
+                elif now_s >= deadline_s:
+                    if not needs_larger_member:
+                        self._route_timed_out_at_s[manifest_id] = now_s
+                    raise
+                return None
+            if get_monotonic_s() + RETRY_INTERVAL_S < min(link_deadline_s, route.linked_by_s):
+                return None
+            if prefix and prefix.members != route.members:
+                prefix = None
+            if not (source and self.resumption.can_resume(source, route.members)):
+                return self._start_attempt(model, request, generated_ids, route, prefix, handle_token, select_token)
+            digests = tuple(source.get_committed().edge_digests)
+            prefix = Prefix(source.ticket.ticket_id, source.committed_count, route.members, digests)
+            attempt = self._start_attempt(model, request, generated_ids, route, prefix, handle_token, select_token)
+            self.resumption.start_resumed(source, attempt)
+            return attempt
+
+        return await self._route_queues[manifest_id, is_failover].start_in_order(
+            start_if_routed, lambda: can_be_overtaken
+        )
+
+    def close_attempt(self, attempt: Attempt, request: GenerationRequest, generated_ids: list[int]) -> None:
+        ticket = attempt.ticket
+        if not attempt.committed_count:
+            attempt.remove_waiting_prompt()
+            self.prefixes.forget_prefix(ticket.prefix_ticket_id)
+        # A later turn would make a resumed job's member answer for the outputs that it inherited.
+        elif ticket.is_retained and not ticket.is_resumed and attempt.ended.done() and attempt.ended.result() is None:
+            token_ids = request.prompt_token_ids + generated_ids
+            self.prefixes.announce_prefix(request, ticket, token_ids[: attempt.committed_count])
+        del self.attempts[ticket.ticket_id]
+        for member in attempt.members:
+            member.context_token_count -= ticket.prompt_token_count
+        self._attempt_counts[ticket.manifest_id] -= 1
+        if not self._attempt_counts[ticket.manifest_id]:
+            del self._attempt_counts[ticket.manifest_id]
+        if attempt.committed_count < ticket.max_token_count or ticket.max_rejected_count:
+            for member in attempt.members:
+                member.send(EndJob(ticket.ticket_id))
+        if attempt.rejected_job:
+            self.auditor.check_rejected_job(*attempt.rejected_job)
+        self.auditor.end_attempt(ticket.ticket_id)
+        if not attempt.committed_count:
+            self.auditor.discard_attempt(ticket.ticket_id)
+
+    def _can_await_checks(self, model: Model) -> bool:
+        """Return whether a full audit window is caused by neither this gateway's load nor an outage of replicas."""
+        if not self.admission.is_idle:
+            return False
+        unresponsive_ids, manifest_id = self.auditor.replica_prober.unresponsive_ids, model.manifest.manifest_id
+        return not unresponsive_ids or not any(
+            unresponsive_ids.issuperset(list_holders(self._node.registry, manifest_id, index))
+            for index in range(model.layout.block_count)
+        )
+
+    def _select_route(
+        self,
+        model: Model,
+        request: GenerationRequest,
+        previous_members: Sequence[MemberState],
+        failure_count: int,
+        job_sizes: list[JobSize],
+    ) -> Route:
+        # Repeated failures may come from a member that answers pings, so no previous member is then kept.
+        should_reroute = failure_count >= _MAX_FAILURE_COUNT_PER_ROUTE
+        return self._router.select_route(
+            model.manifest.manifest_id,
+            model.layout,
+            () if should_reroute else previous_members,
+            request.is_fully_verified or self._node.config.relay_all_edges,
+            None if should_reroute else self._select_turn_duration_s(model),
+            has_decode_steps=request.max_tokens > 1,
+            job_sizes=job_sizes,
+            is_retry=failure_count > 0,
+        )
+
+    def _start_attempt(
+        self,
+        model: Model,
+        request: GenerationRequest,
+        generated_ids: list[int],
+        route: Route,
+        prefix: Prefix | None,
+        handle_token: Callable[[Attempt, int], bool],
+        select_token: SelectToken | None,
+    ) -> Attempt:
+        ticket_id = self.auditor.open_attempt(route.members)
+        token_ids = request.prompt_token_ids + generated_ids
+        for member in route.members:
+            member.start_job()
+            member.context_token_count += len(token_ids)
+        manifest_id = model.manifest.manifest_id
+        self._attempt_counts[manifest_id] += 1
+        member_job_count = max([member.lag.running_count for member in route.members])
+        reservation, batch_interval_s = (
+            self.admission.get_reservation(request),
+            self._compute_batch_interval_s(model, request),
+        )
+        max_rejected_count = 0
+        # Drafts spend idle time, which a paced chain does not have, and spool space, which other failovers may need.
+        if not (batch_interval_s or generated_ids):
+            max_rejected_count = self.speculation.compute_max_rejected_count(
+                request, model.layout, len(generated_ids), len(self.attempts), member_job_count
+            )
+        for index, member in enumerate(route.members if max_rejected_count else ()):
+            row_count = model.layout.count_spare_rows(
+                index, request.max_position_count, len(token_ids), member.max_job_size
+            )
+            max_rejected_count = min(max_rejected_count, row_count // 2)  # Other jobs keep half.
+        ticket = Ticket(
+            ticket_id,
+            manifest_id,
+            len(token_ids),
+            request.max_position_count,
+            request.sampling,
+            [member.member_id for member in route.members],
+            [member.last_sequence for member in route.members],
+            route.relayed_edges,
+            batch_interval_s,
+            max_rejected_count,
+            is_retained=self.prefixes.is_worth_retaining(model, request.max_position_count),
+            cached_token_count=prefix.token_count if prefix else 0,
+            prefix_ticket_id=prefix.ticket_id if prefix else b"",
+            prefix_digests=prefix.digests if prefix else (),
+            first_token_timeout_s=reservation.schedule.compute_timeout_s(
+                reservation, len(generated_ids), get_monotonic_s()
+            ),
+            max_decode_wait_s=max(batch_interval_s, reservation.schedule.base_latency_s) / model.layout.block_count,
+        )
+        arguments = model, ticket, route.members, self._outbox, handle_token
+        if ticket.max_rejected_count:
+            attempt: Attempt = SpeculativeAttempt(*arguments, self.speculation.create_drafter(request, token_ids))
+        elif select_token:
+            attempt = SelectingAttempt(*arguments, select_token)
+        else:
+            attempt = Attempt(*arguments)
+        self.attempts[ticket_id] = attempt
+        attempt.start(self._node.node_id, token_ids, self._spool)
+        return attempt
+
+    def _compute_batch_interval_s(self, model: Model, request: GenerationRequest) -> float:
+        if request.max_tokens > MAX_SHORT_OUTPUT_TOKEN_COUNT:
+            max_interval_s = MAX_STREAM_BATCH_INTERVAL_S
+        else:
+            max_interval_s = MAX_OVERLOAD_BATCH_INTERVAL_S if self.admission.is_saturated else MAX_BATCH_INTERVAL_S
+        return max_interval_s * self._compute_pacing_share(model)
+
+    def _compute_pacing_share(self, model: Model) -> float:
+        """Return 0 if the model's chains run each step at once, and up to 1 if they wait as long as they may."""
+        if max(model.layout.parameter_counts) > MAX_PACED_PARAMETER_COUNT:
+            return 0.0
+        excess_count = len(self._attempt_counts) - _UNPACED_MODEL_COUNT
+        return min(1.0, max(0, excess_count) / (_FULLY_PACED_MODEL_COUNT - _UNPACED_MODEL_COUNT))
+
+    def _select_turn_duration_s(self, model: Model) -> float | None:
+        if not self.attempts:
+            return None
+        return PACED_TURN_DURATION_S if self._compute_pacing_share(model) else TURN_DURATION_S
+
+    def _handle_steps(self, connection: Connection, message: Steps) -> bool:
+        is_expected = False
+        self._outbox.begin_batch()
+        try:
+            for step in message.steps:
+                if attempt := self.attempts.get(step.ticket_id):
+                    is_expected |= attempt.handle_step(connection.peer_id, message.edge_index, step)
+        finally:
+            self._outbox.flush()
+        return is_expected
+
+    def _handle_failure(self, connection: Connection, failure: JobFailed) -> bool:
+        attempt = self.attempts.get(failure.ticket_id)
+        return attempt is not None and attempt.handle_failure(connection.peer_id, failure)
+
+    def _fail_member_attempts(self, member: MemberState) -> None:
+        if member.lag.running_count:
+            for attempt in self.attempts.values():
+                if member in attempt.members:
+                    attempt.end(UnavailableError(f"member_id={member.member_id} disconnected or was convicted"))
+        if member.is_convicted:
+            for attempt in self.attempts.values():
+                if self.resumption.has_convicted_predecessor(attempt):
+                    attempt.end(UnavailableError("the attempt inherited the outputs of a convicted member"))
+
+    def _fail_untrusted_attempts(self) -> None:
+        for attempt in self.attempts.values():
+            try:
+                self._node.trust.require(attempt.model.manifest)
+            except ShardexError as error:
+                attempt.end(error)

@@ -1,0 +1,427 @@
+"""Runs a request as a sequence of attempts, each of which continues from the tokens of those before it."""
+
+import asyncio
+import contextlib
+import functools
+import itertools
+import logging
+from collections.abc import Awaitable, Callable, Sequence
+
+from shardex.clock import get_monotonic_s
+from shardex.errors import (
+    ConvictedOutputError,
+    InsufficientCreditError,
+    OverloadedError,
+    ShardexError,
+    UnavailableError,
+    VerificationError,
+)
+from shardex.gateway.request import GenerationRequest, OutputSink
+from shardex.gateway.scheduler.committed import Model
+from shardex.gateway.scheduler.routing.directory import MemberState
+from shardex.gateway.scheduler.running.attempt import Attempt
+from shardex.gateway.scheduler.running.billing import Billing
+from shardex.gateway.scheduler.running.chains import Chains
+from shardex.gateway.scheduler.running.policy import (
+    FAILOVER_RECORD_DELAY_S,
+    INTERIM_RECORD_INTERVAL_S,
+    MIN_INTERIM_RECORD_INTERVAL_S,
+    RequestPolicy,
+    RequestState,
+    compute_stream_record_interval_s,
+)
+from shardex.ledger.records import RequestRecord
+from shardex.model.job_layout import BlockLayout
+from shardex.model.selection import SelectedToken, Selection
+from shardex.tasks import start_task
+
+logger = logging.getLogger(__name__)
+
+FULL_VERIFICATION_TIMEOUT_S = 120.0
+# Each mismatch costs an attempt. If they are more frequent, as with tied experts, the replicas add tokens alone.
+FREE_MISMATCH_COUNT = 4
+MIN_TOKENS_PER_MISMATCH = 16
+# A first token proves that all members have reserved their jobs. Asking them costs one call each, so it is done at once
+# only for a prompt of this many multiplications, and for others once the token is this late.
+MIN_EARLY_RESERVATION_COST = 5e9
+RESERVATION_DELAY_S = 1.5
+FULL_MEMBER_RETRY_INTERVAL_S = 0.5  # It doubles with each failure, to a total of about a minute.
+RECOMPUTATION_WAIT_SHARE = 0.75  # Of the time by which a stream is ahead of its deadlines.
+MAX_RECOMPUTATION_WAIT_S = 30.0
+STALLED_COMMIT_DURATION_S = 2.0  # A conviction during a shorter commit counts as one after the response.
+FUNDING_POLL_INTERVAL_S = 1.0  # Most accounts fund a record sooner after a fence, and a pause costs a failover.
+
+
+class Generation:
+    def __init__(self, request: GenerationRequest, model: Model, chains: Chains, sink: OutputSink) -> None:
+        self.request = request
+        self.token_ids: list[int] = []
+        self._confirmed_count = 0  # The leading tokens that are the replicas' own, after a mismatch.
+        self._mismatch_count = 0
+        # Added to the replicas' share. It doubles with each use, because each attempt generates all remaining tokens.
+        self._extra_count = 0
+        self._adding_duration_s = 0.0  # The replays that add tokens share one timeout.
+        # The route of each attempt with unverified tokens in `token_ids`, by the index of its first one.
+        self._routes: dict[int, Sequence[MemberState]] = {}
+        self._model = model
+        self._chains = chains
+        self._sink = sink
+        self._attempt: Attempt | None = None
+        self._policy: RequestPolicy[Attempt] = RequestPolicy(sink.is_buffered, request.is_fully_verified)
+        self._wait_timeout: asyncio.Timeout | None = None  # While it waits for the replicas, memory or the client.
+        self._withdraw_record: Callable[[ShardexError], None] | None = None  # While a buffered output is charged.
+        self._is_started = False  # The client may have received status 200.
+        self._reservation_due_at_s = get_monotonic_s() + RESERVATION_DELAY_S
+        self._record_timer: asyncio.TimerHandle | None = None
+        self._record_task: asyncio.Task[None] | None = None
+        self._unfunded_task: asyncio.Task[None] | None = None  # The record that the next attempt must wait for.
+        self._on_token: Callable[[], None] | None = None  # Schedules a stream's next record.
+
+    def abort(self, error: ShardexError) -> None:
+        self._policy.abort(error)
+        self._sink.abort(error)
+        if self._withdraw_record:
+            self._withdraw_record(error)
+        if self._attempt:
+            self._attempt.end(error)
+        if self._wait_timeout and not self._wait_timeout.expired():
+            self._wait_timeout.reschedule(0)
+
+    async def run(self, billing: Billing, release_capacity: Callable[[], Awaitable[None]]) -> RequestRecord:
+        """Return or raise once the committed jobs are durable. Call `release_capacity` before waiting for a client."""
+        sink = self._sink
+        self._schedule_record(billing, INTERIM_RECORD_INTERVAL_S)
+        if not sink.is_buffered:
+            self._on_token = functools.partial(self._schedule_stream_record, billing, MIN_INTERIM_RECORD_INTERVAL_S)
+        try:
+            try:
+                await self._run_attempts(billing)
+                # A member may be convicted while a tool call is validated.
+                while not await sink.end_output(lambda: self._find_convicted_index() is not None):
+                    self._policy.reject_output(self._discard_convicted_tokens())
+                    await self._run_attempts(billing)
+            except ShardexError:
+                if not sink.is_buffered:
+                    await self._wait_for_sink(billing, release_capacity)
+                raise
+            await self._wait_for_sink(billing, release_capacity)
+        except BaseException:
+            await self._wait_for_sent_count(billing, release_capacity)
+            await self._stop_interim_records()
+            sink.report_failure(None)
+            sink.report_failure(await billing.commit_record(sink.sent_count, is_interim=False))
+            raise
+        await self._wait_for_sent_count(billing, release_capacity)
+        await self._stop_interim_records()
+        if not sink.is_buffered:
+            return await billing.commit_record(sink.sent_count, is_interim=False)
+        stalled_at_s = get_monotonic_s() + STALLED_COMMIT_DURATION_S
+        record = await self._charge_buffered_output(billing)
+        if get_monotonic_s() >= stalled_at_s and self._find_convicted_index() is not None:
+            raise ConvictedOutputError("a member was convicted while its output waited for the ledger")
+        return record
+
+    async def _wait_for_sink(self, billing: Billing, release_capacity: Callable[[], Awaitable[None]]) -> None:
+        is_ready = self._sink.is_ready
+        if is_ready is None or is_ready.is_set() or self._policy.abort_error or not self.token_ids:
+            return
+        self._schedule_record(billing, FAILOVER_RECORD_DELAY_S)  # The checks do not wait for the client.
+        try:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(None) as self._wait_timeout:
+                    await release_capacity()
+                    await is_ready.wait()
+        finally:
+            self._wait_timeout = None
+
+    async def _wait_for_sent_count(self, billing: Billing, release_capacity: Callable[[], Awaitable[None]]) -> None:
+        if self.token_ids and (is_counted := self._sink.watch_sent_count()):
+            self._schedule_record(billing, FAILOVER_RECORD_DELAY_S)
+            await release_capacity()
+            await asyncio.shield(is_counted)
+
+    async def _stop_interim_records(self) -> None:
+        assert self._record_timer
+        self._record_timer.cancel()
+        self._attempt = self._record_timer = self._on_token = None
+        if self._record_task:
+            await self._record_task
+
+    async def _charge_buffered_output(self, billing: Billing) -> RequestRecord:
+        """An abort before the record is sent to the store replaces it with one that charges nothing."""
+        if self._find_convicted_index() is not None:
+            self._policy.abort(UnavailableError("a member was convicted while its output waited for other choices"))
+        if not self._policy.abort_error:
+            self._withdraw_record = billing.withdraw_record
+            try:
+                return await billing.commit_record(len(self.token_ids), is_interim=False, is_sent=self._sink.is_sent)
+            except InsufficientCreditError as error:
+                self._policy.abort(error)
+            except ShardexError as error:
+                if error is not self._policy.abort_error:
+                    raise
+            finally:
+                self._withdraw_record = None
+        assert self._policy.abort_error
+        await billing.commit_record(0, is_interim=False)
+        raise self._policy.abort_error
+
+    async def _run_attempts(self, billing: Billing) -> None:
+        policy = self._policy
+        while policy.state is RequestState.READY:
+            if policy.error:
+                logger.debug("request_id=%s fails over: %s", self.request.request_id, policy.error)
+                self._chains.failover_count += 1
+                if not policy.failure_count:
+                    self._schedule_record(billing, FAILOVER_RECORD_DELAY_S)
+            try:
+                await self._wait_for_recomputation()
+                if policy.state is RequestState.READY:
+                    await self._run_attempt(billing)
+            finally:
+                self._chains.recomputations.release_slot(self.request.request_id)
+            if self._is_started and policy.state is RequestState.READY and isinstance(policy.error, OverloadedError):
+                await self._wait_for_capacity()
+            if self._unfunded_task and policy.state is RequestState.READY:
+                await self._wait_for_record(self._unfunded_task)
+        if policy.error:
+            raise policy.error
+
+    async def _wait_for_recomputation(self) -> None:
+        """Let a paced stream that must compute all of its positions again wait for others, as long as it is on time."""
+        if not (self.token_ids and self._attempt and self._attempt.ticket.batch_interval_s) or self._policy.source:
+            return
+        reservation = self._chains.admission.get_reservation(self.request)
+        spare_s = reservation.schedule.compute_spare_s(reservation, len(self.token_ids), get_monotonic_s())
+        timeout_s = min(MAX_RECOMPUTATION_WAIT_S, RECOMPUTATION_WAIT_SHARE * spare_s)
+        try:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(timeout_s) as self._wait_timeout:
+                    await self._chains.recomputations.acquire_slot(self.request.request_id)
+        finally:
+            self._wait_timeout = None
+
+    async def _wait_for_capacity(self) -> None:
+        """A started request can no longer be refused, so it waits for the jobs of a full replacement to end."""
+        delay_s = FULL_MEMBER_RETRY_INTERVAL_S * (2 ** (self._policy.failure_count - 1) - 1)
+        with self._chains.admission.get_schedule(self._model).suspend_admission(), contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(delay_s) as self._wait_timeout:
+                await asyncio.Event().wait()
+
+    async def _wait_for_record(self, task: asyncio.Task[None]) -> None:
+        try:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(None) as self._wait_timeout:
+                    await asyncio.shield(task)
+        finally:
+            self._wait_timeout = self._unfunded_task = None
+
+    async def _run_attempt(self, billing: Billing) -> None:
+        policy = self._policy
+        policy.start_attempt()
+        first_index = len(self.token_ids)
+        previous_members = self._chains.resumption.get_preferred_members(self._attempt) if self._attempt else []
+        self._attempt = attempt = await self._chains.start_attempt(
+            self._model,
+            self.request,
+            self.token_ids,
+            previous_members,
+            policy.failure_count,
+            self._handle_token,
+            policy.source,
+            self._select_token if self.request.selector else None,
+            lambda: policy.abort_error is not None,
+        )
+        self._chains.admission.record_route(self.request, attempt.members)
+        reservation_timer = self._schedule_reservation(attempt)
+        if policy.abort_error:
+            attempt.end(policy.abort_error)
+        try:
+            error = await attempt.ended
+        finally:
+            reservation_timer.cancel()
+            if attempt.committed_count:
+                billing.update_attempt(attempt.get_committed(), False, policy.needs_replay)
+            self._chains.close_attempt(attempt, self.request, self.token_ids)
+        if not self.request.is_fully_verified and len(self.token_ids) > first_index:
+            self._routes[first_index] = [*attempt.members, *self._chains.resumption.get_predecessors(attempt)]
+        if self._find_convicted_index() is not None:
+            conviction_error = self._discard_convicted_tokens()
+            error = error or conviction_error
+        policy.end_attempt(error, attempt.committed_count > 0, attempt if self._is_resumable(attempt) else None)
+        if policy.state is RequestState.REPLAYING:
+            policy.end_replay(await self._verify_tokens(attempt))
+
+    def _find_convicted_index(self) -> int | None:
+        """Return the index of the first unreleased token that a convicted member has computed."""
+        for start, stop in itertools.pairwise([*self._routes, len(self.token_ids)]):
+            if any(member.is_convicted for member in self._routes[start]) and self._sink.released_count < stop:
+                return max(start, self._sink.released_count)
+        return None
+
+    def _discard_convicted_tokens(self) -> UnavailableError:
+        """Return the reason for the next attempt. Raise a ShardexError if the client has a part of those tokens."""
+        first_index = self._find_convicted_index()
+        assert first_index is not None
+        if not self._sink.can_discard_tokens():
+            raise self._policy.abort_error or UnavailableError("a member was convicted before its tool call was sent")
+        self._routes = {index: route for index, route in self._routes.items() if index < first_index}
+        self.token_ids, self._policy.source = self.token_ids[:first_index], None
+        self._sink.discard_tokens(first_index)
+        return UnavailableError("a member was convicted before its output was sent")
+
+    def _schedule_reservation(self, attempt: Attempt) -> asyncio.TimerHandle:
+        is_early = self._chains.admission.get_reservation(self.request).prompt_cost >= MIN_EARLY_RESERVATION_COST
+        delay_s = 0 if is_early else self._reservation_due_at_s - get_monotonic_s()
+        return asyncio.get_running_loop().call_later(delay_s, lambda: start_task(self._reserve_jobs(attempt)))
+
+    async def _reserve_jobs(self, attempt: Attempt) -> None:
+        if not self._is_started and await attempt.reserve_jobs():
+            self._report_start()
+
+    def _report_start(self) -> None:
+        if not self._is_started and self.request.on_started:
+            self.request.on_started()
+        self._is_started = True
+
+    def _is_resumable(self, attempt: Attempt) -> bool:
+        is_current = 0 < attempt.committed_count == len(self.request.prompt_token_ids) + len(self.token_ids) - 1
+        return is_current and attempt.ticket.is_retained
+
+    def _handle_token(self, attempt: Attempt, token_id: int) -> bool:
+        self._chains.trust.require(self.request.manifest)
+        if not self.request.selector:
+            self._record_latency(attempt, get_monotonic_s() - attempt.issued_at_s)
+        self._report_start()
+        self.token_ids.append(token_id)
+        if self._on_token:
+            self._on_token()
+        if attempt.ticket.is_retained and not self.request.is_fully_verified:
+            self._chains.resumption.start_due_handover(attempt)
+        return self._sink.add_token(token_id)
+
+    def _record_latency(self, attempt: Attempt, latency_s: float) -> None:
+        interval_s = attempt.ticket.batch_interval_s
+        self._chains.admission.record_token(self.request, attempt.is_first_token, latency_s, interval_s)
+        if attempt.is_first_token:
+            self._chains.recomputations.release_slot(self.request.request_id)
+
+    async def _select_token(self, attempt: Attempt, row: bytes, latency_s: float) -> int:
+        self._record_latency(attempt, latency_s)  # Admission must not count the wait for a replica or a mask.
+        selector = self.request.selector
+        assert selector
+        layout = BlockLayout(self.request.manifest.content, self._model.layout.block_count - 1)
+        (state,), plain_token_id = layout.read_output_states(row), layout.view_output_tokens(row).item()
+        try:
+            return await selector.select_token(self._call_replica, state, plain_token_id, self.token_ids)
+        except ShardexError as error:
+            self.abort(error)  # Other members would not help.
+            raise
+
+    async def _call_replica(self, states: bytes, selections: list[Selection]) -> list[SelectedToken]:
+        return await self._chains.auditor.judges.select_tokens(self._model, states, selections)
+
+    async def _replay_tokens(self, token_ids: list[int]) -> list[int]:
+        """Return the confirmed tokens, then the replicas' own for `token_ids`, at least to the first mismatch."""
+        request, judges = self.request, self._chains.auditor.judges
+        prompt_ids, selector = request.prompt_token_ids, request.selector
+        expected_ids = token_ids[: self._confirmed_count]
+        if selector is None:
+            replayed_ids = await judges.replay_tokens(self._model, prompt_ids, token_ids, request.sampling)
+            return expected_ids + replayed_ids[len(expected_ids) :]
+        scored_count = len(prompt_ids) - 1 if selector.scores_prompt and not expected_ids else 0
+        states, plain_ids = await judges.replay_states(
+            self._model, prompt_ids + token_ids[:-1], len(prompt_ids) - scored_count, request.sampling
+        )
+        await selector.score_prompt(self._call_replica, states[:scored_count])
+        for row, token_id in enumerate(token_ids[len(expected_ids) :], scored_count + len(expected_ids)):
+            expected_id = await selector.select_token(self._call_replica, states[row], plain_ids[row], expected_ids)
+            expected_ids.append(expected_id)
+            if expected_id != token_id:
+                break
+        return expected_ids
+
+    async def _wait_for_replay(self, token_ids: list[int], waited_s: float = 0.0) -> list[int]:
+        try:
+            async with asyncio.timeout(FULL_VERIFICATION_TIMEOUT_S - waited_s) as self._wait_timeout:
+                expected_ids = await self._replay_tokens(token_ids)
+        except TimeoutError:
+            error = UnavailableError(f"the replicas gave no verdict in {FULL_VERIFICATION_TIMEOUT_S:g} s")
+            raise self._policy.abort_error or error from None
+        finally:
+            self._wait_timeout = None
+        if self._policy.abort_error:
+            raise self._policy.abort_error
+        return expected_ids
+
+    async def _verify_tokens(self, attempt: Attempt) -> VerificationError | None:
+        """End the output at the replicas' first differing token, if any. Return an error if it must then continue."""
+        expected_ids = await self._wait_for_replay(self.token_ids)
+        if expected_ids == self.token_ids:
+            return None
+        index = next(index for index, token_id in enumerate(expected_ids) if token_id != self.token_ids[index])
+        self.token_ids, self._confirmed_count = expected_ids[: index + 1], index + 1
+        self._sink.discard_tokens()
+        is_continued = all(map(self._sink.add_token, self.token_ids))
+        self._mismatch_count += 1
+        min_count = MIN_TOKENS_PER_MISMATCH * (self._mismatch_count - FREE_MISMATCH_COUNT)
+        if self._confirmed_count < min_count + self._extra_count:
+            self._extra_count = 2 * self._extra_count + 1
+        min_count += self._extra_count
+        while is_continued and self._confirmed_count < min(min_count, self.request.max_tokens):
+            started_at_s, token_ids = get_monotonic_s(), [*self.token_ids, 0]  # The last token is not an input.
+            self.token_ids = await self._wait_for_replay(token_ids, self._adding_duration_s)
+            self._adding_duration_s += get_monotonic_s() - started_at_s
+            self._confirmed_count += 1
+            is_continued = self._sink.add_token(self.token_ids[-1])
+        if not is_continued or len(self.token_ids) == self.request.max_tokens:
+            return None
+        for member in attempt.members:  # Any of them may have caused it.
+            member.back_off()
+        return VerificationError(f"the token at index={index} differs from the replicas' replay")
+
+    def _schedule_record(self, billing: Billing, delay_s: float) -> None:
+        """Start an interim record after `delay_s`, unless one is due sooner."""
+        loop = asyncio.get_running_loop()
+        if self._record_timer:
+            if self._record_timer.when() <= loop.time() + delay_s:
+                return
+            self._record_timer.cancel()
+        self._record_timer = loop.call_later(delay_s, self._start_record, billing)
+
+    def _schedule_stream_record(self, billing: Billing, delay_s: float) -> None:
+        self._on_token = None
+        self._schedule_record(billing, delay_s)
+
+    def _start_record(self, billing: Billing) -> None:
+        self._record_timer = None
+        if self._record_task and not self._record_task.done():  # Its record lacks what has happened since it started.
+            self._schedule_record(billing, MIN_INTERIM_RECORD_INTERVAL_S)
+            return
+        self._schedule_record(billing, INTERIM_RECORD_INTERVAL_S)
+        if self.token_ids and not self._sink.is_buffered:
+            interval_s = compute_stream_record_interval_s(self._chains.admission.running_count)
+            self._on_token = functools.partial(self._schedule_stream_record, billing, interval_s)
+        if (attempt := self._attempt) and attempt.committed_count and not attempt.ended.done():
+            billing.update_attempt(attempt.get_committed(), True, self.request.is_fully_verified)
+        self._record_task = start_task(self._commit_interim_record(billing, self._sink.sent_count))
+
+    async def _commit_interim_record(self, billing: Billing, delivered_count: int) -> None:
+        watcher = start_task(self._pause_unfunded_stream(billing))
+        try:
+            record = await billing.commit_record(delivered_count, is_interim=True)
+        except ShardexError as error:
+            self.abort(error)  # Further work could not be paid.
+            return
+        finally:
+            watcher.cancel()
+        if record.subsidized_job_count or record.loan_credit:
+            self.abort(InsufficientCreditError(f"account_id={record.account_id} has spent this request's reservation"))
+
+    async def _pause_unfunded_stream(self, billing: Billing) -> None:
+        """End the attempt, because the treasury may have to lend the credit for whatever it adds."""
+        while not self._sink.is_buffered:
+            await asyncio.sleep(FUNDING_POLL_INTERVAL_S)
+            if self._attempt and billing.is_awaiting_credit():
+                self._unfunded_task = self._record_task
+                self._attempt.end(UnavailableError("a fence has taken the request's reservation"))

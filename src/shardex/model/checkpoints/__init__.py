@@ -1,0 +1,1 @@
+"""Reads a publisher's model directory, and packs it into a manifest."""

@@ -1,0 +1,37 @@
+"""Locating a model that is given as a directory or as a name on the Hugging Face Hub."""
+
+import glob
+from pathlib import Path
+
+from huggingface_hub import snapshot_download
+from huggingface_hub.errors import HFValidationError
+
+from shardex.errors import NotFoundError
+from shardex.model.checkpoints.checkpoint import INDEX_FILE_NAME, WEIGHTS_FILE_NAME, read_index
+from shardex.model.checkpoints.huggingface_config import read_config
+from shardex.model.checkpoints.packing import ADAPTER_FILE_NAME, METADATA_FILE_PATTERNS
+
+
+def resolve_model_directory(hub_name_or_path: str, is_offline: bool = False) -> Path:
+    """Return the directory itself, or download the model into the Hub cache. Blocks."""
+    path = Path(hub_name_or_path).expanduser()
+    if path.is_dir():
+        return path.resolve()
+    if path.exists():
+        raise NotFoundError(f"model={hub_name_or_path!r} is a file; expected the directory that holds config.json")
+    # An unsupported model is refused before its weights are downloaded.
+    patterns = [*METADATA_FILE_PATTERNS, ADAPTER_FILE_NAME, INDEX_FILE_NAME]
+    read_config(_download_files(hub_name_or_path, patterns, is_offline))
+    directory = _download_files(hub_name_or_path, [*patterns, WEIGHTS_FILE_NAME], is_offline)
+    if (directory / WEIGHTS_FILE_NAME).exists() or not (directory / INDEX_FILE_NAME).exists():
+        return directory  # Like transformers, prefer the single file to an index, which may be stale.
+    return _download_files(hub_name_or_path, [*patterns, *map(glob.escape, read_index(directory))], is_offline)
+
+
+def _download_files(hub_name: str, patterns: list[str], is_offline: bool) -> Path:
+    try:
+        return Path(snapshot_download(hub_name, allow_patterns=patterns, local_files_only=is_offline))
+    except HFValidationError:
+        raise NotFoundError(f"model={hub_name!r} is neither a directory nor a valid Hub name") from None
+    except OSError as error:
+        raise NotFoundError(f"model={hub_name!r} is not a directory, and the Hub lookup failed: {error}") from None

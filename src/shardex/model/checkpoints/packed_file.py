@@ -1,0 +1,95 @@
+"""A file of a manifest, read from the model directory on demand so that publishing needs no second copy."""
+
+import bisect
+import itertools
+from collections.abc import Iterator, Sequence
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+
+from shardex.errors import InvalidInputError
+from shardex.model.checkpoints.safetensors_format import ITEM_SIZES_BYTES, VALUE_DTYPES, are_values_finite
+from shardex.model.kernels.program import GROUP_SIZE
+from shardex.model.quantization import quantize_values
+
+
+class Extent(NamedTuple):
+    """A byte range of a source file. `tensor_name` and `dtype` are empty unless it holds a tensor."""
+
+    path: Path
+    offset: int
+    size_bytes: int
+    tensor_name: str = ""
+    dtype: str = ""
+    group_dtype: np.dtype[np.void] | None = None  # If set, the tensor is quantized as it is read.
+
+    @property
+    def packed_size_bytes(self) -> int:
+        if self.group_dtype is None:
+            return self.size_bytes
+        return self.size_bytes // (GROUP_SIZE * ITEM_SIZES_BYTES[self.dtype]) * self.group_dtype.itemsize
+
+    def read_into(self, view: memoryview, offset: int) -> None:
+        """Fill `view` with the packed bytes at `offset`."""
+        if self.group_dtype is None:
+            self._read_source(view, offset)
+            return
+        first_group, remainder = divmod(offset, self.group_dtype.itemsize)
+        group_count = -(-(remainder + len(view)) // self.group_dtype.itemsize)
+        values = np.empty((group_count, GROUP_SIZE), VALUE_DTYPES[self.dtype])
+        self._read_source(values.reshape(-1).view(np.uint8).data, first_group * values.strides[0])
+        groups = quantize_values(values.reshape(1, -1), self.group_dtype)  # gguf loops in Python over every 16 rows.
+        if not np.isfinite(groups["scale"]).all():
+            raise InvalidInputError(
+                f"{self.path}: tensor {self.tensor_name} holds a NaN or a value too large to quantize"
+            )
+        view[:] = groups.tobytes()[remainder : remainder + len(view)]
+
+    def _read_source(self, view: memoryview, offset: int) -> None:
+        try:
+            with self.path.open("rb") as file:  # Buffered: one system call reads less than 2 GiB.
+                file.seek(self.offset + offset)
+                read_size_bytes = file.readinto(view)
+        except OSError as error:
+            raise InvalidInputError(f"{self.path}: {error.strerror}") from None
+        if read_size_bytes != len(view):
+            raise InvalidInputError(f"{self.path} was truncated while it was being published")
+
+
+class PackedFile:
+    """`header`, followed by the bytes of `extents`. The methods block and are thread-safe."""
+
+    def __init__(self, header: bytes, extents: Sequence[Extent]) -> None:
+        self._header = header
+        self._extents = extents
+        self._offsets = list(
+            itertools.accumulate((extent.packed_size_bytes for extent in extents), initial=len(header))
+        )
+        self.size_bytes = self._offsets[-1]
+
+    def read(self, offset: int, size_bytes: int) -> bytes:
+        buffer = memoryview(bytearray(size_bytes))
+        self.read_into(buffer, offset)
+        return bytes(buffer)
+
+    def read_into(self, buffer: memoryview, offset: int) -> None:
+        """Fill `buffer` with the bytes at `offset`, which must all lie inside the file."""
+        header = self._header[offset : offset + len(buffer)]
+        buffer[: len(header)] = header
+        for extent, extent_offset, view in self._split_buffer(buffer, offset):
+            extent.read_into(view, extent_offset)
+
+    def check_values(self, buffer: memoryview, offset: int) -> None:
+        """Refuse an infinity or a NaN in `buffer`, which was read at `offset`, a multiple of 4."""
+        for extent, _, view in self._split_buffer(buffer, offset):
+            if extent.dtype and extent.group_dtype is None and not are_values_finite(view, extent.dtype):
+                raise InvalidInputError(f"{extent.path}: tensor {extent.tensor_name} holds an infinity or a NaN")
+
+    def _split_buffer(self, buffer: memoryview, offset: int) -> Iterator[tuple[Extent, int, memoryview]]:
+        """Yield each extent that `buffer` overlaps, the offset within that extent, and the overlapping view."""
+        first_index = max(bisect.bisect_right(self._offsets, offset) - 1, 0)
+        for index in range(first_index, bisect.bisect_left(self._offsets, offset + len(buffer))):
+            start = max(self._offsets[index], offset)
+            view = buffer[start - offset : self._offsets[index + 1] - offset]
+            yield self._extents[index], start - self._offsets[index], view

@@ -1,0 +1,1 @@
+"""Runs a block: its weights, layers, KV caches and output head."""

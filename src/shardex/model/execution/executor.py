@@ -1,0 +1,245 @@
+"""Translates a block's layers into kernel operations, and checks the bounds of every pass through them."""
+
+import itertools
+from collections.abc import Iterator, Sequence
+
+import numpy as np
+
+from shardex.errors import InvalidInputError
+from shardex.manifest.schema import Architecture, Experts
+from shardex.model.arrays import VALUE_DTYPE, Array
+from shardex.model.execution.kv_cache import KvCache
+from shardex.model.execution.matrix import Matrix
+from shardex.model.execution.page_pool import PagePool
+from shardex.model.execution.rope import get_rotation_table
+from shardex.model.execution.routing import extend_digests
+from shardex.model.execution.weights import LayerWeights
+from shardex.model.families import FAMILIES
+from shardex.model.job import VALUE_SIZE_BYTES
+from shardex.model.job_layout import BlockLayout
+from shardex.model.kernels import program
+from shardex.model.kernels.launch import Program
+from shardex.model.kernels.program import PAGE_LENGTH, Operation, pad_to_panels
+from shardex.model.layout import compute_kv_size_bytes
+
+MAX_PASS_ROW_COUNT = 256
+_OVERREAD_COUNT = 8  # The positions of a rotation table that one vector load may span.
+
+# Consecutive rows of a pass that continue one sequence: (cache, row_count, output_row_count).
+# Only the last `output_row_count` rows need an output from the block; the others only extend the cache.
+Segment = tuple[KvCache, int, int]
+
+
+def create_norm_operation(gains: Array, target: int) -> Operation:
+    return Operation(program.NORMALIZE, 0, target, len(gains), weights=gains.ctypes.data)
+
+
+def create_product_operation(matrix: Matrix, source: int, target: int, target_width: int) -> Operation:
+    factors = 0 if matrix.drift_factors is None else matrix.drift_factors.ctypes.data
+    sizes = matrix.input_size, matrix.output_size, VALUE_SIZE_BYTES * target_width
+    return Operation(program.MULTIPLY, source, target, *sizes, matrix.address, matrix.format_id, factors)
+
+
+def _create_adjacent_products(
+    matrices: Sequence[Matrix], source: int, target: int, biases: Sequence[Array] = ()
+) -> Iterator[Operation]:
+    """Yield products of the same rows, whose padded outputs form one row."""
+    widths = [pad_to_panels(matrix.output_size) for matrix in matrices]
+    for index, matrix in enumerate(matrices):
+        operation = create_product_operation(
+            matrix, source, target + VALUE_SIZE_BYTES * sum(widths[:index]), sum(widths)
+        )
+        yield operation._replace(is_independent=index > 0, biases=biases[index].ctypes.data if biases else 0)
+
+
+class Executor:
+    """Its input is int16 rows if the layout's is, and otherwise float32 states."""
+
+    def __init__(
+        self, architecture: Architecture, layout: BlockLayout, layers: Sequence[LayerWeights], thread_count: int
+    ) -> None:
+        self._architecture = architecture
+        self._layers = tuple(layers)  # The operations hold their addresses, and those of the next list.
+        self._expert_tables: list[Array] = []
+        is_decoded = layout.input_dtype == "int16"
+        self._row_size_bytes = layout.input_row_size_bytes if is_decoded else layout.input_state_size_bytes
+        self._rotations: tuple[int, tuple[int, ...], list[Array]] = (0, (), [])  # See `_extend_rotations`.
+        head_size, kv_head_count = architecture.head_size, architecture.kv_head_count
+        query_width, key_width = (
+            pad_to_panels(count * head_size) for count in (architecture.head_count, kv_head_count)
+        )
+        self._qkv_offsets = [VALUE_SIZE_BYTES * (query_width + index * key_width) for index in range(3)]
+        layer_page_size_bytes = compute_kv_size_bytes(architecture, 1, PAGE_LENGTH)
+        self.pool = PagePool(len(layers) * layer_page_size_bytes)
+
+        experts = architecture.experts or Experts(0, 0, False)
+        self._active_count = experts.active_count
+        state_width, mlp_width = pad_to_panels(architecture.hidden_size), pad_to_panels(architecture.intermediate_size)
+        # In values per row: the states; the input and the output of a product; the same for the slots of experts;
+        # each layer's choices of experts; and the routing table.
+        widths = (
+            state_width,
+            max(state_width, query_width, mlp_width),
+            max(
+                state_width,
+                self._row_size_bytes // VALUE_SIZE_BYTES,
+                query_width + 2 * key_width,
+                2 * mlp_width,
+                pad_to_panels(experts.count),
+            ),
+            experts.active_count * max(state_width, mlp_width),
+            experts.active_count * max(state_width, 2 * mlp_width),
+            2 * experts.active_count * len(layers),
+            4 * experts.active_count + experts.count,
+        )
+        self._inputs, self._outputs, self._slot_inputs, self._slot_outputs, self._choices, table, size_bytes = (
+            itertools.accumulate(VALUE_SIZE_BYTES * MAX_PASS_ROW_COUNT * width for width in widths)
+        )
+        self._batch_fields = (
+            *(architecture.head_count, kv_head_count, head_size, program.pad_value_size(head_size)),
+            architecture.rotary_size,
+            *self._qkv_offsets,
+            *(experts.count, experts.active_count, experts.is_normalized, table),
+        )
+        hidden_size, input_offset = architecture.hidden_size, self._outputs if is_decoded else 0
+        decoding = Operation(program.DECODE, input_offset, 0, hidden_size, source_stride=self._row_size_bytes)
+        operations = [decoding] if is_decoded else []
+        for index, layer in enumerate(layers):
+            page_offset, is_last = index * layer_page_size_bytes, index == len(layers) - 1
+            window = architecture.get_window(layer.layer_index)
+            operations += self._create_query_operations(layer)
+            operations.append(
+                Operation(program.APPEND, self._outputs, 0, page_offset=page_offset, has_local_rope=bool(window))
+            )
+            window_length = window.length if window else 0
+            output_operations = [
+                *([Operation(program.SELECT_OUTPUTS, 0, 0, architecture.hidden_size)] if is_last else []),
+                Operation(
+                    program.ATTEND, self._outputs, self._inputs, page_offset=page_offset, window_length=window_length
+                ),
+                *self._create_update_operations(layer.output, layer.output_gains[:1]),
+                create_norm_operation(layer.mlp_gains, self._inputs),
+                *(
+                    self._create_expert_operations(layer, layer.router, index)
+                    if layer.router
+                    else self._create_mlp_operations(layer)
+                ),
+            ]
+            operations += [operation._replace(is_output_only=is_last) for operation in output_operations]
+        self.encoded_offset = self._inputs if layout.output_dtype == "int16" else 0
+        if self.encoded_offset:
+            stride = layout.output_state_size_bytes
+            operations.append(
+                Operation(program.ENCODE, 0, self._inputs, hidden_size, output_stride=stride, is_output_only=True)
+            )
+        self._program = Program(
+            operations, self._layers, size_bytes, architecture.rms_norm_epsilon, thread_count, input_offset
+        )
+
+    def run_pass(self, states: bytes, segments: Sequence[Segment], input_digests: Array | None = None) -> memoryview:
+        """Extend the caches by `states`. A mixture of experts needs the routing digests of the input rows.
+
+        Until this thread's next pass, the result has the float32 output rows at offset 0, and their wire encoding at
+        `encoded_offset`.
+        """
+        fields: list[int] = []
+        total_row_count = total_output_count = max_key_count = 0
+        for cache, row_count, output_row_count in segments:
+            key_count = cache.token_count + row_count
+            if cache.pool is not self.pool or not 0 <= output_row_count <= row_count <= key_count <= cache.capacity:
+                raise InvalidInputError(
+                    f"row_count={row_count} and output_row_count={output_row_count} at position {cache.token_count} "
+                    f"do not fit capacity={cache.capacity}, or the cache belongs to another block"
+                )
+            fields += (cache.reserve_pages(key_count), key_count - row_count, row_count, output_row_count)
+            total_row_count += row_count
+            total_output_count += output_row_count
+            if key_count > max_key_count:
+                max_key_count = key_count
+        if total_row_count > MAX_PASS_ROW_COUNT or len(states) != total_row_count * self._row_size_bytes:
+            raise InvalidInputError(
+                f"{len(states)} bytes are not {total_row_count} of at most {MAX_PASS_ROW_COUNT} rows"
+            )
+        rotations = self._rotations  # This reference keeps the tables alive during the pass.
+        if max_key_count > rotations[0]:
+            rotations = self._rotations = self._extend_rotations(max_key_count)
+        output = self._program.run_pass(
+            states, total_row_count, total_output_count, rotations[1], fields, max_key_count
+        )
+        if input_digests is not None:
+            self._record_choices(output, segments, input_digests)
+        for cache, row_count, _ in segments:
+            cache.token_count += row_count
+        return output
+
+    def _extend_rotations(self, position_count: int) -> tuple[int, tuple[int, ...], list[Array]]:
+        """Return the number of covered positions, the header's fields from `rotations` on, and the tables."""
+        tables = [
+            get_rotation_table(self._architecture, VALUE_DTYPE, window).get_rotations(position_count + _OVERREAD_COUNT)
+            for window in (None, self._architecture.window)
+        ]
+        fields = (*(table.ctypes.data for table in tables), *self._batch_fields)
+        return min(map(len, tables)) - _OVERREAD_COUNT, fields, tables
+
+    def _record_choices(self, workspace: memoryview, segments: Sequence[Segment], input_digests: Array) -> None:
+        """Extend each cache's routing digests. The last layer has routed only the output rows."""
+        shape = (len(self._layers), MAX_PASS_ROW_COUNT, self._active_count)
+        choices, start, output_start = np.ndarray(shape, np.int64, workspace, self._choices), 0, 0
+        for cache, row_count, output_row_count in segments:
+            rows = choices[:, start : start + row_count].copy()
+            rows[-1, row_count - output_row_count :] = choices[-1, output_start : output_start + output_row_count]
+            extend_digests(cache.routing_digests, input_digests[start : start + row_count], rows, cache.token_count)
+            start, output_start = start + row_count, output_start + output_row_count
+
+    def _create_query_operations(self, layer: LayerWeights) -> Iterator[Operation]:
+        """Yield the operations that compute queries, keys and values."""
+        yield create_norm_operation(layer.attention_gains, self._inputs)
+        yield from _create_adjacent_products(
+            [layer.query, layer.key, layer.value], self._inputs, self._outputs, layer.qkv_biases
+        )
+        key_offset, _, stride = self._qkv_offsets
+        for gains, matrix, offset in zip(layer.head_gains, (layer.query, layer.key), (0, key_offset), strict=False):
+            yield create_norm_operation(gains, 0)._replace(
+                source=self._outputs + offset, source_stride=stride, head_count=matrix.output_size // len(gains)
+            )
+
+    def _create_update_operations(self, matrix: Matrix, gains: Sequence[Array]) -> list[Operation]:
+        """Add the product with `matrix` to the states, after a norm if `gains` has an element."""
+        product = create_product_operation(matrix, self._inputs, self._outputs, pad_to_panels(matrix.output_size))
+        if not gains:
+            return [product._replace(residual=0)]
+        norm = create_norm_operation(gains[0], 0)
+        return [product, norm._replace(source=self._outputs, source_stride=product.output_stride, residual=0)]
+
+    def _create_activation(self, source: int, target: int) -> Operation:
+        size, is_gelu = self._architecture.intermediate_size, FAMILIES[self._architecture.family].activation != "silu"
+        return Operation(program.ACTIVATE, source, target, pad_to_panels(size), size, is_gelu=is_gelu)
+
+    def _create_mlp_operations(self, layer: LayerWeights) -> Iterator[Operation]:
+        ((gate, up, down),) = layer.mlps
+        yield from _create_adjacent_products([gate, up], self._inputs, self._outputs)
+        yield self._create_activation(self._outputs, self._inputs)
+        yield from self._create_update_operations(down, layer.output_gains[1:])
+
+    def _create_expert_operations(self, layer: LayerWeights, router: Matrix, index: int) -> Iterator[Operation]:
+        inputs, outputs, hidden_size = self._slot_inputs, self._slot_outputs, router.input_size
+        logits = create_product_operation(router, self._inputs, self._outputs, pad_to_panels(router.output_size))
+        choices = self._choices + 8 * index * MAX_PASS_ROW_COUNT * self._active_count
+        yield logits
+        yield Operation(program.ROUTE, self._outputs, choices, output_stride=logits.output_stride)
+        yield Operation(program.DISPATCH, self._inputs, inputs, hidden_size)
+        products = [
+            (
+                *_create_adjacent_products([gate, up], inputs, outputs),
+                *_create_adjacent_products([down], inputs, outputs),
+            )
+            for gate, up, down in layer.mlps
+        ]
+        gate, up, down = map(self._merge_expert_products, zip(*products, strict=True))
+        yield from (gate, up, self._create_activation(outputs, inputs)._replace(slots_per_row=self._active_count), down)
+        yield Operation(program.COMBINE, outputs, 0, hidden_size, output_stride=down.output_stride)
+
+    def _merge_expert_products(self, products: Sequence[Operation]) -> Operation:
+        table = np.array([(product.weights, product.format_id, product.factors) for product in products], np.int64)
+        self._expert_tables.append(table)
+        return products[0]._replace(weights=table.ctypes.data, slots_per_row=self._active_count)

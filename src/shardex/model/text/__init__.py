@@ -1,0 +1,1 @@
+"""Tokenizers, chat templates and grammars, and the limited processes that run them."""

@@ -1,0 +1,138 @@
+"""A `ModelTokenizer` in a `WorkerPool`. A publisher's files choose how much time and memory it takes."""
+
+import asyncio
+import functools
+import os
+import re
+from collections.abc import Callable, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+from shardex.errors import InvalidInputError
+from shardex.model.checkpoints.generation_config import SamplingDefaults
+from shardex.model.text.text_parts import join_unread_parts
+from shardex.model.text.tokenizer import ContextLengthError, ModelTokenizer, select_tokenizer_files
+from shardex.model.text.vocabulary import TokenTable, Vocabulary
+from shardex.model.text.worker import Limits
+from shardex.model.text.worker_pool import WorkerPool
+
+LOAD_LIMITS = Limits("loading the model's tokenizer", 20.0, 256 << 20)
+LOAD_MEMORY_BYTES_PER_FILE_BYTE = 48  # In addition to `LOAD_LIMITS.memory_bytes`.
+RENDER_LIMITS = Limits("the model's chat template", 1.0, 256 << 20)
+ENCODE_LIMITS = Limits("tokenizing the prompt", 5.0, 512 << 20)
+VALIDATION_LIMITS = Limits("the schema of a strict tool", 5.0, 256 << 20)
+MAX_REQUEST_TOKEN_COUNT = 1 << 21  # Of all prompts of a request. It exceeds the size of any body in bytes.
+
+
+class IsolatedTokenizer(Vocabulary):
+    """Create it with `load_files`. Its processes end when it is collected."""
+
+    def __init__(self, pool: WorkerPool, table: TokenTable, sampling_defaults: SamplingDefaults) -> None:
+        super().__init__(table)
+        self.sampling_defaults = sampling_defaults
+        self._pool = pool
+        self._has_json_tool_calls: bool | None = None
+        self.has_tagged_tool_calls = False  # Set by `require_json_tool_calls`.
+
+    @classmethod
+    async def load_files(cls, files: Mapping[str, bytes]) -> "IsolatedTokenizer":
+        """`files` is as for `ModelTokenizer`."""
+        memory_bytes = LOAD_LIMITS.memory_bytes + LOAD_MEMORY_BYTES_PER_FILE_BYTE * sum(map(len, files.values()))
+        pool = WorkerPool(LOAD_LIMITS._replace(memory_bytes=memory_bytes), _create_tokenizer, files)
+        return cls(pool, *await pool.start_server())
+
+    async def render_chat(
+        self, account_id: str, messages: Sequence[Mapping[str, object]], variables: Mapping[str, object]
+    ) -> str:
+        return await self._pool.run_function(account_id, RENDER_LIMITS, _render_chat, messages, variables)
+
+    async def check_chat_template(self) -> None:
+        await self._pool.run_function("", RENDER_LIMITS, ModelTokenizer.check_chat_template)
+
+    async def require_json_tool_calls(self, account_id: str, start_tags: Sequence[str]) -> None:
+        """Raise InvalidInputError if the chat template teaches the model another format for its calls."""
+        if self._has_json_tool_calls is None:
+            self._has_json_tool_calls, self.has_tagged_tool_calls = await self._pool.run_function(
+                account_id, RENDER_LIMITS, _has_json_tool_calls, start_tags
+            )
+        if not self._has_json_tool_calls:
+            raise InvalidInputError(
+                "the model's chat template does not write tool calls as JSON, alone or after a known tag, so "
+                "`tool_choice` cannot be 'auto'; use 'required', a function's name or 'none'"
+            )
+
+    async def run_validation(self, account_id: str, function: Callable[..., Any], *arguments: object) -> Any:
+        """Run `function`, which ignores its first parameter, within VALIDATION_LIMITS."""
+        return await self._pool.run_function(account_id, VALIDATION_LIMITS, function, *arguments)
+
+    async def encode_texts(
+        self, account_id: str, texts: Sequence[str], add_special_tokens: bool, context_length: int
+    ) -> list[list[int]]:
+        """Refuse a text that is far beyond `context_length`."""
+        arguments = texts, add_special_tokens, context_length
+        return await self._pool.run_function(account_id, ENCODE_LIMITS, _encode_texts, *arguments)
+
+
+def check_tokenizer_files(files: Mapping[str, bytes]) -> SamplingDefaults:
+    """Raise InvalidInputError unless a gateway can load `files` and render their chat template. It blocks."""
+    return _check_file_items(select_tokenizer_files(files))
+
+
+@functools.lru_cache(maxsize=1)  # Consecutive stand-ins have the same tokenizer.
+def _check_file_items(items: tuple[tuple[str, bytes], ...]) -> SamplingDefaults:
+    async def check_files() -> SamplingDefaults:
+        tokenizer = await IsolatedTokenizer.load_files(dict(items))
+        await tokenizer.check_chat_template()
+        return tokenizer.sampling_defaults
+
+    with ThreadPoolExecutor(1) as executor:  # The calling thread may have a running event loop.
+        return executor.submit(asyncio.run, check_files()).result()
+
+
+def _create_tokenizer(files: Mapping[str, bytes]) -> tuple[ModelTokenizer, tuple[TokenTable, SamplingDefaults]]:
+    tokenizer = ModelTokenizer(files)
+    return tokenizer, (tokenizer.table, tokenizer.sampling_defaults)
+
+
+def _render_chat(
+    tokenizer: ModelTokenizer, messages: Sequence[Mapping[str, object]], variables: Mapping[str, object]
+) -> str:
+    return tokenizer.render_chat(join_unread_parts(tokenizer, messages, variables), **variables)
+
+
+def _has_json_tool_calls(tokenizer: ModelTokenizer, start_tags: Sequence[str]) -> tuple[bool, bool]:
+    """Return whether a rendered call is JSON, and follows a tag. A template that omits or refuses it counts as JSON."""
+    call = {"id": "a12345678", "type": "function", "function": {"name": "called_tool", "arguments": {"x": 1}}}
+    messages: list[dict[str, object]] = [
+        {"role": "user", "content": "Hello"},
+        {"role": "assistant", "content": "", "tool_calls": [call]},
+        {"role": "tool", "content": "1", "tool_call_id": call["id"]},
+    ]
+    function = {"name": "listed_tool", "description": "", "parameters": {"type": "object", "properties": {}}}
+    tools = [{"type": "function", "function": function}]
+    try:
+        text = tokenizer.render_chat(messages, tools=tools)
+        answered_text = tokenizer.render_chat([messages[0], {"role": "assistant", "content": "Answer"}], tools=tools)
+    except InvalidInputError:
+        return True, False
+    if not (name := re.search(r"""name["']:\s*["']called_tool""", text)):
+        return "called_tool" not in text, False
+    turn = text[: name.start()].rpartition("Hello")[2]
+    if re.search(rf"(?:{'|'.join(map(re.escape, start_tags))})\s*[{{\[]", turn):
+        return True, True
+    reply_index = len(os.path.commonprefix([text, answered_text]))  # noqa: RUF071
+    reply_ids = tokenizer.encode_text(text[reply_index:], add_special_tokens=False)
+    return re.match(r"[\s\[]*{", tokenizer.decode_tokens(reply_ids)) is not None, False
+
+
+def _encode_texts(
+    tokenizer: ModelTokenizer, texts: Sequence[str], add_special_tokens: bool, context_length: int
+) -> list[list[int]]:
+    prompts, token_count = [], 0
+    for text in texts:
+        tokenizer.check_length(text, context_length)
+        prompts.append(tokenizer.encode_text(text, add_special_tokens))
+        token_count += len(prompts[-1])
+        if token_count > MAX_REQUEST_TOKEN_COUNT:
+            raise ContextLengthError(f"the prompts of the request exceed {MAX_REQUEST_TOKEN_COUNT} tokens")
+    return prompts
