@@ -9,7 +9,8 @@ from shardex.chain.layout import BlockKey
 from shardex.chain.messages import MAX_LINK_COUNT, OpenLink
 from shardex.clock import get_monotonic_s
 from shardex.errors import OverloadedError, UnavailableError
-from shardex.gateway.scheduler.routing.directory import Directory, MemberState
+from shardex.gateway.scheduler.routing.directory import Directory
+from shardex.gateway.scheduler.routing.member_state import MemberState
 
 # Links are requested until a member has this many on each side, so their number does not grow with the co-op.
 MIN_DOWNSTREAM_LINK_COUNT = 3

@@ -25,7 +25,7 @@ from shardex.gateway.frontend.server import Api, serve_api
 from shardex.gateway.request import GenerationRequest, OutputSink
 from shardex.gateway.scheduler.admission.control import AdmissionControl
 from shardex.gateway.scheduler.admission.schedule import Deadlines
-from shardex.gateway.scheduler.routing.directory import MemberState
+from shardex.gateway.scheduler.routing.member_state import MemberState
 from shardex.ledger.receipt import Receipt, SignedReceipt
 from shardex.ledger.records import Disposition, JobRecord, RequestRecord
 from shardex.model.checkpoints.packing import PackedModel, pack_model

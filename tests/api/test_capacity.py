@@ -9,7 +9,7 @@ import pytest
 from shardex.chain.layout import JobSize
 from shardex.cluster.api_client import ApiClient, ApiError
 from shardex.gateway.scheduler import engine
-from shardex.gateway.scheduler.routing.directory import MemberState
+from shardex.gateway.scheduler.routing.member_state import MemberState
 from tests.api.harness import API_KEYS, MODEL_NAME, start_gateway
 from tests.api.test_billing import Exchange
 from tests.support import wait_until

@@ -10,7 +10,7 @@ from shardex.clock import get_monotonic_s
 from shardex.errors import UnavailableError
 from shardex.gateway.frontend.forwarding import Forwarder
 from shardex.gateway.frontend.shared_query import SharedQuery
-from shardex.gateway.scheduler.routing.directory import MemberState
+from shardex.gateway.scheduler.routing.member_state import MemberState
 from shardex.model.checkpoints.generation_config import SamplingDefaults
 from shardex.registry.records import ServiceRecord
 from shardex.transport.messages import NodeAddress

@@ -12,8 +12,8 @@ from shardex.chain.messages import FailureCause, JobFailed, Step
 from shardex.chain.spool import Spool
 from shardex.chain.ticket import Ticket, TicketVerifier
 from shardex.errors import OverloadedError
-from shardex.gateway.scheduler.routing.directory import MemberState
 from shardex.gateway.scheduler.routing.failures import FAILURE_MEMORY_S, FailureHistory
+from shardex.gateway.scheduler.routing.member_state import MemberState
 from shardex.gateway.scheduler.running.attempt import Attempt
 from shardex.gateway.scheduler.running.selecting_attempt import SelectingAttempt
 from shardex.ledger.receipt import compute_digest

@@ -10,7 +10,7 @@ from shardex.errors import OverloadedError, UnavailableError
 from shardex.gateway.request import GenerationRequest
 from shardex.gateway.scheduler.admission.control import MAX_IDLE_REQUEST_COUNT, AdmissionControl
 from shardex.gateway.scheduler.admission.schedule import Deadlines
-from shardex.gateway.scheduler.routing.directory import MemberState
+from shardex.gateway.scheduler.routing.member_state import MemberState
 from shardex.gateway.scheduler.routing.router import MAX_LINK_WAIT_S
 from shardex.gateway.scheduler.running.chains import (
     IDLE_WINDOW_TIMEOUT_S,

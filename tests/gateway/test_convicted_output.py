@@ -7,7 +7,7 @@ import pytest
 
 from shardex.errors import UnavailableError
 from shardex.gateway.request import GenerationRequest
-from shardex.gateway.scheduler.routing.directory import MemberState
+from shardex.gateway.scheduler.routing.member_state import MemberState
 from shardex.gateway.scheduler.running.generation import Generation
 from shardex.model.job import Sampling
 from tests.gateway.test_generation import create_billing

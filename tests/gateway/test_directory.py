@@ -6,7 +6,8 @@ from shardex.chain.layout import JobSize
 from shardex.chain.messages import MemberStatus
 from shardex.clock import get_monotonic_s
 from shardex.coordinator.members import _set_capacity
-from shardex.gateway.scheduler.routing.directory import Directory, MemberState
+from shardex.gateway.scheduler.routing.directory import Directory
+from shardex.gateway.scheduler.routing.member_state import MemberState
 from shardex.registry.records import BlockId, Capacity, MemberRecord
 
 

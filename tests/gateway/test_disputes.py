@@ -10,7 +10,7 @@ from shardex.audit.policy import ExcuseCause
 from shardex.audit.rates import DISPUTED_MEMBER_RATE
 from shardex.audit.verdict import Verdict
 from shardex.gateway.scheduler.auditing import auditor
-from shardex.gateway.scheduler.routing.directory import WITNESSED_JOB_COUNT
+from shardex.gateway.scheduler.routing.member_state import WITNESSED_JOB_COUNT
 from shardex.ledger import accounts
 from shardex.ledger.batch import OpenCheck
 from shardex.ledger.records import Outcome

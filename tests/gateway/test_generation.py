@@ -10,7 +10,7 @@ from shardex.errors import OverloadedError, UnavailableError
 from shardex.gateway.request import GenerationRequest
 from shardex.gateway.scheduler.admission.control import AdmissionControl
 from shardex.gateway.scheduler.admission.schedule import Deadlines
-from shardex.gateway.scheduler.routing.directory import MemberState
+from shardex.gateway.scheduler.routing.member_state import MemberState
 from shardex.gateway.scheduler.running.generation import Generation
 from shardex.gateway.scheduler.running.recomputation_queue import MAX_RECOMPUTATION_COUNT, RecomputationQueue
 from shardex.model.job import Sampling

@@ -6,7 +6,7 @@ from shardex.audit.verdict import Verdict
 from shardex.chain.ticket import Ticket
 from shardex.gateway.scheduler.auditing.checker import Checker
 from shardex.gateway.scheduler.committed import CommittedAttempt
-from shardex.gateway.scheduler.routing.directory import MemberState
+from shardex.gateway.scheduler.routing.member_state import MemberState
 from shardex.model.job import Sampling
 
 MEMBER_IDS = ["a", "b", "c", "d"]

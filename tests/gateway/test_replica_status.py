@@ -17,7 +17,7 @@ from shardex.cluster.limits import compute_check_limits
 from shardex.errors import OverloadedError, UnavailableError
 from shardex.gateway.scheduler.auditing.judges import Judges
 from shardex.gateway.scheduler.engine import Engine, OversizedRequestError
-from shardex.gateway.scheduler.routing.directory import MemberState
+from shardex.gateway.scheduler.routing.member_state import MemberState
 from shardex.ledger.receipt import Receipt, SignedReceipt, compute_digest
 from shardex.model.execution.block import Block
 from shardex.node.config import CHECK_RUNTIME_MEMORY_BYTES, NodeConfig

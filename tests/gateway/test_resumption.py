@@ -9,7 +9,7 @@ import pytest
 from shardex.chain.messages import FetchPrefix
 from shardex.chain.ticket import Ticket
 from shardex.errors import NotFoundError, UnavailableError
-from shardex.gateway.scheduler.routing.directory import MemberState
+from shardex.gateway.scheduler.routing.member_state import MemberState
 from shardex.gateway.scheduler.running.resumption import Resumption
 from shardex.model.job import Sampling
 from tests.gateway.test_chains import create_chains

@@ -9,7 +9,7 @@ from shardex.audit.lag import compute_lag_share
 from shardex.chain.layout import JobSize
 from shardex.chain.messages import MAX_LINK_COUNT
 from shardex.errors import OverloadedError, UnavailableError
-from shardex.gateway.scheduler.routing.directory import MemberState, get_ring_position
+from shardex.gateway.scheduler.routing.member_state import MemberState, get_ring_position
 from shardex.gateway.scheduler.routing.router import PACED_TURN_DURATION_S, Router
 from shardex.transport.messages import NodeAddress
 

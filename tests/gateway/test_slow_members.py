@@ -8,7 +8,7 @@ import pytest
 from shardex.chain.messages import JobProgress
 from shardex.gateway.scheduler.admission.control import AdmissionControl
 from shardex.gateway.scheduler.admission.schedule import Deadlines
-from shardex.gateway.scheduler.routing.directory import MemberState
+from shardex.gateway.scheduler.routing.member_state import MemberState
 from shardex.gateway.scheduler.running.slow_members import SWEEP_INTERVAL_S, SlowMemberMonitor
 from shardex.tasks import run_periodically
 from tests.virtual_time import run_in_virtual_time

@@ -15,7 +15,7 @@ from shardex.chain.spool import Spool
 from shardex.chain.ticket import Ticket, TicketVerifier
 from shardex.errors import InvalidInputError
 from shardex.gateway.scheduler.committed import Model
-from shardex.gateway.scheduler.routing.directory import MemberState
+from shardex.gateway.scheduler.routing.member_state import MemberState
 from shardex.gateway.scheduler.running.speculative_attempt import SpeculativeAttempt
 from shardex.ledger.receipt import compute_digest
 from shardex.member.job import LoadedBlock

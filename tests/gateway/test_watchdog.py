@@ -7,7 +7,7 @@ import pytest
 from shardex.chain.messages import JobProgress, Ping
 from shardex.gateway.scheduler.admission.control import AdmissionControl
 from shardex.gateway.scheduler.admission.schedule import Deadlines
-from shardex.gateway.scheduler.routing.directory import MemberState
+from shardex.gateway.scheduler.routing.member_state import MemberState
 from shardex.gateway.scheduler.running.watchdog import Watchdog
 from tests.virtual_time import run_in_virtual_time
 

@@ -27,6 +27,7 @@ class Capacity(Struct, frozen=True, gc=False):
 class MemberRecord(Struct, frozen=True, gc=False):
     capacity: Capacity
     cell: int | None = None  # None until the first placement.
+    partition_id: str = ""  # Empty until the first placement.
     block: BlockId | None = None  # The block that the member runs in chains.
     screen_blocks: tuple[BlockId, ...] = ()  # Blocks that it loads as a screener or a standby.
     admitted_blocks: tuple[BlockId, ...] = ()  # Those of `assigned_blocks` whose probe it has passed.
@@ -42,6 +43,29 @@ class MemberRecord(Struct, frozen=True, gc=False):
     @property
     def assigned_blocks(self) -> tuple[BlockId, ...]:
         return (self.block, *self.screen_blocks) if self.block else self.screen_blocks
+
+
+class PartitionRecord(Struct, frozen=True, gc=False):
+    """A group of one model's members, and the gateway that gives them jobs."""
+
+    manifest_id: str
+    scheduler_id: str
+
+
+class Epoch(Struct, frozen=True, array_like=True, gc=False):
+    """Orders the assignments of one member to schedulers."""
+
+    store_id: bytes = b""  # Changes when the store loses writes, and so uses revisions again.
+    revision: int = 0
+
+    def is_before(self, other: "Epoch") -> bool:
+        return self.store_id == other.store_id and self.revision < other.revision
+
+
+class OutageRecord(Struct, frozen=True):
+    """Placement gives a gateway no partition while it has this row."""
+
+    cause: str
 
 
 class ModelRecord(Struct, frozen=True):

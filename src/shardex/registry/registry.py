@@ -12,6 +12,7 @@ from shardex.manifest.schema import SignedManifest, VerifiedManifest
 from shardex.manifest.signing import verify_manifest
 from shardex.registry.commands import Command, CommandOrder
 from shardex.registry.holdings import Holdings
+from shardex.registry.ownership import Ownership
 from shardex.registry.records import (
     ApiKeyRecord,
     ConvictionRecord,
@@ -21,6 +22,8 @@ from shardex.registry.records import (
     InvitationRecord,
     MemberRecord,
     ModelRecord,
+    OutageRecord,
+    PartitionRecord,
     PublisherRecord,
     RevocationRecord,
     ServiceRecord,
@@ -55,6 +58,9 @@ class Registry:
         self.models = Table(store, "models", ModelRecord, dependencies=[self.manifests])  # By name.
         self.members = Table(store, "members", MemberRecord)  # By node ID.
         self.services = Table(store, "services", ServiceRecord)  # By node ID.
+        self.partitions = Table(store, "partitions", PartitionRecord)  # By a random partition ID.
+        self.outages = Table(store, "outages", OutageRecord)  # By gateway ID.
+        self.ownership = Ownership(self.members, self.partitions, self.services)
         self.declined_blocks = Table(store, "declined_blocks", DeclinedBlocksRecord)  # By replica ID.
         self.holdings = Table(store, "holdings", Holdings)  # By replica ID.
         self.api_keys = Table(store, "api_keys", ApiKeyRecord)  # By digest; see registry.access.
@@ -73,6 +79,8 @@ class Registry:
         self.mirrored_tables: list[Table[Any]] = [
             self.models,
             self.manifests,
+            self.partitions,
+            self.outages,
             self.members,
             self.services,
             self.declined_blocks,

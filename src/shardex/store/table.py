@@ -64,6 +64,11 @@ class Table(Generic[RowT]):
         """The revision at which the store last lost writes, as of the last refresh; 0 if it never did."""
         return self._rollback.revision if self._rollback else 0
 
+    @property
+    def store_id(self) -> bytes:
+        """A value that changes whenever the store loses writes, as of the last refresh."""
+        return self._rollback.value if self._rollback else b""
+
     async def get(self, key: str) -> RowT | None:
         """Read one row from the store, not from the mirror."""
         row, _ = await self.get_with_revision(key)

@@ -10,7 +10,7 @@ from shardex.gateway.scheduler.auditing.check_batches import compute_batch_inter
 from shardex.gateway.scheduler.auditing.evidence import compute_hedge_delay_s, compute_overdue_delay_s
 from shardex.gateway.scheduler.auditing.overdue_checks import OVERDUE_CHECK_AGE_S, REPORT_INTERVAL_S
 from shardex.gateway.scheduler.auditing.relay import compute_fetch_timeout_s
-from shardex.gateway.scheduler.routing.directory import WITNESSED_JOB_COUNT
+from shardex.gateway.scheduler.routing.member_state import WITNESSED_JOB_COUNT
 from shardex.ledger.records import Disposition, Outcome
 from shardex.registry.suspensions import SUSPENSION_DURATION_S, compute_witness_period
 from shardex.testing.audit_simulation.world import Attempt, Member, Process, World

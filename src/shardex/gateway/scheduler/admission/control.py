@@ -10,7 +10,7 @@ from shardex.gateway.scheduler.admission.limit import LoadLimit
 from shardex.gateway.scheduler.admission.pauses import PauseRecovery
 from shardex.gateway.scheduler.admission.schedule import Deadlines, ModelSchedule, Reservation
 from shardex.gateway.scheduler.committed import Model
-from shardex.gateway.scheduler.routing.directory import MemberState
+from shardex.gateway.scheduler.routing.member_state import MemberState
 
 INTERVAL_S = 0.1
 CHAIN_LOAD = 650  # A prompt that needs all of a chain's time until its deadline counts as this many streams.

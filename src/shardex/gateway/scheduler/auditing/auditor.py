@@ -35,7 +35,8 @@ from shardex.gateway.scheduler.auditing.saved_edges import SavedEdges
 from shardex.gateway.scheduler.auditing.screens import load_screen
 from shardex.gateway.scheduler.auditing.stakes import Stakes
 from shardex.gateway.scheduler.committed import CommittedAttempt, ExpectedPayment, Model
-from shardex.gateway.scheduler.routing.directory import Directory, MemberState
+from shardex.gateway.scheduler.routing.directory import Directory
+from shardex.gateway.scheduler.routing.member_state import MemberState
 from shardex.gateway.scheduler.running.pricing import compute_screen_credit
 from shardex.ledger.batch import CheckId, OpenCheck, get_check_id, get_job_check_id
 from shardex.ledger.receipt import Receipt

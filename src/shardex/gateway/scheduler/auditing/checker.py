@@ -21,7 +21,8 @@ from shardex.gateway.scheduler.auditing.saved_edges import SavedEdges
 from shardex.gateway.scheduler.auditing.screens import Screen, run_screen
 from shardex.gateway.scheduler.committed import CommittedAttempt, ExpectedPayment, Model
 from shardex.gateway.scheduler.edges import Edge, compute_edge_digest
-from shardex.gateway.scheduler.routing.directory import WITNESSED_JOB_COUNT, Directory
+from shardex.gateway.scheduler.routing.directory import Directory
+from shardex.gateway.scheduler.routing.member_state import WITNESSED_JOB_COUNT
 from shardex.ledger.accounts import DisputedJob
 from shardex.ledger.batch import OpenCheck, get_check_id
 from shardex.ledger.receipt import Receipt, SignedReceipt

@@ -10,7 +10,8 @@ from shardex.errors import ShardexError, UnavailableError
 from shardex.gateway.scheduler.auditing.relay import FETCH_TIMEOUT_S, HEDGE_BYTES_PER_S, Relay
 from shardex.gateway.scheduler.committed import EdgeReader, ExpectedPayment, Model
 from shardex.gateway.scheduler.edges import Edge, collect_edge, compute_edge_digest
-from shardex.gateway.scheduler.routing.directory import Directory, MemberState
+from shardex.gateway.scheduler.routing.directory import Directory
+from shardex.gateway.scheduler.routing.member_state import MemberState
 from shardex.ledger.receipt import Receipt, SignedReceipt, sign_receipt, verify_receipt
 from shardex.tasks import start_task
 from shardex.trust.identity import Identity

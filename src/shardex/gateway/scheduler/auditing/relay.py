@@ -15,7 +15,8 @@ from shardex.chain.spool import Spool
 from shardex.clock import get_monotonic_s
 from shardex.errors import ShardexError, UnavailableError
 from shardex.gateway.scheduler.edges import Edge, collect_edge
-from shardex.gateway.scheduler.routing.directory import Directory, MemberState
+from shardex.gateway.scheduler.routing.directory import Directory
+from shardex.gateway.scheduler.routing.member_state import MemberState
 from shardex.registry.registry import Registry
 from shardex.tasks import run_periodically
 from shardex.transport.connection import Connection

@@ -9,7 +9,8 @@ from shardex.chain.messages import ExpireJobs, ReleaseJobs
 from shardex.clock import get_monotonic_s
 from shardex.gateway.scheduler.auditing.evidence import RouteEvidence
 from shardex.gateway.scheduler.auditing.saved_edges import SavedEdges
-from shardex.gateway.scheduler.routing.directory import Directory, MemberState
+from shardex.gateway.scheduler.routing.directory import Directory
+from shardex.gateway.scheduler.routing.member_state import MemberState
 from shardex.registry.registry import Registry
 from shardex.registry.suspensions import list_suspending_ticket_ids, refresh_suspensions
 

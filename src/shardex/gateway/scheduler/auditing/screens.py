@@ -19,7 +19,8 @@ from shardex.gateway.scheduler.auditing.epochs import Epochs
 from shardex.gateway.scheduler.auditing.relay import Relay
 from shardex.gateway.scheduler.committed import Model
 from shardex.gateway.scheduler.edges import Edge, compute_edge_digest, prepare_job_input
-from shardex.gateway.scheduler.routing.directory import Directory, MemberState
+from shardex.gateway.scheduler.routing.directory import Directory
+from shardex.gateway.scheduler.routing.member_state import MemberState
 from shardex.ledger.receipt import Receipt, SignedReceipt, verify_receipt
 from shardex.transport.connection import MIN_BYTES_PER_S
 from shardex.transport.file_buffer import FileBuffer, cast_to_field

@@ -4,7 +4,8 @@ import collections
 
 from shardex.accounting.writer import LedgerWriter
 from shardex.clock import get_monotonic_s
-from shardex.gateway.scheduler.routing.directory import Directory, MemberState
+from shardex.gateway.scheduler.routing.directory import Directory
+from shardex.gateway.scheduler.routing.member_state import MemberState
 from shardex.transport.connection import Connection
 from shardex.transport.endpoint import Endpoint
 from shardex.transport.messages import Message

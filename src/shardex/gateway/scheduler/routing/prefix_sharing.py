@@ -6,7 +6,8 @@ from typing import NamedTuple
 from shardex.chain.ticket import Ticket
 from shardex.gateway.request import GenerationRequest
 from shardex.gateway.scheduler.committed import Model
-from shardex.gateway.scheduler.routing.directory import Directory, MemberState
+from shardex.gateway.scheduler.routing.directory import Directory
+from shardex.gateway.scheduler.routing.member_state import MemberState
 from shardex.gateway.scheduler.routing.prefix_index import PrefixIndex, RetainedPrefix, compute_prefix_hashes
 from shardex.node.runtime import Node
 from shardex.transport.connection import Connection

@@ -18,7 +18,8 @@ from shardex.chain.layout import BlockKey, ChainLayout, JobSize
 from shardex.chain.messages import MAX_LINK_COUNT, OpenLink
 from shardex.clock import compute_phase, get_monotonic_s
 from shardex.errors import NoRouteError, OverloadedError
-from shardex.gateway.scheduler.routing.directory import Directory, MemberState
+from shardex.gateway.scheduler.routing.directory import Directory
+from shardex.gateway.scheduler.routing.member_state import MemberState
 from shardex.gateway.scheduler.routing.speed import CANDIDATE_COUNT, MIN_TIMED_PARAMETER_COUNT, draw_candidate_index
 
 TURN_DURATION_S = 2.0

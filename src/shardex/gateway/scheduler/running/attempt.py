@@ -20,8 +20,8 @@ from shardex.clock import get_monotonic_s
 from shardex.errors import NotFoundError, OverloadedError, ProtocolError, ShardexError, UnavailableError
 from shardex.gateway.scheduler.committed import CommittedAttempt, Model
 from shardex.gateway.scheduler.edges import Edge, collect_edge
-from shardex.gateway.scheduler.routing.directory import WITNESSED_JOB_COUNT, MemberState
 from shardex.gateway.scheduler.routing.failures import MIN_FAILURE_DURATION_S, MIN_FULL_DURATION_S
+from shardex.gateway.scheduler.routing.member_state import WITNESSED_JOB_COUNT, MemberState
 from shardex.gateway.scheduler.routing.speed import MIN_TIMED_PARAMETER_COUNT, StepTimer
 from shardex.model.admissibility import is_admissible
 from shardex.model.job import TOKEN_SIZE_BYTES, get_trace_size_bytes

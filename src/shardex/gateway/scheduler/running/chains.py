@@ -17,7 +17,8 @@ from shardex.gateway.scheduler.admission.control import AdmissionControl
 from shardex.gateway.scheduler.auditing.auditor import Auditor
 from shardex.gateway.scheduler.committed import Model
 from shardex.gateway.scheduler.drafting.speculation import Speculation
-from shardex.gateway.scheduler.routing.directory import Directory, MemberState
+from shardex.gateway.scheduler.routing.directory import Directory
+from shardex.gateway.scheduler.routing.member_state import MemberState
 from shardex.gateway.scheduler.routing.prefix_sharing import Prefix, PrefixSharing
 from shardex.gateway.scheduler.routing.route_queue import RETRY_INTERVAL_S, RouteQueue
 from shardex.gateway.scheduler.routing.router import (

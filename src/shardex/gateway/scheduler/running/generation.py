@@ -18,7 +18,7 @@ from shardex.errors import (
 )
 from shardex.gateway.request import GenerationRequest, OutputSink
 from shardex.gateway.scheduler.committed import Model
-from shardex.gateway.scheduler.routing.directory import MemberState
+from shardex.gateway.scheduler.routing.member_state import MemberState
 from shardex.gateway.scheduler.running.attempt import Attempt
 from shardex.gateway.scheduler.running.billing import Billing
 from shardex.gateway.scheduler.running.chains import Chains

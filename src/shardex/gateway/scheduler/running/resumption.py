@@ -15,7 +15,7 @@ from msgspec.structs import replace
 from shardex.chain.checks import FetchEdge
 from shardex.chain.messages import FetchPrefix, PreparePrefix
 from shardex.errors import NotFoundError, ShardexError, UnavailableError
-from shardex.gateway.scheduler.routing.directory import MemberState
+from shardex.gateway.scheduler.routing.member_state import MemberState
 from shardex.gateway.scheduler.routing.router import Router
 from shardex.gateway.scheduler.running.attempt import Attempt
 from shardex.node.runtime import Node

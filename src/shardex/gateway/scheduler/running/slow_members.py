@@ -18,7 +18,7 @@ from shardex.clock import get_monotonic_s
 from shardex.errors import ShardexError, UnavailableError
 from shardex.gateway.scheduler.admission.control import AdmissionControl
 from shardex.gateway.scheduler.admission.schedule import TARGET_STEP_SHARE
-from shardex.gateway.scheduler.routing.directory import MemberState
+from shardex.gateway.scheduler.routing.member_state import MemberState
 from shardex.gateway.scheduler.routing.router import Router
 from shardex.gateway.scheduler.running.attempt import Attempt
 from shardex.gateway.scheduler.running.recomputation_queue import RecomputationQueue

@@ -10,7 +10,7 @@ from shardex.clock import get_monotonic_s
 from shardex.errors import ProtocolError
 from shardex.gateway.scheduler.committed import Model
 from shardex.gateway.scheduler.drafting.drafter import Drafter
-from shardex.gateway.scheduler.routing.directory import MemberState
+from shardex.gateway.scheduler.routing.member_state import MemberState
 from shardex.gateway.scheduler.running.attempt import Attempt, TokenHandler
 from shardex.model.job import TOKEN_SIZE_BYTES
 

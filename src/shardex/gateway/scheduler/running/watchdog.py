@@ -11,7 +11,8 @@ from shardex.chain.messages import JobProgress, Ping, QueryProgress
 from shardex.clock import get_monotonic_s
 from shardex.errors import ShardexError, UnavailableError
 from shardex.gateway.scheduler.admission.control import AdmissionControl
-from shardex.gateway.scheduler.routing.directory import Directory, MemberState
+from shardex.gateway.scheduler.routing.directory import Directory
+from shardex.gateway.scheduler.routing.member_state import MemberState
 from shardex.gateway.scheduler.routing.router import Router
 from shardex.gateway.scheduler.running.attempt import Attempt
 from shardex.tasks import start_task
