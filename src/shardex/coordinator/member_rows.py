@@ -23,10 +23,9 @@ RowUpdate = Callable[[MemberRecord | None], MemberRecord | None]  # Returns None
 
 
 async def commit_member_rows(
-    members: Table[MemberRecord], changes: Mapping[str, MemberRecord], conditions: Mapping[str, int]
+    members: Table[MemberRecord], changes: Mapping[str, MemberRecord], conditions: Mapping[str, int], revisions: Mapping[str, int]
 ) -> set[str]:
-    """Write each row unless it differs from the mirror or `conditions` fail. Return the IDs that were not written."""
-    revisions = {member_id: members.revisions.get(member_id, 0) for member_id in changes}
+    """Write each row if it has its entry in `revisions`, and `conditions` hold. Return the IDs not written."""
     member_ids, failed_ids = list(changes), set[str]()
     for start in range(0, len(member_ids), BATCH_ROW_COUNT):
         batch_ids = member_ids[start : start + BATCH_ROW_COUNT]
@@ -73,7 +72,8 @@ class MemberRowWriter:
         for (member_id, _), (update, _) in updates.items():
             if record := update(changes.get(member_id) or self._members.rows.get(member_id)):
                 changes[member_id] = record
-        failed_ids = await commit_member_rows(self._members, changes, {})
+        revisions = {member_id: self._members.revisions.get(member_id, 0) for member_id in changes}
+        failed_ids = await commit_member_rows(self._members, changes, {}, revisions)
         await self._members.refresh()
         for key, entry in updates.items():
             if key[0] not in failed_ids and self._pending[key] is entry:

@@ -15,7 +15,7 @@ from shardex.coordinator.member_rows import MemberRowWriter
 from shardex.coordinator.placement.model import BlockCost, estimate_block_costs
 from shardex.coordinator.placement.presence import OFFLINE_AFTER_S
 from shardex.node.config import RUNTIME_MEMORY_BYTES
-from shardex.node.messages import AnnounceMember, Assignment, AssignmentChanged, MemberFaults, ReportMember
+from shardex.node.messages import AnnounceMember, Assignment, AssignmentChanged, MemberFaults, ReportMember, SchedulerAssignment, SchedulerChanged
 from shardex.registry.records import Capacity, MemberRecord, ServiceRecord
 from shardex.registry.registry import Registry
 from shardex.transport.connection import Connection
@@ -42,12 +42,13 @@ class MemberService:
         self._next_save_at_s: dict[str, float] = {}
         self._faults: dict[str, tuple[MemberFaults, float]] = {}  # With the time of their report.
         self._minimal_costs: list[BlockCost] | None = None  # None after the published models have changed.
-        self._gateways_by_cell = self._group_gateways()
-        endpoint.on_message(AnnounceMember, lambda connection, _: self.member_connections.add(connection), Role.MEMBER)
+        self._announced_connections: dict[str, Connection] = {}  # The latest of each member.
+        endpoint.on_message(AnnounceMember, lambda connection, _: self._announce_member(connection), Role.MEMBER)
         endpoint.on_request(ReportMember, self._handle_report, Role.MEMBER)
         registry.members.add_listener(self._notify_member)
         registry.convictions.add_listener(self._notify_member)
         registry.suspensions.add_listener(self._notify_member)
+        registry.ownership.add_listener(self._push_scheduler)
         registry.services.add_listener(self._handle_service_change)
         for table in (registry.models, registry.manifests, registry.revocations):
             table.add_listener(self._discard_costs)
@@ -62,7 +63,7 @@ class MemberService:
         member_id = connection.peer_id
         if connection.is_closed:
             return
-        self.member_connections.add(connection)
+        self._announce_member(connection)
         connections = self._connections.setdefault(member_id, [])
         if connection not in connections:
             self._notify_member(member_id)
@@ -93,23 +94,34 @@ class MemberService:
         for connection in list(self._connections.get(member_id, ())):
             connection.send(AssignmentChanged())
 
-    def _group_gateways(self) -> dict[int | None, tuple[NodeAddress, ...]]:
-        gateways_by_cell: dict[int | None, tuple[NodeAddress, ...]] = collections.defaultdict(tuple)
-        for service in self._registry.list_services(Role.GATEWAY):
-            gateways_by_cell[service.cell] += (service.address,)
-        return gateways_by_cell
+    def _announce_member(self, connection: Connection) -> None:
+        if connection not in self.member_connections and not connection.is_closed:
+            self.member_connections.add(connection)
+            self._announced_connections[connection.peer_id] = connection
+            connection.on_close(self._forget_announcement)
+
+    def _forget_announcement(self, connection: Connection) -> None:
+        if self._announced_connections.get(connection.peer_id) is connection:
+            del self._announced_connections[connection.peer_id]
+
+    def _get_scheduler(self, member_id: str) -> SchedulerAssignment:
+        ownership = self._registry.ownership
+        address = None if member_id in self._registry.convictions.rows else ownership.get_scheduler_address(member_id)
+        return SchedulerAssignment(address, ownership.get_epoch(member_id))
+
+    def _push_scheduler(self, member_id: str, _: object = None) -> None:
+        if connection := self._announced_connections.get(member_id):
+            connection.send(SchedulerChanged(self._get_scheduler(member_id)))
 
     def _handle_service_change(self, node_id: str, service: ServiceRecord | None) -> None:
-        previous, self._gateways_by_cell = self._gateways_by_cell, self._group_gateways()
-        for member_id, record in self._registry.members.rows.items():
-            if previous[record.cell] != self._gateways_by_cell[record.cell]:
-                self._notify_member(member_id)
+        for member_id in self._registry.ownership.list_owned_ids(node_id):
+            self._push_scheduler(member_id)
 
     async def _handle_report(self, connection: Connection, report: ReportMember) -> Assignment:
         member_id, members = connection.peer_id, self._registry.members
         self._record_report(connection)
         if conviction := self._registry.convictions.rows.get(member_id):
-            return Assignment(notice=f"convicted: {conviction.reason}")
+            return Assignment(scheduler=self._get_scheduler(member_id), notice=f"convicted: {conviction.reason}")
         if member_id in self._connections:
             self._faults[member_id] = report.faults, get_monotonic_s()
         record = members.rows.get(member_id)
@@ -128,7 +140,7 @@ class MemberService:
             record.block,
             record.screen_blocks,
             record.admitted_blocks,
-            self._gateways_by_cell[record.cell],
+            self._get_scheduler(member_id),
             notice if record.block else self._explain_idleness(report.capacity),
             member_id in self._registry.suspensions.rows,
             self._describe_duplicate(connection),

@@ -51,9 +51,10 @@ async def run_coordinator(node: Node) -> None:
     add_metric("admission_mismatches_total", "Admission probes failed.", lambda: admission.mismatch_count)
     add_metric("lease_holders", "Connected nodes that have asked for a lease.", lambda: len(leases.requested_at_s))
     add_metric("placement_leader", "1 if this coordinator runs placement.", lambda: placement.planner is not None)
+    add_metric("partition_moves_total", "Partitions given to another gateway.", lambda: placement.takeover.move_count)
     add_metric(
         "uncovered_blocks",
-        "Blocks of a cell that have no online holder; reported by the placement leader.",
+        "Blocks that have no online holder; reported by the placement leader.",
         lambda: planner.uncovered_slot_count if (planner := placement.planner) else 0,
     )
     try:

@@ -12,12 +12,13 @@ from shardex.manifest.schema import VerifiedManifest
 from shardex.member.worker import Worker
 from shardex.node.loading import get_block_file, load_block
 from shardex.node.messages import (
-    MAX_REPORTED_GATEWAY_COUNT,
     AnnounceMember,
     Assignment,
     AssignmentChanged,
     MemberFaults,
     ReportMember,
+    SchedulerAssignment,
+    SchedulerChanged,
 )
 from shardex.node.runtime import Node
 from shardex.registry.records import BlockId, Capacity
@@ -36,13 +37,12 @@ FAULT_POLL_INTERVAL_S = 1.0
 EVICTION_INTERVAL_S = 5.0
 RETRY_DELAY_S = 1.0
 MAX_RETRY_DELAY_S = 60.0
-# The gateways of a member's former cell have this long to learn of the change, and to stop routing to it.
-CELL_CHANGE_DELAY_S = 10.0
 
 
 class AssignmentFollower:
     def __init__(self, node: Node, worker: Worker) -> None:
         self.assignment = Assignment()
+        self.scheduler = SchedulerAssignment()  # That of the latest epoch, which may be later than `assignment`.
         self.manifests: dict[BlockId, VerifiedManifest] = {}  # Of the blocks that are loaded or being loaded.
         self.loaded_blocks: set[BlockId] = set()
         self.progress: Progress | None = None  # Of the download in progress.
@@ -55,11 +55,10 @@ class AssignmentFollower:
         self._unloadable_blocks: set[BlockId] = set()  # Their latest load failed for lack of disk space or memory.
         self._load_tasks: dict[BlockId, asyncio.Task[None]] = {}
         self._load_lock = asyncio.Lock()  # One block at a time; the one that runs in chains is first.
-        self._dialled_gateways: set[NodeAddress] = set()
-        self._leave_task: asyncio.Task[None] | None = None
         self._must_report = asyncio.Event()
         self._reported_faults = MemberFaults()
         node.endpoint.on_message(AssignmentChanged, lambda *_: self._must_report.set(), Role.COORDINATOR)
+        node.endpoint.on_message(SchedulerChanged, lambda _, each: self._apply_scheduler(each.scheduler), Role.COORDINATOR)
         node.endpoint.on_connect(self._handle_connect)
         node.trust.add_listener(self._remove_revoked_blocks)
 
@@ -74,8 +73,9 @@ class AssignmentFollower:
             for task in self._load_tasks.values():
                 task.cancel()
 
-    def list_unreachable_gateways(self) -> list[NodeAddress]:
-        return [address for address in self.assignment.gateways if not self._worker.has_session(address.node_id)]
+    def find_unreachable_scheduler(self) -> NodeAddress | None:
+        address = self.scheduler.address
+        return address if address and not self._worker.has_session(address.node_id) else None
 
     async def poll_faults(self) -> None:
         self._worker.update_spool_state()
@@ -91,9 +91,9 @@ class AssignmentFollower:
         block = self.assignment.block
         is_due = block in self.assignment.admitted_blocks or block in self._unloadable_blocks
         is_unloaded = is_due and block not in self.loaded_blocks
-        gateways = self.list_unreachable_gateways()[:MAX_REPORTED_GATEWAY_COUNT]
+        scheduler = self.find_unreachable_scheduler()
         is_local = is_unloaded or bool(self._worker.describe_job_fault(block))
-        return MemberFaults(is_local, frozenset(each.node_id for each in gateways))
+        return MemberFaults(is_local, scheduler.node_id if scheduler else None)
 
     def _handle_connect(self, connection: Connection) -> None:
         if connection.peer_role == Role.COORDINATOR:
@@ -154,21 +154,15 @@ class AssignmentFollower:
         for block in blocks:
             if block not in self._load_tasks:
                 self._load_tasks[block] = start_task(self._load_until_success(block))
-        if assignment.gateways != previous.gateways:
-            if self._leave_task:
-                self._leave_task.cancel()
-            self._dialled_gateways.update(assignment.gateways)
-            self._worker.set_gateways(self._dialled_gateways)
-            self._leave_task = start_task(self._leave_former_gateways())
+        self._apply_scheduler(assignment.scheduler)
 
-    async def _leave_former_gateways(self) -> None:
-        """Leaving before the jobs are released would withhold their evidence from the gateways."""
-        former_gateways = self._dialled_gateways.difference(self.assignment.gateways)
-        await asyncio.sleep(CELL_CHANGE_DELAY_S)
-        current_ids = {address.node_id for address in self.assignment.gateways}
-        await self._worker.wait_for_release({address.node_id for address in former_gateways} - current_ids)
-        self._dialled_gateways -= former_gateways
-        self._worker.set_gateways(self._dialled_gateways)
+    def _apply_scheduler(self, scheduler: SchedulerAssignment) -> None:
+        """Two coordinators send these, and the mirror of one may be behind."""
+        if not scheduler.epoch.is_before(self.scheduler.epoch):
+            if scheduler.address != self.scheduler.address:
+                logger.info("scheduler: %s, revision=%d", scheduler.address, scheduler.epoch.revision)
+                self._worker.set_scheduler(scheduler.address)
+            self.scheduler = scheduler
 
     def _remove_revoked_blocks(self) -> None:
         for block, manifest in list(self.manifests.items()):

@@ -17,8 +17,6 @@ SAVE_INTERVAL_S = 2.0
 def describe_member(member: "Member") -> MemberStatus:
     assignment = member.follower.assignment
     status = MemberStatus(*_describe_state(member), warning=assignment.warning)
-    if status.state == "active" and not status.warning:
-        status.warning = _describe_unreachable_gateways(member)
     if assignment.block and (manifest := member.follower.manifests.get(assignment.block)):
         block_count, name = len(manifest.content.blocks), manifest.content.name
         status.block = f"{assignment.block.block_index} of {name}, which has blocks 0 to {block_count - 1}"
@@ -63,11 +61,6 @@ def _describe_state(member: "Member") -> tuple[str, str]:
         return "idle", assignment.notice or "waiting for the admission probe"
     if fault := member.worker.describe_job_fault(assignment.block):
         return "idle", fault
-    if assignment.gateways and len(follower.list_unreachable_gateways()) == len(assignment.gateways):
-        return "idle", _describe_unreachable_gateways(member)
+    if address := follower.find_unreachable_scheduler():
+        return "idle", f"cannot reach the gateway at {address.host}:{address.port}; check this machine's network and firewall"
     return "active", ""
-
-
-def _describe_unreachable_gateways(member: "Member") -> str:
-    addresses = ", ".join(f"{each.host}:{each.port}" for each in member.follower.list_unreachable_gateways())
-    return addresses and f"cannot reach the gateway at {addresses}; check this machine's network and firewall"

@@ -1,5 +1,6 @@
 """Messages between a node and a coordinator."""
 
+import enum
 from typing import Annotated
 
 from msgspec import Meta, Struct
@@ -7,13 +8,13 @@ from msgspec import Meta, Struct
 from shardex.ledger.views import MemberView
 from shardex.manifest.schema import SignedManifest
 from shardex.registry.commands import Command
-from shardex.registry.records import BlockId, Capacity
+from shardex.registry.records import BlockId, Capacity, Epoch
 from shardex.transport.messages import Message, NodeAddress, Request
 from shardex.trust.identity import NodeId
 from shardex.trust.revocation import SignedRevocation
 
 MAX_BLOCKS_PER_MEMBER = 64
-MAX_REPORTED_GATEWAY_COUNT = 64
+HEARTBEAT_INTERVAL_S = 0.5
 MAX_RESTORED_REVOCATION_COUNT = 1000
 ENROLMENT_DOMAIN = b"shardex enrolment 1"
 
@@ -97,11 +98,34 @@ class UnpublishModel(Request[None]):
     command: Command
 
 
+class SchedulerState(enum.IntEnum):
+    READY = 1
+    UNREADY = 2  # It has no trust lease, or the store refuses its writes.
+    STOPPING = 3
+
+
+class SchedulerHeartbeat(Message):
+    """Gateway to every coordinator, every HEARTBEAT_INTERVAL_S while its API is open."""
+
+    state: SchedulerState
+
+
+class SchedulerAssignment(Struct, array_like=True, frozen=True):
+    address: NodeAddress | None = None
+    epoch: Epoch = Epoch()
+
+
+class SchedulerChanged(Message):
+    """Each coordinator to a member. It needs no report, so a takeover does not wait for a failed coordinator."""
+
+    scheduler: SchedulerAssignment
+
+
 class Assignment(Struct, array_like=True, frozen=True):
     block: BlockId | None = None
     screen_blocks: tuple[BlockId, ...] = ()
     admitted_blocks: tuple[BlockId, ...] = ()
-    gateways: tuple[NodeAddress, ...] = ()
+    scheduler: SchedulerAssignment = SchedulerAssignment()
     notice: str = ""  # Why the member is not assigned or not admitted; for the volunteer.
     is_suspended: bool = False
     warning: str = ""  # For the volunteer.
@@ -111,10 +135,10 @@ class MemberFaults(Struct, array_like=True, frozen=True):
     """What keeps a member from running jobs of its block."""
 
     is_local: bool = False  # The member's own: it has not loaded its admitted block, or its spool takes no job.
-    unreachable_gateway_ids: Annotated[frozenset[NodeId], Meta(max_length=MAX_REPORTED_GATEWAY_COUNT)] = frozenset()
+    unreachable_gateway_id: NodeId | None = None  # Its scheduler, if it has no session with that.
 
     def __bool__(self) -> bool:
-        return self.is_local or bool(self.unreachable_gateway_ids)
+        return self.is_local or bool(self.unreachable_gateway_id)
 
 
 class ReportMember(Request[Assignment]):

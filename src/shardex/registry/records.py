@@ -26,7 +26,6 @@ class Capacity(Struct, frozen=True, gc=False):
 
 class MemberRecord(Struct, frozen=True, gc=False):
     capacity: Capacity
-    cell: int | None = None  # None until the first placement.
     partition_id: str = ""  # Empty until the first placement.
     block: BlockId | None = None  # The block that the member runs in chains.
     screen_blocks: tuple[BlockId, ...] = ()  # Blocks that it loads as a screener or a standby.
@@ -45,7 +44,7 @@ class MemberRecord(Struct, frozen=True, gc=False):
         return (self.block, *self.screen_blocks) if self.block else self.screen_blocks
 
 
-class PartitionRecord(Struct, frozen=True, gc=False):
+class PartitionRecord(Struct, frozen=True, order=True, gc=False):
     """A group of one model's members, and the gateway that gives them jobs."""
 
     manifest_id: str
@@ -82,7 +81,6 @@ class ServiceRecord(Struct, frozen=True):
 
     role: Role
     address: NodeAddress
-    cell: int = 0  # Gateways only.
     api_url: str = ""  # Gateways only.
 
 

@@ -116,7 +116,7 @@ class Registry:
     async def register_service(self, service: ServiceRecord) -> None:
         """Write the row of a service that is listening. It replaces the earlier ID of its role and address.
 
-        That ID cannot answer any more, but would still be assigned copies, or a share of its cell, and be waited for.
+        That ID cannot answer any more, but would still be assigned copies, or partitions, and be waited for.
         """
         table, address = self.services, service.address
         if table.rows.get(address.node_id) != service:
@@ -133,9 +133,6 @@ class Registry:
             await retry_until_available(lambda: self.register_service(service))
             while self.services.rollback_revision == rollback_revision:
                 await asyncio.sleep(ROLLBACK_POLL_INTERVAL_S)
-
-    def list_cells(self) -> list[int]:
-        return sorted({gateway.cell for gateway in self.list_services(Role.GATEWAY)})
 
     def get_manifest(self, manifest_id: str) -> VerifiedManifest | None:
         """Return a published manifest, revoked or not."""

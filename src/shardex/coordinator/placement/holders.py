@@ -3,8 +3,8 @@
 import collections
 import heapq
 import math
+from collections.abc import Mapping
 
-from shardex.coordinator.placement.chains import plan_chains
 from shardex.coordinator.placement.model import (
     BASE_LOAD,
     MIN_BACKUP_COUNT,
@@ -15,7 +15,7 @@ from shardex.coordinator.placement.model import (
     ModelLoad,
     Slot,
 )
-from shardex.registry.records import BlockId
+from shardex.registry.records import BlockId, PartitionRecord
 
 # A member follows demand only if the pressure of its former slot stays this many times below that of its new one.
 MIN_PRESSURE_RATIO = 1.5
@@ -23,38 +23,42 @@ MAX_LOADING_SHARE = 0.04  # Of the members. Moves are therefore as fast as downl
 MAX_MOVE_COUNT_PER_ROUND = 50  # Each move scans every slot, and planning blocks the event loop.
 
 
-def create_slots(models: list[ModelLoad], cells: list[int], members: list[Member]) -> list[Slot]:
-    """Return the slots with their present holders. A member whose block has no slot, or does not fit, loses it."""
-    slots: dict[tuple[int | None, BlockId | None], Slot] = {}
-    hosting = plan_chains(models, cells, members)
-    for copy_index in range(len(cells)):  # Every model's first chain comes before any model's second.
-        for model in models:
-            hosting_cells = sorted(hosting[model.manifest_id])
-            for cell in hosting_cells[copy_index : copy_index + 1]:
-                for block_index, cost in enumerate(model.blocks):
-                    block = BlockId(model.manifest_id, block_index)
-                    load = BASE_LOAD + model.demand * cost.work / len(hosting_cells)
-                    slots[cell, block] = Slot(cell, block, cost, load, len(slots))
-    if len(members) >= PREFERRED_HOLDER_COUNT * len(slots):
-        backup_counts = _count_backups(members)
-        for key, new_slot in slots.items():
-            if backup_counts[key] < MIN_BACKUP_COUNT:
-                new_slot.required_holder_count = PREFERRED_HOLDER_COUNT
+def create_slots(
+    models: list[ModelLoad], members: list[Member], partitions: Mapping[str, PartitionRecord]
+) -> list[Slot]:
+    """Return a slot for each block, with its present holders and backups."""
+    slots: dict[BlockId, Slot] = {}
+    for model in models:
+        for block_index, cost in enumerate(model.blocks):
+            block = BlockId(model.manifest_id, block_index)
+            slots[block] = Slot(block, cost, BASE_LOAD + model.demand * cost.work, len(slots))
+    hosted_models = {(partition.scheduler_id, partition.manifest_id) for partition in partitions.values()}
+    usable_backup_counts = collections.Counter[BlockId]()  # Those whose scheduler runs the block.
     for member in members:
-        slot = slots.get((member.record.cell, member.record.block))
-        if slot and member.can_hold(slot.cost):
-            slot.holders.append(member)
-        elif member.record.block:
-            member.set_blocks(member.record.cell if member.record.cell in cells else None, None)
+        record = member.record
+        if record.block:
+            slots[record.block].holders.append(member)
+        for block in record.screen_blocks:
+            if block in record.admitted_blocks and block in slots and (own := partitions.get(record.partition_id)):
+                slots[block].backups.append(member)
+                usable_backup_counts[block] += (own.scheduler_id, block.manifest_id) in hosted_models
+    if len(members) >= PREFERRED_HOLDER_COUNT * len(slots):
+        for block, slot in slots.items():
+            if usable_backup_counts[block] < MIN_BACKUP_COUNT:
+                slot.required_holder_count = PREFERRED_HOLDER_COUNT
     return list(slots.values())
 
 
-def _count_backups(members: list[Member]) -> collections.Counter[tuple[int | None, BlockId | None]]:
-    """Return the number of admitted standbys and screeners by cell and block."""
-    records = (member.record for member in members)
-    return collections.Counter(
-        (record.cell, block) for record in records for block in record.admitted_blocks if block != record.block
-    )
+def divide_slots(slots: list[Slot], partitions: Mapping[str, PartitionRecord]) -> list[list[Slot]]:
+    """Return, for each scheduler, the slots with only the holders that it owns."""
+    local_slots = collections.defaultdict[str, dict[BlockId, Slot]](dict)
+    for slot in slots:
+        for member in slot.holders:
+            owned_slots = local_slots[partitions[member.record.partition_id].scheduler_id]
+            if slot.block not in owned_slots:
+                owned_slots[slot.block] = Slot(slot.block, slot.cost, slot.load, slot.order)
+            owned_slots[slot.block].holders.append(member)
+    return [list(owned_slots.values()) for owned_slots in local_slots.values()]
 
 
 def assign_free_members(slots: list[Slot], members: list[Member]) -> None:
@@ -82,10 +86,10 @@ def assign_stalled_members(slots: list[Slot], members: list[Member]) -> None:
 
     One stays on each block, because its download may only be slow.
     """
-    stalled_slots = {(member.record.cell, member.record.block): member for member in members}
-    members = [member for member in members if stalled_slots[member.record.cell, member.record.block] is not member]
+    stalled_slots = {member.record.block: member for member in members}
+    members = [member for member in members if stalled_slots[member.record.block] is not member]
     needy_slots = [
-        slot for slot in slots if slot.coverage < MIN_HOLDER_COUNT and (slot.cell, slot.block) not in stalled_slots
+        slot for slot in slots if slot.coverage < MIN_HOLDER_COUNT and slot.block not in stalled_slots
     ]
     for member in members[:MAX_MOVE_COUNT_PER_ROUND]:
         assert member.record.block
@@ -116,23 +120,20 @@ def repair_coverage(slots: list[Slot]) -> None:
 
 def _cover_unservable_models(slots: list[Slot]) -> None:
     """Serving a model at all outranks the second holders of other blocks, if they suffice to complete a chain."""
-    chains: dict[tuple[str, int], list[Slot]] = {}
+    chains: dict[str, list[Slot]] = {}
     for slot in slots:
-        chains.setdefault((slot.block.manifest_id, slot.cell), []).append(slot)
-    covered_ids = {manifest_id for (manifest_id, _), chain in chains.items() if all(slot.coverage for slot in chain)}
-    for (manifest_id, _), chain in chains.items():
-        if manifest_id not in covered_ids:
-            empty_slots = [slot for slot in chain if not slot.coverage]
-            largest_cost = max(slot.cost for slot in empty_slots)
-            spare_count = sum(
-                any(member.can_hold(largest_cost) for member in _list_spare_members(slot, 1)) for slot in slots
-            )
-            if spare_count >= len(empty_slots):
-                covered_ids.add(manifest_id)
-                for slot in empty_slots:
-                    _move_spare_member(slots, slot, 1)
-            else:
-                _relieve_large_members(slots, largest_cost, len(empty_slots))
+        chains.setdefault(slot.block.manifest_id, []).append(slot)
+    for chain in [chain for chain in chains.values() if not all(slot.coverage for slot in chain)]:
+        empty_slots = [slot for slot in chain if not slot.coverage]
+        largest_cost = max(slot.cost for slot in empty_slots)
+        spare_count = sum(
+            any(member.can_hold(largest_cost) for member in _list_spare_members(slot, 1)) for slot in slots
+        )
+        if spare_count >= len(empty_slots):
+            for slot in empty_slots:
+                _move_spare_member(slots, slot, 1)
+        else:
+            _relieve_large_members(slots, largest_cost, len(empty_slots))
 
 
 def _relieve_large_members(slots: list[Slot], cost: BlockCost, needed_count: int) -> None:
@@ -185,9 +186,14 @@ def _move_spare_member(
     """
     kept_counts = {slot: kept_count or slot.required_holder_count for slot in slots if slot is not receiver}
     donors = [slot for slot, count in kept_counts.items() if len(slot.holders) > count]
-    # A member that stays in its cell keeps its gateway connections.
-    for donor in sorted(donors, key=lambda slot: (slot.cell != receiver.cell, slot.compute_pressure(-1))):
+    # A member that has already loaded the block needs no download.
+    backup_blocks = {member.record.block for member in receiver.backups}
+    donors.sort(key=lambda slot: slot.compute_pressure(-1))
+    searches = [(donor, True) for donor in donors if donor.block in backup_blocks] + [(each, False) for each in donors]
+    for donor, needs_backup in searches:
         spare_members = _list_spare_members(donor, kept_counts[donor])
+        if needs_backup:
+            spare_members = [member for member in spare_members if member in receiver.backups]
         for member in sorted(spare_members, key=lambda member: (member.is_serving, bool(member.record.screen_blocks))):
             if member.can_hold(receiver.cost) and (
                 max_pressure is None

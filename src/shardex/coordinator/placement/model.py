@@ -52,7 +52,7 @@ def estimate_block_costs(manifest: VerifiedManifest) -> tuple[BlockCost, ...]:
 
 @dataclasses.dataclass(eq=False, slots=True)
 class Member:
-    """A member that counts as a holder: it is not convicted, lost or stalled."""
+    """A member counts as a holder unless it is convicted, lost or stalled."""
 
     member_id: str
     record: MemberRecord
@@ -73,24 +73,25 @@ class Member:
             and sum(cost.disk_bytes for cost in costs) <= capacity.disk_bytes
         )
 
-    def set_blocks(self, cell: int | None, block: BlockId | None, screen_blocks: tuple[BlockId, ...] = ()) -> None:
+    def set_blocks(self, block: BlockId | None, screen_blocks: tuple[BlockId, ...] = ()) -> None:
         admitted_blocks = tuple(held for held in self.record.admitted_blocks if held == block or held in screen_blocks)
-        self.record = replace(
-            self.record, cell=cell, block=block, screen_blocks=screen_blocks, admitted_blocks=admitted_blocks
-        )
+        self.record = replace(self.record, block=block, screen_blocks=screen_blocks, admitted_blocks=admitted_blocks)
+
+    def set_partition(self, partition_id: str) -> None:
+        self.record = replace(self.record, partition_id=partition_id)
 
 
 @dataclasses.dataclass(eq=False, slots=True)
 class Slot:
-    """One block in one cell, and the members that run it."""
+    """One block, and the members that run it."""
 
-    cell: int
     block: BlockId
     cost: BlockCost
     load: float
     order: int  # Breaks ties, so that one chain is completed before the next is begun.
     required_holder_count: int = MIN_HOLDER_COUNT
     holders: list[Member] = dataclasses.field(default_factory=list)
+    backups: list[Member] = dataclasses.field(default_factory=list)  # Its admitted standbys and screeners.
 
     @property
     def coverage(self) -> int:
@@ -111,6 +112,6 @@ class Slot:
     def add_holder(self, member: Member) -> None:
         """The member keeps its extra blocks or, without any, its former one. Later steps drop those not needed."""
         kept_blocks = member.record.screen_blocks or member.record.assigned_blocks
-        member.set_blocks(self.cell, self.block, tuple(block for block in kept_blocks if block != self.block))
+        member.set_blocks(self.block, tuple(block for block in kept_blocks if block != self.block))
         member.is_settled = False
         self.holders.append(member)

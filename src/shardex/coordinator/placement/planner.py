@@ -12,14 +12,16 @@ from shardex.coordinator.placement.holders import (
     assign_free_members,
     assign_stalled_members,
     create_slots,
+    divide_slots,
     follow_demand,
     repair_coverage,
 )
 from shardex.coordinator.placement.model import MIN_HOLDER_COUNT, BlockCost, Member, ModelLoad
+from shardex.coordinator.placement.partitions import Partitioner
 from shardex.coordinator.placement.presence import MIN_DOWNLOAD_BYTES_PER_S, PresenceTracker
 from shardex.coordinator.placement.screeners import assign_screeners
 from shardex.coordinator.placement.standbys import assign_standbys
-from shardex.registry.records import BlockId, MemberRecord
+from shardex.registry.records import BlockId, MemberRecord, PartitionRecord
 
 # While members keep arriving they fill the gaps, so moves and screeners wait for a pause, but not forever.
 ARRIVAL_PAUSE_S = 1.0
@@ -35,10 +37,19 @@ class PlacementInput(NamedTuple):
     convicted_ids: Container[str]
     block_costs: Mapping[str, tuple[BlockCost, ...]]  # By manifest ID, oldest model first.
     demand: Mapping[str, float]  # Tokens per second, by manifest ID.
-    cells: list[int]
+    partitions: Mapping[str, PartitionRecord]
+    gateway_ids: list[str]  # Those that may get new partitions. Without any, only `is_online` changes.
     uses_screens: bool
     suspended_ids: Container[str] = ()
     failing_ids: Container[str] = ()  # As gateways report them.
+
+
+class PlacementChanges(NamedTuple):
+    """To be committed in the order of the fields."""
+
+    new_partitions: dict[str, PartitionRecord]
+    members: dict[str, MemberRecord]
+    empty_partition_ids: list[str]
 
 
 class Planner:
@@ -47,24 +58,25 @@ class Planner:
         self._generator = generator
         self._presence = PresenceTracker()
         self._demand: dict[str, float] = {}
-        self._replaced_counts: dict[tuple[int | None, BlockId | None], int] = {}  # By cell and block.
+        self._replaced_counts: dict[BlockId | None, int] = {}
+        self._schedulers: dict[str, tuple[str, float]] = {}  # By partition ID, with the time of its latest move.
         self._planned_at_s = self._repaired_at_s = self._started_at_s = now_s
 
-    def plan_round(self, state: PlacementInput, now_s: float) -> dict[str, MemberRecord]:
-        """Return the rows that must change."""
+    def plan_round(self, state: PlacementInput, now_s: float) -> PlacementChanges:
         present_ids = (member_id for member_id in state.present_ids if member_id not in state.suspended_ids)
         self._presence.observe(state.records, present_ids, now_s)
         state = state._replace(failing_ids=self._select_replaced_ids(state))
         models = self._update_demand(state, now_s)
         members = [self._create_member(member_id, record, now_s) for member_id, record in state.records.items()]
         holders = [member for member in members if self._prepare_member(member, state, now_s)]
-        if state.cells:
-            others = {each for each in set(members).difference(holders) if not each.record.is_admitted}
-            stalled = [each for each in members if each in others and each.record.is_online and each.record.block]
-            self._place_members(holders, stalled, models, state, now_s)
-        return {
-            member.member_id: member.record for member in members if member.record != state.records[member.member_id]
-        }
+        partitions = state.partitions
+        if state.gateway_ids:
+            partitions = self._place_members(members, holders, models, state, now_s)
+        return PlacementChanges(
+            {key: row for key, row in partitions.items() if key not in state.partitions},
+            {each.member_id: each.record for each in members if each.record != state.records[each.member_id]},
+            [key for key in state.partitions if key not in partitions],
+        )
 
     def _select_replaced_ids(self, state: PlacementInput) -> set[str]:
         """Return the failing members that do not count as holders: as many as their block had at its first failure.
@@ -74,11 +86,11 @@ class Planner:
         member_ids = collections.defaultdict(list)
         for member_id in sorted(each for each in state.records if each in state.failing_ids):
             if (record := state.records[member_id]).is_online:
-                member_ids[record.cell, record.block].append(member_id)
+                member_ids[record.block].append(member_id)
         counts = self._replaced_counts
         if member_ids.keys() - counts.keys():
             holders = (each for each in state.records.values() if each.is_online and each.is_admitted)
-            counts = {**collections.Counter((each.cell, each.block) for each in holders), **counts}
+            counts = {**collections.Counter(each.block for each in holders), **counts}
         self._replaced_counts = {key: max(counts.get(key, 0), MIN_HOLDER_COUNT) for key in member_ids}
         return {member_id for key, ids in member_ids.items() for member_id in ids[: self._replaced_counts[key]]}
 
@@ -110,9 +122,7 @@ class Planner:
         is_convicted = member.member_id in state.convicted_ids
         costs = state.block_costs.get(block.manifest_id) if block else None
         if block and (is_convicted or not costs or not member.can_hold(costs[block.block_index])):
-            member.set_blocks(member.record.cell, block := None)
-        if member.member_id in state.suspended_ids and state.cells and member.record.cell not in state.cells:
-            member.set_blocks(state.cells[0], block := None)  # It can supply its edges only through a gateway.
+            member.set_blocks(block := None)
         if is_convicted or self._presence.is_lost(member.member_id, now_s):
             return False
         if block is None or member.record.is_admitted:
@@ -121,17 +131,36 @@ class Planner:
         return not self._presence.is_stalled(member.member_id, size_bytes, now_s)
 
     def _place_members(
-        self, members: list[Member], stalled: list[Member], models: list[ModelLoad], state: PlacementInput, now_s: float
-    ) -> None:
-        slots = create_slots(models, state.cells, members)
-        assign_free_members(slots, members)
-        if now_s - self._presence.changed_at_s >= ARRIVAL_PAUSE_S or now_s - self._repaired_at_s >= MAX_DEFERRAL_S:
+        self, members: list[Member], holders: list[Member], models: list[ModelLoad], state: PlacementInput, now_s: float
+    ) -> dict[str, PartitionRecord]:
+        """Assign blocks, then partitions, then extra blocks. Return the partitions."""
+        slots = create_slots(models, holders, state.partitions)
+        assign_free_members(slots, holders)
+        is_due = now_s - self._presence.changed_at_s >= ARRIVAL_PAUSE_S or now_s - self._repaired_at_s >= MAX_DEFERRAL_S
+        if is_due:
             self._repaired_at_s = now_s
+            others = {each for each in set(members).difference(holders) if not each.record.is_admitted}
+            stalled = [each for each in members if each in others and each.record.is_online and each.record.block]
             repair_coverage(slots)
             assign_stalled_members(slots, stalled)
-            follow_demand(slots, members)
-            if state.uses_screens:
-                assign_screeners(slots, self._generator)
-            else:
-                assign_standbys(slots, self._generator)
+            follow_demand(slots, holders)
+        partitioner = Partitioner(state.partitions, members, models, state.gateway_ids, self._generator)
+        partitioner.assign_partitions(holders, state.suspended_ids)
+        partitions = partitioner.partitions
+        self._observe_schedulers(partitions, now_s)
+
+        def may_return(member: Member, cost: BlockCost) -> bool:
+            return now_s - self._schedulers[member.record.partition_id][1] < cost.disk_bytes / MIN_DOWNLOAD_BYTES_PER_S
+
+        if is_due and state.uses_screens:
+            assign_screeners(slots, divide_slots(slots, partitions), self._generator)
+        elif is_due:
+            assign_standbys(slots, divide_slots(slots, partitions), self._generator, may_return)
         self.uncovered_slot_count = sum(slot.coverage == 0 for slot in slots)
+        return partitions
+
+    def _observe_schedulers(self, partitions: Mapping[str, PartitionRecord], now_s: float) -> None:
+        previous, self._schedulers = self._schedulers, {}
+        for key, partition in partitions.items():
+            scheduler_id, moved_at_s = previous.get(key, (partition.scheduler_id, -math.inf))
+            self._schedulers[key] = partition.scheduler_id, moved_at_s if scheduler_id == partition.scheduler_id else now_s

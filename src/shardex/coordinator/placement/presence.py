@@ -1,7 +1,7 @@
 """Which members count as holders. Absences shorter than a grace period change no assignment."""
 
 from collections import Counter
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 
 from shardex.node.messages import MemberFaults
 from shardex.registry.records import BlockId, MemberRecord
@@ -14,24 +14,24 @@ STALLED_AFTER_S = 300.0
 MIN_DOWNLOAD_BYTES_PER_S = 1 << 20
 
 
-def find_capable_members(records: Mapping[str, MemberRecord], faults: Mapping[str, MemberFaults]) -> set[str]:
-    """Return the connected members, whose reports are in `faults`, that can run jobs. The others count as absent.
+def assess_members(
+    faults: Mapping[str, MemberFaults], get_scheduler_id: Callable[[str], str]
+) -> tuple[set[str], set[str]]:
+    """Return the members that can run jobs, and the gateways that most of their members cannot reach.
 
-    A gateway that most members of its cell cannot reach is itself at fault, and replacing them would not help.
+    `faults` has the report of each connected member; the others count as absent. Such a gateway is itself at fault,
+    and replacing its members would not help.
     """
-    cells = {member_id: records[member_id].cell for member_id in faults if member_id in records}
-    member_counts = Counter(cells.values())
-    failure_counts = Counter(
-        (cell, gateway_id) for each, cell in cells.items() for gateway_id in faults[each].unreachable_gateway_ids
-    )
-    return {
+    schedulers = {member_id: get_scheduler_id(member_id) for member_id in faults}
+    cut_off_ids = {each for each, gateway_id in schedulers.items() if gateway_id and gateway_id == faults[each].unreachable_gateway_id}
+    member_counts, failure_counts = Counter(schedulers.values()), Counter(map(schedulers.__getitem__, cut_off_ids))
+    unreachable_ids = {each for each, count in failure_counts.items() if 2 * count > member_counts[each]}
+    capable_ids = {
         member_id
-        for member_id, cell in cells.items()
-        if not faults[member_id].is_local
-        and all(
-            2 * failure_counts[cell, each] > member_counts[cell] for each in faults[member_id].unreachable_gateway_ids
-        )
+        for member_id, gateway_id in schedulers.items()
+        if not faults[member_id].is_local and (member_id not in cut_off_ids or gateway_id in unreachable_ids)
     }
+    return capable_ids, unreachable_ids
 
 
 class PresenceTracker:

@@ -15,8 +15,9 @@ from shardex.coordinator.leases import LeaseService
 from shardex.coordinator.member_rows import commit_member_rows
 from shardex.coordinator.members import MemberService
 from shardex.coordinator.placement.model import BlockCost, estimate_block_costs
-from shardex.coordinator.placement.planner import PlacementInput, Planner
-from shardex.coordinator.placement.presence import find_capable_members
+from shardex.coordinator.placement.planner import PlacementChanges, PlacementInput, Planner
+from shardex.coordinator.placement.presence import assess_members
+from shardex.coordinator.placement.takeover import Leadership, TakeoverService
 from shardex.errors import UnavailableError
 from shardex.manifest.schema import VerifiedManifest
 from shardex.node.link import RENEWAL_INTERVAL_S
@@ -26,7 +27,7 @@ from shardex.registry.manifest_use import MAX_AGE_S, list_used_ids, open_use_tab
 from shardex.registry.records import MemberRecord
 from shardex.store.revision_clock import RevisionClock
 from shardex.store.table import Table, refresh_tables
-from shardex.tasks import wait_for_event
+from shardex.tasks import run_together, wait_for_event
 from shardex.transport.connection import Connection
 from shardex.transport.messages import Request
 from shardex.trust.identity import Role
@@ -60,6 +61,8 @@ class PlacementService:
 
     def __init__(self, node: Node, leases: LeaseService, members: MemberService) -> None:
         self.planner: Planner | None = None  # None unless this coordinator is the leader.
+        self.takeover = TakeoverService(node.endpoint, node.registry)
+        self._fence: dict[str, int] = {}
         self._node = node
         self._registry = node.registry
         self._leases = leases
@@ -76,13 +79,18 @@ class PlacementService:
             table.add_listener(lambda *_: self._is_registry_changed.set())
         node.endpoint.on_request(GetPresentMembers, self._get_present_members, Role.COORDINATOR)
 
-    async def run(self) -> NoReturn:
+    async def run(self) -> None:
+        await run_together(self._run_rounds(), self.takeover.run())
+
+    async def _run_rounds(self) -> NoReturn:
         while True:
             planning_s = 0.0
             self._is_registry_changed.clear()
             try:
                 if planner := await self._keep_leadership():
                     planning_s = await self._run_round(planner)
+                else:
+                    self.takeover.leadership = None
             except UnavailableError as error:
                 logger.warning("placement round failed: %s", error)
             delay_s = min(max(planning_s / MAX_PLANNING_SHARE, MIN_ROUND_INTERVAL_S), MAX_ROUND_INTERVAL_S)
@@ -95,7 +103,7 @@ class PlacementService:
         leader_id, revision = await self._leader.get_with_revision(_LEADER_KEY)
         silence_s = get_monotonic_s() - self._leader_changed_at_s
         if leader_id not in (None, self._node.node_id):
-            self.planner = None
+            self.planner, self.takeover.store_used_at_s = None, get_monotonic_s()
             if revision != self._leader_revision:
                 self._leader_revision, self._leader_changed_at_s = revision, get_monotonic_s()
                 return None
@@ -106,10 +114,13 @@ class PlacementService:
             self.planner = None
             return None
         self._leader_revision, self._leader_changed_at_s = new_revision, get_monotonic_s()
+        self._fence[self._leader.get_store_key(_LEADER_KEY)] = new_revision
+        self.takeover.store_used_at_s = get_monotonic_s()
         # After a pause or a store outage, the absence timers restart: the coordinator was absent, not the members.
         if self.planner is None or silence_s >= TAKEOVER_AFTER_S:
             logger.info("this coordinator now runs placement")
             self.planner = Planner(random.SystemRandom(), get_monotonic_s())
+            self.takeover.leadership = Leadership(self._fence, {}, ())
         return self.planner
 
     async def _run_round(self, planner: Planner) -> float:
@@ -118,11 +129,12 @@ class PlacementService:
         faults = await self._collect_present_members()
         await refresh_tables(registry.store, [*registry.mirrored_tables, registry.demand, self._manifest_use])
         started_at_s = get_monotonic_s()
-        present_ids = find_capable_members(registry.members.rows, faults)
-        changes = planner.plan_round(self._create_input(present_ids), started_at_s)
+        present_ids, unreachable_ids = assess_members(faults, registry.ownership.get_scheduler_id)
+        state = self._create_input(present_ids)
+        self.takeover.leadership = Leadership(self._fence, state.demand, unreachable_ids)
+        changes = planner.plan_round(state, started_at_s)
         planning_s = get_monotonic_s() - started_at_s
-        # A long commit would delay the heartbeat, so the remainder waits for later rounds.
-        await self._commit_changes(dict(itertools.islice(changes.items(), MAX_CHANGE_COUNT_PER_ROUND)))
+        await self._commit_changes(changes)
         return planning_s
 
     def _list_placed_manifests(self) -> list[VerifiedManifest]:
@@ -151,16 +163,22 @@ class PlacementService:
             registry.convictions.rows,
             self._block_costs,
             demand,
-            registry.list_cells(),
+            registry.partitions.rows,
+            self.takeover.states.up_ids,
             derive_rates(registry.get_settings().replica_budget).uses_screens,
             registry.suspensions.rows,
             failing_ids,
         )
 
-    async def _commit_changes(self, changes: dict[str, MemberRecord]) -> None:
+    async def _commit_changes(self, changes: PlacementChanges) -> None:
         """Rows that fail their conditions are planned again in the next round."""
-        fence = {self._leader.get_store_key(_LEADER_KEY): self._leader_revision}
-        await commit_member_rows(self._registry.members, changes, fence)
+        members, partitions = self._registry.members, self._registry.partitions
+        # A long commit would delay the heartbeat, so the remainder waits for later rounds.
+        rows = dict(itertools.islice(changes.members.items(), MAX_CHANGE_COUNT_PER_ROUND))
+        revisions = {member_id: members.revisions[member_id] for member_id in rows}
+        if await partitions.write(changes.new_partitions, conditions=self._fence):
+            await commit_member_rows(members, rows, self._fence, revisions)
+            await partitions.write({}, changes.empty_partition_ids, self._fence)
 
     async def _collect_present_members(self) -> dict[str, MemberFaults]:
         connections = list(self._node.link.pool.connections.values())

@@ -1,0 +1,119 @@
+"""Decides which gateways can schedule, from their heartbeats.
+
+Time is counted in this coordinator's ticks, so that its own pause or overload makes no gateway look silent.
+
+| State | Entered | Its partitions | Gets others |
+|---|---|---|---|
+| up | by a heartbeat that is ready | stay | at once from a gateway that is down; by load once it is stable |
+| suspect | after SUSPECT_AFTER_S without one, and at this coordinator's start | stay | no |
+| down | after DOWN_AFTER_S without one; sooner if it stops, or its connection closes | move | no |
+
+A gateway that most of its members cannot reach is also down. It is tried again after a delay, as it then has none.
+"""
+
+import dataclasses
+from collections.abc import Container, Iterable
+from typing import NamedTuple
+
+from shardex.node.messages import HEARTBEAT_INTERVAL_S, SchedulerState
+
+TICK_INTERVAL_S = 0.25
+SUSPECT_AFTER_S = 3 * HEARTBEAT_INTERVAL_S
+DOWN_AFTER_S = 5.0
+CLOSED_DOWN_AFTER_S = 0.5  # A running gateway redials within 0.1 s.
+UNREACHABLE_DOWN_AFTER_S = 6.0
+UNREACHABLE_RETRY_DELAY_S = 30.0
+STABLE_AFTER_S = 2.0  # Both delays double with each recent outage, so a gateway that keeps failing gets no partition.
+MAX_DOUBLING_COUNT = 6
+OUTAGE_MEMORY_S = 600.0
+
+
+class GatewayStates(NamedTuple):
+    up_ids: list[str]
+    stable_ids: set[str]
+    outage_causes: dict[str, str]  # By the ID of each gateway that is down.
+
+
+@dataclasses.dataclass(slots=True)
+class _Gateway:
+    """Times are those of `LivenessTracker.now_s`."""
+
+    ready_at_s: float
+    state: SchedulerState | None = None  # Of its latest heartbeat.
+    heard_at_s: float = 0.0
+    closed_at_s: float | None = None
+    reached_at_s: float = 0.0
+    excluded_until_s: float = 0.0
+    cause: str = ""  # Empty unless it is down.
+    down_at_s: float = -OUTAGE_MEMORY_S  # The latest time at which it was down.
+    doubling_count: int = 0
+
+
+class LivenessTracker:
+    def __init__(self) -> None:
+        self.now_s = 0.0
+        self._gateways: dict[str, _Gateway] = {}
+
+    def record_heartbeat(self, gateway_id: str, state: SchedulerState) -> None:
+        gateway = self._get_gateway(gateway_id)
+        gateway.state, gateway.heard_at_s, gateway.closed_at_s = state, self.now_s, None
+        if state == SchedulerState.READY:
+            gateway.ready_at_s = self.now_s
+
+    def record_close(self, gateway_id: str) -> None:
+        self._get_gateway(gateway_id).closed_at_s = self.now_s
+
+    def restart_timeouts(self) -> None:
+        """Call while this coordinator cannot use the store: the gateways' faults may be its own, or everybody's."""
+        for gateway in self._gateways.values():
+            if gateway.ready_at_s < self.now_s - SUSPECT_AFTER_S and not gateway.cause:
+                gateway.ready_at_s = self.now_s - SUSPECT_AFTER_S
+            gateway.reached_at_s = self.now_s
+
+    def advance_tick(self, gateway_ids: Iterable[str], unreachable_ids: Container[str]) -> GatewayStates:
+        """`gateway_ids` are the registered gateways. Most members of those in `unreachable_ids` cannot reach them."""
+        self.now_s = now_s = self.now_s + TICK_INTERVAL_S
+        self._gateways = {each: self._get_gateway(each) for each in gateway_ids}
+        # If most connections close together, this coordinator's network is the likelier cause.
+        closed_count = sum(each.closed_at_s is not None and not each.cause for each in self._gateways.values())
+        trusts_closes = 2 * closed_count <= len(self._gateways)
+        states = GatewayStates([], set(), {})
+        for gateway_id, gateway in self._gateways.items():
+            if gateway_id not in unreachable_ids or gateway.cause:
+                gateway.reached_at_s = now_s
+            is_ready = gateway.state == SchedulerState.READY and now_s - gateway.ready_at_s <= SUSPECT_AFTER_S
+            is_up = is_ready and gateway.closed_at_s is None and now_s >= gateway.excluded_until_s
+            if cause := self._find_cause(gateway, trusts_closes) or ("" if is_up else gateway.cause):
+                self._record_outage(gateway)
+                states.outage_causes[gateway_id] = cause
+            elif is_up:
+                states.up_ids.append(gateway_id)
+                if now_s - gateway.down_at_s >= STABLE_AFTER_S * 2**gateway.doubling_count:
+                    states.stable_ids.add(gateway_id)
+            gateway.cause = cause
+        return states
+
+    def _get_gateway(self, gateway_id: str) -> _Gateway:
+        if gateway_id not in self._gateways:
+            self._gateways[gateway_id] = _Gateway(ready_at_s=self.now_s, reached_at_s=self.now_s)
+        return self._gateways[gateway_id]
+
+    def _find_cause(self, gateway: _Gateway, trusts_closes: bool) -> str:
+        now_s = self.now_s
+        if gateway.state == SchedulerState.STOPPING:
+            return "was stopped"
+        if trusts_closes and gateway.closed_at_s is not None and now_s - gateway.closed_at_s > CLOSED_DOWN_AFTER_S:
+            return "does not answer"
+        if now_s - gateway.ready_at_s > DOWN_AFTER_S:
+            is_heard = gateway.state and now_s - gateway.heard_at_s <= SUSPECT_AFTER_S
+            return "has no trust lease, or cannot write to the store" if is_heard else "does not answer"
+        if now_s - gateway.reached_at_s > UNREACHABLE_DOWN_AFTER_S:
+            gateway.excluded_until_s = now_s + UNREACHABLE_RETRY_DELAY_S * 2**gateway.doubling_count
+            return "is unreachable for most of its members"
+        return ""
+
+    def _record_outage(self, gateway: _Gateway) -> None:
+        if not gateway.cause:
+            is_repeated = self.now_s - gateway.down_at_s < OUTAGE_MEMORY_S and gateway.state != SchedulerState.STOPPING
+            gateway.doubling_count = min(gateway.doubling_count + 1, MAX_DOUBLING_COUNT) if is_repeated else 0
+        gateway.down_at_s = self.now_s
