@@ -46,7 +46,7 @@ class SimulatedGateway:
         request.block_count = 4 + model_index % 5
         with contextlib.suppress(OverloadedError):
             model = types.SimpleNamespace(manifest=request.manifest, layout=self.layout)
-            self.admission.admit_request(request, model, 1)
+            self.admission.admit_request(request, model)
             member = types.SimpleNamespace(round_trip_s=self.round_trip_s)
             self.admission.record_route(request, [member] * request.block_count)
             self.running.append(request)

@@ -10,8 +10,8 @@ from shardex.errors import OverloadedError, UnavailableError
 from shardex.gateway.request import GenerationRequest
 from shardex.gateway.scheduler.admission.control import MAX_IDLE_REQUEST_COUNT, AdmissionControl
 from shardex.gateway.scheduler.admission.schedule import Deadlines
+from shardex.gateway.scheduler.routing.links import MAX_LINK_WAIT_S
 from shardex.gateway.scheduler.routing.member_state import MemberState
-from shardex.gateway.scheduler.routing.router import MAX_LINK_WAIT_S
 from shardex.gateway.scheduler.running.chains import (
     IDLE_WINDOW_TIMEOUT_S,
     MAX_BATCH_INTERVAL_S,
@@ -41,6 +41,7 @@ def create_chains(data_directory, router, is_saturated=False):
     auditor = mock.Mock(open_attempt=mock.Mock(side_effect=itertools.count()))
     auditor.replica_prober.unresponsive_ids = set()
     node = mock.Mock(data_directory=data_directory, config=NodeConfig(role=Role.GATEWAY, drafting="off"))
+    node.registry.models.rows = {}
     return Chains(node, mock.Mock(), router, auditor, admission)
 
 
@@ -109,7 +110,7 @@ def create_full_chains(model, tmp_path, monkeypatch):
             await asyncio.sleep(delay_s)
             request = GenerationRequest(str(next(request_ids)), "account", model.manifest, [1] * 16, 1, Sampling())
             started_at_s = loop.time()
-            chains.admission.admit_request(request, model, 1)
+            chains.admission.admit_request(request, model)
             try:
                 await chains.start_attempt(model, request, [], previous_members, 0, None, **options)
             except OverloadedError:

@@ -59,7 +59,7 @@ class FullChain:
         self.has_first_token, self.free_at_s = has_first_token, self.loop.time() + free_at_s
         self.request = GenerationRequest("request", "account", model.manifest, [1], 5, Sampling())
         self.admission = AdmissionControl(Deadlines())
-        self.admission.admit_request(self.request, model, 1)
+        self.admission.admit_request(self.request, model)
         chains = mock.MagicMock(start_attempt=self.start_attempt, admission=self.admission, failover_count=0)
         sink = mock.Mock(is_buffered=False, is_ready=None, watch_sent_count=lambda: None, end_output=mock.AsyncMock())
         generation = Generation(self.request, model, chains, sink)
@@ -88,9 +88,9 @@ async def test_running_stream_waits_for_a_full_replacement_and_precedes_new_requ
     chain = FullChain(model, True, 20)
     await asyncio.sleep(10)
     with pytest.raises(OverloadedError, match="wait for a member"):
-        chain.admission.admit_request(chain.request, model, 1)
+        chain.admission.admit_request(chain.request, model)
     await chain.task
-    chain.admission.admit_request(chain.request, model, 1)
+    chain.admission.admit_request(chain.request, model)
 
 
 @run_in_virtual_time
@@ -118,7 +118,7 @@ async def test_mass_failover_is_spread_over_the_time_that_streams_can_spare(mode
         request = GenerationRequest(
             request_id, "", model.manifest, [1], 4 if request_id == "urgent" else 200, Sampling()
         )
-        admission.admit_request(request, model, 1)
+        admission.admit_request(request, model)
         generations[request_id] = Generation(
             request, model, chains, mock.Mock(is_buffered=False, is_ready=None, watch_sent_count=lambda: None)
         )
@@ -145,14 +145,14 @@ async def test_requests_that_wait_for_a_replica_do_not_close_their_model(model, 
     generations = []
     for request_id in ("first", "second"):
         request = GenerationRequest(request_id, "alice", model.manifest, [1], 2, Sampling(), selector=selector)
-        admission.admit_request(request, model, 1)
+        admission.admit_request(request, model)
         generations.append(Generation(request, model, chains, mock.Mock(is_buffered=True, sent_count=0)))
     results = asyncio.gather(
         *(each.run(create_billing(), mock.AsyncMock()) for each in generations), return_exceptions=True
     )
     await asyncio.sleep(10)
     assert selector.select_token.call_count == 2
-    admission.admit_request(GenerationRequest("plain", "bob", model.manifest, [1], 2, Sampling()), model, 1)
+    admission.admit_request(GenerationRequest("plain", "bob", model.manifest, [1], 2, Sampling()), model)
     for generation in generations:
         generation.abort(UnavailableError("disconnected"))
     assert [str(result) for result in await results] == ["disconnected"] * 2

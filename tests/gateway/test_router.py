@@ -1,16 +1,16 @@
 import collections
+import itertools
 import math
 import random
 import types
 
 import pytest
 
-from shardex.audit.lag import compute_lag_share
+from shardex.audit.rates import MAX_LAG_JOB_COUNT
 from shardex.chain.layout import JobSize
-from shardex.chain.messages import MAX_LINK_COUNT
 from shardex.errors import OverloadedError, UnavailableError
-from shardex.gateway.scheduler.routing.member_state import MemberState, get_ring_position
-from shardex.gateway.scheduler.routing.router import PACED_TURN_DURATION_S, Router
+from shardex.gateway.scheduler.routing.member_state import MemberState
+from shardex.gateway.scheduler.routing.router import PACED_ROTATION_DURATION_S, Router
 from shardex.transport.messages import NodeAddress
 
 BLOCK_COUNT = 4
@@ -25,7 +25,6 @@ class LinkingMember(MemberState):
         self.members = members
 
     def send(self, message):
-        self.link_requested_at_s = 0.0
         self.linked_ids |= {message.address.node_id}
         self.members[message.address.node_id].linked_ids |= {self.member_id}
 
@@ -37,54 +36,73 @@ def create_router(holder_count, outbound_share=0.0):
         key = ("model", block_index)
         holders = [LinkingMember(f"{block_index}-{index}", directory.members) for index in range(holder_count)]
         for member in holders:
-            member.chain_block = key
+            member.chain_block, member.usable_blocks = key, {key}
             member.address = None if random.random() < outbound_share else NodeAddress(member.member_id, "host", 1)
             directory.members[member.member_id] = member
-        holders.sort(key=get_ring_position)
         directory.holders[key], directory.loaders[key] = holders, list(holders)
-    router = Router(directory)
+    router = Router(directory, random.Random(0))
     return router, directory
 
 
-def select_route(router, previous_members=(), turn_duration_s=None):
-    return router.select_route("model", LAYOUT, previous_members, is_relayed=False, turn_duration_s=turn_duration_s)
+def select_route(router, previous_members=(), rotation_duration_s=None):
+    return router.select_route("model", LAYOUT, previous_members, False, rotation_duration_s)
 
 
-@pytest.mark.parametrize("holder_count", [2, 20, 200])
-def test_every_member_gets_jobs_over_a_bounded_number_of_links(holder_count):
-    router, directory = create_router(holder_count, outbound_share=0.5 * (holder_count > 2))
-    routes = [select_route(router) for _ in range(100 * holder_count)]
-    job_counts = collections.Counter(member for route in routes for member in route.members)
-    assert len(job_counts) == len(directory.members)
-    link_counts = [len(member.linked_ids) for member in directory.members.values()]
-    assert max(link_counts) <= MAX_LINK_COUNT
-    assert sum(link_counts) / len(link_counts) < 8
-    inner_edges = [is_relayed for route in routes[len(routes) // 2 :] for is_relayed in route.relayed_edges[1:-1]]
-    assert sum(inner_edges) / len(inner_edges) < 0.1
-
-
-@pytest.mark.parametrize(("prompt_token_count", "expected_counts"), [(24, [16, 14]), (900, [12, 12, 6])])
-def test_busy_gateway_fills_one_chain_before_the_next(monkeypatch, prompt_token_count, expected_counts):
-    monkeypatch.setattr("time.time", lambda: 0.0)
-    router, _ = create_router(3)
-    router.set_gateways(0, 8)
-    chains = collections.Counter()
-    for _ in range(30):
-        members = select_route(router, turn_duration_s=2.0).members
-        chains[tuple(members)] += 1
+def count_paced_routes(router, job_count, prompt_token_count=0, is_waiting=False):
+    counts = collections.Counter()
+    for index in range(job_count):
+        members = select_route(router, rotation_duration_s=PACED_ROTATION_DURATION_S).members
+        counts[tuple(members)] += 1
         for member in members:
             member.start_job()
             member.context_token_count += prompt_token_count
-    assert list(chains.values()) == expected_counts
+            member.waiting_prompts[index] = prompt_token_count * is_waiting
+    return counts
 
 
-def test_holders_take_equal_turns(monkeypatch):
-    router, directory = create_router(3)
+@pytest.mark.parametrize("holder_count", [2, 20, 100])
+def test_every_member_gets_jobs_over_two_links_that_were_opened_ahead(holder_count):
+    router, directory = create_router(holder_count, outbound_share=0.5 * (holder_count > 2))
+    router.maintain_chains({"model": BLOCK_COUNT})
+    routes = [select_route(router) for _ in range(20 * holder_count)]
+    assert {member for route in routes for member in route.members} == set(directory.members.values())
+    assert max(len(member.linked_ids) for member in directory.members.values()) == 2
+    assert not any(route.linked_by_s for route in routes)
+    inner_edges = [is_relayed for route in routes for is_relayed in route.relayed_edges[1:-1]]
+    assert sum(inner_edges) / len(inner_edges) < 0.1
+
+
+@pytest.mark.parametrize(("prompt_token_count", "expected_counts"), [(24, [128, 72]), (900, [89, 89, 22])])
+def test_jobs_fill_one_chain_before_the_next(monkeypatch, prompt_token_count, expected_counts):
+    monkeypatch.setattr("time.time", lambda: 0.0)
+    router, _ = create_router(3)
+    assert list(count_paced_routes(router, 200, prompt_token_count).values()) == expected_counts
+
+
+@pytest.mark.parametrize("holder_count", [1, 3, 12])
+def test_every_holder_has_an_equal_turn_within_ten_minutes(monkeypatch, holder_count):
+    router, directory = create_router(holder_count)
     job_counts = collections.Counter()
-    for second in range(60):
+    for second in range(480):
         monkeypatch.setattr("time.time", lambda second=second: second + 0.5)
-        job_counts.update(select_route(router, turn_duration_s=2.0).members)
-    assert job_counts == dict.fromkeys(directory.members.values(), 20)
+        job_counts.update(select_route(router, rotation_duration_s=PACED_ROTATION_DURATION_S).members)
+    assert job_counts == dict.fromkeys(directory.members.values(), 480 // holder_count)
+
+
+@pytest.mark.parametrize("is_disconnected", [False, True])
+@pytest.mark.parametrize("failed_ids", [("1-0", "2-0"), ("1-0", "2-1")])
+def test_two_chains_that_lose_different_blocks_leave_a_linked_one(failed_ids, is_disconnected):
+    router, directory = create_router(2)
+    router.maintain_chains({"model": BLOCK_COUNT})
+    for member in map(directory.members.get, failed_ids):
+        member.is_unresponsive = not is_disconnected
+        if is_disconnected:
+            directory.holders[member.chain_block].remove(member)
+            directory.loaders[member.chain_block].remove(member)
+    router.maintain_chains({"model": BLOCK_COUNT})
+    routes = [select_route(router) for _ in range(20)]
+    assert {member.member_id for route in routes for member in route.members} == directory.members.keys() - failed_ids
+    assert not any(any(route.relayed_edges[1:-1]) for route in routes)
 
 
 def test_both_edges_of_a_witnessed_member_are_relayed():
@@ -115,9 +133,8 @@ def test_screener_serves_when_no_holder_can():
 
 def test_member_at_its_lag_bound_gets_no_job():
     router, directory = create_router(1)
-    lag, lag_share = directory.members["2-0"].lag, compute_lag_share(1)
-    for index in range(lag_share):
-        select_route(router)
+    lag = directory.members["2-0"].lag
+    for index in range(MAX_LAG_JOB_COUNT):
         lag.start_job()
         lag.end_job("check" if index == 0 else None)
     with pytest.raises(OverloadedError):
@@ -126,47 +143,44 @@ def test_member_at_its_lag_bound_gets_no_job():
     assert select_route(router).members[2].member_id == "2-0"
 
 
-def test_paced_jobs_of_one_first_member_stay_together_when_a_later_holder_fails(monkeypatch):
+def test_jobs_stay_together_when_a_holder_of_their_chain_fails(monkeypatch):
     monkeypatch.setattr("time.time", lambda: 0.0)
     router, _ = create_router(3)
-    router.set_gateways(0, 16)
-    first_route = select_route(router, turn_duration_s=PACED_TURN_DURATION_S)
-    first_route.members[1].is_unresponsive = True
-    first_route.members[2].lag.running_count = 5  # Failed attempts that await their receipts.
-    chains = collections.Counter()
-    for _ in range(16):
-        members = select_route(router, turn_duration_s=PACED_TURN_DURATION_S).members
-        chains[tuple(members)] += 1
-        for member in members:
-            member.start_job()
-    assert list(chains.values()) == [8, 8]
+    (chain,) = count_paced_routes(router, 5)
+    chain[1].is_unresponsive = True
+    (repaired_chain,) = count_paced_routes(router, 16)
+    assert [old is new for old, new in zip(chain, repaired_chain, strict=True)] == [True, False, True, True]
+    chain[1].is_unresponsive = False
+    assert list(count_paced_routes(router, 16)) == [chain]
 
 
-@pytest.mark.parametrize(("token_count", "expected_counts"), [(24, [8]), (1000, [2, 2, 2, 2])])
+@pytest.mark.parametrize(("token_count", "expected_counts"), [(24, [12]), (8000, [3, 3, 3, 3])])
 def test_backlog_of_long_prompts_spreads_over_holders_and_standbys(monkeypatch, token_count, expected_counts):
     monkeypatch.setattr("time.time", lambda: 0.0)
     router, directory = create_router(3)
     directory.members["standby"] = standby = LinkingMember("standby", directory.members)
     directory.loaders["model", 0].append(standby)
-    router.set_gateways(0, 16)
     job_counts = collections.Counter()
-    for index in range(8):
-        members = select_route(router, turn_duration_s=PACED_TURN_DURATION_S).members
-        job_counts[members[0]] += 1
-        for member in members:
-            member.start_job()
-            member.waiting_prompts[index] = token_count
+    for members, count in count_paced_routes(router, 12, token_count, is_waiting=True).items():
+        job_counts[members[0]] += count
     assert list(job_counts.values()) == expected_counts
 
 
-def test_link_that_does_not_open_is_awaited_once(monkeypatch):
-    monkeypatch.setattr(LinkingMember, "send", lambda *_: None)
-    monkeypatch.setattr(
-        "shardex.gateway.scheduler.routing.router.get_monotonic_s", iter([100.0, 110.0, 200.0]).__next__
-    )
+def test_link_that_does_not_open_is_awaited_once_and_requested_less_and_less_often(monkeypatch):
+    request_times_s, clock = [], types.SimpleNamespace(now_s=100.0)
+
+    def record_request(member, _message):
+        if member.member_id == "0-0":
+            request_times_s.append(clock.now_s)
+
+    monkeypatch.setattr(LinkingMember, "send", record_request)
+    monkeypatch.setattr("shardex.gateway.scheduler.routing.router.get_monotonic_s", lambda: clock.now_s)
     router, directory = create_router(1)
     directory.members["1-0"].round_trip_s = 0.02
-    assert [select_route(router).linked_by_s for _ in range(3)] == pytest.approx([100.2, 100.2, 200.2])
+    for clock.now_s in range(100, 400):
+        router.maintain_chains({"model": BLOCK_COUNT})
+        assert select_route(router).linked_by_s == pytest.approx(100.25)
+    assert [end - start for start, end in itertools.pairwise(request_times_s)] == [1, 1, 2, 4, 8, 16, 32, 60, 60, 60]
 
 
 @pytest.mark.parametrize("parameter_count", [200_000, 10**9])

@@ -25,7 +25,7 @@ class SimulatedChain:
 
     def offer_prompt(self, token_count, account_id="account"):
         with contextlib.suppress(OverloadedError):
-            reservation = self.schedule.reserve_request(account_id, token_count, 4, 1, self.now_s)
+            reservation = self.schedule.reserve_request(account_id, token_count, 4, self.now_s)
             self.remaining_costs[reservation] = reservation.prompt_cost
             return reservation
         return None
@@ -58,7 +58,7 @@ def test_large_model_admits_a_burst_of_short_prompts_and_streams(model):
     chain.schedule.record_step(0.3, 0.0)
     chain.advance_time(10)
     for _ in range(16):
-        chain.schedule.reserve_request("account", 8, 32, 1, chain.now_s)
+        chain.schedule.reserve_request("account", 8, 32, chain.now_s)
     assert chain.schedule.stream_count == 16
 
 
@@ -70,27 +70,13 @@ def test_burst_is_admitted_only_as_far_as_it_will_be_on_time(model):
     assert max(chain.latencies_s.values()) < DEADLINES.first_token_s
 
 
-def test_only_a_queue_of_prompts_is_multiplied_by_the_gateway_count(model):
-    schedule = ModelSchedule(model.layout, DEADLINES)
-    for _ in range(3):
-        schedule.reserve_request("account", 3000, 4, 24, 0.0)
-    with pytest.raises(OverloadedError):
-        schedule.reserve_request("account", 3000, 4, 24, 0.0)
-
-
-def test_one_long_prompt_after_short_ones_is_not_multiplied_by_the_gateway_count(model):
-    schedule = ModelSchedule(model.layout, DEADLINES)
-    *_, longest, last = [schedule.reserve_request("account", count, 4, 2, 0.0) for count in (1, 128, 8000, 4000)]
-    assert last.queued_cost == pytest.approx(longest.remaining_cost, rel=0.05)
-
-
 def test_network_time_does_not_lower_the_measured_speed(model):
     speeds = []
     for round_trip_s in (0.0, 0.04):
         schedule = ModelSchedule(model.layout, DEADLINES)
         schedule.record_route([round_trip_s] * 4)
         latency_s = 0.2 + 5 * round_trip_s / 2
-        schedule.record_first_token(schedule.reserve_request("account", 1000, 4, 1, 0.0), latency_s, latency_s)
+        schedule.record_first_token(schedule.reserve_request("account", 1000, 4, 0.0), latency_s, latency_s)
         speeds.append(schedule.cost_per_s)
     assert speeds[1] == pytest.approx(speeds[0])
 
@@ -139,28 +125,28 @@ def test_late_long_prompts_do_not_lock_out_concurrent_short_ones(model):
 def test_streams_are_refused_while_tokens_are_slow_and_short_outputs_are_not(model):
     schedule = ModelSchedule(model.layout, DEADLINES)
     for _ in range(10):
-        schedule.record_first_token(schedule.reserve_request("account", 24, 100, 1, 0.0), 0.01, 0.0)
+        schedule.record_first_token(schedule.reserve_request("account", 24, 100, 0.0), 0.01, 0.0)
     for latency_s in [0.01] + [0.3] * 100:
         schedule.record_step(latency_s, 0.0)
     with pytest.raises(OverloadedError, match="10 streams"):
-        schedule.reserve_request("account", 24, 100, 1, 2.0)
-    schedule.reserve_request("account", 24, 4, 1, 2.0)
+        schedule.reserve_request("account", 24, 100, 2.0)
+    schedule.reserve_request("account", 24, 4, 2.0)
     for _ in range(100):
         schedule.record_step(0.05, 0.0)
-    schedule.reserve_request("account", 24, 100, 1, 6.0)
+    schedule.reserve_request("account", 24, 100, 6.0)
 
 
 def test_burst_of_streams_reserves_decode_time_before_any_is_slow(model):
     schedule = ModelSchedule(model.layout, DEADLINES)
     with pytest.raises(OverloadedError, match="streams"):
         for _ in range(1000):
-            schedule.record_first_token(schedule.reserve_request("account", 24, 4000, 1, 0.0), 0.01, 0.0)
+            schedule.record_first_token(schedule.reserve_request("account", 24, 4000, 0.0), 0.01, 0.0)
     assert 50 < schedule.stream_count < 200
 
 
 def test_prompts_that_one_slow_route_holds_do_not_close_the_model(model):
     chain = SimulatedChain(model, 5e10)
-    held_prompts = [chain.schedule.reserve_request("account", 24, 4, 1, 0.0) for _ in range(20)]
+    held_prompts = [chain.schedule.reserve_request("account", 24, 4, 0.0) for _ in range(20)]
     for index in range(30):
         chain.advance_time(0.1)
         if index == 18:
@@ -175,29 +161,27 @@ def test_frequent_requests_do_not_slow_the_estimate_of_batched_steps(model):
     for index in range(300):
         if index % 30 == 29:
             schedule.record_step(0.3, 0.0)
-        schedule.release_request(schedule.reserve_request("account", 24, 4, 1, index * TICK_S))
+        schedule.release_request(schedule.reserve_request("account", 24, 4, index * TICK_S))
     assert schedule.mean_latency_s > 0.25
 
 
 def test_failover_of_a_stream_that_is_ahead_gets_a_longer_timeout(model):
     schedule = ModelSchedule(model.layout, DEADLINES)
-    reservation = schedule.reserve_request("account", 24, 1000, 1, 0.0)
+    reservation = schedule.reserve_request("account", 24, 1000, 0.0)
     timeouts_s = [schedule.compute_timeout_s(reservation, token_index, 10.0) for token_index in (0, 60, 900)]
     assert timeouts_s == pytest.approx([2, 4, 6])
 
 
-@pytest.mark.parametrize(
-    ("healthy_chain_count", "prompt_token_count", "expected_count"), [(1, 500, 0), (4, 500, 3), (4, 3000, 0)]
-)
+@pytest.mark.parametrize(("healthy_chain_count", "prompt_token_count", "expected_count"), [(1, 8000, 0), (4, 8000, 3)])
 def test_slow_route_refuses_no_cheap_prompt_while_other_chains_are_free(
     model, healthy_chain_count, prompt_token_count, expected_count
 ):
     schedule = ModelSchedule(model.layout, DEADLINES)
-    for reservation in [schedule.reserve_request("account", 10, 100, 1, 0.0) for _ in range(4)]:
+    for reservation in [schedule.reserve_request("account", 10, 100, 0.0) for _ in range(4)]:
         schedule.record_first_token(reservation, 3.0, 3.0)
     for latency_s in 0.1, 1.0, 1.0:
         schedule.record_step(latency_s, 0.0)
     for _ in range(10):
         with contextlib.suppress(OverloadedError):
-            schedule.reserve_request("account", prompt_token_count, 100, 16, 3.0, 0, healthy_chain_count)
+            schedule.reserve_request("account", prompt_token_count, 100, 3.0, 0, healthy_chain_count)
     assert schedule.stream_count == 4 + expected_count

@@ -14,7 +14,7 @@ from shardex.gateway.scheduler.admission.slots import SlotPool
 from shardex.gateway.scheduler.auditing.auditor import Auditor
 from shardex.gateway.scheduler.committed import Model
 from shardex.gateway.scheduler.routing.directory import Directory
-from shardex.gateway.scheduler.routing.router import Router
+from shardex.gateway.scheduler.routing.router import MAINTENANCE_INTERVAL_S, Router
 from shardex.gateway.scheduler.running.billing import Billing
 from shardex.gateway.scheduler.running.chains import Chains
 from shardex.gateway.scheduler.running.generation import Generation
@@ -46,7 +46,6 @@ class Engine:
         self.directory = Directory(node.endpoint, node.registry, node.trust, node.config.cell)
         self.admission = AdmissionControl(Deadlines(node.config.first_token_deadline_s, node.config.token_interval_s))
         self.writer = LedgerWriter(node.store, node.node_id, node.config.cell, self._adopt_checks, self._drop_checks)
-        self._gateway_count = 1
         self.auditor = Auditor(node, self.directory, self.writer)
         self._node = node
         self._router = Router(self.directory)
@@ -81,6 +80,7 @@ class Engine:
             self.admission.run(),
             self.auditor.run(),
             Watchdog(self.directory, self._router, self.admission, self.chains.attempts.values()).run(),
+            run_periodically(self.chains.maintain_chains, MAINTENANCE_INTERVAL_S),
             run_periodically(slow_members.inspect_streams, SWEEP_INTERVAL_S),
             run_periodically(self._fail_stalled_requests, LEDGER_TIMEOUT_S / 20),
             run_periodically(self._report_demand, DEMAND_REPORT_INTERVAL_S),
@@ -134,19 +134,13 @@ class Engine:
         return result
 
     def _admit_request(self, request: GenerationRequest) -> None:
-        # Gateways fill the same chains first, so an unused chain shortens no queue.
-        first_holders = self.directory.holders[request.manifest.manifest_id, 0]
-        chain_count = sum([holder.lag.running_count > 0 for holder in first_holders]) or 1
-        gateways_per_chain = max(1.0, self._gateway_count / chain_count)
         model = self._get_model(request.manifest)
         prefix = self.chains.prefixes.find_prefix(model, request)
         healthy_chain_count = 1
         if self.admission.get_schedule(model).is_remote and not prefix:
             keys = [(request.manifest.manifest_id, index) for index in range(model.layout.block_count)]
             healthy_chain_count = min(map(self._router.count_preferred_members, keys)) or 1
-        self.admission.admit_request(
-            request, model, gateways_per_chain, prefix.token_count if prefix else 0, healthy_chain_count
-        )
+        self.admission.admit_request(request, model, prefix.token_count if prefix else 0, healthy_chain_count)
 
     async def _run_generation(self, generation: Generation) -> RequestRecord | ShardexError:
         request, capacity = generation.request, contextlib.AsyncExitStack()
@@ -214,11 +208,7 @@ class Engine:
         gateways = node.registry.list_services(Role.GATEWAY)
         addresses = [gateway.address for gateway in gateways if gateway.cell == node.config.cell]
         other_addresses = [address for address in addresses if address.node_id != node.node_id]
-        self.chains.prefixes.set_gateways(other_addresses)
         self.auditor.set_other_gateways(other_addresses)
-        ids = sorted({node.node_id, *(address.node_id for address in addresses)})
-        self._gateway_count = len(ids)
-        self._router.set_gateways(ids.index(node.node_id), len(ids))
 
     async def _report_demand(self) -> None:
         tokens_per_s = {manifest_id: count / DEMAND_REPORT_INTERVAL_S for manifest_id, count in self._demand.items()}

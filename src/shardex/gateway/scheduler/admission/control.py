@@ -63,7 +63,6 @@ class AdmissionControl:
         self,
         request: GenerationRequest,
         model: Model,
-        gateways_per_chain: float,
         cached_token_count: int = 0,
         healthy_chain_count: int = 1,
     ) -> None:
@@ -73,7 +72,6 @@ class AdmissionControl:
             request.account_id,
             len(request.prompt_token_ids),
             request.max_tokens,
-            gateways_per_chain,
             get_monotonic_s(),
             cached_token_count,
             healthy_chain_count,

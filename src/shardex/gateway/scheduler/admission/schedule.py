@@ -1,7 +1,7 @@
 """Predicts when one model's chains will produce tokens, and reserves their compute time. No I/O and no clock.
 
 Costs are in multiplications at the model's slowest block. A prediction is the reserved cost at the measured speed, plus
-the measured delay that reservations do not explain: the network, other gateways, and other users of the same cores.
+the measured delay that reservations do not explain: the network, and other users of the same cores.
 """
 
 import contextlib
@@ -31,8 +31,6 @@ LARGE_MODEL_PARAMETER_COUNT = 10**9
 LONG_STREAM_TOKEN_COUNT = 8
 STEP_SLACK_TIMEOUT_SHARE = 0.5  # The share of the first token's timeout that a request's steps may use in addition.
 MIN_STREAM_COUNT = 4  # Slow members do not close a model.
-# So many prompts overlap by chance. Only further ones suggest that the chain's other gateways have a queue too.
-UNCORRELATED_PROMPT_COUNT = 2  # The costliest ones, because a rare long prompt is not at every gateway.
 DELAY_HALF_LIFE_S = 0.5
 MIN_REMOTE_LATENCY_S = 0.002  # A chain with less network time probably runs on the machine of its gateway.
 _LATENCY_HALF_LIFE_S = 1.0  # The time left over from earlier tokens covers a shorter slowdown.
@@ -129,7 +127,6 @@ class ModelSchedule:
         account_id: str,
         prompt_token_count: int,
         max_tokens: int,
-        gateways_per_chain: float,
         now_s: float,
         cached_token_count: int = 0,
         healthy_chain_count: int = 1,
@@ -148,15 +145,13 @@ class ModelSchedule:
         last_step_cost = layout.compute_step_cost(index, prompt_token_count - step_token_count, step_token_count)
         prompt_cost = cost + (layout.block_count - 1) * (read_cost + last_step_cost)
         # The measured delays may be those of one slow machine, which the router avoids while it has another chain.
-        is_cheap = (
-            prompt_cost * gateways_per_chain / INITIAL_COST_PER_S < MAX_TIMEOUT_SHARE * self._deadlines.first_token_s
-        )
+        is_cheap = prompt_cost / INITIAL_COST_PER_S < MAX_TIMEOUT_SHARE * self._deadlines.first_token_s
         spare_chain_count = healthy_chain_count - 1 if is_cheap else 0
         step_cost, step_slack_s = 0, STEP_SLACK_TIMEOUT_SHARE * self._deadlines.first_token_s / max_tokens
         if max_tokens > LONG_STREAM_TOKEN_COUNT:
             step_cost = STEP_OVERHEAD_COST + layout.compute_step_cost(index, prompt_token_count + max_tokens // 2, 1)
             if self.stream_count >= MIN_STREAM_COUNT * (1 + spare_chain_count):
-                self._require_stream_capacity(step_cost, step_slack_s, gateways_per_chain)
+                self._require_stream_capacity(step_cost, step_slack_s)
         timeout_s, idle_s = self._deadlines.first_token_s, prompt_cost / self._peak_cost_per_s
         if idle_s > self._max_short_share * timeout_s:
             timeout_s = LONG_PROMPT_TIMEOUT_FACTOR * idle_s
@@ -164,7 +159,7 @@ class ModelSchedule:
         reservation = Reservation(
             self, account_id, now_s, timeout_s, prompt_cost, cost, 0.0, step_cost, step_slack_s, chain_share
         )
-        self._require_prompt_capacity(reservation, gateways_per_chain, spare_chain_count, now_s)
+        self._require_prompt_capacity(reservation, spare_chain_count, now_s)
         self._prompts[reservation] = None
         self.stream_count += step_cost > 0
         return reservation
@@ -288,10 +283,10 @@ class ModelSchedule:
     def _list_by_rank(self, now_s: float) -> list[Reservation]:
         return sorted(self._prompts, key=lambda prompt: prompt.compute_rank_s(now_s))
 
-    def _require_stream_capacity(self, step_cost: float, slack_s: float, gateways_per_chain: float) -> None:
+    def _require_stream_capacity(self, step_cost: float, slack_s: float) -> None:
         added_cost = step_cost + self._unmeasured_step_cost + sum([prompt.step_cost for prompt in self._prompts])
         cost_per_s = max(self._peak_cost_per_s, INITIAL_COST_PER_S)  # Prompts' waits make their speed an underestimate.
-        added_s = added_cost * gateways_per_chain * self._serial_block_count / cost_per_s
+        added_s = added_cost * self._serial_block_count / cost_per_s
         if (latency_s := self.mean_latency_s + added_s) > self._max_latency_s + slack_s:
             raise OverloadedError(
                 f"the model has {self.stream_count} streams, and a token would take {latency_s:.2f} s with one more"
@@ -306,16 +301,13 @@ class ModelSchedule:
         ]
         return max(self._prompt_delay_s, sorted([0.0, 0.0, *overdue_s])[-2])  # A single prompt may await a failover.
 
-    def _require_prompt_capacity(
-        self, reservation: Reservation, gateways_per_chain: float, spare_chain_count: int, now_s: float
-    ) -> None:
+    def _require_prompt_capacity(self, reservation: Reservation, spare_chain_count: int, now_s: float) -> None:
         is_long = reservation.timeout_s > self._deadlines.first_token_s
         is_first, earlier_count = True, 0
-        for index, prompt in enumerate(sorted(self._prompts, key=lambda prompt: -prompt.remaining_cost)):
+        for prompt in self._prompts:
             if is_long or prompt.compute_rank_s(now_s) <= reservation.timeout_s:
                 earlier_count += 1
-                gateway_count = gateways_per_chain if index >= UNCORRELATED_PROMPT_COUNT else 1
-                reservation.queued_cost += prompt.remaining_cost * gateway_count
+                reservation.queued_cost += prompt.remaining_cost
             is_first &= prompt.account_id != reservation.account_id
         if not self._prompts and self.stream_count < MIN_STREAM_COUNT and self._prompt_delay_s < DELAY_HALF_LIFE_S:
             return  # An idle chain is as fast as it gets, and the request measures it.

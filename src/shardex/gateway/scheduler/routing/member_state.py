@@ -38,7 +38,6 @@ class MemberState:
         self.partition_id = ""  # Empty unless this scheduler owns the member.
         self.ring_position = 0
         self.linked_ids: frozenset[str] = frozenset()
-        self.link_requested_at_s = 0.0
         self.context_token_count = 0  # In the prompts of this gateway's running jobs.
         self.failures = FailureHistory()
         self.lag = LagWindow()

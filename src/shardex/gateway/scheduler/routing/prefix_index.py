@@ -3,15 +3,9 @@
 import array
 import collections
 from collections.abc import Iterator, Sequence
-from typing import Annotated
+from typing import NamedTuple
 
 from blake3 import blake3
-from msgspec import Meta
-
-from shardex.chain.messages import Count, HexId
-from shardex.chain.ticket import TicketId
-from shardex.manifest.limits import MAX_BLOCK_COUNT
-from shardex.transport.messages import Message
 
 CHUNK_TOKEN_COUNT = 16  # Prefixes are matched in multiples of this.
 MAX_INDEXED_CHUNK_COUNT = 1 << 20
@@ -19,12 +13,12 @@ _HASH_SIZE_BYTES = 16
 _ENTRY_OVERHEAD_CHUNK_COUNT = 128  # An entry's objects take as much memory as this many hashes.
 
 
-class RetainedPrefix(Message):
-    """Gateway to gateway: the members of an ended attempt were asked to keep its KV caches."""
+class RetainedPrefix(NamedTuple):
+    """The members of an ended attempt were asked to keep its KV caches."""
 
-    ticket_id: TicketId
-    member_ids: Annotated[list[HexId], Meta(max_length=MAX_BLOCK_COUNT)]
-    prompt_token_count: Count
+    ticket_id: bytes
+    member_ids: list[str]
+    prompt_token_count: int
     hashes: bytes  # From `compute_prefix_hashes`.
 
 

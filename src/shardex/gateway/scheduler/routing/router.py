@@ -1,43 +1,39 @@
 """Route selection: one member per block, and whether each edge is direct or relayed.
 
-A block's holders form a ring. A route starts at the same fraction of every block's ring, so a member has only a few
-neighbours however large the co-op is. The fraction advances with the time of day, so every holder gets an equal
-share of the work, while the requests of one moment meet at the same members and are batched. For a large block,
-the member is instead drawn by its speed from a few holders at a random fraction.
+- A model's holders are arranged into chains, whose links are opened ahead of requests.
+- Jobs fill one chain before the next, so that they share frames. The chain that is filled first rotates.
+- A job leaves its chain only at a block whose member cannot take it, and a failover keeps its healthy members.
+- For a large block, a faster member gains more than a larger batch, so each member is drawn by its speed.
 """
 
 import functools
 import itertools
-import math
 import random
 import time
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 from shardex.chain.layout import BlockKey, ChainLayout, JobSize
-from shardex.chain.messages import MAX_LINK_COUNT, OpenLink
 from shardex.clock import compute_phase, get_monotonic_s
 from shardex.errors import NoRouteError, OverloadedError
+from shardex.gateway.scheduler.routing.arrangement import Arrangement
 from shardex.gateway.scheduler.routing.directory import Directory
+from shardex.gateway.scheduler.routing.links import LinkRequests, can_link, is_linked
 from shardex.gateway.scheduler.routing.member_state import MemberState
 from shardex.gateway.scheduler.routing.speed import CANDIDATE_COUNT, MIN_TIMED_PARAMETER_COUNT, draw_candidate_index
 
-TURN_DURATION_S = 2.0
+MAINTENANCE_INTERVAL_S = 0.25
+ROTATION_DURATION_S = 6.0  # In this time, each of a model's chains is filled first once.
 # A chain that waits for steps wakes up as often for its last few jobs as for many, so its turn far outlasts a request.
-PACED_TURN_DURATION_S = 300.0
+PACED_ROTATION_DURATION_S = 480.0
 # A holder takes jobs until a decode step over all of them has this many multiplications, or this many rows.
 MAX_BATCH_MULTIPLICATION_COUNT = 48_000_000
 MAX_BATCH_JOB_COUNT = 128
 MAX_BATCH_CONTEXT_TOKEN_COUNT = 80_000  # Or until it attends to this many prompt tokens; see journal/batching.md.
-# A holder with this many of a gateway's prompts waiting is passed over, if that many tokens wait at all gateways.
-MAX_WAITING_PROMPT_COUNT = 2
-MIN_BACKLOG_TOKEN_COUNT = 16384
-MAX_LINK_WAIT_S = 0.4
-_LINK_ROUND_TRIP_COUNT = 10  # Opening a link takes five, and a first member's batch interval.
-_LINK_REQUEST_INTERVAL_S = 0.2
-_LINK_MEMORY_S = 60.0  # A link that does not open is awaited once in this time.
+MAX_BACKLOG_TOKEN_COUNT = 16384  # Or until this many prompt tokens wait for it.
 
 _MemberFilter = Callable[[MemberState], bool]
+_Chain = list[MemberState | None]  # By block index; None if the block has no healthy holder.
 
 
 class Route(NamedTuple):
@@ -46,18 +42,22 @@ class Route(NamedTuple):
     linked_by_s: float  # When the links that were requested for it should be open; 0 without any.
 
 
+class _ModelChains:
+    def __init__(self, generator: random.Random) -> None:
+        self.arrangement = Arrangement(can_link, generator)
+        self.holders: list[list[MemberState]] = []  # By block index, as they were arranged.
+        self.healthy_holders: set[MemberState] = set()
+        self.chains: list[_Chain] = []
+
+
 class Router:
-    def __init__(self, directory: Directory) -> None:
+    def __init__(self, directory: Directory, generator: random.Random | None = None) -> None:
         self._directory = directory
+        self._generator = generator or random.SystemRandom()
         self._now_s = 0.0
         self._is_retry = False
-        self._linked_by_s: dict[tuple[MemberState, MemberState], float] = {}  # Of requested links, oldest first.
-        self.set_gateways(0, 1)
-
-    def set_gateways(self, gateway_index: int, gateway_count: int) -> None:
-        """Record this gateway's index among those of its cell, which share the members."""
-        self._gateway_index = gateway_index
-        self._gateway_count = gateway_count
+        self._models: dict[str, _ModelChains] = {}  # By manifest ID.
+        self._links = LinkRequests()
 
     def is_servable(self, manifest_id: str, block_count: int) -> bool:
         return all(self._directory.loaders.get((manifest_id, index)) for index in range(block_count))
@@ -75,105 +75,96 @@ class Router:
         self._now_s = get_monotonic_s()
         return sum(map(self._is_preferred, self._directory.loaders[key]))
 
+    def maintain_chains(self, block_counts: dict[str, int]) -> None:
+        """Arrange the chains of these models, by manifest ID, and open their links. Forget those of other models."""
+        self._now_s = get_monotonic_s()
+        self._links.remove_ended(self._now_s)
+        self._models = {key: model for key, model in self._models.items() if key in block_counts}
+        for manifest_id, block_count in block_counts.items():
+            for chain in self._update_chains(manifest_id, block_count):
+                for sender, receiver in itertools.pairwise(chain):
+                    if sender and receiver and not is_linked(sender, receiver):
+                        self._links.request_link(sender, receiver, self._now_s)
+
     def select_route(
         self,
         manifest_id: str,
         layout: ChainLayout,
         previous_members: Sequence[MemberState],
         is_relayed: bool,
-        turn_duration_s: float | None,
+        rotation_duration_s: float | None,
         has_decode_steps: bool = True,
         job_sizes: Sequence[JobSize] = (),
         is_retry: bool = False,
     ) -> Route:
         """Return a route that keeps the healthy `previous_members`. `is_relayed` forces every edge to be relayed.
 
-        Without `turn_duration_s`, start at a random fraction of the rings, as suits a gateway with nothing to batch.
+        Without `rotation_duration_s`, start at a random chain, as suits a scheduler with nothing to batch.
         Skip the members whose limits are below their block's entry in `job_sizes`.
         Raise OverloadedError if a block's members are all at their lag bound, and NoRouteError if it has none.
         """
         self._now_s, self._is_retry = get_monotonic_s(), is_retry
-        batch_job_count = min(MAX_BATCH_JOB_COUNT, MAX_BATCH_MULTIPLICATION_COUNT // max(layout.parameter_counts) or 1)
-        job_limit = math.ceil(batch_job_count / self._gateway_count)
-        context_limit = MAX_BATCH_CONTEXT_TOKEN_COUNT // self._gateway_count
-        if is_timed := max(layout.parameter_counts) >= MIN_TIMED_PARAMETER_COUNT:
-            turn_duration_s = None
-        ring_fraction = self._compute_ring_fraction(manifest_id, batch_job_count, turn_duration_s)
+        is_timed = max(layout.parameter_counts) >= MIN_TIMED_PARAMETER_COUNT
+        chains = self._order_chains(manifest_id, layout.block_count, None if is_timed else rotation_duration_s)
+        job_limit = min(MAX_BATCH_JOB_COUNT, MAX_BATCH_MULTIPLICATION_COUNT // max(layout.parameter_counts) or 1)
+        sizes: Sequence[JobSize | None] = job_sizes or [None] * layout.block_count
+        get_load = functools.partial(_compute_load, job_limit)
+
+        def has_room(member: MemberState | None, size: JobSize | None) -> bool:
+            return bool(member and self._is_preferred(member) and _fits(member, size) and get_load(member) < 1)
+
+        chain = None if is_timed else next((each for each in chains if all(map(has_room, each, sizes))), None)
         members: list[MemberState] = []
-        for block_index in range(layout.block_count):
+        for block_index, size in enumerate(sizes):
             key = (manifest_id, block_index)
             previous = previous_members[block_index] if previous_members else None
-            is_eligible = functools.partial(_is_eligible, members, job_sizes[block_index] if job_sizes else None)
+            is_eligible = functools.partial(_is_eligible, members, size)
             if previous and previous.chain_block == key and self._is_preferred(previous) and is_eligible(previous):
                 members.append(previous)
-            elif is_timed:
-                members.append(self._draw_member(key, ring_fraction, is_eligible))
+            elif chain and (holder := chain[block_index]) and is_eligible(holder):
+                members.append(holder)
             else:
-                members.append(self._select_member(key, ring_fraction, job_limit, context_limit, is_eligible))
-            if block_index == 0 and turn_duration_s == PACED_TURN_DURATION_S and members[0].chain_block == key:
-                # Batches form at the first member, and never merge once divided. So its jobs continue from its
-                # fraction of the rings, and a later member has room for a failed neighbour's jobs too.
-                ring_fraction = self._move_ring_fraction(ring_fraction, key, members[0])
-                job_limit, context_limit = 2 * job_limit, 2 * context_limit
+                column = dict.fromkeys(each[block_index] for each in chains)
+                holders = [each for each in column if each and self._is_preferred(each) and is_eligible(each)]
+                if is_timed:
+                    members.append(
+                        _draw_member(key, holders[:CANDIDATE_COUNT] or self._list_fallbacks(key, is_eligible))
+                    )
+                else:
+                    with_room = (each for each in holders if get_load(each) < 1)
+                    members.append(next(with_room, None) or min(self._list_fallbacks(key, is_eligible), key=get_load))
         relayed_edges, linked_by_s = self._select_relayed_edges(members, is_relayed)
         for index, member in enumerate(members if is_timed and has_decode_steps else ()):
             if member.step_times[manifest_id, index].needs_sample():
                 relayed_edges[index : index + 2] = True, True
         return Route(members, relayed_edges, linked_by_s)
 
-    def _compute_ring_fraction(self, manifest_id: str, batch_job_count: int, turn_duration_s: float | None) -> float:
-        """Gateways agree on the fraction, unless one job from each would already exceed a batch."""
-        if turn_duration_s is None:
-            return random.random()
-        holder_count = len(self._directory.holders[manifest_id, 0]) or 1
-        group_count = math.ceil(self._gateway_count / batch_job_count)
-        phase = compute_phase(manifest_id)  # Models change their chains at different times.
-        return ((time.time() / turn_duration_s + phase) / holder_count + self._gateway_index / group_count) % 1
+    def _update_chains(self, manifest_id: str, block_count: int) -> list[_Chain]:
+        """Return the model's chains, rearranged if a holder has come, gone, failed or recovered."""
+        if manifest_id not in self._models:
+            self._models[manifest_id] = _ModelChains(self._generator)
+        model = self._models[manifest_id]
+        holders = [self._directory.holders[manifest_id, index] for index in range(block_count)]
+        healthy_holders = set(filter(self._is_healthy, itertools.chain(*holders)))
+        if holders != model.holders:
+            model.holders = list(map(list, holders))
+            model.arrangement.set_holders(holders)
+        elif healthy_holders == model.healthy_holders:
+            return model.chains
+        model.healthy_holders, model.chains = healthy_holders, model.arrangement.list_chains(healthy_holders)
+        return model.chains
 
-    def _move_ring_fraction(self, ring_fraction: float, key: BlockKey, holder: MemberState) -> float:
-        """Return the fraction that has the same offset within `holder`'s part of the ring."""
-        holders = self._directory.holders[key]
-        return (holders.index(holder) + ring_fraction * len(holders) % 1) / len(holders) % 1
-
-    def _select_member(
-        self, key: BlockKey, ring_fraction: float, job_limit: int, context_limit: int, is_eligible: _MemberFilter
-    ) -> MemberState:
-        holders = self._directory.holders[key]
-        start_index = int(ring_fraction * len(holders))
-        full_holders = []
-        prompt_limit = MAX_WAITING_PROMPT_COUNT * (2 if key[1] else 1)  # A later member would divide a batch.
-
-        def get_load(member: MemberState) -> tuple[int, int]:
-            return self._count_backlog_tokens(member, prompt_limit), member.lag.running_count
-
-        for offset in range(len(holders)):
-            member = holders[start_index + offset - len(holders)]
-            if self._is_preferred(member) and is_eligible(member):
-                has_room = member.lag.running_count < job_limit and member.context_token_count < context_limit
-                if has_room and not self._count_backlog_tokens(member, prompt_limit):
-                    return member
-                full_holders.append(member)
-        if all(self._count_backlog_tokens(member, prompt_limit) for member in full_holders):
-            return min(self._list_fallbacks(key, is_eligible), key=get_load)
-        return min(full_holders, key=get_load)
-
-    def _count_backlog_tokens(self, member: MemberState, prompt_limit: int) -> int:
-        """Return the tokens of this gateway's prompts that wait for `member`, or 0 if they are few."""
-        if len(member.waiting_prompts) < prompt_limit:
-            return 0
-        token_count = sum(member.waiting_prompts.values())
-        return token_count if token_count * self._gateway_count >= MIN_BACKLOG_TOKEN_COUNT else 0
-
-    def _draw_member(self, key: BlockKey, ring_fraction: float, is_eligible: _MemberFilter) -> MemberState:
-        holders = self._directory.holders[key]
-        start_index = int(ring_fraction * len(holders))
-        ring = holders[start_index:] + holders[:start_index]
-        preferred = (member for member in ring if self._is_preferred(member) and is_eligible(member))
-        members = list(itertools.islice(preferred, CANDIDATE_COUNT)) or self._list_fallbacks(key, is_eligible)
-        return members[draw_candidate_index([(each.step_times[key], each.lag.running_count) for each in members])]
+    def _order_chains(self, manifest_id: str, block_count: int, rotation_duration_s: float | None) -> list[_Chain]:
+        chains = self._update_chains(manifest_id, block_count)
+        if rotation_duration_s is None:
+            fraction = self._generator.random()
+        else:
+            fraction = (time.time() / rotation_duration_s + compute_phase(manifest_id)) % 1  # Models take turns.
+        start_index = int(fraction * len(chains))
+        return chains[start_index:] + chains[:start_index]
 
     def _list_fallbacks(self, key: BlockKey, is_eligible: _MemberFilter) -> list[MemberState]:
-        """Return the block's healthy screeners or standbys or, failing that, its members that are in backoff."""
+        """Return the block's healthy holders, screeners and standbys or, failing that, its members in backoff."""
         loaders = list(filter(is_eligible, self._directory.loaders[key]))
         available = [member for member in loaders if self._is_available(member)]
         if not available:
@@ -185,11 +176,14 @@ class Router:
         # One that refuses every job has the least load, and would get every retry.
         return [min(available, key=lambda member: member.backed_off_at_s)] if self._is_retry else available
 
+    def _is_healthy(self, member: MemberState) -> bool:
+        return not member.is_unresponsive and self._now_s >= member.backoff_until_s
+
     def _is_available(self, member: MemberState) -> bool:
         return not member.is_unresponsive and member.lag.has_room()
 
     def _is_preferred(self, member: MemberState) -> bool:
-        return self._now_s >= member.backoff_until_s and self._is_available(member)
+        return self._is_healthy(member) and member.lag.has_room()
 
     def _select_relayed_edges(self, members: list[MemberState], is_relayed: bool) -> tuple[list[bool], float]:
         """Request the missing links, and return `relayed_edges` and `linked_by_s` of a `Route`."""
@@ -198,26 +192,29 @@ class Router:
         relayed_edges = [True] * (len(members) + 1)
         for index, (sender, receiver) in enumerate(itertools.pairwise(members), 1):
             if not (needs_relay[index - 1] or needs_relay[index]):
-                if receiver.member_id in sender.linked_ids and sender.member_id in receiver.linked_ids:
+                if is_linked(sender, receiver):
                     relayed_edges[index] = False
                 else:
-                    linked_by_s = max(linked_by_s, self._request_link(sender, receiver))
+                    linked_by_s = max(linked_by_s, self._links.request_link(sender, receiver, self._now_s))
         return relayed_edges, linked_by_s
 
-    def _request_link(self, sender: MemberState, receiver: MemberState) -> float:
-        """Return when the link should be open, or 0 if it is impossible."""
-        dialler, listener = (sender, receiver) if receiver.address else (receiver, sender)
-        if not listener.address or max(len(sender.linked_ids), len(receiver.linked_ids)) >= MAX_LINK_COUNT:
-            return 0.0
-        if self._now_s >= dialler.link_requested_at_s + _LINK_REQUEST_INTERVAL_S:
-            dialler.link_requested_at_s = self._now_s
-            dialler.send(OpenLink(listener.address))
-        times_s = self._linked_by_s
-        while times_s and times_s[oldest_link := next(iter(times_s))] < self._now_s - _LINK_MEMORY_S:
-            del times_s[oldest_link]
-        wait_s = min(MAX_LINK_WAIT_S, _LINK_ROUND_TRIP_COUNT * max(sender.round_trip_s, receiver.round_trip_s))
-        return times_s.setdefault((sender, receiver), self._now_s + wait_s)
+
+def _compute_load(job_limit: int, member: MemberState) -> float:
+    """Return 1 or more if the member should get no further job while another has room."""
+    return max(
+        member.lag.running_count / job_limit,
+        member.context_token_count / MAX_BATCH_CONTEXT_TOKEN_COUNT,
+        sum(member.waiting_prompts.values()) / MAX_BACKLOG_TOKEN_COUNT,
+    )
+
+
+def _draw_member(key: BlockKey, members: list[MemberState]) -> MemberState:
+    return members[draw_candidate_index([(each.step_times[key], each.lag.running_count) for each in members])]
+
+
+def _fits(member: MemberState, job_size: JobSize | None) -> bool:
+    return job_size is None or job_size.is_within(member.max_job_size)
 
 
 def _is_eligible(earlier_members: list[MemberState], job_size: JobSize | None, member: MemberState) -> bool:
-    return member not in earlier_members and (job_size is None or job_size.is_within(member.max_job_size))
+    return member not in earlier_members and _fits(member, job_size)

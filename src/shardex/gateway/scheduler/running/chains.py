@@ -18,13 +18,13 @@ from shardex.gateway.scheduler.auditing.auditor import Auditor
 from shardex.gateway.scheduler.committed import Model
 from shardex.gateway.scheduler.drafting.speculation import Speculation
 from shardex.gateway.scheduler.routing.directory import Directory
+from shardex.gateway.scheduler.routing.links import MAX_LINK_WAIT_S
 from shardex.gateway.scheduler.routing.member_state import MemberState
-from shardex.gateway.scheduler.routing.prefix_sharing import Prefix, PrefixSharing
+from shardex.gateway.scheduler.routing.prefixes import Prefix, RetainedPrefixes
 from shardex.gateway.scheduler.routing.route_queue import RETRY_INTERVAL_S, RouteQueue
 from shardex.gateway.scheduler.routing.router import (
-    MAX_LINK_WAIT_S,
-    PACED_TURN_DURATION_S,
-    TURN_DURATION_S,
+    PACED_ROTATION_DURATION_S,
+    ROTATION_DURATION_S,
     Route,
     Router,
 )
@@ -72,7 +72,7 @@ class Chains:
         self.failover_count = 0
         self.trust = node.trust
         self.speculation = Speculation(node)
-        self.prefixes = PrefixSharing(node, directory)
+        self.prefixes = RetainedPrefixes(node, directory)
         self.resumption = Resumption(node, router)
         self.recomputations = RecomputationQueue()
         self._outbox = StepOutbox()
@@ -80,6 +80,7 @@ class Chains:
         shutil.rmtree(node.data_directory / "spool", ignore_errors=True)
         self._spool = Spool(node.data_directory / "spool", node.config.max_spool_bytes)
         self._node = node
+        self._directory = directory
         self._router = router
         self.auditor = auditor
         self.admission = admission
@@ -174,7 +175,7 @@ class Chains:
         # A later turn would make a resumed job's member answer for the outputs that it inherited.
         elif ticket.is_retained and not ticket.is_resumed and attempt.ended.done() and attempt.ended.result() is None:
             token_ids = request.prompt_token_ids + generated_ids
-            self.prefixes.announce_prefix(request, ticket, token_ids[: attempt.committed_count])
+            self.prefixes.add_prefix(request, ticket, token_ids[: attempt.committed_count])
         del self.attempts[ticket.ticket_id]
         for member in attempt.members:
             member.context_token_count -= ticket.prompt_token_count
@@ -189,6 +190,11 @@ class Chains:
         self.auditor.end_attempt(ticket.ticket_id)
         if not attempt.committed_count:
             self.auditor.discard_attempt(ticket.ticket_id)
+
+    async def maintain_chains(self) -> None:
+        manifest_ids = {manifest_id for (manifest_id, _), holders in self._directory.holders.items() if holders}
+        manifests = filter(None, map(self._node.registry.get_manifest, manifest_ids))
+        self._router.maintain_chains({each.manifest_id: len(each.content.blocks) for each in manifests})
 
     def _can_await_checks(self, model: Model) -> bool:
         """Return whether a full audit window is caused by neither this gateway's load nor an outage of replicas."""
@@ -215,7 +221,7 @@ class Chains:
             model.layout,
             () if should_reroute else previous_members,
             request.is_fully_verified or self._node.config.relay_all_edges,
-            None if should_reroute else self._select_turn_duration_s(model),
+            None if should_reroute else self._select_rotation_duration_s(model),
             has_decode_steps=request.max_tokens > 1,
             job_sizes=job_sizes,
             is_retry=failure_count > 0,
@@ -296,13 +302,16 @@ class Chains:
         """Return 0 if the model's chains run each step at once, and up to 1 if they wait as long as they may."""
         if max(model.layout.parameter_counts) > MAX_PACED_PARAMETER_COUNT:
             return 0.0
-        excess_count = len(self._attempt_counts) - _UNPACED_MODEL_COUNT
+        model_count = len(self._attempt_counts)
+        if model_count > 1 and not self.admission.is_idle:  # Other schedulers' models use the same machines.
+            model_count = max(model_count, len(self._node.registry.models.rows))
+        excess_count = model_count - _UNPACED_MODEL_COUNT
         return min(1.0, max(0, excess_count) / (_FULLY_PACED_MODEL_COUNT - _UNPACED_MODEL_COUNT))
 
-    def _select_turn_duration_s(self, model: Model) -> float | None:
+    def _select_rotation_duration_s(self, model: Model) -> float | None:
         if not self.attempts:
             return None
-        return PACED_TURN_DURATION_S if self._compute_pacing_share(model) else TURN_DURATION_S
+        return PACED_ROTATION_DURATION_S if self._compute_pacing_share(model) else ROTATION_DURATION_S
 
     def _handle_steps(self, connection: Connection, message: Steps) -> bool:
         is_expected = False

@@ -1,6 +1,6 @@
-"""Keeps one index of retained prefixes at every gateway of a cell. A lost announcement only costs a prefill."""
+"""Returns a conversation to the members that retain its prefix. A forgotten prefix only costs a prefill."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from typing import NamedTuple
 
 from shardex.chain.ticket import Ticket
@@ -10,10 +10,6 @@ from shardex.gateway.scheduler.routing.directory import Directory
 from shardex.gateway.scheduler.routing.member_state import MemberState
 from shardex.gateway.scheduler.routing.prefix_index import PrefixIndex, RetainedPrefix, compute_prefix_hashes
 from shardex.node.runtime import Node
-from shardex.transport.connection import Connection
-from shardex.transport.messages import NodeAddress
-from shardex.transport.pool import ConnectionPool
-from shardex.trust.identity import Role
 
 # A popular system prompt must not draw all its requests to one chain. The next chain then retains it too.
 MAX_RUNNING_JOB_COUNT = 8
@@ -26,16 +22,11 @@ class Prefix(NamedTuple):
     digests: tuple[bytes, ...] = ()  # Those of a failed attempt, by edge index.
 
 
-class PrefixSharing:
+class RetainedPrefixes:
     def __init__(self, node: Node, directory: Directory) -> None:
         self._directory = directory
         self._min_multiplication_count = node.config.min_prefix_multiplication_count
         self._index = PrefixIndex()
-        self._gateways = ConnectionPool(node.endpoint, Role.GATEWAY)
-        node.endpoint.on_message(RetainedPrefix, self._handle_announcement, Role.GATEWAY)
-
-    def set_gateways(self, addresses: Iterable[NodeAddress]) -> None:
-        self._gateways.set_addresses(addresses)
 
     def is_worth_retaining(self, model: Model, token_count: int) -> bool:
         return token_count * sum(model.layout.parameter_counts) >= self._min_multiplication_count
@@ -58,16 +49,10 @@ class PrefixSharing:
             return None
         return Prefix(match[0].ticket_id, match[1], members)
 
-    def announce_prefix(self, request: GenerationRequest, ticket: Ticket, token_ids: Sequence[int]) -> None:
+    def add_prefix(self, request: GenerationRequest, ticket: Ticket, token_ids: Sequence[int]) -> None:
         """`token_ids` are those at the ticket's committed positions."""
         hashes = compute_prefix_hashes(request.account_id, ticket.manifest_id, token_ids)
-        entry = RetainedPrefix(ticket.ticket_id, ticket.member_ids, ticket.prompt_token_count, hashes)
-        self._index.add_entry(entry)
-        for connection in self._gateways.connections.values():
-            connection.send(entry)
+        self._index.add_entry(RetainedPrefix(ticket.ticket_id, ticket.member_ids, ticket.prompt_token_count, hashes))
 
     def forget_prefix(self, ticket_id: bytes) -> None:
         self._index.remove_entry(ticket_id)
-
-    def _handle_announcement(self, _: Connection, entry: RetainedPrefix) -> None:
-        self._index.add_entry(entry)
