@@ -11,6 +11,7 @@ Arguments after `--` go to `shardex up`.
 """
 
 import argparse
+import asyncio
 import collections
 import itertools
 import json
@@ -29,6 +30,11 @@ import msgspec
 import psutil
 from schedules import create_schedule, format_surge
 
+from shardex.cluster.description import read_cluster_file
+from shardex.testing.load import create_accounts
+from shardex.testing.workloads import WARM_UP_DURATION_S
+
+START_DELAY_S = 8.0  # For the load generator to start its processes.
 SHARDEX = [sys.executable, "-m", "shardex"]
 RECOVERED_ON_TIME_SHARE = 0.99
 FAULT_SIGNALS = {"kill": signal.SIGKILL, "pause": signal.SIGSTOP, "one-holder": signal.SIGSTOP}
@@ -94,16 +100,20 @@ def run_phase(cluster_path, cluster, phase, bench_arguments):
     trace_path = cluster_path.with_name("trace.jsonl")
     trace_path.write_bytes(msgspec.json.Encoder().encode_lines(schedule.arrivals))
     command = [*SHARDEX, "bench", "inference", "--cluster", cluster_path, "--json", *bench_arguments]
-    command += ["--trace", trace_path]
+    start_at_s = time.time() + START_DELAY_S + (WARM_UP_DURATION_S if "--steady" in bench_arguments else 0)
+    command += ["--trace", trace_path, "--start-at-s", str(start_at_s)]
     holders = fetch_holders(cluster)
     failed_pids = select_failed_pids(cluster, fault[0], holders, request_counts) if fault else []
     started_at_s, cpu_times = time.monotonic(), psutil.cpu_times()
-    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as process:
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE) as process:
         if fault:
-            time.sleep(schedule.duration_s / 2)
+            time.sleep(max(0.0, start_at_s + schedule.duration_s / 2 - time.time()))
             for pid in filter(psutil.pid_exists, failed_pids):
                 os.kill(pid, FAULT_SIGNALS[fault[0]])
-        report = json.load(process.stdout)
+        output, errors = process.communicate()
+    if not output:
+        sys.exit(errors.decode())
+    report = json.loads(output)
     elapsed_s = time.monotonic() - started_at_s
     # The cores that a VM's host gave to other tenants while they had work to do.
     report["stolen_core_count"] = (psutil.cpu_times().steal - cpu_times.steal) / elapsed_s
@@ -160,6 +170,8 @@ def format_report(phase, report):
         f"{phase}: on time {report['on_time_per_s']:.0f}/s ({report['on_time_share']:.2%}, "
         f"strict {report.get('strict_on_time_share', float('nan')):.2%}), "
         f"{format_segments(phase, report)}{format_recovery(phase, report)}{report['coverage']}{report['surge']}"
+        f"warm-up misses {report['warm_up_miss_count']} of {report['warm_up_count']}, "
+        f"tokens received {report['token_share']:.0%}, "
         f"late {report['late_count']}, refused {report['refused_count']}, failed {report['failed_count']}, "
         f"wrong from honest chains {report['wrong_honest_chain_count']} of {report['checked_count']}; "
         f"first token p50 {report['first_token_ms'].get('p50')} p99 {report['first_token_ms'].get('p99')} ms; "
@@ -176,6 +188,8 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("phases", nargs="+")
     parser.add_argument("--check-fraction", default="1")
+    parser.add_argument("--accounts", type=int, default=500)
+    parser.add_argument("--steady", action="store_true", help="Start with open streams, and close the last ones.")
     parser.add_argument("--series", action="store_true", help="Print the on-time and offered counts of every second.")
     parser.add_argument(
         "--client-cores", type=int, default=0, help="Reserve this many cores for the load generator; 0 shares all."
@@ -197,10 +211,13 @@ def main():
                     time.sleep(0.2)
                 cluster = json.loads(cluster_path.read_text())
                 print(f"ready in {time.monotonic() - started_at_s:.0f} s; idle PSS MiB {measure_memory(cluster)}")
+                asyncio.run(create_accounts(cluster_path, read_cluster_file(cluster_path), arguments.accounts))
+                bench_arguments = ["--check-fraction", arguments.check_fraction, "--accounts", str(arguments.accounts)]
+                bench_arguments += ["--steady"] * arguments.steady
                 reference_per_s = 0.0
                 for relative_phase in arguments.phases:
                     phase = resolve_rates(relative_phase, reference_per_s)
-                    report = run_phase(cluster_path, cluster, phase, ["--check-fraction", arguments.check_fraction])
+                    report = run_phase(cluster_path, cluster, phase, bench_arguments)
                     print(format_report(phase, report), report["error_counts"] or "", flush=True)
                     if "+" not in phase and phase.count(":") == 2:
                         reference_per_s = report["on_time_per_s"]

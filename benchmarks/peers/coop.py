@@ -50,7 +50,8 @@ def parse_events(parts: list[tuple[float, bytes]]) -> Iterator[tuple[float, Any]
 
 
 class Driver:
-    def __init__(self, pools: list[ConnectionPool], model_name: str) -> None:
+    def __init__(self, pools: list[ConnectionPool], api_key: str, model_name: str) -> None:
+        self._api_key = api_key
         self._pools = itertools.cycle(pools)
         self._body = {"model": model_name, "temperature": 0, "ignore_eos": True, "return_token_ids": True}
         self.completions: list[Completion] = []
@@ -61,7 +62,7 @@ class Driver:
         parts: list[tuple[float, bytes]] = []
         output_ids, times_s = [], [time.perf_counter()]
         status = await next(self._pools).post_body(
-            msgspec.json.encode(body), lambda part: parts.append((time.perf_counter(), part))
+            msgspec.json.encode(body), self._api_key, lambda part: parts.append((time.perf_counter(), part))
         )
         if status != HTTPStatus.OK:
             raise ApiError(status, msgspec.json.decode(b"".join(part for _, part in parts)))
@@ -127,10 +128,10 @@ async def measure_coop(
         )
         async with start_local_cluster(options) as cluster, contextlib.AsyncExitStack() as stack:
             description = cluster.description
-            pools = [ConnectionPool(f"{url}/v1/completions", description.api_key) for url in description.api_urls]
+            pools = [ConnectionPool(f"{url}/v1/completions") for url in description.api_urls]
             for pool in pools:
                 stack.callback(pool.close)
-            driver = Driver(pools, description.models[0].name)
+            driver = Driver(pools, description.api_key, description.models[0].name)
             figures = await driver.measure_one_stream()
             rates = [await driver.measure_decode_rate(STREAM_COUNT) for _ in range(3)]
             figures["many_streams_tokens_per_s"] = statistics.median(rates)

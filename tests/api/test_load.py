@@ -69,3 +69,22 @@ async def test_wrong_answers_are_attributed(gateway, model_directory, behavior, 
     assert (report.checked_count, report.on_time_count) == (3, 1)
     assert (report.wrong_cheating_chain_count, report.wrong_honest_chain_count) == expected_counts
     assert report.cpu_ms_per_request.keys() == {"member", "total"}
+
+
+@pytest.mark.parametrize(("token_deadline_s", "on_time_count"), [(60, 1), (-0.5, 0)])
+async def test_stream_that_is_open_at_the_end_counts_by_its_next_deadline(
+    monkeypatch, gateway, token_deadline_s, on_time_count
+):
+    monkeypatch.setattr(load_client, "TOKEN_DEADLINE_S", token_deadline_s)
+    gateway.engine.scripts = [[1, BLOCK, 2]]
+    target = LoadTarget([gateway.url], API_KEYS["alice"], [TargetModel(MODEL_NAME, 1024, 8192)])
+    report = summarize_run(LoadRun(await send_arrivals(target, [ARRIVAL], end_s=0.5), 0, {}, 0, 0), 1, 0, [], [])
+    assert (report.open_count, report.failed_count, report.on_time_count) == (1, 0, on_time_count)
+
+
+async def test_requests_use_every_account_key(gateway):
+    account_keys = [API_KEYS["alice"], API_KEYS["admin"]]
+    await send_arrivals(
+        LoadTarget([gateway.url], "", create_target().models, account_keys=account_keys), [ARRIVAL] * 60
+    )
+    assert len({request.account_id for request in gateway.engine.requests}) == 2

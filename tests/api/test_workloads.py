@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from shardex.errors import InvalidInputError
-from shardex.testing.workloads import WORKLOADS, Arrival, create_prompt, generate_arrivals, read_trace
+from shardex.testing.workloads import WORKLOADS, Arrival, create_prompt, create_warm_up, generate_arrivals, read_trace
 
 LINE = '{"arrival_s": 1.5, "model_index": 1, "prompt_tokens": 3, "output_tokens": 2, "seed": 7}'
 
@@ -62,3 +62,21 @@ def test_bad_trace_line_is_named(tmp_path, old, new, expected_message):
     path.write_text(f"{LINE}\n{LINE.replace(old, new)}")
     with pytest.raises(InvalidInputError, match=f"line 2: .*{expected_message}"):
         read_trace(path, 2)
+
+
+@pytest.mark.parametrize("duration_s", [10, 300])
+def test_warm_up_leaves_the_streams_of_a_long_run_open(duration_s):
+    interval_s, rate_per_s = 0.13, 200
+    warm_up = create_warm_up(generate_arrivals("full", rate_per_s, duration_s, 1, 8192, 4), duration_s, [interval_s], 5)
+    long_run = generate_arrivals("full", rate_per_s, 600, 1, 8192, seed=6)
+
+    def list_positions(arrivals, time_s):
+        generated_counts = [(time_s - each.arrival_s) / interval_s for each in arrivals]
+        pairs = zip(arrivals, generated_counts, strict=True)
+        return [each.prompt_tokens + count for each, count in pairs if 0 < count < each.output_tokens]
+
+    positions, expected_positions = list_positions(warm_up, 0), list_positions(long_run, 600)
+    assert len(positions) == len(warm_up) == pytest.approx(len(expected_positions), rel=0.1)
+    assert np.mean(positions) == pytest.approx(np.mean(expected_positions), rel=0.05)
+    assert -20 <= warm_up[0].arrival_s <= warm_up[-1].arrival_s < 0
+    assert len({each.seed for each in warm_up}) == len(warm_up)

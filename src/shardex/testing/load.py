@@ -1,25 +1,35 @@
 """The inference benchmark: send a schedule of requests to a co-op, then check the answers."""
 
+import asyncio
 import math
 import os
 import random
+import secrets
 from collections import Counter
 from collections.abc import Sequence
 from pathlib import Path
 
+from blake3 import blake3
+
+from shardex.accounting.operations import grant_credit
 from shardex.cluster.api_client import ApiClient
+from shardex.cluster.client import open_registry
 from shardex.cluster.description import ClusterDescription
 from shardex.errors import InvalidInputError, NotFoundError
+from shardex.registry.access import add_api_key, find_api_key
 from shardex.testing.answers import find_wrong_answers
-from shardex.testing.load_client import LoadTarget, TargetModel
+from shardex.testing.load_client import TOKEN_DEADLINE_S, LoadTarget, TargetModel
 from shardex.testing.load_monitor import collect_samples
 from shardex.testing.load_processes import run_load
 from shardex.testing.load_report import LoadReport, summarize_run
-from shardex.testing.workloads import Arrival
+from shardex.testing.workloads import Arrival, create_warm_up
 
 # A request counts as its tokens and two more messages. More processes would each wake with cold caches.
 MESSAGES_PER_S_PER_CLIENT = 14_000
 ANSWERS_PER_CHECKER = 200
+ACCOUNT_CREDIT = 10**11  # About 12 million `full` requests.
+EXPECTED_TOKEN_INTERVAL_S = 0.65 * TOKEN_DEADLINE_S  # Of a paced stream. It sizes the population of a steady start.
+_CONCURRENT_ACCOUNT_COUNT = 16
 
 
 async def fetch_target_models(
@@ -47,6 +57,26 @@ async def fetch_target_models(
     ]
 
 
+async def create_accounts(cluster_path: Path, description: ClusterDescription, account_count: int) -> list[str]:
+    """Return the API keys of funded accounts. They derive from the admin key, so every run and machine reuses them."""
+    if not description.admin_key:
+        raise InvalidInputError(f"account_count={account_count} needs `admin_key` in the cluster file")
+    account_ids = [f"benchmark-{index}" for index in range(account_count)]
+    api_keys = ["sx-" + blake3(f"{description.admin_key}/{each}".encode()).hexdigest(24) for each in account_ids]
+    async with open_registry(cluster_path) as registry:
+        await registry.api_keys.refresh()
+        missing = [pair for pair in zip(account_ids, api_keys, strict=True) if not find_api_key(registry, pair[1])]
+
+        async def create_missing_accounts() -> None:
+            while missing:
+                account_id, api_key = missing.pop()
+                await grant_credit(registry.store, account_id, ACCOUNT_CREDIT, grant_id=account_id)
+                await add_api_key(registry, api_key, account_id)
+
+        await asyncio.gather(*(create_missing_accounts() for _ in range(_CONCURRENT_ACCOUNT_COUNT)))
+    return api_keys
+
+
 def run_benchmark(
     description: ClusterDescription,
     target: LoadTarget,
@@ -54,13 +84,22 @@ def run_benchmark(
     duration_s: float,
     client_count: int | None = None,
     check_fraction: float = 1.0,
+    is_steady: bool = False,
+    start_at_s: float = 0.0,
 ) -> LoadReport:
-    """Blocks. `duration_s` is the length of the schedule. A random `check_fraction` of the answers is checked."""
+    """Blocks. `duration_s` is the length of the schedule. A random `check_fraction` of the answers is checked.
+
+    A steady run starts with the streams that a longer one would have open, and closes those that are open at its end.
+    """
     directories = _find_model_directories(description, target) if check_fraction else []
     core_count = len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
     client_count = client_count or min(core_count, _compute_client_count(arrivals))
+    if is_steady:
+        intervals_s = [EXPECTED_TOKEN_INTERVAL_S + model.network_s_per_token for model in target.models]
+        arrivals = [*create_warm_up(arrivals, duration_s, intervals_s, secrets.randbits(64)), *arrivals]
     with collect_samples(description) as samples:
-        run = run_load(target, arrivals, client_count, description.nodes)
+        end_s = duration_s if is_steady else math.inf
+        run = run_load(target, arrivals, client_count, description.nodes, end_s, start_at_s)
     completed = [result for result in run.results if result.outcome == "completed"]
     checked = random.sample(completed, math.ceil(check_fraction * len(completed)))
     checker_count = min(core_count, 1 + len(checked) // ANSWERS_PER_CHECKER)

@@ -2,6 +2,9 @@
 
 import asyncio
 import contextlib
+import itertools
+import math
+import random
 import sys
 import time
 from collections.abc import Sequence
@@ -20,7 +23,7 @@ TOKEN_DEADLINE_S = 0.2
 LATE_RESPONSE_TIMEOUT_S = 30.0  # How long after its last deadline a response is abandoned.
 MAX_OPEN_REQUEST_COUNT = 8192  # Per client process; further arrivals fail unsent.
 
-Outcome = Literal["completed", "refused", "failed"]
+Outcome = Literal["completed", "open", "refused", "failed"]  # The client closes an open stream when a steady run ends.
 
 
 class TargetModel(Struct, frozen=True):
@@ -42,6 +45,7 @@ class LoadTarget(Struct, frozen=True):
     models: list[TargetModel]
     temperature: float = 0.0
     verification: str = "sampled"
+    account_keys: Sequence[str] = ()  # If not empty, requests use these instead of `api_key`, by Zipf's law.
 
     def get_sampling(self, arrival: Arrival) -> Sampling:
         return Sampling(temperature=self.temperature, seed=arrival.seed)
@@ -65,6 +69,7 @@ class RequestResult(Struct, gc=False):
     job_credits: tuple[int, ...] = ()
     credit: int = 0
     api_url: str = ""  # The gateway that was tried last.
+    measured_token_count: int = 0  # The tokens that arrived from time 0 until the end of a steady run.
 
 
 class _Choice(Struct, gc=False):
@@ -95,23 +100,31 @@ class _Event(Struct, gc=False):
 _event_decoder = msgspec.json.Decoder(_Event)
 
 
-async def send_arrivals(target: LoadTarget, arrivals: Sequence[Arrival]) -> list[RequestResult]:
-    """Send `arrivals`, which are in time order, starting now. Return one result for each, in the same order."""
+async def send_arrivals(
+    target: LoadTarget, arrivals: Sequence[Arrival], start_delay_s: float = 0.0, end_s: float = math.inf
+) -> list[RequestResult]:
+    """Send `arrivals`, which are in time order, with time 0 after `start_delay_s`. Return a result for each, in order.
+
+    Streams are closed once every request that was scheduled before `end_s` has passed its first deadline.
+    """
     results = [RequestResult(arrival) for arrival in arrivals]
     open_tasks: set[asyncio.Task[None]] = set()
-    pools = {url: ConnectionPool(f"{url}/v1/completions", target.api_key) for url in target.api_urls}
+    pools = {url: ConnectionPool(f"{url}/v1/completions") for url in target.api_urls}
+    api_keys = target.account_keys or [target.api_key]
+    key_weights = list(itertools.accumulate(1 / rank for rank in range(1, len(api_keys) + 1)))
     async with contextlib.AsyncExitStack() as resources, asyncio.TaskGroup() as task_group:
         for pool in pools.values():
             resources.callback(pool.close)
-        start_s = time.monotonic()
-        for index, result in enumerate(results):
+        start_s = time.monotonic() + start_delay_s
+        for result in results:
             scheduled_s = start_s + result.arrival.arrival_s
             while (delay_s := scheduled_s - time.monotonic()) > 0:
                 await asyncio.sleep(max(delay_s, 0.001))  # uvloop rounds shorter delays to zero.
             if len(open_tasks) >= MAX_OPEN_REQUEST_COUNT:
                 result.error = "too many open requests in the client"
                 continue
-            task = task_group.create_task(_Exchange(target, result, scheduled_s).run(pools, index))
+            (api_key,) = random.choices(api_keys, cum_weights=key_weights)
+            task = task_group.create_task(_Exchange(target, api_key, result, scheduled_s, end_s).run(pools))
             open_tasks.add(task)
             task.add_done_callback(open_tasks.discard)
     return results
@@ -120,26 +133,34 @@ async def send_arrivals(target: LoadTarget, arrivals: Sequence[Arrival]) -> list
 class _Exchange:
     """One streamed request, which fills in its result."""
 
-    def __init__(self, target: LoadTarget, result: RequestResult, scheduled_s: float) -> None:
+    def __init__(
+        self, target: LoadTarget, api_key: str, result: RequestResult, scheduled_s: float, end_s: float
+    ) -> None:
         self._target = target
+        self._api_key = api_key
+        self._end_s = end_s
         self._model = target.models[result.arrival.model_index]
         self._result = result
         self._scheduled_s = scheduled_s
         self._token_ids: list[int] = []
         self._remainder = b""  # The body after its last complete event.
 
-    async def run(self, pools: dict[str, ConnectionPool], request_index: int) -> None:
+    async def run(self, pools: dict[str, ConnectionPool]) -> None:
         result = self._result
         result.sent_s = self._get_elapsed_s()
         result.error = "truncated stream"
         deadline_s = self._model.get_deadline_s(result.arrival.output_tokens)
+        close_s = self._end_s - result.arrival.arrival_s + self._model.get_deadline_s(0)
         try:
-            async with asyncio.timeout(deadline_s + LATE_RESPONSE_TIMEOUT_S):
-                status = await self._post_request(pools, request_index)
+            async with asyncio.timeout(min(deadline_s + LATE_RESPONSE_TIMEOUT_S, close_s - result.sent_s)):
+                status = await self._post_request(pools)
             if status != 200:
                 self._record_error_response(status)
         except (ConnectError, DisconnectedError, httptools.HttpParserError, TimeoutError, msgspec.DecodeError) as error:
             result.outcome, result.error = "failed", type(error).__name__
+            if isinstance(error, TimeoutError) and self._token_ids and close_s < deadline_s + LATE_RESPONSE_TIMEOUT_S:
+                result.outcome, result.error = "open", ""
+                deadline_s = self._model.get_deadline_s(len(self._token_ids))
         result.token_ids = tuple(self._token_ids)
         result.ended_s = self._get_elapsed_s()
         result.is_late |= result.ended_s > deadline_s
@@ -147,12 +168,13 @@ class _Exchange:
     def _get_elapsed_s(self) -> float:
         return time.monotonic() - self._scheduled_s
 
-    async def _post_request(self, pools: dict[str, ConnectionPool], request_index: int) -> int:
-        """Spread requests over the gateways. Like a load balancer, skip one that refuses the connection."""
+    async def _post_request(self, pools: dict[str, ConnectionPool]) -> int:
+        """Select a random gateway. Like a load balancer, skip one that refuses the connection."""
         urls = self._target.api_urls
         body = self._encode_body()
-        last_index = request_index + len(urls) - 1
-        for index in range(request_index, last_index):
+        first_index = random.randrange(len(urls))
+        last_index = first_index + len(urls) - 1
+        for index in range(first_index, last_index):
             try:
                 return await self._post_body(pools, urls[index % len(urls)], body)
             except ConnectError:
@@ -161,7 +183,7 @@ class _Exchange:
 
     async def _post_body(self, pools: dict[str, ConnectionPool], api_url: str, body: bytes) -> int:
         self._result.api_url = api_url
-        return await pools[api_url].post_body(body, self._handle_body)
+        return await pools[api_url].post_body(body, self._api_key, self._handle_body)
 
     def _encode_body(self) -> bytes:
         arrival, target, model = self._result.arrival, self._target, self._model
@@ -190,6 +212,8 @@ class _Exchange:
             result.is_late |= elapsed_s > deadline_s
             result.is_slow |= elapsed_s - result.first_token_s > deadline_s - self._model.get_deadline_s(0)
             self._token_ids += event.choices[0].token_ids
+            if 0 <= result.arrival.arrival_s + elapsed_s < self._end_s:
+                result.measured_token_count += len(event.choices[0].token_ids)
         if event.error:
             result.error = f"stream error {event.error.code}"
         elif event.shardex:

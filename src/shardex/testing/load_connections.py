@@ -26,20 +26,18 @@ class DisconnectedError(Exception):
 class ConnectionPool:
     """Posts JSON to one URL, with one request at a time on each connection."""
 
-    def __init__(self, url: str, api_key: str) -> None:
+    def __init__(self, url: str) -> None:
         parts = urllib.parse.urlsplit(url)
         self._tls_context = ssl.create_default_context() if parts.scheme == "https" else None
         self._host = parts.hostname or ""
         self._port = parts.port or (443 if self._tls_context else 80)
-        self._header = (
-            f"POST {parts.path} HTTP/1.1\r\nHost: {parts.netloc}\r\nAuthorization: Bearer {api_key}\r\n"
-            "Content-Type: application/json\r\n"
-        ).encode()
+        self._header = f"POST {parts.path} HTTP/1.1\r\nHost: {parts.netloc}\r\nContent-Type: application/json".encode()
         self._idle_connections: list[_Connection] = []
 
-    async def post_body(self, body: bytes, handle_body: BodyHandler) -> int:
+    async def post_body(self, body: bytes, api_key: str, handle_body: BodyHandler) -> int:
         """Pass each part of the response's body to `handle_body`, and return the status. Raise what it raises."""
-        request = b"%bContent-Length: %d\r\n\r\n%b" % (self._header, len(body), body)
+        fields = f"\r\nAuthorization: Bearer {api_key}\r\nContent-Length: {len(body)}\r\n\r\n".encode()
+        request = self._header + fields + body
         connection = self._take_idle_connection() or await self._open_connection()
         try:
             status = await connection.send_request(request, handle_body)

@@ -19,6 +19,7 @@ from shardex.testing.load_monitor import (
 )
 from shardex.testing.load_processes import LoadRun
 
+_SERVED_OUTCOMES = ("completed", "open")
 _PERCENTILES = {"p50": 50, "p90": 90, "p99": 99, "max": 100}
 
 
@@ -41,10 +42,14 @@ class LoadReport(Struct, kw_only=True):
     duration_s: float
     offered_count: int
     completed_count: int
+    open_count: int
     on_time_count: int
     late_count: int
     refused_count: int
     failed_count: int
+    warm_up_count: int
+    warm_up_miss_count: int
+    token_share: float
     checked_count: int
     wrong_cheating_chain_count: int
     wrong_honest_chain_count: int
@@ -80,11 +85,13 @@ def summarize_run(
 ) -> LoadReport:
     results = run.results
     completed = [result for result in results if result.outcome == "completed"]
+    served = [result for result in results if result.outcome in _SERVED_OUTCOMES]
+    token_count = sum(result.measured_token_count for result in (*results, *run.warm_up_results))
     cheater_ids = {node.id for node in nodes if can_alter_answers(node.behavior)}
     wrong_honest = [result for result in wrong_results if cheater_ids.isdisjoint(result.member_ids)]
     wrong_request_ids = {result.request_id for result in wrong_results}
     series = _summarize_seconds(results, duration_s, wrong_request_ids)
-    on_time = [result for result in completed if _is_on_time(result, wrong_request_ids)]
+    on_time = [result for result in served if _is_on_time(result, wrong_request_ids)]
     cpu_s_by_role = {**run.cpu_s_by_role, "total": sum(run.cpu_s_by_role.values())}
     memory = summarize_memory(samples, run.started_at_s, duration_s)
     return LoadReport(
@@ -92,10 +99,14 @@ def summarize_run(
         duration_s=duration_s,
         offered_count=len(results),
         completed_count=len(completed),
+        open_count=len(served) - len(completed),
         on_time_count=len(on_time),
-        late_count=sum(result.is_late for result in completed),
+        late_count=sum(result.is_late for result in served),
         refused_count=sum(second.refused_count for second in series),
         failed_count=sum(second.failed_count for second in series),
+        warm_up_count=len(run.warm_up_results),
+        warm_up_miss_count=sum(not _is_on_time(result, wrong_request_ids) for result in run.warm_up_results),
+        token_share=token_count / (sum(result.arrival.output_tokens for result in served) or 1),
         checked_count=checked_count,
         wrong_cheating_chain_count=len(wrong_results) - len(wrong_honest),
         wrong_honest_chain_count=len(wrong_honest),
@@ -107,16 +118,14 @@ def summarize_run(
         mean_prompt_tokens=sum(result.arrival.prompt_tokens for result in results) / len(results),
         mean_output_tokens=sum(result.arrival.output_tokens for result in results) / len(results),
         first_token_ms=_compute_percentiles_ms(_get_first_token_times(results)),
-        token_interval_ms=_compute_percentiles_ms(_get_token_intervals(completed)),
+        token_interval_ms=_compute_percentiles_ms(_get_token_intervals(served)),
         latency_ms=_compute_percentiles_ms([result.ended_s for result in completed]),
         refusal_ms=_compute_percentiles_ms([result.ended_s for result in results if result.outcome == "refused"]),
         send_delay_ms=_compute_percentiles_ms([result.sent_s for result in results]),
         cpu_ms_per_request={
-            role: 1000 * cpu_s / len(completed)
-            for role, cpu_s in cpu_s_by_role.items()
-            if completed and run.cpu_s_by_role
+            role: 1000 * cpu_s / len(served) for role, cpu_s in cpu_s_by_role.items() if served and run.cpu_s_by_role
         },
-        client_cpu_ms_per_request=1000 * run.client_cpu_s / len(results),
+        client_cpu_ms_per_request=1000 * run.client_cpu_s / (len(results) + len(run.warm_up_results)),
         unmeasured_node_count=run.unmeasured_node_count,
         oldest_check_s=find_oldest_check_s(samples),
         memory=memory,
@@ -127,7 +136,7 @@ def summarize_run(
 
 
 def _is_on_time(result: RequestResult, wrong_request_ids: set[str]) -> bool:
-    return result.outcome == "completed" and not result.is_late and result.request_id not in wrong_request_ids
+    return result.outcome in _SERVED_OUTCOMES and not result.is_late and result.request_id not in wrong_request_ids
 
 
 def _summarize_seconds(

@@ -1,5 +1,7 @@
 """Schedules of requests for the load generator: synthetic workloads and recorded traces."""
 
+import itertools
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Annotated, NamedTuple
 
@@ -19,6 +21,7 @@ BURST_VARIATION = 0.5  # Coefficient of variation of the rate from one burst int
 MIN_BURST_INTERVAL_S = 0.1
 MIN_BURST_ARRIVAL_COUNT = 10
 POPULARITY_INTERVAL_S = 30.0
+WARM_UP_DURATION_S = 20.0
 
 
 class Workload(NamedTuple):
@@ -32,7 +35,7 @@ WORKLOADS = {"short": Workload(24, 4), "medium": Workload(128, 64), "full": Work
 class Arrival(Struct, frozen=True, gc=False):
     """One scheduled request, and one line of a trace."""
 
-    arrival_s: Annotated[float, Meta(ge=0, le=MAX_DURATION_S)]  # From the start of the run.
+    arrival_s: Annotated[float, Meta(ge=0, le=MAX_DURATION_S)]  # From the start of the run; a warm-up precedes it.
     model_index: Annotated[int, Meta(ge=0)]
     prompt_tokens: Annotated[int, Meta(ge=1, le=MAX_TOKEN_COUNT)]
     output_tokens: Annotated[int, Meta(ge=1, le=MAX_TOKEN_COUNT)]
@@ -91,6 +94,27 @@ def generate_arrivals(
         generator.integers(1 << 63, size=count),
     )
     return list(map(Arrival, *(column.tolist() for column in columns)))
+
+
+def create_warm_up(
+    arrivals: Sequence[Arrival], duration_s: float, token_intervals_s: Sequence[float], seed: int
+) -> list[Arrival]:
+    """Return the streams that would be open at time 0 if `arrivals`, mirrored and repeated, had preceded it.
+
+    Their times are negative. A stream that would be older than WARM_UP_DURATION_S starts within that time instead, with
+    its earlier output as part of its prompt. `token_intervals_s` is the expected time per token, by model index.
+    """
+    generator, streams = np.random.default_rng(seed), []
+    for arrival in arrivals:
+        interval_s = token_intervals_s[arrival.model_index]
+        for age_s in itertools.count(arrival.arrival_s + 0.001, duration_s):
+            if age_s >= arrival.output_tokens * interval_s:
+                break
+            lead_s = age_s if age_s <= WARM_UP_DURATION_S else generator.uniform(0.001, WARM_UP_DURATION_S)
+            generated_count = int((age_s - lead_s) / interval_s)
+            token_counts = arrival.prompt_tokens + generated_count, arrival.output_tokens - generated_count
+            streams.append(Arrival(-lead_s, arrival.model_index, *token_counts, int(generator.integers(1 << 63))))
+    return sorted(streams, key=lambda stream: stream.arrival_s)
 
 
 def _draw_times(generator: np.random.Generator, count: int, duration_s: float) -> NDArray[np.float64]:
