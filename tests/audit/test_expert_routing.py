@@ -246,7 +246,7 @@ async def test_span_never_loads_a_whole_edge(model, tmp_path, monkeypatch, block
     monkeypatch.setattr("shardex.model.row_tiles.MAX_TILE_VALUE_COUNT", 2 * block.layout.hidden_size)
     for name in (
         "audit.evidence._HASHED_PART_SIZE_BYTES",
-        "gateway.edges.PART_SIZE_BYTES",
+        "gateway.scheduler.edges.PART_SIZE_BYTES",
         "chain.spool.PART_SIZE_BYTES",
     ):
         monkeypatch.setattr(f"shardex.{name}", 1000)
