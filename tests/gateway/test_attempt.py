@@ -105,6 +105,20 @@ async def test_gateway_keeps_both_edges_of_a_witnessed_member(create_chain):
     assert copies == [chain.edges[1], chain.edges[2], None]
 
 
+async def test_delayed_step_is_sent_once_and_not_after_the_end(create_chain):
+    chain, ready_attempts = create_chain(), []
+    chain.attempt.on_ready = ready_attempts.append
+    chain.run_step()
+    assert (ready_attempts, chain.sent_steps, chain.attempt.issued_at_s) == ([chain.attempt], [], math.inf)
+    chain.attempt.send_steps()
+    chain.attempt.send_steps()
+    assert [step.position for step in chain.sent_steps] == [len(PROMPT)]
+    chain.run_step()
+    chain.attempt.end(None)
+    chain.attempt.send_steps()
+    assert (chain.token_ids, chain.sent_steps) == ([TOKEN_ID] * 2, [])
+
+
 def flip_last_tag(step):
     step.tags = step.tags[:-1] + bytes([step.tags[-1] ^ 1])
 

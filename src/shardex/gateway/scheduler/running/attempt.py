@@ -5,6 +5,7 @@ import asyncio
 import contextlib
 import functools
 import itertools
+import math
 import weakref
 from collections.abc import Callable
 
@@ -99,12 +100,15 @@ class Attempt:
         self.issued_count = ticket.cached_token_count  # Positions that the first block was sent, or has cached.
         self.committed_count = 0  # Positions that every member's commitment covers.
         self.relayed_counts = [ticket.cached_token_count] * len(members)  # Positions relayed, by inner edge index.
-        self.issued_at_s = 0.0  # When the step that leads to the next token was sent.
+        self.issued_at_s = 0.0  # When the step that leads to the next token was sent; inf while it waits.
+        # Called when steps for the first block are ready. A replacement may delay `send_steps`, to form a batch.
+        self.on_ready: Callable[[Attempt], None] = Attempt.send_steps
         self.branch = 0
         # A block whose inadmissible output ended the attempt, and the positions up to that output.
         self.rejected_job: tuple[int, CommittedAttempt] | None = None
         self._outbox = outbox
         self._handle_token = handle_token
+        self._ready_steps: list[Step] = []
         self._edge_digests = b""  # Of the committed positions.
         self._hashers: dict[int, Hasher] = {
             index: blake3(ticket.ticket_id) for index, is_relayed in enumerate(ticket.relayed_edges) if is_relayed
@@ -139,6 +143,15 @@ class Attempt:
         self._copies.append_payload(0, cached_payload)
         for start in range(self.issued_count, len(token_ids), step_token_count):
             self._issue_tokens(array.array("I", token_ids[start : start + step_token_count]).tobytes())
+        self.on_ready(self)
+
+    def send_steps(self) -> None:
+        """Put the steps that are ready in the outbox, unless the attempt has ended."""
+        steps, self._ready_steps = self._ready_steps, []
+        if not self.ended.done():
+            for step in steps:
+                self._send_step(0, step)
+            self.issued_at_s = get_monotonic_s()
 
     async def reserve_jobs(self) -> bool:
         """Return whether every member has reserved its job. Otherwise each does so when the prompt reaches it."""
@@ -236,16 +249,17 @@ class Attempt:
 
     def _continue_after(self, token_bytes: bytes) -> None:
         self._issue_tokens(token_bytes)
+        self.on_ready(self)
 
     def _issue_tokens(self, payload: bytes) -> None:
         self._hashers[0].update(payload)
-        self._send_step(0, Step(self.ticket.ticket_id, self.issued_count, payload))
+        self._copies.append_payload(0, payload)
+        self._ready_steps.append(Step(self.ticket.ticket_id, self.issued_count, payload))
         self.issued_count += len(payload) // TOKEN_SIZE_BYTES
-        self.issued_at_s = get_monotonic_s()
+        self.issued_at_s = math.inf
 
     def _send_step(self, edge_index: int, step: Step) -> None:
         step.ticket = self._sealed_ticket if step.position == self.ticket.cached_token_count else None
-        self._copies.append_payload(edge_index, step.payload)
         if (timer := self._timers.get(edge_index)) and step.position >= self.ticket.prompt_token_count:
             timer.record_input(step.position)
         if connection := self.members[edge_index].connection:
@@ -270,6 +284,7 @@ class Attempt:
         self.relayed_counts[edge_index] += token_count
         if position + token_count >= prompt_count:
             self._verify_commitments(edge_index, step, position + token_count)
+        self._copies.append_payload(edge_index, step.payload)
         self._send_step(edge_index, step)
 
     def _reject_output(self, edge_index: int, payload: bytes, token_count: int) -> None:

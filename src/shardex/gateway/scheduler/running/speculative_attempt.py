@@ -85,6 +85,7 @@ class SpeculativeAttempt(Attempt):
 
     def _issue_position(self, token_bytes: bytes) -> None:
         self._issue_tokens(token_bytes)
+        self.send_steps()  # Drafts use idle time, so they never wait for a batch.
         self._issue_times_s.append(get_monotonic_s())
         self.issued_at_s = self._issue_times_s[0]
 
