@@ -317,5 +317,6 @@ def test_indexed_shards_of_any_name_are_downloaded(directory, tmp_path_factory, 
         return snapshot
 
     monkeypatch.setattr(hub, "snapshot_download", download_snapshot)
+    monkeypatch.setattr(hub, "get_cached_repo_tree", lambda name, revision: [])
     assert pack_directory(resolve_model_directory("owner/name")).manifest == expected
     assert not (snapshot / "consolidated.safetensors").exists()

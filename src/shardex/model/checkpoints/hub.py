@@ -3,17 +3,20 @@
 import glob
 from pathlib import Path
 
-from huggingface_hub import snapshot_download
-from huggingface_hub.errors import HFValidationError
+from huggingface_hub import get_cached_repo_tree, snapshot_download
+from huggingface_hub.errors import CachedRepoTreeNotFoundError, HFValidationError
 
-from shardex.errors import NotFoundError
+from shardex.errors import NotFoundError, UnavailableError
 from shardex.model.checkpoints.checkpoint import INDEX_FILE_NAME, WEIGHTS_FILE_NAME, read_index
 from shardex.model.checkpoints.huggingface_config import read_config
 from shardex.model.checkpoints.packing import ADAPTER_FILE_NAME, METADATA_FILE_PATTERNS
 
 
 def resolve_model_directory(hub_name_or_path: str, is_offline: bool = False) -> Path:
-    """Return the directory itself, or download the model into the Hub cache. Blocks."""
+    """Return the directory itself, or download the model into the Hub cache. Blocks.
+
+    With `is_offline`, the cache may lack files, so the caller must verify those that it reads.
+    """
     path = Path(hub_name_or_path).expanduser()
     if path.is_dir():
         return path.resolve()
@@ -30,8 +33,23 @@ def resolve_model_directory(hub_name_or_path: str, is_offline: bool = False) -> 
 
 def _download_files(hub_name: str, patterns: list[str], is_offline: bool) -> Path:
     try:
-        return Path(snapshot_download(hub_name, allow_patterns=patterns, local_files_only=is_offline))
+        directory = Path(snapshot_download(hub_name, allow_patterns=patterns, local_files_only=is_offline))
     except HFValidationError:
         raise NotFoundError(f"model={hub_name!r} is neither a directory nor a valid Hub name") from None
-    except OSError as error:
-        raise NotFoundError(f"model={hub_name!r} is not a directory, and the Hub lookup failed: {error}") from None
+    except Exception as error:  # The library's transports and proxy settings raise types without a common base.
+        cause = " ".join(f"{type(error).__name__}: {error}".split())
+        raise NotFoundError(f"model={hub_name!r} is not a directory, and the Hub lookup failed: {cause}") from None
+    if not is_offline:
+        _require_cached_listing(hub_name, directory)
+    return directory
+
+
+def _require_cached_listing(hub_name: str, directory: Path) -> None:
+    """Without the Hub, `snapshot_download` returns the cache, and checks it only against a cached listing."""
+    try:
+        get_cached_repo_tree(hub_name, revision=directory.name)
+    except CachedRepoTreeNotFoundError:
+        raise UnavailableError(
+            f"the Hub did not list the files of model={hub_name!r}, so its cache may lack some, such as the chat "
+            f"template; try again when the Hub is reachable, or pass the directory {directory} if it is complete"
+        ) from None
