@@ -17,6 +17,7 @@ from shardex.store.backup import MAGIC, create_backup, restore_backup
 from shardex.store.connect import open_store
 from shardex.store.interface import ROLLBACK_KEY, Selector
 from shardex.store.table import Table
+from shardex.store.versions import require_current_format
 from tests.support import run_shardex
 
 ROWS = {str(index): index for index in range(1500)}
@@ -33,6 +34,7 @@ def get_revision(values):
 @pytest.fixture
 async def backup_path(tmp_path):
     source = open_store(f"sqlite://{tmp_path}/source.db")
+    await require_current_format(source)
     await Table(source, "table", int).write(ROWS)
     await create_backup(source, tmp_path / "backup", get_values, get_revision)
     await source.close()

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import sqlite3
 import tarfile
 from pathlib import Path
 from types import SimpleNamespace
@@ -16,7 +17,7 @@ from shardex.cluster.api_client import ApiClient
 from shardex.cluster.local import LocalClusterOptions, start_local_cluster
 from shardex.cluster.processes import PortAllocator
 from shardex.coordinator.accounts import AccountService
-from shardex.errors import InvalidInputError
+from shardex.errors import InvalidInputError, UnavailableError
 from shardex.node.config import load_config, update_config
 from shardex.node.directory import NodeDirectory
 from shardex.node.messages import ReplaceMemberApiKey
@@ -88,6 +89,26 @@ def test_node_directories_load():
 
 def test_evidence_file_proves_the_conviction():
     assert json.loads(run_shardex("audit", "verify", "evidence.msgpack", "--model", "model", "--json"))["is_mismatch"]
+
+
+async def test_nothing_changes_a_store_that_an_earlier_service_has_open():
+    path = Path("co-op/store.sqlite").absolute()
+    update_config(Path("co-op/operator"), Role.OPERATOR, {"store_url": f"sqlite://{path}"})
+    Path("cluster.json").write_text('{"operator_dir": "co-op/operator"}')
+    with contextlib.closing(sqlite3.connect(path)) as connection:
+        statements = list(connection.iterdump())
+        error = run_shardex("api-key", "create", "bob", "--cluster", "cluster.json", expected_status=1)
+        assert "stop every service" in error
+        run_shardex("store", "backup", "new.backup", "--data-dir", "co-op/operator")
+        if connection.execute("PRAGMA user_version").fetchone() == (1,):
+            async with contextlib.AsyncExitStack() as resources:
+                resources.push_async_callback((store := SqliteStore(path, timeout_s=0.1)).close)
+                with pytest.raises(UnavailableError, match="a service of an earlier release has it open"):
+                    await store.read()
+        assert list(connection.iterdump()) == statements
+    update_config(Path("co-op/operator"), Role.OPERATOR, {"store_url": f"sqlite://{path}.restored"})
+    run_shardex("store", "restore", "new.backup", "--data-dir", "co-op/operator")
+    assert json.loads(run_shardex("api-key", "list", "--cluster", "cluster.json", "--json"))
 
 
 @pytest.fixture

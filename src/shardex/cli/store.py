@@ -13,7 +13,7 @@ from shardex.cli.options import DataDirectoryOption, run_async
 from shardex.errors import InvalidInputError, NotFoundError
 from shardex.node.config import load_config, parse_address, parse_size
 from shardex.node.logs import configure_logging
-from shardex.registry.access import expire_uncertain_access
+from shardex.registry.access import expire_uncertain_access, has_uncertain_access
 from shardex.registry.registry import Registry
 from shardex.store.backup import BackupSummary, create_backup, restore_backup
 from shardex.store.connect import load_store_credentials, open_store
@@ -23,6 +23,7 @@ from shardex.store.server.config import StoreNodeAddress
 from shardex.store.server.guard import Action
 from shardex.store.server.provisioning import create_store_cluster
 from shardex.store.server.service import StoreNode
+from shardex.store.versions import require_current_format
 from shardex.trust.identity import Role
 
 BACKUP_TIMEOUT_S = 120.0
@@ -94,7 +95,9 @@ def back_up_store(file: Path, data_directory: TrustedDirectoryOption) -> None:
 
     async def expire_access_and_back_up(store: Store, path: Path) -> BackupSummary:
         # A backup has no revisions, so it cannot show which keys precede a rollback that no coordinator has handled.
-        if any(counts := await expire_uncertain_access(Registry(store))):
+        if await has_uncertain_access(registry := Registry(store)):
+            await require_current_format(store)
+            counts = await expire_uncertain_access(registry)
             print("The store has lost writes, so {} API keys and {} unused invitations have expired.".format(*counts))
         return await create_backup(store, path, pin_revisions, decode_revision_offset)
 
@@ -125,7 +128,8 @@ def restore_store(
 async def _transfer_backup(
     function: Callable[[Store, Path], Awaitable[BackupSummary]], url: str, data_directory: Path, file: Path
 ) -> BackupSummary:
-    store = open_store(url, load_store_credentials(data_directory), BACKUP_TIMEOUT_S, is_quota_exempt=True)
+    credentials = load_store_credentials(data_directory)
+    store = open_store(url, credentials, BACKUP_TIMEOUT_S, is_quota_exempt=True, can_migrate=False)
     try:
         return await function(store, file)
     finally:

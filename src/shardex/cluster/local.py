@@ -265,7 +265,7 @@ async def _connect_to_store(operator: Operator, group: NodeGroup, resources: con
     deadline_s = get_monotonic_s() + STORE_TIMEOUT_S
     while True:
         try:
-            return await resources.enter_async_context(operator.open_registry())
+            return await resources.enter_async_context(operator.open_registry(can_upgrade=True))
         except UnavailableError:
             group.require_running()
             if get_monotonic_s() > deadline_s:

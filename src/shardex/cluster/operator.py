@@ -17,6 +17,7 @@ from shardex.registry.access import create_invitation_secrets
 from shardex.registry.registry import Registry
 from shardex.store.backup import require_complete_restore
 from shardex.store.credentials import CREDENTIALS_FILE_NAME
+from shardex.store.versions import require_current_format, upgrade_store
 from shardex.trust.api_certificates import ApiAuthority
 from shardex.trust.certificates import Authority
 from shardex.trust.identity import SERVICE_ROLES, Role
@@ -53,11 +54,15 @@ class Operator:
         return cls(locate_cluster_file(cluster_path).parent / operator_directory)
 
     @contextlib.asynccontextmanager
-    async def open_registry(self) -> AsyncIterator[Registry]:
-        """Connect to the store. The mirrors are loaded once, and not refreshed."""
-        store = open_node_store(self.config, self.path)
+    async def open_registry(self, can_upgrade: bool = False) -> AsyncIterator[Registry]:
+        """Connect to the store. The mirrors are loaded once, and not refreshed.
+
+        Only a caller that then starts this release's services `can_upgrade` an earlier release's store.
+        """
+        store = open_node_store(self.config, self.path, can_upgrade)
         try:
             await require_complete_restore(store)
+            await (upgrade_store if can_upgrade else require_current_format)(store)
             registry = Registry(store)
             await registry.refresh()
             yield registry

@@ -201,12 +201,14 @@ class Node:
         from shardex.node.store_access import open_node_store  # Members never load a store client.
         from shardex.registry.registry import Registry
         from shardex.store.backup import require_complete_restore
+        from shardex.store.versions import upgrade_store
 
         if self.config.outbound_only:
             raise InvalidInputError(f"role={self.config.role} cannot be outbound_only")
         self.store = open_node_store(self.config, self.data_directory)
         resources.push_async_callback(self.store.close)
         await retry_until_available(lambda: require_complete_restore(self.store))
+        await retry_until_available(lambda: upgrade_store(self.store))
         self.registry = Registry(self.store)
         await retry_until_available(self.registry.refresh)
         self._start_task(self.registry.run())

@@ -10,9 +10,10 @@ from shardex.store.interface import Store
 from shardex.trust.identity import Role
 
 
-def open_node_store(config: NodeConfig, data_directory: Path) -> Store:
+def open_node_store(config: NodeConfig, data_directory: Path, can_migrate: bool = True) -> Store:
     if not config.store_url:
         raise InvalidInputError(f"role={config.role} requires store_url in the configuration of {data_directory}")
     # Gateways' receipts fill the store. Archiving, which may need a new replica, and revocation must then continue.
     is_quota_exempt = config.role != Role.GATEWAY
-    return open_store(config.store_url, load_store_credentials(data_directory), is_quota_exempt=is_quota_exempt)
+    credentials = load_store_credentials(data_directory)
+    return open_store(config.store_url, credentials, is_quota_exempt=is_quota_exempt, can_migrate=can_migrate)

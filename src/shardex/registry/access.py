@@ -2,7 +2,6 @@
 
 import secrets
 import time
-from collections.abc import Callable
 from typing import TypeVar
 
 from blake3 import blake3
@@ -87,18 +86,26 @@ async def expire_uncertain_access(registry: Registry) -> tuple[int, int]:
 
     The lost writes may have deleted or used any of them. A key's row stays, because a capped key's names its owner.
     """
-    key_count = await _expire_rows(registry.api_keys, lambda key: True)
-    return key_count, await _expire_rows(registry.invitations, lambda invitation: invitation.node_id is None)
+    return await _expire_rows(registry.api_keys), await _expire_rows(registry.invitations)
 
 
-async def _expire_rows(table: Table[ExpiringRowT], is_uncertain: Callable[[ExpiringRowT], bool]) -> int:
+async def has_uncertain_access(registry: Registry) -> bool:
+    """Return whether `expire_uncertain_access` would write."""
+    return bool(await _read_uncertain_rows(registry.api_keys) or await _read_uncertain_rows(registry.invitations))
+
+
+async def _read_uncertain_rows(table: Table[ExpiringRowT]) -> dict[str, ExpiringRowT]:
+    await table.refresh()
+    return {
+        digest: row
+        for digest, row in table.rows.items()
+        if _precedes_rollback(table, digest) and not (isinstance(row, InvitationRecord) and row.node_id)
+    }
+
+
+async def _expire_rows(table: Table[ExpiringRowT]) -> int:
     expires_at_s = time.time() - _MAX_CLOCK_OFFSET_S
     while True:
-        await table.refresh()
-        rows = {
-            digest: replace(row, expires_at_s=expires_at_s)
-            for digest, row in table.rows.items()
-            if _precedes_rollback(table, digest) and is_uncertain(row)
-        }
-        if await table.replace_rows(rows):
+        rows = await _read_uncertain_rows(table)
+        if await table.replace_rows({digest: replace(row, expires_at_s=expires_at_s) for digest, row in rows.items()}):
             return len(rows)

@@ -15,6 +15,7 @@ from blake3 import blake3
 from shardex.errors import InvalidInputError, VerificationError
 from shardex.files import open_atomically
 from shardex.store.interface import ROLLBACK_KEY, Export, Selector, Snapshot, Store, split_into_batches
+from shardex.store.versions import FORMAT_VERSION, FORMAT_VERSION_KEY, decode_format_version, read_format_version
 
 MAGIC = b"shardex backup 1\n"
 _DIGEST_SIZE_BYTES = 32
@@ -48,18 +49,20 @@ async def create_backup(
 
     A restore renumbers the revisions, so `get_values` must move any that have a meaning into the values, where
     `get_revision` finds the latest. A backup at `path` is replaced only by a later one of the same store.
+    An earlier release's store is only read.
     """
     snapshot = await _read_first_key(store)
     _refuse_interrupted_restore(snapshot)
     if not snapshot.entries:
         raise InvalidInputError(f"the store is empty, so {path} was not written; `shardex store restore` fills it")
-    await store.transact({LINEAGE_KEY: 0}, {LINEAGE_KEY: secrets.token_bytes(16)})
+    if await read_format_version(store) == FORMAT_VERSION:
+        await store.transact({LINEAGE_KEY: 0}, {LINEAGE_KEY: secrets.token_bytes(16)})
     async with store.export_entries(path.parent) as export:
         with open_atomically(path) as file:
             _write_backup(file, (item for item in get_values(export) if item[0] != ROLLBACK_KEY))
             values = _map_backup(file, path).values
             previous = _read_previous_values(path)
-            is_same_store = previous.get(LINEAGE_KEY, values[LINEAGE_KEY]) == values[LINEAGE_KEY]
+            is_same_store = LINEAGE_KEY not in previous or previous[LINEAGE_KEY] == values.get(LINEAGE_KEY)
             if previous and not (is_same_store and get_revision(previous) <= get_revision(values)):
                 raise InvalidInputError(
                     f"{path} holds a backup of another store, or of a later state of this one, and was not replaced; "
@@ -74,6 +77,7 @@ async def restore_backup(store: Store, path: Path, is_rollback: bool = True) -> 
     `is_rollback` is False only if the backup has the store's last write.
     """
     digest, values, mapping = _read_backup(path)
+    decode_format_version(values.get(FORMAT_VERSION_KEY, b"1"))
     snapshot = await _read_first_key(store)
     marker = snapshot.entries.get(RESTORE_MARKER_KEY)
     if snapshot.entries and not (marker and marker.value == digest):
@@ -82,7 +86,10 @@ async def restore_backup(store: Store, path: Path, is_rollback: bool = True) -> 
     for batch in split_into_batches(values, _RESTORE_BATCH_SIZE_BYTES):
         await store.transact({}, {key: bytes(value) for key, value in batch.items()})
         mapping.madvise(mmap.MADV_DONTNEED)
-    await store.transact({}, {ROLLBACK_KEY: secrets.token_bytes(16)} if is_rollback else {}, [RESTORE_MARKER_KEY])
+    puts = {FORMAT_VERSION_KEY: b"%d" % FORMAT_VERSION}  # No service uses a store that was empty.
+    if is_rollback:
+        puts[ROLLBACK_KEY] = secrets.token_bytes(16)
+    await store.transact({}, puts, [RESTORE_MARKER_KEY])
     return BackupSummary(len(values), len(mapping))
 
 
@@ -98,7 +105,8 @@ def _refuse_interrupted_restore(snapshot: Snapshot) -> None:
 
 async def _read_first_key(store: Store) -> Snapshot:
     """Return no entry if the store is empty. Also read the restore marker."""
-    snapshot = await store.read(Selector("", is_prefix=True, limit=2, keys_only=True), Selector(RESTORE_MARKER_KEY))
+    snapshot = await store.read(Selector("", is_prefix=True, limit=3, keys_only=True), Selector(RESTORE_MARKER_KEY))
+    snapshot.entries.pop(FORMAT_VERSION_KEY, None)
     snapshot.entries.pop(ROLLBACK_KEY, None)
     return snapshot
 

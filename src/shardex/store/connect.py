@@ -17,11 +17,12 @@ def open_store(
     credentials: StoreCredentials | None = None,
     timeout_s: float = DEFAULT_TIMEOUT_S,
     is_quota_exempt: bool = False,
+    can_migrate: bool = True,
 ) -> Store:
     """Return the store at `sqlite:///PATH` or `etcd://HOST:PORT,HOST:PORT,...`. It connects on first use."""
     scheme, _, location = url.partition("://")
     if scheme == "sqlite" and location.startswith("/"):
-        return SqliteStore(Path("/" + location.lstrip("/")), timeout_s)
+        return SqliteStore(Path("/" + location.lstrip("/")), timeout_s, can_migrate)
     if scheme == "etcd" and all(address.rpartition(":")[2].isdecimal() for address in location.split(",")):
         if credentials is None:
             raise InvalidInputError(f"store url={url} requires {CREDENTIALS_FILE_NAME} in the node's data directory")

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import fcntl
+import functools
 import os
 import secrets
 import sqlite3
@@ -40,9 +41,9 @@ PRAGMA user_version = 2;
 class _Session:
     """One connection and the thread that uses it."""
 
-    def __init__(self, path: Path, timeout_s: float, begin_statement: str) -> None:
+    def __init__(self, path: Path, connect: Callable[[], sqlite3.Connection], begin_statement: str) -> None:
         self._path = path
-        self._timeout_s = timeout_s
+        self._connect = connect
         self._begin_statement = begin_statement
         self._connection: sqlite3.Connection | None = None
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="sqlite")
@@ -56,7 +57,7 @@ class _Session:
 
     def _run_blocking(self, function: Callable[[sqlite3.Connection], ResultT]) -> ResultT:
         if self._connection is None:
-            self._connection = _connect(self._path, self._timeout_s)
+            self._connection = self._connect()
         with self._connection as connection:
             connection.execute(self._begin_statement)
             return function(connection)
@@ -73,13 +74,16 @@ class _Session:
 
 
 class SqliteStore:
-    """Implements Store. Reads have their own connection, so they do not wait for a write's fsync."""
+    """Implements Store. Reads have their own connection, so they do not wait for a write's fsync.
 
-    def __init__(self, path: Path, timeout_s: float = 5.0) -> None:
+    Unless it `can_migrate` a file with an earlier schema, it reads a temporary copy of that file, and cannot write.
+    """
+
+    def __init__(self, path: Path, timeout_s: float = 5.0, can_migrate: bool = True) -> None:
         self._path = path
-        self._timeout_s = timeout_s
-        self._reader = _Session(path, timeout_s, "BEGIN")
-        self._writer = _Session(path, timeout_s, "BEGIN IMMEDIATE")
+        self._connect = functools.partial(_connect, path, timeout_s, can_migrate)
+        self._reader = _Session(path, self._connect, "BEGIN")
+        self._writer = _Session(path, self._connect, "BEGIN IMMEDIATE")
 
     async def read(self, *selectors: Selector) -> Snapshot:
         return await self._reader.run_transaction(lambda connection: _read_snapshot(connection, selectors))
@@ -96,7 +100,7 @@ class SqliteStore:
 
     @contextlib.asynccontextmanager
     async def export_entries(self, scratch_directory: Path) -> AsyncIterator[Export]:
-        with _convert_errors(self._path), contextlib.closing(_connect(self._path, self._timeout_s)) as connection:
+        with _convert_errors(self._path), contextlib.closing(self._connect()) as connection:
             connection.execute("BEGIN")
             yield Export(_read_revision(connection), _iterate_entries(connection, Selector("", is_prefix=True)))
 
@@ -125,7 +129,7 @@ def _convert_errors(path: Path) -> Iterator[None]:
         raise InvalidInputError(f"store path={path} is damaged: {error}") from error
 
 
-def _connect(path: Path, timeout_s: float) -> sqlite3.Connection:
+def _connect(path: Path, timeout_s: float, can_migrate: bool) -> sqlite3.Connection:
     # SQLite ignores the lock timeout while it switches to WAL mode, so concurrent creators take turns.
     with open(f"{path}.lock", "w") as lock_file:
         fcntl.flock(lock_file, fcntl.LOCK_EX)
@@ -135,6 +139,10 @@ def _connect(path: Path, timeout_s: float) -> sqlite3.Connection:
             path.touch(0o600)
         connection = sqlite3.connect(path, timeout=timeout_s, isolation_level=None)
         try:
+            if connection.execute("PRAGMA user_version").fetchone() == (1,):
+                if not can_migrate:
+                    return _open_migrated_copy(connection, path)
+                _require_sole_connection(connection, path)
             _initialize_schema(connection, path)
             _require_recorded_revision(connection, path)
             _record_accepted_loss(connection, path)
@@ -142,6 +150,27 @@ def _connect(path: Path, timeout_s: float) -> sqlite3.Connection:
             connection.close()
             raise
     return connection
+
+
+def _open_migrated_copy(connection: sqlite3.Connection, path: Path) -> sqlite3.Connection:
+    """Close `connection`. SQLite deletes the copy when that is closed."""
+    copy = sqlite3.connect("", isolation_level=None)
+    with contextlib.closing(connection):
+        connection.backup(copy)
+    _initialize_schema(copy, path)
+    copy.execute("PRAGMA query_only = ON")
+    return copy
+
+
+def _require_sole_connection(connection: sqlite3.Connection, path: Path) -> None:
+    """Each connection to a file in WAL mode holds a shared lock, which an exclusive locking mode waits for."""
+    try:
+        connection.executescript("PRAGMA locking_mode = EXCLUSIVE; BEGIN IMMEDIATE; COMMIT")
+    except sqlite3.OperationalError as error:
+        raise UnavailableError(
+            f"cannot migrate store path={path} while a service of an earlier release has it open; stop it ({error})"
+        ) from None
+    connection.execute("PRAGMA locking_mode = NORMAL")
 
 
 def _initialize_schema(connection: sqlite3.Connection, path: Path) -> None:
