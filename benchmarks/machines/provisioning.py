@@ -66,7 +66,6 @@ def provision_machines(
     replicas: HostsOption,
     gateways: HostsOption,
     members: HostsOption,
-    cells: int = 1,
     replica_cores: int = 1,
     cheater_share: float = 0.01,
     outbound_only_share: float = 0.0,
@@ -109,7 +108,7 @@ def provision_machines(
             settings |= {"advertised_host": host, "listen_host": listen_host}
             settings |= {"listen_port": ports[0], "swarm_port": ports[1]}
             if role == Role.GATEWAY:
-                settings |= {"api_host": listen_host, "api_port": ports[3], "cell": index % cells}
+                settings |= {"api_host": listen_host, "api_port": ports[3]}
             elif role == Role.REPLICA:
                 settings["max_cores"] = replica_cores
             directory = get_host_directory(plan_directory, host) / "nodes" / f"{role}-{index}"

@@ -137,7 +137,7 @@ def list_services(cluster_path: ClusterOption, is_json: JsonOption = False) -> N
                 "id": service.address.node_id,
                 "role": role,
                 "address": format_address(service.address.host, service.address.port),
-                **({"cell": service.cell, "api_url": service.api_url} if role == Role.GATEWAY else {}),
+                **({"api_url": service.api_url} if role == Role.GATEWAY else {}),
             }
             for role in SERVICE_ROLES
             for service in registry.list_services(role)

@@ -69,7 +69,6 @@ def provision_service(
     ],
     output_directory: Annotated[Path, typer.Option("--output-dir", metavar="DIR")],
     listen_host: Annotated[str, typer.Option(help="The address to bind. Default: HOST.")] = "",
-    cell: Annotated[int | None, typer.Option(min=0, help="A gateway's cell. Default: 0.")] = None,
     api_address: Annotated[
         str, typer.Option(metavar="HOST:PORT", help="Serves HTTPS unless on loopback. Default: 127.0.0.1:8400.")
     ] = "",
@@ -79,15 +78,13 @@ def provision_service(
     assignments: SetOption = None,
 ) -> None:
     """Write the data directory of a trusted node, to be copied to its machine. An existing identity is kept."""
-    if role != ServiceRole.GATEWAY and (cell is not None or api_address):
-        raise InvalidInputError(f"--cell and --api-address apply to a gateway, not to role={role}")
+    if role != ServiceRole.GATEWAY and api_address:
+        raise InvalidInputError(f"--api-address applies to a gateway, not to role={role}")
     peer_address = parse_address(address)
     host, port = peer_address.host, peer_address.port
     settings: dict[str, Any] = {"advertised_host": host, "listen_host": listen_host or host, "listen_port": port}
     if role != ServiceRole.COORDINATOR:
         settings["swarm_port"] = port + 1
-    if cell is not None:
-        settings["cell"] = cell
     if api_address:
         api = parse_address(api_address)
         settings |= {"api_host": api.host, "api_port": api.port}

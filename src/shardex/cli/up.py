@@ -60,10 +60,9 @@ def run_local_cluster(
     standin_count: Annotated[
         int | None, typer.Option(min=0, help="Generated models. Default: 1, or 0 with only --model.")
     ] = None,
-    members: Annotated[int | None, typer.Option(min=0, help="Default: two per block and cell.")] = None,
+    members: Annotated[int | None, typer.Option(min=0, help="Default: two per block.")] = None,
     outbound_only: OutboundOnlyOption = None,
-    gateways: Annotated[int | None, typer.Option(min=1, help="Default: one per cell.")] = None,
-    cells: Annotated[int | None, typer.Option(min=1, help="Default: 1.")] = None,
+    gateways: Annotated[int | None, typer.Option(min=1, help="Default: 1.")] = None,
     coordinators: Annotated[int | None, typer.Option(min=1, help="Default: 1, or 2 on etcd.")] = None,
     replicas: Annotated[int | None, typer.Option(min=1, help="Default: 1, or 2 on etcd.")] = None,
     store: Annotated[StoreKind | None, typer.Option(help="Default: sqlite.")] = None,
@@ -85,7 +84,6 @@ def run_local_cluster(
         "member_count": members,
         "outbound_only_count": outbound_only,
         "gateway_count": gateways,
-        "cell_count": cells,
         "coordinator_count": coordinators,
         "replica_count": replicas,
         "store": store and store.value,

@@ -207,7 +207,7 @@ class LocalCluster:
         block_count = sum({manifest.name: len(manifest.blocks) for manifest in reversed(manifests)}.values())
         if options.member_count is None:
             previous_count = len(self._group.list_directories(Role.MEMBER))
-            return max(MIN_HOLDER_COUNT * block_count * options.cell_count, previous_count)
+            return max(MIN_HOLDER_COUNT * block_count, previous_count)
         if options.member_count < block_count:
             raise InvalidInputError(f"--members {options.member_count} is less than the {block_count} blocks to hold")
         return options.member_count

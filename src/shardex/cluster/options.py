@@ -10,9 +10,10 @@ from shardex.audit.rates import derive_rates
 from shardex.errors import InvalidInputError
 from shardex.files import write_atomically
 from shardex.manifest.schema import Quantization
+from shardex.node.config import REMOVED_KEYS
 
 _OPTIONS_FILE_NAME = "options.json"
-_ASSIGNED_KEYS = {"cell", "coordinators", "drift", "listen_port"}
+_ASSIGNED_KEYS = {"coordinators", "drift", "listen_port"}
 
 
 class LocalClusterOptions(Struct, frozen=True):
@@ -23,10 +24,9 @@ class LocalClusterOptions(Struct, frozen=True):
     draft_model: str = ""  # For each of `models`.
     standin: Literal["tiny", "small"] = "tiny"
     standin_count: int | None = None  # 1 without `models`, otherwise 0.
-    member_count: int | None = None  # Two holders of each block in each cell.
+    member_count: int | None = None  # Two holders of each block.
     outbound_only_count: int = 0
-    gateway_count: int | None = None  # One per cell.
-    cell_count: int = 1
+    gateway_count: int | None = None  # 1.
     coordinator_count: int | None = None  # 1 on SQLite, 2 on etcd.
     replica_count: int | None = None  # 1 on SQLite, 2 on etcd.
     store: Literal["sqlite", "etcd"] = "sqlite"
@@ -44,8 +44,6 @@ class LocalClusterOptions(Struct, frozen=True):
             raise InvalidInputError(f"--set {min(keys)} does not apply: `up` assigns that key to each node")
         if not 0 <= self.drift < 1:
             raise InvalidInputError(f"--drift {self.drift} must be in [0, 1)")
-        if self.gateway_count is not None and self.gateway_count < self.cell_count:
-            raise InvalidInputError(f"--gateways {self.gateway_count} is less than --cells {self.cell_count}")
 
     def get_model_source(self, name: str) -> str:
         return self.model_paths.get(name, name)
@@ -63,8 +61,10 @@ def merge_saved_options(data_directory: Path, given: dict[str, Any]) -> LocalClu
     path = data_directory / _OPTIONS_FILE_NAME
     try:
         saved = msgspec.json.decode(path.read_bytes(), type=dict[str, Any]) if path.exists() else {}
-        for key in (*_ASSIGNED_KEYS, "charge_screens"):  # An earlier release saved them; none applies.
+        for key in (*_ASSIGNED_KEYS, *REMOVED_KEYS):  # An earlier release saved them; none applies.
             saved.get("node_settings", {}).pop(key, None)
+        if (cell_count := saved.pop("cell_count", 1)) != 1:  # An earlier release ran a gateway for each cell.
+            saved["gateway_count"] = saved.get("gateway_count") or cell_count
         values = {**saved, "replica_budget": None, **given, "data_directory": data_directory}
         values["node_settings"] = saved.get("node_settings", {}) | given.get("node_settings", {})
         given_names = filter(None, [*given.get("models", ()), given.get("draft_model")])

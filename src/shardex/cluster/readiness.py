@@ -3,6 +3,7 @@
 import asyncio
 import collections
 import functools
+import random
 from collections.abc import Awaitable, Callable
 from typing import Any
 
@@ -11,9 +12,11 @@ import aiohttp
 from shardex.audit.rates import derive_rates
 from shardex.cluster.api_client import create_connector
 from shardex.cluster.description import ClusterDescription
-from shardex.coordinator.placement.model import MIN_HOLDER_COUNT
+from shardex.coordinator.placement.holders import create_slots, divide_slots
+from shardex.coordinator.placement.model import Member, ModelLoad, estimate_block_costs
+from shardex.coordinator.placement.partitions import Partitioner
 from shardex.coordinator.placement.screeners import LOADED_COUNT_PER_BLOCK
-from shardex.coordinator.placement.standbys import are_first_standbys_pending
+from shardex.coordinator.placement.standbys import assign_standbys
 from shardex.registry.records import MemberRecord
 from shardex.registry.registry import Registry
 from shardex.trust.identity import Role
@@ -34,15 +37,8 @@ async def find_unmet_condition(registry: Registry, description: ClusterDescripti
     admitted_records = [record for record in records if record and _is_admitted(record, manifest_ids)]
     if len(admitted_records) < len(records):
         return f"{len(admitted_records)} of {len(records)} members admitted"
-    block_count = sum(len(manifest.content.blocks) for manifest in manifests)
-    cells = registry.list_cells()
-    if lacks_chains(admitted_records, len(cells) * block_count):
-        return "members are moving between cells"
-    uses_screens = derive_rates(registry.get_settings().replica_budget).uses_screens
-    if uses_screens and _lacks_screeners(admitted_records):
-        return "screeners are being assigned"
-    if not uses_screens and are_first_standbys_pending(registry.members.rows, manifests, cells):
-        return "standbys are being assigned"
+    if condition := find_pending_placement(registry):
+        return condition
     return await _check_gateways(description, functools.partial(_check_members_and_models, model_names, member_ids))
 
 
@@ -51,10 +47,32 @@ async def find_unreached_service(description: ClusterDescription) -> str | None:
     return await _check_gateways(description, _check_services)
 
 
-def lacks_chains(records: list[MemberRecord], slot_count: int) -> bool:
-    """Whether placement has enough members to host every block in every cell, and has not done so yet."""
-    held_slots = {(record.cell, record.block) for record in records}
-    return len(records) >= MIN_HOLDER_COUNT * slot_count and len(held_slots) < slot_count
+def find_pending_placement(registry: Registry) -> str | None:
+    """Return what a dry run of placement, without demand, would still do with the online members."""
+    partitions, generator = registry.partitions.rows, random.Random()
+    gateway_ids = [service.address.node_id for service in registry.list_services(Role.GATEWAY)]
+    if registry.outages.rows or not {each.scheduler_id for each in partitions.values()}.issubset(gateway_ids):
+        return "a gateway is down"
+    models = [ModelLoad(each.manifest_id, estimate_block_costs(each), 0) for each in registry.list_current_manifests()]
+    manifest_ids = {model.manifest_id for model in models}
+    records = {
+        member_id: record
+        for member_id, record in registry.members.rows.items()
+        if record.is_online and record.block and record.block.manifest_id in manifest_ids
+    }
+    members = [Member(*item) for item in records.items()]
+    partitioner = Partitioner(partitions, members, models, gateway_ids, generator)
+    partitioner.assign_partitions([each for each in members if each.member_id not in registry.suspensions.rows], ())
+    if any(member.record != records[member.member_id] for member in members):
+        return "members are moving between partitions"
+    had_extra_blocks = any(record.screen_blocks for record in records.values())
+    slots = create_slots(models, members, partitions)
+    if derive_rates(registry.get_settings().replica_budget).uses_screens:
+        return "screeners are being assigned" if _lacks_screeners(list(records.values())) else None
+    assign_standbys(slots, divide_slots(slots, partitions), generator)
+    if not had_extra_blocks and any(member.record.screen_blocks for member in members):
+        return "standbys are being assigned"
+    return None
 
 
 def _is_admitted(record: MemberRecord, manifest_ids: set[str]) -> bool:
@@ -63,9 +81,8 @@ def _is_admitted(record: MemberRecord, manifest_ids: set[str]) -> bool:
 
 
 def _lacks_screeners(records: list[MemberRecord]) -> bool:
-    cell_sizes = collections.Counter(record.cell for record in records)
-    loaded_counts = collections.Counter((record.cell, block) for record in records for block in record.assigned_blocks)
-    return any(count < min(LOADED_COUNT_PER_BLOCK, cell_sizes[cell]) for (cell, _), count in loaded_counts.items())
+    loaded_counts = collections.Counter(block for record in records for block in record.assigned_blocks)
+    return any(count < min(LOADED_COUNT_PER_BLOCK, len(records)) for count in loaded_counts.values())
 
 
 async def _check_gateways(

@@ -54,7 +54,7 @@ def provision_services(
     counts = {
         Role.COORDINATOR: options.coordinator_count or default_count,
         Role.REPLICA: options.replica_count or default_count,
-        Role.GATEWAY: options.gateway_count or options.cell_count,
+        Role.GATEWAY: options.gateway_count or 1,
     }
     plans = []
     for role, count in counts.items():
@@ -70,7 +70,6 @@ def provision_services(
                 settings["api_port"] = (
                     first_port + index if first_port else ports.allocate_port(saved.get("api_port", 0))
                 )
-                settings["cell"] = index % options.cell_count
             plans.append((role, directory, settings))
     coordinators = [
         format_address(LOOPBACK_HOST, settings["listen_port"])

@@ -20,6 +20,7 @@ from shardex.registry.coverage import Coverage
 from shardex.registry.records import BlockId, ModelRecord
 from shardex.registry.registry import Registry
 from shardex.tasks import run_periodically
+from shardex.store.table import refresh_tables
 from shardex.transport.connection import Connection
 from shardex.transport.endpoint import Endpoint
 from shardex.transport.messages import NodeAddress
@@ -103,12 +104,11 @@ class CatalogService:
         manifest = verify_manifest(request.signed)
         if manifest.content.signer_id != connection.peer_id:
             raise UnauthorizedError(f"signer_id={manifest.content.signer_id} is not the caller {connection.peer_id}")
-        await self._registry.members.refresh()
+        await refresh_tables(self._registry.store, [self._registry.partitions, self._registry.members])
         return await self._registry.publish(manifest, request.is_immediate, self._is_servable, request.command)
 
     def _is_servable(self, manifest: VerifiedManifest) -> bool:
-        self._coverage.refresh()
-        return bool(self._coverage.find_cells(manifest))
+        return any(self._coverage.count_chains(manifest).values())
 
     async def _unpublish_model(self, connection: Connection, request: UnpublishModel) -> None:
         await self._registry.unpublish(request.name, connection.peer_id, request.command)

@@ -177,4 +177,4 @@ class MemberService:
 
 
 def _set_capacity(capacity: Capacity, record: MemberRecord | None) -> MemberRecord:
-    return replace(record, capacity=capacity) if record else MemberRecord(capacity, ring_position=secrets.randbits(32))
+    return replace(record, capacity=capacity) if record else MemberRecord(capacity)

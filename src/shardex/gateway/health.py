@@ -30,6 +30,7 @@ class Cause(enum.StrEnum):
     STORE_UNAVAILABLE = enum.auto()
     STORE_NODE_UNRESPONSIVE = enum.auto()
     COORDINATOR_UNRESPONSIVE = enum.auto()
+    GATEWAY_DOWN = enum.auto()
     REPLICA_UNRESPONSIVE = enum.auto()
     REPLICA_BACKLOG = enum.auto()
     CHECKS_DELAYED = enum.auto()
@@ -125,6 +126,11 @@ class HealthMonitor:
             problems.append(Problem(Cause.SETTLEMENT_STALLED, description))
         if not self._node.trust.has_lease:
             problems.append(Problem(Cause.NO_LEASE, "This gateway has no trust lease, so it refuses requests."))
+        outages = self._node.registry.outages.rows
+        for cause in sorted({outage.cause for outage in outages.values()}):
+            node_ids = sorted(node_id for node_id, outage in outages.items() if outage.cause == cause)
+            description = f"Gateway {_format_node_ids(node_ids)} {cause}; other gateways take its partitions."
+            problems.append(Problem(Cause.GATEWAY_DOWN, description, node_ids))
         return problems
 
     def _list_audit_problems(self) -> list[Problem]:

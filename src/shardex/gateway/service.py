@@ -66,15 +66,13 @@ async def _drain_engine(engine: Engine) -> None:
 
 async def _wait_for_members(node: Node, engine: Engine) -> None:
     """Give the members time to redial a restarted gateway, which would otherwise refuse its first requests."""
-    expected_ids = [
-        member_id
-        for member_id, record in node.registry.members.rows.items()
-        if record.cell == node.config.cell and record.is_online and record.admitted_blocks
-    ]
+    registry = node.registry
+    records = {each: registry.members.rows[each] for each in registry.ownership.list_owned_ids(node.node_id)}
+    expected_ids = [member_id for member_id, record in records.items() if record.is_online and record.admitted_blocks]
     with contextlib.suppress(TimeoutError):
         async with asyncio.timeout(MEMBER_REDIAL_TIMEOUT_S):
             for member in map(engine.directory.get_member, expected_ids):
-                while not (member.loaded_blocks or member.is_convicted):
+                while member.partition_id and not (member.loaded_blocks or member.is_convicted):
                     await asyncio.sleep(_POLL_INTERVAL_S)
 
 

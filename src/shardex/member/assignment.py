@@ -79,6 +79,7 @@ class AssignmentFollower:
 
     async def poll_faults(self) -> None:
         self._worker.update_spool_state()
+        self._worker.leave_former_schedulers()
         if self._find_faults() != self._reported_faults:
             self._must_report.set()
 

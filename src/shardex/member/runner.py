@@ -67,6 +67,7 @@ class JobRunner:
         spool: Spool,
     ) -> None:
         self.jobs: dict[bytes, Job] = {}  # The running ones, by ticket ID.
+        self.scheduler_id = ""  # The gateway of the latest epoch. Only its tickets start jobs.
         self.job_count = 0
         self.reserved_bytes = 0  # The memory of the running jobs at their last positions.
         self.write_error = ""  # Of the latest write to the spool.
@@ -167,6 +168,9 @@ class JobRunner:
             session.verifier.consume_sequence(ticket.sequences[block_index])
         except VerificationError as error:
             logger.debug("ignored a step from peer_id=%s: %s", sender.peer_id, error)
+            return None
+        if sealed.gateway_id != self.scheduler_id:
+            session.connection.send(JobFailed(ticket_id, FailureCause.BUSY, "the member has another scheduler"))
             return None
         loaded = self._blocks.get((ticket.manifest_id, block_index))
         if loaded is None:

@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-from collections.abc import Container, Iterable
 from typing import NamedTuple, NoReturn
 
 from shardex.chain.layout import BlockKey, ChainLayout, JobSize
@@ -52,6 +51,7 @@ class Worker:
         self._node = node
         self._blocks: dict[BlockKey, LoadedBlock] = {}
         self._sessions: dict[str, GatewaySession] = {}
+        self._addresses: dict[str, NodeAddress] = {}  # Of the scheduler and the former ones, by node ID.
         self._is_draining = False
         self._is_spool_full = False
         self._gateways = ConnectionPool(node.endpoint, Role.GATEWAY, lambda gateway: gateway.send(RequestSession()))
@@ -133,16 +133,21 @@ class Worker:
             await asyncio.sleep(_DRAIN_POLL_INTERVAL_S)
         await self.release_spare_memory()
 
-    def set_gateways(self, addresses: Iterable[NodeAddress]) -> None:
-        self._gateways.set_addresses(addresses)
+    def set_scheduler(self, address: NodeAddress | None) -> None:
+        """Accept tickets from this gateway alone. Former ones stay connected until they have released their jobs."""
+        self._runner.scheduler_id = address.node_id if address else ""
+        if address:
+            self._addresses[address.node_id] = address
+        self._gateways.set_addresses(self._addresses.values())
+        self._send_status()
 
-    async def wait_for_release(self, gateway_ids: Container[str]) -> None:
-        """Wait until these gateways have released every job, or disconnected."""
-        jobs = self._runner.jobs.values()
-        while any(job.gateway.peer_id in gateway_ids for job in jobs) or any(
-            session.unreleased_ids for gateway_id, session in self._sessions.items() if gateway_id in gateway_ids
-        ):
-            await asyncio.sleep(_DRAIN_POLL_INTERVAL_S)
+    def leave_former_schedulers(self) -> None:
+        for gateway_id in self._addresses.keys() - {self._runner.scheduler_id}:
+            session = self._sessions.get(gateway_id)
+            has_jobs = any(job.gateway.peer_id == gateway_id for job in self._runner.jobs.values())
+            if not (session and (has_jobs or session.unreleased_ids)):
+                del self._addresses[gateway_id]
+                self._gateways.set_addresses(self._addresses.values())
 
     def count_unreleased_jobs(self) -> UnreleasedJobs:
         ended_count = sum(len(session.unreleased_ids) for session in self._sessions.values())
@@ -199,7 +204,7 @@ class Worker:
     def _open_session(self, connection: Connection, message: OpenSession) -> None:
         self._sessions[connection.peer_id] = GatewaySession(connection, TicketVerifier(message.session_key), set())
         connection.on_close(self._close_session)
-        connection.send(self._create_status())
+        connection.send(self._create_status(connection.peer_id))
 
     def _close_session(self, connection: Connection) -> None:
         session = self._sessions.get(connection.peer_id)
@@ -211,15 +216,15 @@ class Worker:
         self._send_status()  # First, so that the gateway does not retry a failed job over the same link.
         self._runner.fail_broken_jobs()
 
-    def _create_status(self) -> MemberStatus:
-        loaded_blocks = [] if self._is_draining or self._is_spool_full else list(self._blocks)
+    def _create_status(self, gateway_id: str) -> MemberStatus:
+        is_offering = gateway_id == self._runner.scheduler_id and not (self._is_draining or self._is_spool_full)
+        loaded_blocks = list(self._blocks) if is_offering else []
         max_job_size = JobSize(self._node.config.get_job_memory_limit_bytes(), self._node.config.max_spool_bytes)
         return MemberStatus(self._node.address, loaded_blocks, list(self._links.connections), max_job_size)
 
     def _send_status(self) -> None:
-        status = self._create_status()
-        for session in self._sessions.values():
-            session.connection.send(status)
+        for gateway_id, session in self._sessions.items():
+            session.connection.send(self._create_status(gateway_id))
 
     async def _answer_ping(self, _: Connection, __: Ping) -> None:
         return None

@@ -25,6 +25,7 @@ from shardex.trust.identity import Role
 MEMBER_DRAIN_TIMEOUT_S = 60.0  # Launchers and deploy/shardex@.service wait longer than this before SIGKILL.
 CONFIG_FILE_NAME = "config.toml"
 ENVIRONMENT_PREFIX = "SHARDEX_NODE_"
+REMOVED_KEYS = ("cell", "charge_screens")  # Earlier releases saved them in files, where they are ignored.
 RUNTIME_MEMORY_BYTES = 320 << 20  # The interpreter, the compiled kernels, their workspace and a file being loaded.
 # The estimate of a check includes the workspace, and its block has been loaded before the rest is allocated.
 CHECK_RUNTIME_MEMORY_BYTES = 256 << 20
@@ -67,7 +68,6 @@ class NodeConfig(Struct, frozen=True, kw_only=True, omit_defaults=True):
     max_download_bytes_per_s: PositiveInt | None = None
 
     # Gateways only.
-    cell: Annotated[int, Meta(ge=0)] = 0
     api_host: str = "127.0.0.1"
     api_port: Port = 8400
     api_max_open_requests_per_account: PositiveInt = 2048
@@ -134,9 +134,12 @@ class NodeConfig(Struct, frozen=True, kw_only=True, omit_defaults=True):
         return bool(self.api_certificate_file) or not (self.api_plain_http or _is_loopback(self.api_host))
 
     def get_api_url(self) -> str:
+        return self.api_url.rstrip("/") or self.get_direct_api_url()
+
+    def get_direct_api_url(self) -> str:
         scheme = "https" if self.uses_api_tls else "http"
         host = self.get_advertised_host() if self.api_host in _WILDCARD_HOSTS else self.api_host
-        return self.api_url.rstrip("/") or f"{scheme}://{format_address(host, self.api_port)}"
+        return f"{scheme}://{format_address(host, self.api_port)}"
 
 
 def parse_address(text: str, name: str = "address") -> NodeAddress:
@@ -187,7 +190,8 @@ def read_config_file(data_directory: Path) -> dict[str, Any]:
         raise InvalidInputError(f"{path} does not exist; `shardex join` or `shardex provision` creates it") from None
     except tomllib.TOMLDecodeError as error:
         raise InvalidInputError(f"{path} is not valid TOML: {error}") from None
-    values.pop("charge_screens", None)  # An earlier release saved it. Screen mode now always charges.
+    for key in REMOVED_KEYS:
+        values.pop(key, None)
     return values
 
 

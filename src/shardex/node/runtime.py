@@ -257,7 +257,8 @@ class Node:
 
 
 def create_service_record(config: NodeConfig, address: NodeAddress) -> ServiceRecord:
-    return ServiceRecord(config.role, address, config.cell, config.get_api_url() if config.role == Role.GATEWAY else "")
+    urls = (config.get_api_url(), config.get_direct_api_url()) if config.role == Role.GATEWAY else ()
+    return ServiceRecord(config.role, address, *urls)
 
 
 @contextlib.asynccontextmanager

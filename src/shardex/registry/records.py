@@ -31,8 +31,6 @@ class MemberRecord(Struct, frozen=True, gc=False):
     screen_blocks: tuple[BlockId, ...] = ()  # Blocks that it loads as a screener or a standby.
     admitted_blocks: tuple[BlockId, ...] = ()  # Those of `assigned_blocks` whose probe it has passed.
     is_online: bool = True  # Connected to a coordinator, and able to run jobs; lags by several seconds.
-    # Orders a block's holders, and so selects neighbours. The coordinator draws it, because a member chooses its ID.
-    ring_position: int = 0
 
     @property
     def is_admitted(self) -> bool:
@@ -81,7 +79,8 @@ class ServiceRecord(Struct, frozen=True):
 
     role: Role
     address: NodeAddress
-    api_url: str = ""  # Gateways only.
+    api_url: str = ""  # Gateways only. Several may share one, behind a load balancer.
+    direct_api_url: str = ""  # That of the gateway's own `api_port`.
 
 
 class DeclinedBlocksRecord(Struct, frozen=True):

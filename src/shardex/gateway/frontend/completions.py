@@ -19,8 +19,9 @@ from shardex.gateway.frontend.access import FairShare, read_body
 from shardex.gateway.frontend.batch import Batch
 from shardex.gateway.frontend.delivery import Delivery
 from shardex.gateway.frontend.delivery_reports import FORWARDED_HEADER, MANIFEST_HEADER
+from shardex.gateway.frontend.dispatch import Dispatcher
 from shardex.gateway.frontend.errors import ChatContextLengthError
-from shardex.gateway.frontend.forwarding import Forwarder
+from shardex.gateway.frontend.forwarding import ForwardedBody
 from shardex.gateway.frontend.metrics import ApiMetrics
 from shardex.gateway.frontend.model_routes import ModelRoutes
 from shardex.gateway.frontend.output import OutputBuffer
@@ -72,7 +73,7 @@ class CompletionRoutes:
         models: ModelRoutes,
         engine: Engine,
         tokenizers: TokenizerCache,
-        forwarder: Forwarder,
+        dispatcher: Dispatcher,
         metrics: ApiMetrics,
         trust: TrustState,
     ) -> None:
@@ -80,7 +81,7 @@ class CompletionRoutes:
         self._models = models
         self._engine = engine
         self._tokenizers = tokenizers
-        self._forwarder = forwarder
+        self._dispatcher = dispatcher
         self._metrics = metrics
         self._fair_share = FairShare()
 
@@ -98,15 +99,9 @@ class CompletionRoutes:
         parameters = parse_body(body, parameters_type)
         await self._models.wait_for_renewal()
         manifest = self._models.resolve_model(parameters.model)
-        manifest_id = manifest.manifest_id
-        forward_request = functools.partial(
-            self._forwarder.forward_request, request, body, manifest, _is_buffered(parameters)
-        )
-        was_servable = self._engine.is_servable(manifest_id)
-        if not was_servable and (forwarded := await forward_request()) is not None:
-            return forwarded
-        try:
-            with self._models.use_reporter.hold_manifest(manifest_id):
+
+        async def serve_locally() -> web.StreamResponse:
+            with self._models.use_reporter.hold_manifest(manifest.manifest_id):
                 try:
                     return await self._serve_locally(request, caller, parameters, manifest, received_at_s)
                 except ConvictedOutputError:
@@ -115,19 +110,16 @@ class CompletionRoutes:
                         with contextlib.suppress(InsufficientCreditError):  # The first charge may not be reversed yet.
                             return await self._serve_locally(request, caller, parameters, manifest, received_at_s)
                     raise
+
+        forwarded_body = ForwardedBody(body, manifest, _is_buffered(parameters))
+        try:
+            return await self._dispatcher.dispatch_request(
+                request, forwarded_body, caller.account_id, parameters, serve_locally
+            )
         except ContextLengthError as error:
-            if isinstance(error, OversizedRequestError) and (forwarded := await forward_request()) is not None:
-                return forwarded
             if isinstance(parameters, ChatParameters):
                 raise ChatContextLengthError(str(error)) from None
             raise
-        except UnavailableError as error:
-            if not was_servable or (isinstance(error, OverloadedError) and self._engine.is_servable(manifest_id)):
-                raise
-            # The cell lost its chain during the request, and no output was sent.
-            if (forwarded := await forward_request()) is None:
-                raise
-            return forwarded
 
     async def _serve_locally(
         self,

@@ -24,6 +24,7 @@ logger = logging.getLogger(__name__)
 FORWARDED_HEADER = "Shardex-Forwarded"  # The gateway's ID, a delivery ID, and its signature.
 MANIFEST_HEADER = "Shardex-Manifest"  # Of a forwarded answer, since two gateways may resolve a name differently.
 REPORT_INTERVAL_S = 0.02  # The end of a forwarded stream waits for a report.
+MAX_REPORT_RATE = 200.0  # Per second, to all gateways together, up to an interval of HEARTBEAT_INTERVAL_S.
 REPORT_TIMEOUT_S = 2.0
 SWEEP_INTERVAL_S = 1.0
 HEARTBEAT_INTERVAL_S = 0.5
@@ -33,7 +34,7 @@ PAUSE_TIMEOUT_S = 2.0  # From an acknowledged report to the last relayed event. 
 MAX_UNREPORTED_COUNT = 50_000  # Per unreachable gateway; the oldest are dropped.
 CLOSE_TIMEOUT_S = 1.0
 LAST_REPORT_DELAY_S = 0.5
-_SIGNATURE_DOMAIN = b"shardex forwarded request 1"
+_SIGNATURE_DOMAIN = b"shardex forwarded request 2"
 
 SentCallback = Callable[[bool | None], None]  # None: the forwarding gateway has stopped reporting.
 
@@ -114,7 +115,8 @@ class DeliveryReceiver:
     def _verify_header(self, header: str) -> tuple[str, str] | None:
         try:
             gateway_id, delivery_id, signature = header.split()
-            verify_signature(gateway_id, _SIGNATURE_DOMAIN, delivery_id.encode(), bytes.fromhex(signature))
+            signed = f"{self._node.node_id} {delivery_id}".encode()  # Reports go only to the intended gateway.
+            verify_signature(gateway_id, _SIGNATURE_DOMAIN, signed, bytes.fromhex(signature))
         except (ValueError, VerificationError):
             return None
         return (gateway_id, delivery_id) if self._is_gateway(gateway_id) else None
@@ -183,6 +185,7 @@ class DeliveryReporter:
         self._node = node
         self._open_deliveries: set[ReportedDelivery] = set()
         self._changes: dict[str, dict[ReportedDelivery, None]] = {}  # By the ID of each gateway that has a sender task.
+        self._lease_expiries_s: dict[str, float] = {}  # From the latest acknowledgement, by gateway ID.
         self._heartbeats = start_task(run_periodically(self._repeat_reports, HEARTBEAT_INTERVAL_S))
 
     def set_gateways(self, addresses: list[NodeAddress]) -> None:
@@ -197,9 +200,11 @@ class DeliveryReporter:
         """Promise reports to `gateway_id`. It must be connected, since nobody or the treasury pays without them."""
         node = self._node
         delivery_id = secrets.token_hex(16)
-        header = f"{node.node_id} {delivery_id} {node.identity.sign(_SIGNATURE_DOMAIN, delivery_id.encode()).hex()}"
-        # It is paused until its first report is acknowledged, because the connection may have failed unnoticed.
-        lease_expiry_s = get_monotonic_s() + LEASE_DURATION_S - PAUSE_TIMEOUT_S
+        signature = node.identity.sign(_SIGNATURE_DOMAIN, f"{gateway_id} {delivery_id}".encode())
+        header = f"{node.node_id} {delivery_id} {signature.hex()}"
+        # It is paused unless some report was just acknowledged, because the connection may have failed unnoticed.
+        paused_expiry_s = get_monotonic_s() + LEASE_DURATION_S - PAUSE_TIMEOUT_S
+        lease_expiry_s = max(paused_expiry_s, self._lease_expiries_s.get(gateway_id, 0.0))
         delivery = ReportedDelivery(
             header, lambda each: self._add_change(gateway_id, each), delivery_id, lease_expiry_s
         )
@@ -244,13 +249,15 @@ class DeliveryReporter:
                 except ShardexError as error:
                     logger.debug("cannot report deliveries to gateway_id=%s: %s", gateway_id, error)
                 else:
+                    self._lease_expiries_s[gateway_id] = lease_expiry_s
                     for each, value in progress.items():
                         each.is_server_stopping |= each.delivery_id in ended_ids
                         if get_monotonic_s() < each.lease_expiry_s:  # Otherwise its events may have expired meanwhile.
                             each.lease_expiry_s = lease_expiry_s
                         if value == (each.sent_size_bytes, each.is_ended):
                             changes.pop(each, None)
-            await asyncio.sleep(REPORT_INTERVAL_S)
+            interval_s = max(REPORT_INTERVAL_S, len(self._changes) / MAX_REPORT_RATE)
+            await asyncio.sleep(min(interval_s, HEARTBEAT_INTERVAL_S))
         del self._changes[gateway_id]
 
 

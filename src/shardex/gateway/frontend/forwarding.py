@@ -1,12 +1,15 @@
-"""Forwards a completion request to a gateway of a cell that has the model."""
+"""Forwards a completion request to another gateway, and relays its answer."""
 
 import asyncio
+import collections
 import contextlib
 import functools
 import logging
 import random
 import ssl
 from collections.abc import AsyncIterator
+from typing import NamedTuple
+from urllib.parse import urlsplit
 
 import aiohttp
 from aiohttp import web
@@ -32,17 +35,36 @@ from shardex.trust.identity import Role
 
 logger = logging.getLogger(__name__)
 
-MAX_ATTEMPT_COUNT = 3
 CONNECT_TIMEOUT_S = 1.0
-REPORT_CONNECTION_TIMEOUT_S = MAX_REDIAL_DELAY_S + CONNECT_TIMEOUT_S
+REFUSAL_HEADER = "Shardex-Refusal"  # "final", or "temporary" if the model's partitions are moving.
+REFUSAL_KEY = web.RequestKey("refusal", str)
+
+
+class ForwardedBody(NamedTuple):
+    content: bytes
+    manifest: VerifiedManifest
+    is_buffered: bool  # As in OutputSink.
+
+
+class Refusal(NamedTuple):
+    """A scheduler's failure before any output. The requester pays nothing for it."""
+
+    status: int
+    cause: Exception | web.Response
+    is_temporary: bool  # The scheduler is unreachable, or a takeover is in progress.
+
+    def get_response(self) -> web.Response:
+        """Raise the cause if it is an exception, since the route decides the shape of its own errors."""
+        if isinstance(self.cause, Exception):
+            raise self.cause
+        return self.cause
 
 
 class Forwarder:
-    def __init__(self, node: Node, coverage: Coverage, tls_context: ssl.SSLContext) -> None:
+    def __init__(self, node: Node, tls_context: ssl.SSLContext) -> None:
         self.forwarded_count = 0
         self._node = node
-        self._coverage = coverage
-        self._healths: dict[str, TargetHealth] = {}  # By URL.
+        self._targets: dict[str, TargetHealth] = {}  # By node ID.
         self._session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(limit=0, ssl=tls_context),
             cookie_jar=aiohttp.DummyCookieJar(),
@@ -54,119 +76,90 @@ class Forwarder:
         node.registry.services.add_listener(lambda *_: self._update_targets())
         self._update_targets()
 
-    def list_target_urls(self, manifest: VerifiedManifest) -> list[str]:
-        """Return the gateways that would take a request for `manifest`, as far as their latest probes show."""
-        healths = {gateway: self._get_health(gateway.api_url) for gateway in self._list_targets(manifest)}
-        return [
-            gateway.api_url
-            for gateway, health in healths.items()
-            if health.check_health() and health.is_listening and self._reporter.is_connected(gateway.address.node_id)
-        ]
+    def is_reachable(self, gateway_id: str) -> bool:
+        """Return whether another gateway would take a request, as far as its latest probe shows."""
+        target = self._targets.get(gateway_id)
+        return target is not None and target.check_health() and target.is_listening and self._reporter.is_connected(gateway_id)
+
+    def require_running(self) -> None:
+        if self._stop_error:
+            raise self._stop_error
 
     async def forward_request(
-        self, request: web.Request, body: bytes, manifest: VerifiedManifest, is_buffered: bool
-    ) -> web.StreamResponse | None:
-        """Return the other gateway's response, or None if none could be reached. `is_buffered` is as in OutputSink."""
-        if FORWARDED_HEADER in request.headers or self._stop_error:  # A request is forwarded at most once.
-            return None
-        if not self._list_targets(manifest):
-            self._coverage.refresh()
-        targets = [each for each in self._list_targets(manifest) if self._get_health(each.api_url).check_health()]
-        for _ in range(MAX_ATTEMPT_COUNT):
-            if not (connected_targets := await self._select_connected_targets(targets)):
-                break
-            target = random.sample(connected_targets, 1)[0]
-            url = target.api_url
-            with self._reporter.open_delivery(target.address.node_id) as delivery:
-                headers = {"Authorization": request.headers["Authorization"], FORWARDED_HEADER: delivery.header}
-                async with self._guard_request(url):
-                    try:
-                        upstream = await self._session.post(url + request.path, data=body, headers=headers)
-                    except (aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError) as error:
-                        logger.debug("cannot forward to %s: %s", url, error)  # Nothing was sent, or can be charged.
-                        # A stall of this process also causes a timeout, so the only connected target is dialled again.
-                        if len(connected_targets) > 1 or not isinstance(error, aiohttp.ConnectionTimeoutError):
-                            targets.remove(target)
-                        continue
+        self, request: web.Request, body: ForwardedBody, gateway_id: str
+    ) -> web.StreamResponse | Refusal:
+        self.require_running()
+        target = self._targets.get(gateway_id)
+        if target is None or not target.check_health():
+            return _refuse_unreachable("the gateway that serves the model does not answer at its api_url")
+        # Without delivery reports, an answer would be charged before a revocation can drop it here.
+        if not self._reporter.is_connected(gateway_id):
+            return _refuse_unreachable("the gateway that serves the model is not reachable at its listen_port")
+        with self._reporter.open_delivery(gateway_id) as delivery:
+            headers = {"Authorization": request.headers["Authorization"], FORWARDED_HEADER: delivery.header}
+            async with contextlib.AsyncExitStack() as resources:
+                try:
+                    async with target.guard_request():
+                        posting = self._session.post(
+                            target.url + request.path, data=body.content, headers=headers, server_hostname=target.hostname
+                        )
+                        upstream = await resources.enter_async_context(posting)
+                        is_streamed = upstream.content_type == STREAM_HEADERS["Content-Type"]
+                        content = b"" if is_streamed else await upstream.read()
+                except (aiohttp.ClientError, TimeoutError) as error:
+                    logger.debug("cannot forward to %s: %r", target.url, error)
+                    self.require_running()
+                    return _refuse_unreachable(_describe_loss(error))  # No byte was reported, so none is charged.
                 self.forwarded_count += 1
-                async with upstream:
-                    return await self._relay_response(request, url, upstream, delivery, manifest, is_buffered)
-        return None
+                target.record_response()
+                request[REQUEST_ID_KEY] = upstream.headers.get(REQUEST_ID_HEADER, request[REQUEST_ID_KEY])
+                manifest = self._node.registry.get_manifest(upstream.headers.get(MANIFEST_HEADER, "")) or body.manifest
+                if is_streamed:
+                    return await self._relay_stream(request, target, upstream, delivery, manifest, body.is_buffered)
+                if upstream.ok:
+                    self._node.trust.require(manifest)
+                delivery.add_sent_bytes(len(content) * is_connection_open(request))
+                return _copy_response(upstream, content)
 
     def abort_requests(self, error: UnavailableError) -> None:
         self._stop_error = error
-        for health in self._healths.values():
-            health.abort_requests()
+        for target in self._targets.values():
+            target.abort_requests()
 
     async def close(self) -> None:
-        for health in self._healths.values():
-            health.close()
+        for target in self._targets.values():
+            target.close()
         await self._session.close()
         await self._reporter.close()
 
-    def _list_targets(self, manifest: VerifiedManifest) -> list[ServiceRecord]:
-        cells = self._coverage.find_cells(manifest) - {self._node.config.cell}
-        return [gateway for gateway in self._node.registry.list_services(Role.GATEWAY) if gateway.cell in cells]
-
-    async def _select_connected_targets(self, targets: list[ServiceRecord]) -> list[ServiceRecord]:
-        """Without delivery reports, an answer would be charged before a revocation can drop it here."""
-        started_at_s = get_monotonic_s()
-        while not (connected := [each for each in targets if self._reporter.is_connected(each.address.node_id)]):
-            delay_s = get_monotonic_s() - started_at_s
-            is_listening = any(self._get_health(each.api_url).is_listening for each in targets)
-            # An earlier probe may have preceded a target's restart.
-            if self._stop_error or not targets or (not is_listening and delay_s > 2 * PROBE_INTERVAL_S):
-                break
-            if delay_s >= REPORT_CONNECTION_TIMEOUT_S:
-                raise UnavailableError("cannot forward the request: no serving gateway is reachable at its listen_port")
-            await asyncio.sleep(MIN_REDIAL_DELAY_S)
-        return connected
-
     def _update_targets(self) -> None:
         gateways = self._node.registry.list_services(Role.GATEWAY)
-        self._reporter.set_gateways([each.address for each in gateways if each.cell != self._node.config.cell])
-        for url in self._healths.keys() - {gateway.api_url for gateway in gateways}:
-            health = self._healths.pop(url)
-            health.abort_requests()
-            health.close()
+        url_counts = collections.Counter(gateway.api_url for gateway in gateways)
+        others = [each for each in gateways if each.address.node_id != self._node.node_id]
+        self._reporter.set_gateways([each.address for each in others])
+        previous, self._targets = self._targets, {}
+        for gateway in others:
+            # A load balancer would give the request to another gateway than the one that gets its delivery reports.
+            url = (url_counts[gateway.api_url] > 1 and gateway.direct_api_url) or gateway.api_url
+            gateway_id = gateway.address.node_id
+            if gateway_id in previous and previous[gateway_id].url == url:
+                self._targets[gateway_id] = previous.pop(gateway_id)
+            else:
+                hostname = urlsplit(gateway.api_url).hostname if url.startswith("https:") else None
+                self._targets[gateway_id] = TargetHealth(self._session, url, hostname)
+        for target in previous.values():
+            target.abort_requests()
+            target.close()
 
-    def _get_health(self, url: str) -> TargetHealth:
-        if url not in self._healths:
-            self._healths[url] = TargetHealth(self._session, url)
-        return self._healths[url]
-
-    @contextlib.asynccontextmanager
-    async def _guard_request(self, url: str) -> AsyncIterator[None]:
-        """Raise UnavailableError if the gateway at `url` is lost, or this one stops."""
-        if self._stop_error:
-            raise self._stop_error
-        try:
-            async with self._get_health(url).guard_request():
-                yield
-        except (aiohttp.ClientError, TimeoutError) as cause:
-            failure = UnavailableError(f"lost the gateway that serves the model: {type(cause).__name__}")
-            raise self._stop_error or failure from None
-
-    async def _relay_response(
+    async def _relay_stream(
         self,
         request: web.Request,
-        url: str,
+        target: TargetHealth,
         upstream: aiohttp.ClientResponse,
         delivery: ReportedDelivery,
-        manifest: VerifiedManifest,
+        served_manifest: VerifiedManifest,
         is_buffered: bool,
     ) -> web.StreamResponse:
-        request[REQUEST_ID_KEY] = upstream.headers.get(REQUEST_ID_HEADER, request[REQUEST_ID_KEY])
-        served_manifest = self._node.registry.get_manifest(upstream.headers.get(MANIFEST_HEADER, "")) or manifest
-        if upstream.content_type != STREAM_HEADERS["Content-Type"]:
-            async with self._guard_request(url):
-                body = await upstream.read()
-            if upstream.ok:
-                self._node.trust.require(served_manifest)
-            delivery.add_sent_bytes(len(body) * is_connection_open(request))
-            headers = {key: upstream.headers[key] for key in ("Content-Type", "Retry-After") if key in upstream.headers}
-            return web.Response(status=upstream.status, body=body, headers=headers)
-
         def require_sendable() -> None:
             self._node.trust.require(served_manifest)
             delivery.require_lease()
@@ -175,8 +168,10 @@ class Forwarder:
 
         async def relay_events() -> bytes:
             try:
-                async with self._guard_request(url):
+                self.require_running()
+                async with target.guard_request():
                     async for events in _iterate_events(upstream):
+                        target.record_response()
                         if is_buffered:  # As in `Delivery`, a client that does not read must not delay the report.
                             self._node.trust.require(served_manifest)
                             delivery.add_sent_bytes(len(events) * is_connection_open(request))
@@ -185,11 +180,29 @@ class Forwarder:
                             require_sendable()
                             stream.send_event(events, functools.partial(delivery.add_sent_bytes, len(events)))
                             await stream.is_flushed.wait()
+            except (aiohttp.ClientError, TimeoutError) as error:
+                stream.abort(self._stop_error or UnavailableError(_describe_loss(error)))
             except ShardexError as error:
                 stream.abort(error)
             return b""
 
         return await stream.send_response(relay_events(), asyncio.get_running_loop().create_future())
+
+
+def _describe_loss(error: Exception) -> str:
+    return f"lost the gateway that serves the model: {type(error).__name__}"
+
+
+def _refuse_unreachable(reason: str) -> Refusal:
+    return Refusal(503, UnavailableError(reason), is_temporary=True)
+
+
+def _copy_response(upstream: aiohttp.ClientResponse, content: bytes) -> web.Response | Refusal:
+    headers = {key: upstream.headers[key] for key in ("Content-Type", "Retry-After") if key in upstream.headers}
+    response = web.Response(status=upstream.status, body=content, headers=headers)
+    if upstream.status in (429, 503) or REFUSAL_HEADER in upstream.headers:
+        return Refusal(upstream.status, response, upstream.headers.get(REFUSAL_HEADER) == "temporary")
+    return response
 
 
 async def _iterate_events(upstream: aiohttp.ClientResponse) -> AsyncIterator[bytes]:

@@ -59,7 +59,7 @@ class ModelRoutes:
         return manifest
 
     def _select_manifest(self, name: str) -> VerifiedManifest | None:
-        """While a name moves, prefer the manifest that this cell serves, because a request is forwarded only once."""
+        """While a name moves, prefer the manifest that this gateway serves, because a request is forwarded only once."""
         registry, trust = self._node.registry, self._node.trust
         manifest = registry.get_model(name)
         previous = manifest and registry.get_previous_manifest(registry.models.rows[name])
@@ -75,7 +75,8 @@ class ModelRoutes:
     def _is_servable(self, manifest: VerifiedManifest) -> bool:
         if self._engine.is_servable(manifest.manifest_id):
             return self._tokenizers.is_loaded(manifest)
-        return bool(self._forwarder.list_target_urls(manifest))
+        counts, outages = self._coverage.count_chains(manifest), self._node.registry.outages.rows
+        return any(count and each not in outages and self._forwarder.is_reachable(each) for each, count in counts.items())
 
     def _is_blocked(self, manifest: VerifiedManifest) -> bool:
         """Whether requests fail although the model has a chain. A full audit window is only load while checks run."""
@@ -89,7 +90,7 @@ class ModelRoutes:
         if self._tokenizers.has_default_penalty(manifest) and unresponsive_ids.issuperset(last_holder_ids):
             return True
         block_indices = range(len(manifest.content.blocks))
-        if not engine.is_servable(manifest_id):  # Another cell's windows are unknown, but fill without a replica.
+        if not engine.is_servable(manifest_id):  # Another scheduler's windows are unknown, but fill without a replica.
             holder_lists = (list_holders(self._node.registry, manifest_id, index) for index in block_indices)
             return bool(unresponsive_ids) and any(map(unresponsive_ids.issuperset, holder_lists))
         failed_since_s = get_monotonic_s() - MAX_FAILURE_AGE_S

@@ -26,8 +26,9 @@ from shardex.gateway.frontend.certificate import load_api_certificate
 from shardex.gateway.frontend.completions import CompletionRoutes
 from shardex.gateway.frontend.connections import ConnectionLimiter, LimitedListener
 from shardex.gateway.frontend.delivery_reports import DeliveryReceiver
+from shardex.gateway.frontend.dispatch import Dispatcher
 from shardex.gateway.frontend.errors import create_error_response
-from shardex.gateway.frontend.forwarding import Forwarder
+from shardex.gateway.frontend.forwarding import REFUSAL_HEADER, REFUSAL_KEY, Forwarder
 from shardex.gateway.frontend.large_bodies import PART_SIZE_BYTES, send_large_response
 from shardex.gateway.frontend.ledger_routes import LedgerRoutes
 from shardex.gateway.frontend.metrics import ApiMetrics
@@ -36,6 +37,7 @@ from shardex.gateway.frontend.responses import REQUEST_ID_HEADER, REQUEST_ID_KEY
 from shardex.gateway.frontend.status_route import StatusRoute
 from shardex.gateway.frontend.tokenizer_cache import TokenizerCache
 from shardex.gateway.health import HealthMonitor
+from shardex.gateway.heartbeat import send_heartbeats
 from shardex.gateway.scheduler.engine import Engine
 from shardex.node.runtime import Node
 from shardex.registry import manifest_use
@@ -89,17 +91,18 @@ class Api:
         self.key_age = KeyMirrorAge(node.registry)
         self._tokenizers = tokenizers = TokenizerCache(node)
         self._coverage = Coverage(node.registry)
-        self._forwarder = forwarder = Forwarder(node, self._coverage, self.certificate.client_context)
+        self._forwarder = forwarder = Forwarder(node, self.certificate.client_context)
         self._deliveries = DeliveryReceiver(node)
         self._models = ModelRoutes(node, engine, tokenizers, self._coverage, forwarder)
         self.use_reporter = self._models.use_reporter
-        self._completions = CompletionRoutes(self._models, engine, tokenizers, forwarder, metrics, node.trust)
+        dispatcher = Dispatcher(node, engine, self._coverage, forwarder)
+        self._completions = CompletionRoutes(self._models, engine, tokenizers, dispatcher, metrics, node.trust)
         self._ledger = LedgerRoutes(node, ledger_reader)
         self.health = HealthMonitor(node, engine, self._models.describe_models)
         self._status = StatusRoute(node, self._models, self._ledger, metrics, self.health)
         self._refresh_count = 0
         node.metrics.add("api_open_requests", "Open authenticated requests.", lambda: self._limiter.open_count)
-        node.metrics.add("api_forwarded_total", "Requests forwarded to other cells.", lambda: forwarder.forwarded_count)
+        node.metrics.add("api_forwarded_total", "Requests forwarded to other gateways.", lambda: forwarder.forwarded_count)
         node.metrics.add("api_evicted_connections_total", "Closed by a limit.", lambda: connections.evicted_count)
         node.metrics.add("api_certificate_expiry_seconds", "Unix time.", lambda: self.certificate.expires_at_s)
         metrics.registry.register(node.metrics)
@@ -150,7 +153,6 @@ class Api:
     async def refresh(self) -> None:
         self.connections.evict_excess()
         self.certificate.refresh()
-        self._coverage.refresh()
         self._ledger.public_epochs.clock.observe_revision()
         self._tokenizers.retain_models(self._node.registry.list_current_manifests())
         self._refresh_count += 1
@@ -234,6 +236,8 @@ class Api:
 async def _add_headers(request: web.Request, response: web.StreamResponse) -> None:
     if request_id := request.get(REQUEST_ID_KEY):  # aiohttp refuses an unknown `Expect` header before any handler.
         response.headers[REQUEST_ID_HEADER] = request_id
+    if refusal := request.get(REFUSAL_KEY):
+        response.headers[REFUSAL_HEADER] = refusal
     # A page of another origin may not read the keyless reports of a gateway on a private network.
     if "Origin" in request.headers and not request.path.startswith(("/v1/status", "/metrics")):
         response.headers.update(_CORS_HEADERS)
@@ -304,4 +308,4 @@ async def run_api(node: Node, engine: Engine, ledger_reader: LedgerReader) -> No
     async with serve_api(node, engine, ledger_reader) as api:
         reporting = run_periodically(api.use_reporter.report_changes, manifest_use.POLL_INTERVAL_S)
         confirming = run_periodically(api.key_age.confirm_keys, KEY_CONFIRMATION_INTERVAL_S)
-        await run_together(run_periodically(api.refresh, REFRESH_INTERVAL_S), api.health.run(), reporting, confirming)
+        await run_together(run_periodically(api.refresh, REFRESH_INTERVAL_S), api.health.run(), reporting, confirming, send_heartbeats(node, engine.is_ready))

@@ -49,7 +49,6 @@ class StatusRoute:
             {
                 "time_s": time.time(),
                 "gateway_id": self._node.node_id,
-                "cell": self._node.config.cell,
                 "has_lease": self._node.trust.has_lease,
                 "health": health,
                 "guarantee": self._describe_guarantee(health.are_checks_delayed),

@@ -38,12 +38,12 @@ _CANCELLATION_MESSAGE = "the client disconnected, or the gateway is stopping"
 
 
 class OversizedRequestError(ContextLengthError):
-    """The request exceeds the limits of this cell's members, or of the replicas."""
+    """The request exceeds the limits of this scheduler's members, or of the replicas."""
 
 
 class Engine:
     def __init__(self, node: Node) -> None:
-        self.directory = Directory(node.endpoint, node.registry, node.trust, node.config.cell)
+        self.directory = Directory(node.endpoint, node.registry, node.trust, node.node_id)
         self.admission = AdmissionControl(Deadlines(node.config.first_token_deadline_s, node.config.token_interval_s))
         self.writer = LedgerWriter(node.store, node.node_id, node.config.cell, self._adopt_checks, self._drop_checks)
         self.auditor = Auditor(node, self.directory, self.writer)
@@ -88,6 +88,17 @@ class Engine:
 
     def create_request_id(self) -> str:
         return self.writer.create_request_id()
+
+    def is_ready(self) -> bool:
+        """Return whether this gateway could serve a partition."""
+        return self._node.trust.has_lease and not self.is_starting and not self.writer.get_failure_duration_s()
+
+    def is_changing_owner(self, manifest: VerifiedManifest) -> bool:
+        return self.directory.is_changing_owner(manifest.manifest_id, len(manifest.content.blocks))
+
+    def may_reuse_prefixes(self, manifest: VerifiedManifest) -> bool:
+        context_length = manifest.content.architecture.context_length
+        return self.chains.prefixes.is_worth_retaining(self._get_model(manifest), context_length)
 
     def is_servable(self, manifest_id: str) -> bool:
         manifest = None if self.is_starting else self._node.registry.get_manifest(manifest_id)

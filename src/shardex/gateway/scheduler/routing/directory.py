@@ -1,7 +1,11 @@
-"""The members that are connected to this gateway, and the blocks that each may be given."""
+"""The members that this scheduler owns or is connected to, and the blocks that each may be given.
 
-import bisect
+A member gets jobs only if the registry gives it to this scheduler, and it offers its blocks, which it does only to the
+scheduler of its latest epoch. One that has moved away stays connected until its jobs have ended and been released.
+"""
+
 import collections
+import math
 import os
 from collections.abc import Callable
 
@@ -10,7 +14,8 @@ from shardex.chain.messages import MemberStatus, OpenSession, Ping, RequestSessi
 from shardex.chain.ticket import SESSION_KEY_SIZE_BYTES
 from shardex.clock import get_monotonic_s
 from shardex.errors import ProtocolError
-from shardex.gateway.scheduler.routing.member_state import WITNESSED_JOB_COUNT, MemberState, get_ring_position
+from shardex.gateway.scheduler.routing.failures import FailureHistory
+from shardex.gateway.scheduler.routing.member_state import WITNESSED_JOB_COUNT, MemberState
 from shardex.registry.records import BlockId, DisputeRecord, SuspensionRecord, WitnessRecord
 from shardex.registry.registry import Registry
 from shardex.transport.addresses import restrict_address
@@ -19,11 +24,12 @@ from shardex.transport.endpoint import Endpoint
 from shardex.trust.identity import Role
 from shardex.trust.state import TrustState
 
+ACQUISITION_TIMEOUT_S = 8.0  # To connect, and for the previous scheduler's open checks to be adopted and to end.
 MAX_RESTART_S = 300.0  # A member that is absent for longer keeps its block, but may never return.
 
 
 class Directory:
-    def __init__(self, endpoint: Endpoint, registry: Registry, trust: TrustState, cell: int) -> None:
+    def __init__(self, endpoint: Endpoint, registry: Registry, trust: TrustState, node_id: str) -> None:
         self.members: dict[str, MemberState] = {}
         self.holders: dict[BlockKey, list[MemberState]] = collections.defaultdict(list)  # By `chain_block`.
         self.loaders: dict[BlockKey, list[MemberState]] = collections.defaultdict(list)  # By `usable_blocks`.
@@ -32,16 +38,20 @@ class Directory:
         self.handle_acquisition: Callable[[MemberState, str], None] = lambda *_: None
         self._registry = registry
         self._trust = trust
-        self._cell = cell
+        self._node_id = node_id
+        self._acquired_at_s: dict[BlockKey, float] = {}  # When a holder of each block was last acquired.
         endpoint.on_message(MemberStatus, self._handle_status, Role.MEMBER)
         endpoint.on_message(RequestSession, self._open_session, Role.MEMBER)
         endpoint.on_request(Ping, self._answer_ping, Role.MEMBER)
-        registry.members.add_listener(lambda member_id, _: self._index_member(self.get_member(member_id)))
+        registry.members.add_listener(self._apply_record)
+        registry.ownership.add_listener(self._apply_scheduler)
         registry.convictions.add_listener(lambda member_id, _: self.mark_convicted(member_id))
         registry.suspensions.add_listener(self._apply_suspension)
         registry.disputes.add_listener(self._apply_dispute)
         registry.witness_periods.add_listener(self._apply_witness_period)
         trust.add_listener(self._apply_convictions)
+        for member_id in registry.ownership.list_owned_ids(node_id):
+            self._index_member(self.get_member(member_id))
 
     def get_member(self, member_id: str) -> MemberState:
         if member_id not in self.members:
@@ -51,6 +61,16 @@ class Directory:
             self._apply_witness_period(member_id, self._registry.witness_periods.rows.get(member_id))
         return self.members[member_id]
 
+    def is_changing_owner(self, manifest_id: str, block_count: int) -> bool:
+        """Return whether the model has left this scheduler, or a block's members came too recently to take a job."""
+        if self._node_id not in self._registry.ownership.map_schedulers(manifest_id).values():
+            return True
+        oldest_s = get_monotonic_s() - ACQUISITION_TIMEOUT_S
+        return any(
+            self._acquired_at_s.get(key, -math.inf) > oldest_s and not any(each.lag.has_room() for each in self.loaders[key])
+            for key in ((manifest_id, index) for index in range(block_count))
+        )
+
     def is_oversized(self, key: BlockKey, job_size: JobSize) -> bool:
         """Return whether the block has members, and none could hold the job even when idle. Restarting ones count."""
         loaders = self.loaders[key]
@@ -58,7 +78,7 @@ class Directory:
             return False
         block, oldest_s = BlockId(*key), get_monotonic_s() - MAX_RESTART_S
         return not any(
-            record.cell == self._cell and block in record.admitted_blocks
+            member.partition_id and block in record.admitted_blocks
             for member in self.members.values()
             if job_size.is_within(member.max_job_size)
             and (member.connection or member.absent_since_s > oldest_s)
@@ -67,11 +87,11 @@ class Directory:
         )
 
     def find_failing_holders(self) -> list[str]:
-        """Return the cell's holders that do not serve this gateway. If most do not, the gateway itself is at fault."""
+        """Return the owned holders that do not serve this gateway. If most do not, the gateway itself is at fault."""
         now_s, holder_count, failing_ids = get_monotonic_s(), 0, []
-        for member_id, record in self._registry.members.rows.items():
-            member = self.get_member(member_id)
-            is_holder = record.cell == self._cell and record.is_online and record.is_admitted
+        for member_id in self._registry.ownership.list_owned_ids(self._node_id):
+            member, record = self.get_member(member_id), self._registry.members.rows[member_id]
+            is_holder = record.is_online and record.is_admitted
             is_usable = member.chain_block is not None and not member.is_unresponsive
             member.failures.record_usability(is_usable or not is_holder, now_s)
             holder_count += is_holder
@@ -84,6 +104,19 @@ class Directory:
         member.is_convicted = True
         self._index_member(member)
         self.handle_loss(member)
+
+    def _apply_record(self, member_id: str, _: object) -> None:
+        if member := self.members.get(member_id):
+            self._index_member(member)
+
+    def _apply_scheduler(self, member_id: str, previous_id: str) -> None:
+        if self._registry.ownership.get_scheduler_id(member_id) == self._node_id:
+            member = self.get_member(member_id)
+            member.failures = FailureHistory()  # Its absence so far was no fault.
+            if (record := self._registry.members.rows.get(member_id)) and record.block and record.is_admitted:
+                self._acquired_at_s[record.block.manifest_id, record.block.block_index] = get_monotonic_s()
+            self.handle_acquisition(member, previous_id)
+        self._apply_record(member_id, None)
 
     def _apply_suspension(self, member_id: str, suspension: SuspensionRecord | None) -> None:
         member = self.get_member(member_id)
@@ -152,8 +185,9 @@ class Directory:
             self.holders[member.chain_block].remove(member)
         member.usable_blocks, member.chain_block = set(), None
         record = self._registry.members.rows.get(member.member_id)
-        # A member that moved to another cell stays connected only to finish its jobs, so it must get no more.
-        if record is None or record.cell != self._cell or member.is_convicted:
+        is_owned = self._registry.ownership.get_scheduler_id(member.member_id) == self._node_id
+        member.partition_id = record.partition_id if record and is_owned else ""
+        if record is None or not is_owned or member.is_convicted:
             return
         if member.member_id in self._registry.suspensions.rows:
             return
@@ -163,5 +197,5 @@ class Directory:
                 member.usable_blocks.add(key)
                 self.loaders[key].append(member)
                 if block == record.block:
-                    member.chain_block, member.ring_position = key, record.ring_position
-                    bisect.insort(self.holders[key], member, key=get_ring_position)
+                    member.chain_block = key
+                    self.holders[key].append(member)

@@ -36,7 +36,6 @@ class MemberState:
         self.usable_blocks: set[BlockKey] = set()  # Loaded and admitted.
         self.chain_block: BlockKey | None = None  # The usable block that placement gave it for chains.
         self.partition_id = ""  # Empty unless this scheduler owns the member.
-        self.ring_position = 0
         self.linked_ids: frozenset[str] = frozenset()
         self.context_token_count = 0  # In the prompts of this gateway's running jobs.
         self.failures = FailureHistory()
@@ -97,9 +96,3 @@ class MemberState:
             previous_count = self._delay_job_count if now_s < self._delayed_at_s + DELAY_MEMORY_S else 0
             self.relayed_job_count = self._delay_job_count = min(RELAYED_JOB_COUNT, 2 * previous_count or 1)
         self._delayed_at_s = now_s
-
-
-def get_ring_position(member: MemberState) -> tuple[bool, int, str]:
-    """Put outbound-only members first in even blocks and last in odd ones, so that two are rarely adjacent."""
-    assert member.chain_block
-    return bool(member.address) != bool(member.chain_block[1] % 2), member.ring_position, member.member_id

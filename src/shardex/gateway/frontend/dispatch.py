@@ -1,0 +1,144 @@
+"""Selects the scheduler of a request: this gateway's own, or another one through forwarding.
+
+- A request tries its model's schedulers in a random order that is weighted by their chains. Where a prefix is worth
+  reusing, the order depends only on the account, the model and the prompt's start, so every gateway finds the same.
+- A refusal precedes all output and costs nothing, so the next scheduler is tried.
+- While a scheduler is unreachable or its partitions are moving, the request waits for up to TAKEOVER_TIMEOUT_S.
+- A forwarded request is served or refused where it arrives.
+"""
+
+import asyncio
+import math
+import random
+from collections.abc import Awaitable, Callable, Mapping
+
+import msgspec
+from aiohttp import web
+from blake3 import blake3
+
+from shardex.clock import get_monotonic_s
+from shardex.errors import UnavailableError
+from shardex.gateway.frontend.delivery_reports import FORWARDED_HEADER
+from shardex.gateway.frontend.errors import classify_error
+from shardex.gateway.frontend.forwarding import REFUSAL_KEY, ForwardedBody, Forwarder, Refusal
+from shardex.gateway.frontend.parameters import ChatParameters, CompletionParameters
+from shardex.gateway.frontend.responses import REQUEST_ID_KEY
+from shardex.gateway.scheduler.engine import Engine, OversizedRequestError
+from shardex.manifest.schema import VerifiedManifest
+from shardex.node.runtime import Node
+from shardex.registry.coverage import Coverage
+
+TAKEOVER_TIMEOUT_S = 10.0
+MIN_RETRY_DELAY_S = 0.05
+MAX_RETRY_DELAY_S = 0.5
+# Beyond this many schedulers, a request skips those that have just refused its model, or an overload would feed itself.
+ALWAYS_TRIED_COUNT = 2
+FULL_MEMORY_S = 0.25
+PROMPT_START_LENGTH = 64  # Characters or token IDs. A later turn of any prompt that is worth reusing repeats them.
+_STATUS_ORDER = (429, 503)  # The client gets the refusal that a retry is the most likely to overcome.
+
+LocalServer = Callable[[], Awaitable[web.StreamResponse]]
+
+
+def encode_prompt_start(parameters: ChatParameters | CompletionParameters) -> bytes:
+    """Return what all turns of a conversation share. A system prompt alone would send a whole account to one place."""
+    if isinstance(parameters, CompletionParameters):
+        return msgspec.json.encode([each[:PROMPT_START_LENGTH] for each in parameters.get_prompts()[:1]])
+    messages = parameters.messages
+    user_index = next((index for index, message in enumerate(messages) if message.role == "user"), 0)
+    return msgspec.json.encode(messages[: user_index + 1])
+
+
+def rank_schedulers(chain_counts: Mapping[str, int], affinity_key: bytes | None) -> list[str]:
+    """Weighted rendezvous hashing: each is first in proportion to its chains, and a change moves only its own keys."""
+
+    def compute_cost(scheduler_id: str) -> float:
+        if affinity_key is None:
+            fraction = random.random()
+        else:
+            fraction = int.from_bytes(blake3(affinity_key + scheduler_id.encode()).digest(6)) / 2**48
+        return -math.log1p(-fraction) / chain_counts[scheduler_id] if chain_counts[scheduler_id] else math.inf
+
+    return sorted(chain_counts, key=compute_cost)
+
+
+class Dispatcher:
+    def __init__(self, node: Node, engine: Engine, coverage: Coverage, forwarder: Forwarder) -> None:
+        self._node = node
+        self._engine = engine
+        self._coverage = coverage
+        self._forwarder = forwarder
+        self._full_until_s: dict[tuple[str, str], float] = {}  # By scheduler ID and manifest ID.
+
+    async def dispatch_request(
+        self,
+        request: web.Request,
+        body: ForwardedBody,
+        account_id: str,
+        parameters: ChatParameters | CompletionParameters,
+        serve_locally: LocalServer,
+    ) -> web.StreamResponse:
+        manifest = body.manifest
+        if FORWARDED_HEADER in request.headers:
+            result = await self._try_locally(request, manifest, serve_locally)
+            if isinstance(result, Refusal):
+                request[REFUSAL_KEY] = "temporary" if result.is_temporary else "final"
+                return result.get_response()
+            return result
+        affinity_key = None
+        if len(self._coverage.count_chains(manifest)) > 1 and self._engine.may_reuse_prefixes(manifest):
+            affinity_key = blake3(f"{account_id} {manifest.manifest_id} ".encode() + encode_prompt_start(parameters)).digest()
+        # By scheduler ID and its chain count, because one that has gained a partition is worth another try.
+        refusals: dict[tuple[str, int], Refusal] = {}
+        deadline_s, delay_s = math.inf, MIN_RETRY_DELAY_S
+        while True:
+            current: list[Refusal] = []
+            for index, key in enumerate(self._list_candidates(manifest, affinity_key)):
+                if key not in refusals or refusals[key].is_temporary:
+                    full_key = key[0], manifest.manifest_id
+                    if index >= ALWAYS_TRIED_COUNT and get_monotonic_s() < self._full_until_s.get(full_key, 0.0):
+                        continue
+                    if key[0] == self._node.node_id:
+                        if refusals:  # The record of an earlier try, if it has one, is final.
+                            request[REQUEST_ID_KEY] = self._engine.create_request_id()
+                        result = await self._try_locally(request, manifest, serve_locally)
+                    else:
+                        result = await self._forwarder.forward_request(request, body, key[0])
+                    if not isinstance(result, Refusal):
+                        return result
+                    refusals[key] = result
+                    if result.status == 429:
+                        self._full_until_s[full_key] = get_monotonic_s() + FULL_MEMORY_S
+                current.append(refusals[key])
+            deadline_s = min(deadline_s, get_monotonic_s() + TAKEOVER_TIMEOUT_S)
+            if not current:  # The model has no partition. The engine validates the request, and names the cause.
+                return await serve_locally()
+            if get_monotonic_s() >= deadline_s or not any(each.is_temporary for each in current):
+                return min(current, key=_rank_refusal).get_response()
+            await asyncio.sleep(delay_s * random.uniform(0.5, 1.0))
+            delay_s = min(2 * delay_s, MAX_RETRY_DELAY_S)
+            self._forwarder.require_running()
+            self._node.trust.require(manifest)
+
+    def _list_candidates(self, manifest: VerifiedManifest, affinity_key: bytes | None) -> list[tuple[str, int]]:
+        """Return scheduler IDs and chain counts. Without `affinity_key`, this gateway is first, which saves a hop."""
+        counts, own_id = self._coverage.count_chains(manifest), self._node.node_id
+        scheduler_ids = rank_schedulers(counts, affinity_key)
+        if (affinity_key is None or own_id not in counts) and self._engine.is_servable(manifest.manifest_id):
+            others = [each for each in scheduler_ids if each != own_id]
+            # Without a partition of the model, it has only screeners and standbys.
+            scheduler_ids = [own_id, *others] if own_id in counts else [*others, own_id]
+        return [(each, counts.get(each, 0)) for each in scheduler_ids]
+
+    async def _try_locally(
+        self, request: web.Request, manifest: VerifiedManifest, serve_locally: LocalServer
+    ) -> web.StreamResponse | Refusal:
+        try:
+            return await serve_locally()
+        except (UnavailableError, OversizedRequestError) as error:
+            is_moving = isinstance(error, UnavailableError) and self._engine.is_changing_owner(manifest)
+            return Refusal(classify_error(error).status, error.with_traceback(None), is_moving)
+
+
+def _rank_refusal(refusal: Refusal) -> int:
+    return _STATUS_ORDER.index(refusal.status) if refusal.status in _STATUS_ORDER else len(_STATUS_ORDER)
