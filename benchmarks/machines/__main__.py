@@ -2,14 +2,15 @@
 
 import typer
 
-from benchmarks.machines import bandwidth, provisioning, samples, supervisor
+from benchmarks.machines import bandwidth, floor, provisioning, report, supervisor
 
 app = typer.Typer(add_completion=False, pretty_exceptions_enable=False, help=__doc__)
 app.command("provision")(provisioning.provision_machines)
 app.command("serve")(supervisor.serve_machine)
 app.command("publish")(provisioning.publish_models)
 app.command("kill")(supervisor.kill_nodes)
-app.command("summarize")(samples.summarize_samples)
+app.command("report")(report.print_report)
+app.command("floor")(floor.print_floor)
 app.command("bandwidth")(bandwidth.print_bandwidth)
 
 if __name__ == "__main__":

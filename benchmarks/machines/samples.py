@@ -1,35 +1,33 @@
-"""Samples one machine's CPU time, memory and service metrics, and summarizes the samples of all machines."""
+"""Samples one machine's CPU time and memory, and the metrics of its services."""
 
 import asyncio
-import collections
 import contextlib
-import itertools
+import ssl
 import time
 import urllib.request
 from pathlib import Path
-from typing import Annotated
 
 import msgspec
 import psutil
-import typer
 from prometheus_client.parser import text_string_to_metric_families
 
 from shardex.cluster.description import NodeDescription
 from shardex.node.config import read_config_file
-from shardex.testing.load_monitor import Sample, summarize_memory
+from shardex.store.server.config import AUTHORITY_FILE_NAME, CERTIFICATE_FILE_NAME, load_store_node_config
 from shardex.testing.load_processes import list_node_processes
-from shardex.testing.load_report import LoadReport
-from shardex.trust.identity import SERVICE_ROLES
+from shardex.trust.identity import SERVICE_ROLES, Role
 
 SAMPLE_INTERVAL_S = 10
+STORE_METRIC_PREFIX = "etcd_network_client_grpc_"
 
 
 class NodeSample(msgspec.Struct, array_like=True):
     role: str
     pid: int
     cpu_s: float
+    core_wait_s: float  # The time that its main thread was runnable without a core.
     pss_mib: float
-    metrics: dict[str, float | None]
+    counters: dict[str, float]  # Those that are not zero.
 
 
 class MachineSample(msgspec.Struct):
@@ -49,52 +47,33 @@ async def record_samples(nodes: list[NodeDescription], path: Path) -> None:
 def take_sample(nodes: list[NodeDescription], time_s: int) -> MachineSample:
     sample = MachineSample(time_s, psutil.cpu_times()._asdict(), [])
     for node in nodes:
-        with contextlib.suppress(psutil.Error):
+        with contextlib.suppress(psutil.Error, OSError):
             processes = list_node_processes(node)
             cpu_s = sum(sum(process.cpu_times()[:2]) for process in processes)
+            core_wait_s = int(Path(f"/proc/{node.pid}/schedstat").read_text().split()[1]) / 1e9
             pss_mib = sum(process.memory_full_info().pss for process in processes) / 2**20
-            sample.nodes.append(
-                NodeSample(node.role, node.pid, round(cpu_s, 2), round(pss_mib, 1), fetch_metrics(node))
-            )
+            figures = round(cpu_s, 2), round(core_wait_s, 2), round(pss_mib, 1)
+            sample.nodes.append(NodeSample(node.role, node.pid, *figures, fetch_counters(node)))
     return sample
 
 
-def fetch_metrics(node: NodeDescription) -> dict[str, float]:
-    if node.role in SERVICE_ROLES:
-        url = f"http://127.0.0.1:{read_config_file(Path(node.data_dir))['metrics_port']}/metrics"
-        with contextlib.suppress(OSError), urllib.request.urlopen(url, timeout=1) as response:
-            families = text_string_to_metric_families(response.read().decode())
-            return {each.name: each.value for family in families for each in family.samples if not each.labels}
+def fetch_counters(node: NodeDescription) -> dict[str, float]:
+    if node.role == Role.STORE:
+        directory = Path(node.command[node.command.index("--store-config-dir") + 1])
+        context = ssl.create_default_context(cafile=directory / AUTHORITY_FILE_NAME)
+        context.load_cert_chain(directory / CERTIFICATE_FILE_NAME)
+        url, prefix = f"https://{load_store_node_config(directory).address.client_address}/metrics", STORE_METRIC_PREFIX
+    elif node.role in SERVICE_ROLES:
+        port = read_config_file(Path(node.data_dir))["metrics_port"]
+        url, prefix, context = f"http://127.0.0.1:{port}/metrics", "shardex_", None
+    else:
+        return {}
+    with contextlib.suppress(OSError), urllib.request.urlopen(url, timeout=2, context=context) as response:
+        lines = "".join(line for line in response.read().decode().splitlines(True) if line.startswith(prefix))
+        samples = (each for family in text_string_to_metric_families(lines) for each in family.samples)
+        return {
+            each.name.removeprefix(prefix).removesuffix("_total"): round(each.value, 3)
+            for each in samples
+            if each.name.endswith("_total") and each.value and not each.labels
+        }
     return {}
-
-
-def summarize_samples(
-    report_path: Annotated[Path, typer.Argument(help="The output of `peak_history.py record`.")],
-    sample_paths: list[Path],
-) -> None:
-    """Print the cores and the memory that each machine and role used during the report's schedule."""
-    report = msgspec.json.decode(report_path.read_bytes(), type=LoadReport)
-    core_counts = collections.Counter()
-    memory_mib = collections.defaultdict(lambda: collections.defaultdict(list))  # By time and role.
-    for path in sample_paths:
-        samples = msgspec.json.Decoder(MachineSample).decode_lines(path.read_bytes())
-        samples = [each for each in samples if 0 <= each.time_s - report.started_at_s <= report.duration_s]
-        first, last = samples[0], samples[-1]
-        duration_s = last.time_s - first.time_s
-        for previous, sample in itertools.pairwise(samples):
-            previous_cpu_s = {node.pid: node.cpu_s for node in previous.nodes}
-            for node in sample.nodes:
-                core_counts[node.role] += (node.cpu_s - previous_cpu_s.get(node.pid, 0.0)) / duration_s
-                memory_mib[sample.time_s][node.role].append(node.pss_mib)
-        cores = {name: (time_s - first.cpu_times_s[name]) / duration_s for name, time_s in last.cpu_times_s.items()}
-        busy_core_count = sum(cores[name] for name in ("user", "nice", "system", "irq", "softirq"))
-        core_counts["all machines"] += busy_core_count
-        print(
-            f"{path.name}: {busy_core_count:.1f} of {sum(cores.values()):.0f} cores busy, {cores['steal']:.1f} stolen"
-        )
-    for name, core_count in core_counts.items():
-        cpu_ms = 1000 * core_count * report.duration_s / report.completed_count
-        print(f"{name}: {core_count:.1f} cores, {cpu_ms:.1f} CPU ms per completed request")
-    joined_samples = [Sample(time_s, None, sizes_mib) for time_s, sizes_mib in memory_mib.items()]
-    for role, memory in summarize_memory(joined_samples, report.started_at_s, report.duration_s).items():
-        print(f"{role}: {memory}")

@@ -47,6 +47,8 @@ class LoadReport(Struct, kw_only=True):
     late_count: int
     refused_count: int
     failed_count: int
+    failover_count: int
+    late_failover_count: int
     warm_up_count: int
     warm_up_miss_count: int
     token_share: float
@@ -87,6 +89,7 @@ def summarize_run(
     completed = [result for result in results if result.outcome == "completed"]
     served = [result for result in results if result.outcome in _SERVED_OUTCOMES]
     token_count = sum(result.measured_token_count for result in (*results, *run.warm_up_results))
+    failed_over = [result for result in completed if result.block_indexes.count(0) > 1]
     cheater_ids = {node.id for node in nodes if can_alter_answers(node.behavior)}
     wrong_honest = [result for result in wrong_results if cheater_ids.isdisjoint(result.member_ids)]
     wrong_request_ids = {result.request_id for result in wrong_results}
@@ -104,6 +107,8 @@ def summarize_run(
         late_count=sum(result.is_late for result in served),
         refused_count=sum(second.refused_count for second in series),
         failed_count=sum(second.failed_count for second in series),
+        failover_count=len(failed_over),
+        late_failover_count=sum(result.is_late for result in failed_over),
         warm_up_count=len(run.warm_up_results),
         warm_up_miss_count=sum(not _is_on_time(result, wrong_request_ids) for result in run.warm_up_results),
         token_share=token_count / (sum(result.arrival.output_tokens for result in served) or 1),

@@ -1,0 +1,187 @@
+"""Prints where a run's time went, from the reports of its load generators and the samples of its machines."""
+
+import collections
+import dataclasses
+import itertools
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+import numpy as np
+import typer
+
+from benchmarks.machines.samples import MachineSample
+from shardex.testing.load_monitor import Sample, summarize_memory
+from shardex.testing.load_report import LoadReport
+
+SERIES_INTERVAL_S = 30
+SLOWEST_MACHINE_COUNT = 4
+CPU_STATES = {
+    "programs": ("user", "nice"),
+    "sockets, files and other system time": ("system", "irq", "softirq"),
+    "disk": ("iowait",),
+    "other tenants": ("steal",),
+    "idle": ("idle",),
+}
+HOP_PHASES = ("link", "queued", "core_wait", "compute", "spool")
+
+Row = tuple[str, str]
+
+
+@dataclasses.dataclass
+class MachineUsage:
+    """One machine's rates, per second of the reported interval."""
+
+    name: str
+    core_counts: dict[str, float]  # By CPU_STATES.
+    rates: dict[str, collections.Counter]  # By role, then by counter; with "cpu" and "core_wait".
+
+    def get_share(self, state: str) -> float:
+        return self.core_counts[state] / sum(self.core_counts.values())
+
+
+def compute_usage(name: str, samples: list[MachineSample]) -> MachineUsage:
+    first, last = samples[0], samples[-1]
+    duration_s = last.time_s - first.time_s
+    rates, previous_values = collections.defaultdict(collections.Counter), {}
+    for sample in samples:
+        for node in sample.nodes:
+            values = {"cpu": node.cpu_s, "core_wait": node.core_wait_s, **node.counters}
+            for key, value in values.items():
+                if sample is not first:
+                    rates[node.role][key] += (value - previous_values.get((node.pid, key), 0.0)) / duration_s
+                previous_values[node.pid, key] = value
+    core_counts = {
+        state: sum(last.cpu_times_s[key] - first.cpu_times_s[key] for key in keys) / duration_s
+        for state, keys in CPU_STATES.items()
+    }
+    return MachineUsage(name, core_counts, dict(rates))
+
+
+def list_request_rows(reports: list[LoadReport]) -> Iterator[Row]:
+    def add_field(name: str) -> float:
+        return sum(getattr(report, name) for report in reports)
+
+    def format_share(name: str) -> str:
+        return f"{add_field(name) / add_field('offered_count'):.2%}"
+
+    def format_percentiles(name: str) -> str:
+        values_ms = (max(getattr(report, name).get(key, 0) for report in reports) for key in ("p50", "p99"))
+        return " / ".join(f"{value_ms:,.0f}" for value_ms in values_ms)
+
+    yield "Offered", f"{add_field('offered_per_s'):,.0f}/s for {reports[0].duration_s:g} s"
+    yield "**On time**", f"**{add_field('on_time_per_s'):,.1f}/s, {format_share('on_time_count')}**"
+    yield "Refused / late / failed", " / ".join(format_share(f"{name}_count") for name in ("refused", "late", "failed"))
+    shares = []
+    for start_s in range(0, len(reports[0].series), SERIES_INTERVAL_S):
+        seconds = [second for report in reports for second in report.series[start_s : start_s + SERIES_INTERVAL_S]]
+        shares.append(sum(each.on_time_count for each in seconds) / (sum(each.offered_count for each in seconds) or 1))
+    yield f"On time, by {SERIES_INTERVAL_S} s", " ".join(f"{share:.1%}" for share in shares)
+    yield "Warm-up streams that missed", f"{add_field('warm_up_miss_count'):,} of {add_field('warm_up_count'):,}"
+    yield "Tokens received / expected", f"{add_field('token_share') / len(reports):.0%}"
+    yield "Wrong answers of honest chains", f"{add_field('wrong_honest_chain_count')} of {add_field('checked_count')}"
+    yield "First token, p50 / p99 ms", format_percentiles("first_token_ms")
+    yield "Time per token, p50 / p99 ms", format_percentiles("token_interval_ms")
+    yield "Refusal, p50 / p99 ms", format_percentiles("refusal_ms")
+    yield "The load generator's delay, p50 / p99 ms", format_percentiles("send_delay_ms")
+    yield (
+        "Completed with a failover; of those, late",
+        f"{add_field('failover_count'):,}; {add_field('late_failover_count'):,}",
+    )
+    yield "Oldest check", f"{max(report.oldest_check_s or 0 for report in reports):.1f} s"
+    error_counts = sum((collections.Counter(report.error_counts) for report in reports), collections.Counter())
+    yield "Errors", ", ".join(f"{count:,} x {error}" for error, count in error_counts.most_common(5)) or "none"
+
+
+def list_machine_rows(usages: list[MachineUsage]) -> Iterator[Row]:
+    """Machines with the same roles share their rows."""
+
+    def get_roles(usage: MachineUsage) -> list[str]:
+        return sorted(usage.rates)
+
+    for roles, iterator in itertools.groupby(sorted(usages, key=get_roles), get_roles):
+        group = list(iterator)
+        label = f"Machines of {' + '.join(roles)} ({len(group)})"
+        shares = {state: np.mean([usage.get_share(state) for usage in group]) for state in CPU_STATES}
+        yield label, ", ".join(f"{state} {share:.0%}" for state, share in shares.items())
+        if len(group) > 1:
+            busy_shares = np.percentile([1 - usage.get_share("idle") for usage in group], (50, 90, 100))
+            yield "Not idle, by machine: p50 / p90 / last", " / ".join(f"{share:.0%}" for share in busy_shares)
+
+
+def list_role_rows(usages: list[MachineUsage], served_per_s: float, limit_cpu_ms: float) -> Iterator[Row]:
+    rates = collections.defaultdict(collections.Counter)
+    for usage in usages:
+        for role, role_rates in usage.rates.items():
+            rates[role].update(role_rates)
+    costs_ms = {role: 1000 * role_rates["cpu"] / served_per_s for role, role_rates in sorted(rates.items())}
+    costs_ms["all roles"] = sum(costs_ms.values())
+    busy_core_count = sum(usage.core_counts[state] for usage in usages for state in list(CPU_STATES)[:2])
+    costs_ms["whole machines"] = 1000 * busy_core_count / served_per_s
+    yield "CPU ms per served request", ", ".join(f"{role} {cost_ms:.1f}" for role, cost_ms in costs_ms.items())
+    if limit_cpu_ms:
+        core_count = sum(sum(usage.core_counts.values()) for usage in usages if "member" in usage.rates)
+        limit_per_s = 1000 * core_count / limit_cpu_ms
+        yield "**Limit**", f"**{limit_per_s:,.0f}/s**: {core_count:.0f} member cores at {limit_cpu_ms:g} ms of kernels"
+    yield "Processes waiting for a core", ", ".join(f"{role} {rates[role]['core_wait']:.1f}" for role in sorted(rates))
+    gateway = rates["gateway"]
+    if frame_rate := gateway["hop_frames"]:
+        times_ms = {phase: 1000 * gateway[f"hop_{phase}_seconds"] / frame_rate for phase in HOP_PHASES}
+        yield "A frame's ms at each hop", ", ".join(f"{phase} {time_ms:.2f}" for phase, time_ms in times_ms.items())
+        yield "Members' frames per request", f"{frame_rate / served_per_s:.0f}"
+    for name in ("refusals", "failovers"):
+        causes = [(key.removeprefix(f"{name}_"), rate) for key, rate in gateway.most_common() if key.startswith(name)]
+        yield (
+            f"{name.capitalize()}/s, by cause",
+            ", ".join(f"{key} {rate:.2f}" for key, rate in causes if rate) or "none",
+        )
+    sizes_mb = (rates["store"][f"{name}_bytes"] / 1e6 for name in ("sent", "received"))
+    yield "The store: sent / received MB/s", " / ".join(f"{size_mb:.2f}" for size_mb in sizes_mb)
+
+
+def list_slowest_rows(usages: list[MachineUsage]) -> Iterator[Row]:
+    """The last machines are those whose processes wait longest for a core."""
+    for role in ("member", "gateway"):
+        group = [usage for usage in usages if role in usage.rates]
+        group.sort(key=lambda usage, role=role: -usage.rates[role]["core_wait"])
+        descriptions = (
+            f"{usage.name}: {usage.rates[role]['core_wait']:.1f} waiting, {usage.rates[role]['cpu']:.1f} cores used, "
+            f"{usage.core_counts['other tenants']:.1f} stolen"
+            for usage in group[:SLOWEST_MACHINE_COUNT]
+        )
+        yield f"The slowest {role} machines", "; ".join(descriptions)
+
+
+def print_report(
+    paths: Annotated[list[Path], typer.Argument(help="Each load generator's JSON report, and *-samples.jsonl.")],
+    limit_cpu_ms: Annotated[float, typer.Option(help="The result of `floor` on the members' machines.")] = 0,
+) -> None:
+    """Print a Markdown table of where the time went. A percentile is the worst of the load generators'."""
+    reports = [msgspec.json.decode(path.read_bytes(), type=LoadReport) for path in paths if path.suffix == ".json"]
+    started_at_s, duration_s = reports[0].started_at_s, reports[0].duration_s
+    usages, memory_mib = [], collections.defaultdict(lambda: collections.defaultdict(list))  # By time and role.
+    for path in (path for path in paths if path.suffix == ".jsonl"):
+        samples = msgspec.json.Decoder(MachineSample).decode_lines(path.read_bytes())
+        samples = [each for each in samples if -1 <= each.time_s - started_at_s <= duration_s]
+        if len(samples) < 2:
+            typer.echo(f"{path} has {len(samples)} samples during the run, so it is left out", err=True)
+            continue
+        usages.append(compute_usage(path.name.removesuffix("-samples.jsonl"), samples))
+        for sample in samples:
+            for node in sample.nodes:
+                memory_mib[sample.time_s][node.role].append(node.pss_mib)
+    memory = summarize_memory([Sample(key, None, each) for key, each in memory_mib.items()], started_at_s, duration_s)
+    memory_text = ", ".join(
+        f"{role} {each.peak_node_mib:.0f} ({each.growth or 0:+.0%})" for role, each in memory.items()
+    )
+    served_per_s = sum(report.completed_count + report.open_count for report in reports) / duration_s
+    print("| | |\n|---|---|")
+    for label, text in (
+        *list_request_rows(reports),
+        *list_role_rows(usages, served_per_s, limit_cpu_ms),
+        *list_machine_rows(usages),
+        *list_slowest_rows(usages),
+        ("The largest node's MiB, and the role's growth", memory_text),
+    ):
+        print(f"| {label} | {text} |")
