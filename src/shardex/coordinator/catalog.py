@@ -19,8 +19,8 @@ from shardex.node.messages import (
 from shardex.registry.coverage import Coverage
 from shardex.registry.records import BlockId, ModelRecord
 from shardex.registry.registry import Registry
-from shardex.tasks import run_periodically
 from shardex.store.table import refresh_tables
+from shardex.tasks import run_periodically
 from shardex.transport.connection import Connection
 from shardex.transport.endpoint import Endpoint
 from shardex.transport.messages import NodeAddress

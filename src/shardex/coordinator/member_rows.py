@@ -23,7 +23,10 @@ RowUpdate = Callable[[MemberRecord | None], MemberRecord | None]  # Returns None
 
 
 async def commit_member_rows(
-    members: Table[MemberRecord], changes: Mapping[str, MemberRecord], conditions: Mapping[str, int], revisions: Mapping[str, int]
+    members: Table[MemberRecord],
+    changes: Mapping[str, MemberRecord],
+    conditions: Mapping[str, int],
+    revisions: Mapping[str, int],
 ) -> set[str]:
     """Write each row if it has its entry in `revisions`, and `conditions` hold. Return the IDs not written."""
     member_ids, failed_ids = list(changes), set[str]()

@@ -1,10 +1,8 @@
 """Records what members report, and tells them their assignments."""
 
-import collections
 import functools
 import logging
 import math
-import secrets
 import weakref
 
 from msgspec.structs import replace
@@ -15,12 +13,19 @@ from shardex.coordinator.member_rows import MemberRowWriter
 from shardex.coordinator.placement.model import BlockCost, estimate_block_costs
 from shardex.coordinator.placement.presence import OFFLINE_AFTER_S
 from shardex.node.config import RUNTIME_MEMORY_BYTES
-from shardex.node.messages import AnnounceMember, Assignment, AssignmentChanged, MemberFaults, ReportMember, SchedulerAssignment, SchedulerChanged
+from shardex.node.messages import (
+    AnnounceMember,
+    Assignment,
+    AssignmentChanged,
+    MemberFaults,
+    ReportMember,
+    SchedulerAssignment,
+    SchedulerChanged,
+)
 from shardex.registry.records import Capacity, MemberRecord, ServiceRecord
 from shardex.registry.registry import Registry
 from shardex.transport.connection import Connection
 from shardex.transport.endpoint import Endpoint
-from shardex.transport.messages import NodeAddress
 from shardex.trust.identity import Role
 
 logger = logging.getLogger(__name__)

@@ -58,7 +58,9 @@ class AssignmentFollower:
         self._must_report = asyncio.Event()
         self._reported_faults = MemberFaults()
         node.endpoint.on_message(AssignmentChanged, lambda *_: self._must_report.set(), Role.COORDINATOR)
-        node.endpoint.on_message(SchedulerChanged, lambda _, each: self._apply_scheduler(each.scheduler), Role.COORDINATOR)
+        node.endpoint.on_message(
+            SchedulerChanged, lambda _, each: self._apply_scheduler(each.scheduler), Role.COORDINATOR
+        )
         node.endpoint.on_connect(self._handle_connect)
         node.trust.add_listener(self._remove_revoked_blocks)
 

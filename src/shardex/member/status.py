@@ -62,5 +62,8 @@ def _describe_state(member: "Member") -> tuple[str, str]:
     if fault := member.worker.describe_job_fault(assignment.block):
         return "idle", fault
     if address := follower.find_unreachable_scheduler():
-        return "idle", f"cannot reach the gateway at {address.host}:{address.port}; check this machine's network and firewall"
+        return (
+            "idle",
+            f"cannot reach the gateway at {address.host}:{address.port}; check this machine's network and firewall",
+        )
     return "active", ""

@@ -55,7 +55,9 @@ class Coverage:
                 if record and record.block and record.block.manifest_id == manifest_id:
                     self._counted_members[member_id] = manifest_id
                     is_excluded = member_id in registry.convictions.rows or member_id in registry.suspensions.rows
-                    block_counts[record.block.block_index] += record.is_online and record.is_admitted and not is_excluded
+                    block_counts[record.block.block_index] += (
+                        record.is_online and record.is_admitted and not is_excluded
+                    )
         working = [each for scheduler_id, each in counts.items() if scheduler_id not in registry.outages.rows]
         return _ModelCoverage(
             [sum(each[index] for each in working) for index in range(block_count)],

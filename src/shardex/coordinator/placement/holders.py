@@ -88,9 +88,7 @@ def assign_stalled_members(slots: list[Slot], members: list[Member]) -> None:
     """
     stalled_slots = {member.record.block: member for member in members}
     members = [member for member in members if stalled_slots[member.record.block] is not member]
-    needy_slots = [
-        slot for slot in slots if slot.coverage < MIN_HOLDER_COUNT and slot.block not in stalled_slots
-    ]
+    needy_slots = [slot for slot in slots if slot.coverage < MIN_HOLDER_COUNT and slot.block not in stalled_slots]
     for member in members[:MAX_MOVE_COUNT_PER_ROUND]:
         assert member.record.block
         candidates = [

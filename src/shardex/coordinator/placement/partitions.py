@@ -82,7 +82,9 @@ class Partitioner:
                 kept_ids += partition_ids
         self._attach_idle_members(kept_ids or list(self.partitions), suspended_ids)
 
-    def _resize_model(self, model: ModelLoad, existing_ids: list[str], holder_count: int, member_count: int) -> list[str]:
+    def _resize_model(
+        self, model: ModelLoad, existing_ids: list[str], holder_count: int, member_count: int
+    ) -> list[str]:
         """Return the IDs of the partitions that the model keeps or gains, largest first."""
         counts = compute_partition_range(holder_count, model.demand, self._total_demand, len(self._gateway_ids))
         partition_ids = sorted(existing_ids, key=lambda each: -self._sizes[each])

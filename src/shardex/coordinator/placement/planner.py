@@ -163,4 +163,7 @@ class Planner:
         previous, self._schedulers = self._schedulers, {}
         for key, partition in partitions.items():
             scheduler_id, moved_at_s = previous.get(key, (partition.scheduler_id, -math.inf))
-            self._schedulers[key] = partition.scheduler_id, moved_at_s if scheduler_id == partition.scheduler_id else now_s
+            self._schedulers[key] = (
+                partition.scheduler_id,
+                moved_at_s if scheduler_id == partition.scheduler_id else now_s,
+            )

@@ -23,7 +23,11 @@ def assess_members(
     and replacing its members would not help.
     """
     schedulers = {member_id: get_scheduler_id(member_id) for member_id in faults}
-    cut_off_ids = {each for each, gateway_id in schedulers.items() if gateway_id and gateway_id == faults[each].unreachable_gateway_id}
+    cut_off_ids = {
+        each
+        for each, gateway_id in schedulers.items()
+        if gateway_id and gateway_id == faults[each].unreachable_gateway_id
+    }
     member_counts, failure_counts = Counter(schedulers.values()), Counter(map(schedulers.__getitem__, cut_off_ids))
     unreachable_ids = {each for each, count in failure_counts.items() if 2 * count > member_counts[each]}
     capable_ids = {

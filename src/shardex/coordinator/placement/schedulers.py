@@ -66,7 +66,9 @@ class SchedulerAssigner:
         if not up_ids:
             return {}
         totals, moves = sum_scheduler_loads(partitions, loads, up_ids), {}
-        for key in sorted((key for key, row in partitions.items() if row.scheduler_id in down_ids), key=loads.__getitem__)[::-1]:
+        for key in sorted(
+            (key for key, row in partitions.items() if row.scheduler_id in down_ids), key=loads.__getitem__
+        )[::-1]:
             moves[key] = min(totals, key=totals.__getitem__)
             totals[moves[key]] += loads[key]
             self._origins.setdefault(key, (partitions[key].scheduler_id, now_s))

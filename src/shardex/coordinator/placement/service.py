@@ -24,7 +24,6 @@ from shardex.node.link import RENEWAL_INTERVAL_S
 from shardex.node.messages import MemberFaults
 from shardex.node.runtime import Node
 from shardex.registry.manifest_use import MAX_AGE_S, list_used_ids, open_use_table
-from shardex.registry.records import MemberRecord
 from shardex.store.revision_clock import RevisionClock
 from shardex.store.table import Table, refresh_tables
 from shardex.tasks import run_together, wait_for_event

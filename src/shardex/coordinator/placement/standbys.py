@@ -54,7 +54,9 @@ def _assign_local_standbys(
     for own_slot in slots:
         for member in own_slot.holders:
             blocks = member.record.screen_blocks
-            kept_blocks = blocks[:1] if blocks and blocks[0] in costs and is_suitable(member, own_slot, blocks[0]) else ()
+            kept_blocks = (
+                blocks[:1] if blocks and blocks[0] in costs and is_suitable(member, own_slot, blocks[0]) else ()
+            )
             if kept_blocks != blocks:
                 member.set_blocks(own_slot.block, kept_blocks)
             if kept_blocks and kept_blocks[0] in missing_counts:

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import dataclasses
-import functools
 
 from aiohttp import web
 
@@ -13,7 +12,6 @@ from shardex.errors import (
     InsufficientCreditError,
     InvalidInputError,
     OverloadedError,
-    UnavailableError,
 )
 from shardex.gateway.frontend.access import FairShare, read_body
 from shardex.gateway.frontend.batch import Batch
@@ -40,7 +38,7 @@ from shardex.gateway.frontend.streaming import EventStream
 from shardex.gateway.frontend.tokenizer_cache import TokenizerCache
 from shardex.gateway.request import GenerationRequest
 from shardex.gateway.scheduler.admission.slots import NoSlotError
-from shardex.gateway.scheduler.engine import Engine, OversizedRequestError
+from shardex.gateway.scheduler.engine import Engine
 from shardex.manifest.schema import VerifiedManifest
 from shardex.model.text.isolated_tokenizer import IsolatedTokenizer
 from shardex.model.text.tokenizer import ContextLengthError

@@ -87,7 +87,9 @@ class Dispatcher:
             return result
         affinity_key = None
         if len(self._coverage.count_chains(manifest)) > 1 and self._engine.may_reuse_prefixes(manifest):
-            affinity_key = blake3(f"{account_id} {manifest.manifest_id} ".encode() + encode_prompt_start(parameters)).digest()
+            affinity_key = blake3(
+                f"{account_id} {manifest.manifest_id} ".encode() + encode_prompt_start(parameters)
+            ).digest()
         # By scheduler ID and its chain count, because one that has gained a partition is worth another try.
         refusals: dict[tuple[str, int], Refusal] = {}
         deadline_s, delay_s = math.inf, MIN_RETRY_DELAY_S

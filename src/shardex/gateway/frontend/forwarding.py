@@ -5,7 +5,6 @@ import collections
 import contextlib
 import functools
 import logging
-import random
 import ssl
 from collections.abc import AsyncIterator
 from typing import NamedTuple
@@ -14,7 +13,6 @@ from urllib.parse import urlsplit
 import aiohttp
 from aiohttp import web
 
-from shardex.clock import get_monotonic_s
 from shardex.errors import ShardexError, UnavailableError
 from shardex.gateway.frontend.delivery import is_connection_open
 from shardex.gateway.frontend.delivery_reports import (
@@ -25,12 +23,9 @@ from shardex.gateway.frontend.delivery_reports import (
 )
 from shardex.gateway.frontend.responses import REQUEST_ID_HEADER, REQUEST_ID_KEY, STREAM_HEADERS
 from shardex.gateway.frontend.streaming import POLL_INTERVAL_BYTES, EventStream
-from shardex.gateway.frontend.target_health import PROBE_INTERVAL_S, TargetHealth
+from shardex.gateway.frontend.target_health import TargetHealth
 from shardex.manifest.schema import VerifiedManifest
 from shardex.node.runtime import Node
-from shardex.registry.coverage import Coverage
-from shardex.registry.records import ServiceRecord
-from shardex.transport.pool import MAX_REDIAL_DELAY_S, MIN_REDIAL_DELAY_S
 from shardex.trust.identity import Role
 
 logger = logging.getLogger(__name__)
@@ -79,7 +74,12 @@ class Forwarder:
     def is_reachable(self, gateway_id: str) -> bool:
         """Return whether another gateway would take a request, as far as its latest probe shows."""
         target = self._targets.get(gateway_id)
-        return target is not None and target.check_health() and target.is_listening and self._reporter.is_connected(gateway_id)
+        return (
+            target is not None
+            and target.check_health()
+            and target.is_listening
+            and self._reporter.is_connected(gateway_id)
+        )
 
     def require_running(self) -> None:
         if self._stop_error:
@@ -101,7 +101,10 @@ class Forwarder:
                 try:
                     async with target.guard_request():
                         posting = self._session.post(
-                            target.url + request.path, data=body.content, headers=headers, server_hostname=target.hostname
+                            target.url + request.path,
+                            data=body.content,
+                            headers=headers,
+                            server_hostname=target.hostname,
                         )
                         upstream = await resources.enter_async_context(posting)
                         is_streamed = upstream.content_type == STREAM_HEADERS["Content-Type"]

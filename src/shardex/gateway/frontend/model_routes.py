@@ -59,7 +59,7 @@ class ModelRoutes:
         return manifest
 
     def _select_manifest(self, name: str) -> VerifiedManifest | None:
-        """While a name moves, prefer the manifest that this gateway serves, because a request is forwarded only once."""
+        """While a name moves, prefer the manifest that this gateway serves, since a request is forwarded only once."""
         registry, trust = self._node.registry, self._node.trust
         manifest = registry.get_model(name)
         previous = manifest and registry.get_previous_manifest(registry.models.rows[name])
@@ -76,7 +76,9 @@ class ModelRoutes:
         if self._engine.is_servable(manifest.manifest_id):
             return self._tokenizers.is_loaded(manifest)
         counts, outages = self._coverage.count_chains(manifest), self._node.registry.outages.rows
-        return any(count and each not in outages and self._forwarder.is_reachable(each) for each, count in counts.items())
+        return any(
+            count and each not in outages and self._forwarder.is_reachable(each) for each, count in counts.items()
+        )
 
     def _is_blocked(self, manifest: VerifiedManifest) -> bool:
         """Whether requests fail although the model has a chain. A full audit window is only load while checks run."""

@@ -102,7 +102,9 @@ class Api:
         self._status = StatusRoute(node, self._models, self._ledger, metrics, self.health)
         self._refresh_count = 0
         node.metrics.add("api_open_requests", "Open authenticated requests.", lambda: self._limiter.open_count)
-        node.metrics.add("api_forwarded_total", "Requests forwarded to other gateways.", lambda: forwarder.forwarded_count)
+        node.metrics.add(
+            "api_forwarded_total", "Requests forwarded to other gateways.", lambda: forwarder.forwarded_count
+        )
         node.metrics.add("api_evicted_connections_total", "Closed by a limit.", lambda: connections.evicted_count)
         node.metrics.add("api_certificate_expiry_seconds", "Unix time.", lambda: self.certificate.expires_at_s)
         metrics.registry.register(node.metrics)
@@ -308,4 +310,10 @@ async def run_api(node: Node, engine: Engine, ledger_reader: LedgerReader) -> No
     async with serve_api(node, engine, ledger_reader) as api:
         reporting = run_periodically(api.use_reporter.report_changes, manifest_use.POLL_INTERVAL_S)
         confirming = run_periodically(api.key_age.confirm_keys, KEY_CONFIRMATION_INTERVAL_S)
-        await run_together(run_periodically(api.refresh, REFRESH_INTERVAL_S), api.health.run(), reporting, confirming, send_heartbeats(node, engine.is_ready))
+        await run_together(
+            run_periodically(api.refresh, REFRESH_INTERVAL_S),
+            api.health.run(),
+            reporting,
+            confirming,
+            send_heartbeats(node, engine.is_ready),
+        )

@@ -76,7 +76,10 @@ class TargetHealth:
 
     async def _probe_target(self) -> bool:
         try:
-            async with asyncio.timeout(PROBE_TIMEOUT_S), self._session.get(f"{self.url}/healthz", server_hostname=self.hostname) as response:
+            async with (
+                asyncio.timeout(PROBE_TIMEOUT_S),
+                self._session.get(f"{self.url}/healthz", server_hostname=self.hostname) as response,
+            ):
                 self.record_response()
                 return response.ok and bool((await response.json())["has_lease"])
         except aiohttp.ClientSSLError as error:

@@ -45,7 +45,7 @@ class Engine:
     def __init__(self, node: Node) -> None:
         self.directory = Directory(node.endpoint, node.registry, node.trust, node.node_id)
         self.admission = AdmissionControl(Deadlines(node.config.first_token_deadline_s, node.config.token_interval_s))
-        self.writer = LedgerWriter(node.store, node.node_id, node.config.cell, self._adopt_checks, self._drop_checks)
+        self.writer = LedgerWriter(node.store, node.node_id, 0, self._adopt_checks, self._drop_checks)
         self.auditor = Auditor(node, self.directory, self.writer)
         self._node = node
         self._router = Router(self.directory)
@@ -217,7 +217,7 @@ class Engine:
     def _update_gateways(self) -> None:
         node = self._node
         gateways = node.registry.list_services(Role.GATEWAY)
-        addresses = [gateway.address for gateway in gateways if gateway.cell == node.config.cell]
+        addresses = [gateway.address for gateway in gateways]
         other_addresses = [address for address in addresses if address.node_id != node.node_id]
         self.auditor.set_other_gateways(other_addresses)
 

@@ -41,14 +41,12 @@ class OverdueCheckSharing:
 
     def send_report(self, checks: list[tuple[CheckId, float]]) -> None:
         """`checks` are this gateway's overdue checks and their ages, oldest first."""
-        checks_by_cell = collections.defaultdict[int | None, list[tuple[CheckId, float]]](list)
+        checks_by_scheduler = collections.defaultdict[str, list[tuple[CheckId, float]]](list)
         for check_id, age_s in checks:
-            if member := self._registry.members.rows.get(check_id[-1]):
-                checks_by_cell[member.cell].append((check_id, age_s))
+            checks_by_scheduler[self._registry.ownership.get_scheduler_id(check_id[-1])].append((check_id, age_s))
         previous_ids, self._informed_ids = self._informed_ids, set()
         for gateway_id, connection in self._gateways.connections.items():
-            service = self._registry.services.rows.get(gateway_id)
-            if reported_checks := checks_by_cell[service.cell] if service else []:
+            if reported_checks := checks_by_scheduler[gateway_id]:
                 self._informed_ids.add(gateway_id)
             if reported_checks or gateway_id in previous_ids:
                 connection.send(OverdueChecks(reported_checks[:MAX_REPORTED_CHECK_COUNT]))

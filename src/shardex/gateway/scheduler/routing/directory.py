@@ -67,7 +67,8 @@ class Directory:
             return True
         oldest_s = get_monotonic_s() - ACQUISITION_TIMEOUT_S
         return any(
-            self._acquired_at_s.get(key, -math.inf) > oldest_s and not any(each.lag.has_room() for each in self.loaders[key])
+            self._acquired_at_s.get(key, -math.inf) > oldest_s
+            and not any(each.lag.has_room() for each in self.loaders[key])
             for key in ((manifest_id, index) for index in range(block_count))
         )
 
