@@ -34,8 +34,9 @@ from shardex.node.config import NodeConfig
 from shardex.node.directory import NodeDirectory
 from shardex.node.messages import GetApiAuthority
 from shardex.node.metrics import NodeMetrics
+from shardex.node.runtime import create_service_record
 from shardex.registry.access import add_api_key
-from shardex.registry.records import BlockId, Capacity, MemberRecord, PublisherRecord, ServiceRecord
+from shardex.registry.records import BlockId, Capacity, MemberRecord, PartitionRecord, PublisherRecord, ServiceRecord
 from shardex.registry.registry import Registry
 from shardex.store.connect import open_store
 from shardex.transport.endpoint import Credentials, Endpoint
@@ -63,6 +64,7 @@ class ScriptedEngine:
         self.unblocked = asyncio.Event()
         self.cancelled = asyncio.Event()
         self.has_chain = True
+        self.is_moving = self.reuses_prefixes = False
         self.directory = SimpleNamespace(loaders=collections.defaultdict(lambda: [MemberState(MEMBER_ID)]))
         self.is_starting = False
         self.admission = AdmissionControl(Deadlines())
@@ -74,6 +76,12 @@ class ScriptedEngine:
 
     def is_servable(self, manifest_id: str) -> bool:
         return self.has_chain
+
+    def is_changing_owner(self, _: object) -> bool:
+        return self.is_moving
+
+    def may_reuse_prefixes(self, _: object) -> bool:
+        return self.reuses_prefixes
 
     def require_member_capacity(self, *_: object) -> None:
         """Every request fits."""
@@ -157,22 +165,33 @@ def find_free_port() -> int:
         return listener.getsockname()[1]
 
 
-async def register_cell(registry, manifest, cell, api_urls):
-    for index in range(len(manifest.content.blocks)):
-        block = BlockId(manifest.manifest_id, index)
-        await registry.members.put(f"{cell}-{index}", MemberRecord(Capacity(1, 1), cell, block, (), (block,)))
-    for url in api_urls:
-        address = NodeAddress(url, "127.0.0.1", find_free_port())
-        await registry.services.put(url, ServiceRecord(Role.GATEWAY, address, cell, url))
+async def register_partition(registry, manifest, scheduler_id, chain_count=1):
+    await registry.partitions.put(scheduler_id, PartitionRecord(manifest.manifest_id, scheduler_id))
+    for index in range(chain_count * len(manifest.content.blocks)):
+        block = BlockId(manifest.manifest_id, index // chain_count)
+        record = MemberRecord(Capacity(1, 1), scheduler_id, block, (), (block,))
+        await registry.members.put(f"{scheduler_id}-{index}", record)
     await registry.refresh()
+
+
+async def register_absent_scheduler(registry, manifest, api_url):
+    """Register a gateway whose node port is closed. Its ID is `api_url`."""
+    address = NodeAddress(api_url, "127.0.0.1", find_free_port())
+    await registry.services.put(api_url, ServiceRecord(Role.GATEWAY, address, api_url))
+    await register_partition(registry, manifest, api_url)
 
 
 async def register_gateway(gateway: Gateway) -> None:
     """Let other gateways connect to its endpoint."""
     node = gateway.node
     address = NodeAddress(node.node_id, "127.0.0.1", await node.endpoint.listen("127.0.0.1", 0))
-    await node.registry.services.put(node.node_id, ServiceRecord(Role.GATEWAY, address, node.config.cell, gateway.url))
+    await node.registry.services.put(node.node_id, create_service_record(node.config, address))
     await node.registry.refresh()
+
+
+async def register_scheduler(gateway: Gateway, manifest) -> None:
+    await register_gateway(gateway)
+    await register_partition(gateway.node.registry, manifest, gateway.node.node_id)
 
 
 async def call_coordinator(request: GetApiAuthority) -> str:

@@ -26,7 +26,7 @@ from shardex.gateway.scheduler.running.generation import Generation
 from shardex.gateway.scheduler.running.policy import INTERIM_RECORD_INTERVAL_S
 from shardex.ledger.records import Disposition
 from shardex.trust.identity import Identity
-from tests.api.harness import API_KEYS, MEMBER_ID, MODEL_NAME, register_cell, register_gateway, start_gateway
+from tests.api.harness import API_KEYS, MEMBER_ID, MODEL_NAME, register_gateway, register_scheduler, start_gateway
 from tests.support import wait_until
 
 TOKEN_ID = 500
@@ -163,9 +163,8 @@ async def exchange(registry, packed_model, certificate_file, uses_tls, is_forwar
             start_gateway(registry, packed_model, exchange.create_engine, **settings)
         )
         if is_forwarded:
-            await register_cell(registry, packed_model.manifest, 0, [])
-            await register_gateway(gateway)
-            forwarder = await resources.enter_async_context(start_gateway(registry, packed_model, cell=1, **settings))
+            await register_scheduler(gateway, packed_model.manifest)
+            forwarder = await resources.enter_async_context(start_gateway(registry, packed_model, **settings))
             await register_gateway(forwarder)
             await wait_until(
                 lambda: gateway.node.endpoint.connections and forwarder.api._forwarder._reporter._gateways.connections

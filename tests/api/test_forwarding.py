@@ -1,4 +1,6 @@
 import asyncio
+import collections
+import contextlib
 import socket
 import ssl
 from pathlib import Path
@@ -7,15 +9,16 @@ from unittest import mock
 
 import aiohttp
 import pytest
-from msgspec.structs import replace
 
 from shardex.cluster.api_client import ApiClient, ApiError
-from shardex.errors import InsufficientCreditError, InvalidInputError, UnavailableError
+from shardex.errors import InsufficientCreditError, InvalidInputError, OverloadedError, UnavailableError
 from shardex.gateway.frontend.certificate import load_api_certificate
+from shardex.gateway.frontend.dispatch import rank_schedulers
 from shardex.gateway.frontend.target_health import TargetHealth
 from shardex.gateway.scheduler.engine import OversizedRequestError
 from shardex.node.config import NodeConfig
 from shardex.node.directory import NodeDirectory
+from shardex.registry.records import PartitionRecord
 from shardex.trust.identity import Role
 from tests.api.harness import (
     API_AUTHORITY,
@@ -24,8 +27,10 @@ from tests.api.harness import (
     MODEL_NAME,
     create_certificate_pem,
     find_free_port,
-    register_cell,
+    register_absent_scheduler,
     register_gateway,
+    register_partition,
+    register_scheduler,
     start_gateway,
 )
 from tests.support import wait_until
@@ -37,16 +42,16 @@ BODY = {"model": MODEL_NAME, "prompt": [5], "max_tokens": 2, "return_token_ids":
 
 @pytest.fixture
 async def remote(registry, packed_model, gateway):
-    """The live gateway of the only cell that has the model. That cell also has a dead gateway."""
-    async with start_gateway(registry, packed_model, cell=1) as remote:
-        await register_cell(registry, packed_model.manifest, 1, [f"http://127.0.0.1:{find_free_port()}"])
-        await register_gateway(remote)
+    """The only scheduler of the model."""
+    async with start_gateway(registry, packed_model) as remote:
+        await register_scheduler(remote, packed_model.manifest)
         gateway.engine.has_chain = False
         await gateway.api.refresh()
         yield remote
 
 
-async def test_request_is_served_by_cell_with_model(gateway, remote, client):
+async def test_request_is_served_by_the_live_scheduler_of_its_model(registry, packed_model, gateway, remote, client):
+    await register_absent_scheduler(registry, packed_model.manifest, f"http://127.0.0.1:{find_free_port()}")
     for _ in range(8):
         assert (await client.post_json(PATH, BODY))["choices"][0]["token_ids"] == [500, 500]
     events = [event async for event in client.stream_events(PATH, BODY)]
@@ -64,57 +69,150 @@ async def test_reports_of_a_forwarder_that_is_not_registered_yet_are_accepted(ga
     assert [gateway_id for gateway_id, _ in remote.api._deliveries._deliveries] == [gateway.node.node_id]
 
 
-async def test_stream_is_retried_after_a_failed_connection(monkeypatch, gateway, remote, client):
+@pytest.fixture
+async def schedulers(registry, packed_model):
+    """Three gateways that each have a partition of the model."""
+    async with contextlib.AsyncExitStack() as resources:
+        gateways = [await resources.enter_async_context(start_gateway(registry, packed_model)) for _ in range(3)]
+        for each in gateways:
+            await register_scheduler(each, packed_model.manifest)
+        await wait_until(
+            lambda: all(len(each.api._forwarder._reporter._gateways.connections) == 2 for each in gateways)
+        )
+        yield gateways
+
+
+async def send_request(gateway, body=BODY, path=PATH):
+    async with ApiClient([gateway.url], API_KEYS["alice"]) as client:
+        return await client.post_json(path, body)
+
+
+async def test_stream_is_retried_after_a_failed_connection(
+    monkeypatch, registry, packed_model, gateway, remote, client
+):
     forwarder = gateway.api._forwarder
-    (live,) = [each for each in gateway.node.registry.list_services(Role.GATEWAY) if each.api_url == remote.url]
     with socket.socket() as closed:  # Bound but not listening, so it refuses connections.
         closed.bind(("127.0.0.1", 0))
-        dead = replace(live, api_url=f"http://127.0.0.1:{closed.getsockname()[1]}")  # Its node port still answers.
-        monkeypatch.setattr(forwarder, "_list_targets", lambda _: [dead, live])
-        monkeypatch.setattr(TargetHealth, "check_health", lambda _: True)
-        monkeypatch.setattr("shardex.gateway.frontend.forwarding.random", mock.Mock(sample=lambda targets, _: targets))
+        dead_url = f"http://127.0.0.1:{closed.getsockname()[1]}"
+        await register_absent_scheduler(registry, packed_model.manifest, dead_url)
+        await wait_until(lambda: forwarder._reporter.is_connected(remote.node.node_id))
+        monkeypatch.setattr(forwarder._reporter, "is_connected", lambda _: True)  # Its node port still answers.
+        scheduler_ids = [dead_url, remote.node.node_id]
+        monkeypatch.setattr("shardex.gateway.frontend.dispatch.rank_schedulers", lambda *_: scheduler_ids)
         post = mock.Mock(wraps=forwarder._session.post)
         monkeypatch.setattr(forwarder, "_session", mock.Mock(wraps=forwarder._session, post=post))
         events = [event async for event in client.stream_events(PATH, BODY)]
-    assert [call.args[0] for call in post.call_args_list if call.args[0].endswith(PATH)] == [
-        dead.api_url + PATH,
-        live.api_url + PATH,
-    ]
+    assert [call.args[0] for call in post.call_args_list] == [dead_url + PATH, remote.url + PATH]
     assert "shardex" in events[-1] and len(remote.engine.requests) == 1
 
 
-async def test_request_waits_for_a_restarted_gateway_while_the_other_drains(monkeypatch, gateway, remote, client):
-    forwarder, is_redialled = gateway.api._forwarder, False
-    (restarted,) = [each for each in gateway.node.registry.list_services(Role.GATEWAY) if each.api_url == remote.url]
+async def test_request_waits_for_a_restarted_gateway_while_the_other_drains(
+    monkeypatch, registry, packed_model, gateway, remote, client
+):
+    forwarder, refusals = gateway.api._forwarder, [False, False]
+    await register_absent_scheduler(registry, packed_model.manifest, f"http://127.0.0.1:{find_free_port()}")
     await wait_until(lambda: forwarder._reporter.is_connected(remote.node.node_id))
 
-    def is_connected(gateway_id):  # The cell's other gateway has closed only its API port.
-        return is_redialled or gateway_id != remote.node.node_id
-
-    async def redial_gateway(_):
-        nonlocal is_redialled
-        is_redialled = True
+    def is_connected(gateway_id):  # The other gateway has closed only its API port.
+        return refusals.pop() if refusals and gateway_id == remote.node.node_id else True
 
     monkeypatch.setattr(forwarder._reporter, "is_connected", is_connected)
-    monkeypatch.setattr("shardex.gateway.frontend.forwarding.asyncio", mock.Mock(wraps=asyncio, sleep=redial_gateway))
-    forwarder._get_health(restarted.api_url).is_listening = False  # The latest probe preceded the restart.
+    forwarder._targets[remote.node.node_id].is_listening = False  # The latest probe preceded the restart.
     await client.post_json(PATH, BODY)
-    assert len(remote.engine.requests) == 1
+    assert (len(remote.engine.requests), refusals) == (1, [])
 
 
 @pytest.mark.parametrize("has_stopped_gateway", [False, True])
-async def test_only_target_is_dialled_again_after_a_timeout(monkeypatch, gateway, remote, client, has_stopped_gateway):
-    forwarder, services = gateway.api._forwarder, gateway.node.registry.list_services(Role.GATEWAY)
-    targets = [each for each in services if has_stopped_gateway or each.api_url == remote.url]
+async def test_only_target_is_dialled_again_after_a_timeout(
+    monkeypatch, registry, packed_model, gateway, remote, client, has_stopped_gateway
+):
+    forwarder = gateway.api._forwarder
+    if has_stopped_gateway:
+        await register_absent_scheduler(registry, packed_model.manifest, f"http://127.0.0.1:{find_free_port()}")
     post = mock.Mock(wraps=forwarder._session.post, side_effect=[aiohttp.ConnectionTimeoutError(), mock.DEFAULT])
-    monkeypatch.setattr(forwarder, "_list_targets", lambda _: targets)
     monkeypatch.setattr(forwarder, "_session", mock.Mock(wraps=forwarder._session, post=post))
     await client.post_json(PATH, BODY)
     assert len(remote.engine.requests) == 1
 
 
-async def test_request_that_exceeds_the_members_of_its_cell_is_forwarded(gateway, remote, client):
+async def test_request_waits_until_its_partition_is_taken_over(monkeypatch, registry, packed_model, gateway, client):
+    dead_url, forwarder = f"http://127.0.0.1:{find_free_port()}", gateway.api._forwarder
+    await register_absent_scheduler(registry, packed_model.manifest, dead_url)
+    gateway.engine.has_chain = False
+    monkeypatch.setattr(forwarder, "forward_request", forward := mock.AsyncMock(wraps=forwarder.forward_request))
+    async with start_gateway(registry, packed_model) as successor:
+        await register_gateway(successor)
+        response = asyncio.create_task(client.post_json(PATH, BODY))
+        await wait_until(lambda: forward.call_count > 1)
+        successor.engine.is_moving = True  # Its members have not connected yet, and then wait for their checks.
+        successor.engine.scripts = [[UnavailableError("no member")], [OverloadedError("no window")]]
+        await registry.partitions.put(
+            dead_url, PartitionRecord(packed_model.manifest.manifest_id, successor.node.node_id)
+        )
+        await registry.refresh()
+        assert (await response)["choices"][0]["token_ids"] == [500, 500]
+        assert len(successor.engine.requests) == 3
+
+
+async def test_request_gets_429_only_if_every_scheduler_is_full(schedulers):
+    for each in schedulers[:2]:
+        each.engine.scripts = [[OverloadedError("full")]] * 2
+    await send_request(schedulers[0])
+    assert len(schedulers[2].engine.requests) == 1
+    schedulers[0].api._completions._dispatcher._full_until_s.clear()
+    schedulers[2].engine.scripts = [[UnavailableError("no chain")]]
+    counts = [len(each.engine.requests) for each in schedulers]
+    with pytest.raises(ApiError, match="HTTP 429"):
+        await send_request(schedulers[0])
+    assert [len(each.engine.requests) - 1 for each in schedulers] == counts
+
+
+async def test_overload_is_forwarded_to_few_schedulers(monkeypatch, schedulers):
+    monkeypatch.setattr("shardex.gateway.frontend.dispatch.FULL_MEMORY_S", 3600)
+    for each in schedulers:
+        each.engine.scripts = [[OverloadedError("full")]] * 5
+        each.api._completions._fair_share = mock.Mock()
+    for _ in range(5):
+        with pytest.raises(ApiError, match="HTTP 429"):
+            await send_request(schedulers[0])
+    assert sum(len(each.engine.requests) for each in schedulers) == 3 + 4 * 2
+
+
+async def test_turns_of_a_conversation_reach_one_scheduler_through_any_gateway(schedulers):
+    for each in schedulers:
+        each.engine.reuses_prefixes = True
+    for conversation_index in range(12):
+        for turn_index, gateway in enumerate(schedulers):
+            await send_request(gateway, {**BODY, "prompt": [conversation_index] * 70 + [9] * turn_index})
+    counts = [
+        collections.Counter(each.prompt_token_ids[0] for each in gateway.engine.requests) for gateway in schedulers
+    ]
+    assert [count for each in counts for count in each.values()] == [3] * 12
+
+
+def test_schedulers_get_keys_in_proportion_to_their_chains_and_keep_them():
+    counts, keys = {"a": 1, "b": 3, "c": 4, "standbys": 0}, [str(index).encode() for index in range(4000)]
+    first_ids = {key: rank_schedulers(counts, key)[0] for key in keys}
+    assert collections.Counter(first_ids.values()) == pytest.approx({"a": 500, "b": 1500, "c": 2000}, rel=0.1)
+    assert all(rank_schedulers(counts | {"new": 2}, key)[0] in ("new", first_ids[key]) for key in keys)
+
+
+async def test_gateways_that_share_an_api_url_are_dialled_directly(registry, packed_model):
+    api_url = f"http://127.0.0.1:{find_free_port()}"
+    async with (
+        start_gateway(registry, packed_model, api_url=api_url) as local,
+        start_gateway(registry, packed_model, api_url=api_url) as remote,
+    ):
+        await register_gateway(local)
+        await register_scheduler(remote, packed_model.manifest)
+        local.url, local.engine.has_chain = local.node.config.get_direct_api_url(), False
+        await send_request(local)
+        assert [gateway_id for gateway_id, _ in remote.api._deliveries._deliveries] == [local.node.node_id]
+
+
+async def test_request_that_exceeds_the_local_members_is_forwarded(registry, packed_model, gateway, remote, client):
     gateway.engine.has_chain = True
+    await register_partition(registry, packed_model.manifest, gateway.node.node_id)
     gateway.engine.require_member_capacity = mock.Mock(side_effect=OversizedRequestError("too large"))
     assert (await client.post_json(PATH, BODY))["choices"][0]["token_ids"] == [500, 500]
     remote.engine.require_member_capacity = gateway.engine.require_member_capacity
@@ -124,7 +222,7 @@ async def test_request_that_exceeds_the_members_of_its_cell_is_forwarded(gateway
 
 async def test_request_is_not_forwarded_without_a_connection_for_reports(monkeypatch, gateway, remote, client):
     """Its answer would be charged before it is relayed, so a revocation could not drop it."""
-    monkeypatch.setattr("shardex.gateway.frontend.forwarding.REPORT_CONNECTION_TIMEOUT_S", 0.05)
+    monkeypatch.setattr("shardex.gateway.frontend.dispatch.TAKEOVER_TIMEOUT_S", 0.05)
     monkeypatch.setattr(gateway.api._forwarder._reporter, "_gateways", mock.Mock(connections={}))
     with pytest.raises(ApiError, match=r"listen_port.*HTTP 503"):
         await anext(client.stream_events(PATH, BODY))
@@ -148,18 +246,17 @@ async def test_disconnect_cancels_remote_generation(remote, client):
     await wait_until(remote.engine.cancelled.is_set)
 
 
-async def test_paused_gateway_fails_its_open_request_and_gets_no_more(
+async def test_paused_gateway_loses_its_open_request_and_gets_no_more(
     monkeypatch, registry, packed_model, gateway, client
 ):
+    monkeypatch.setattr("shardex.gateway.frontend.dispatch.TAKEOVER_TIMEOUT_S", 0)
     monkeypatch.setattr(gateway.api._forwarder._reporter, "is_connected", lambda _: True)  # Until a timeout.
     with socket.create_server(("127.0.0.1", 0)) as paused:  # It never accepts, so connections wait in its backlog.
-        await register_cell(registry, packed_model.manifest, 1, [f"http://127.0.0.1:{paused.getsockname()[1]}"])
+        await register_absent_scheduler(registry, packed_model.manifest, f"http://127.0.0.1:{paused.getsockname()[1]}")
         gateway.engine.has_chain = False
-        await gateway.api.refresh()
-        gateway.engine.scripts = [[UnavailableError("not forwarded")]]
         with pytest.raises(ApiError, match="lost the gateway"):
             await client.post_json(PATH, BODY)
-        with pytest.raises(ApiError, match="not forwarded"):
+        with pytest.raises(ApiError, match="does not answer at its api_url"):
             await client.post_json(PATH, BODY)
 
 
@@ -195,22 +292,23 @@ async def test_stopping_forwarder_ends_its_requests_with_an_error(
 
 
 async def test_request_is_forwarded_at_most_once(registry, packed_model, gateway, remote, client):
-    await register_cell(registry, packed_model.manifest, 0, [gateway.url])
+    await register_scheduler(gateway, packed_model.manifest)
+    gateway.engine.scripts = [[UnavailableError("no chain here")]]
     remote.engine.has_chain = False
     await remote.api.refresh()
-    remote.engine.scripts = [[UnavailableError("no chain in cell 1")]]
-    with pytest.raises(ApiError, match="no chain in cell 1"):
+    remote.engine.scripts = [[UnavailableError("no chain there")]]
+    with pytest.raises(ApiError, match="no chain"):
         await client.post_json(PATH, BODY)
+    assert (len(gateway.engine.requests), len(remote.engine.requests)) == (1, 1)
 
 
 async def test_https_serves_and_forwards(registry, packed_model, certificate_file):
     async with (
         start_gateway(registry, packed_model, api_certificate_file=certificate_file) as local,
-        start_gateway(registry, packed_model, api_certificate_file=certificate_file, cell=1) as remote,
+        start_gateway(registry, packed_model, api_certificate_file=certificate_file) as remote,
         aiohttp.TCPConnector(ssl=ssl.create_default_context(cafile=certificate_file)) as connector,
     ):
-        await register_cell(registry, packed_model.manifest, 1, [])
-        await register_gateway(remote)
+        await register_scheduler(remote, packed_model.manifest)
         local.engine.has_chain = False
         await local.api.refresh()
         headers = {"Authorization": f"Bearer {API_KEYS['alice']}"}
@@ -230,9 +328,8 @@ async def test_gateway_without_a_certificate_forwards_to_one_with_the_co_ops(
     registry, packed_model, gateway, client, tmp_path
 ):
     (path := tmp_path / "issued.pem").write_text(API_AUTHORITY.issue_certificate(["127.0.0.1"]))
-    async with start_gateway(registry, packed_model, api_certificate_file=str(path), cell=1) as remote:
-        await register_cell(registry, packed_model.manifest, 1, [])
-        await register_gateway(remote)
+    async with start_gateway(registry, packed_model, api_certificate_file=str(path)) as remote:
+        await register_scheduler(remote, packed_model.manifest)
         gateway.engine.has_chain = False
         await client.post_json(PATH, BODY)
         assert len(remote.engine.requests) == 1
@@ -257,14 +354,18 @@ async def test_missing_certificate_is_named(registry, packed_model, tmp_path):
 
 
 @pytest.mark.parametrize("is_streamed", [False, True])
-async def test_request_is_forwarded_after_its_cell_loses_the_chain(gateway, remote, is_streamed):
+async def test_request_is_forwarded_after_its_scheduler_loses_the_chain(
+    registry, packed_model, gateway, remote, is_streamed
+):
     gateway.engine.has_chain = True
+    await register_partition(registry, packed_model.manifest, gateway.node.node_id)
     remote.engine.create_request_id = lambda: "remote-request"
     gateway.engine.scripts = [[UnavailableError("no reachable member")]]
     body, headers = {**BODY, "stream": is_streamed}, {"Authorization": f"Bearer {API_KEYS['alice']}"}
     async with aiohttp.request("POST", gateway.url + PATH, json=body, headers=headers) as response:
         assert response.status == 200
         assert response.headers["X-Request-Id"] == remote.engine.requests[0].request_id
+    assert len(gateway.engine.requests) == 1
 
 
 @pytest.mark.parametrize("settings", [{}, {"api_url": "http://a.invalid"}])

@@ -12,11 +12,11 @@ from shardex.gateway.frontend.forwarding import Forwarder
 from shardex.gateway.frontend.shared_query import SharedQuery
 from shardex.gateway.scheduler.routing.member_state import MemberState
 from shardex.model.checkpoints.generation_config import SamplingDefaults
-from shardex.registry.records import ServiceRecord
+from shardex.registry.records import OutageRecord, ServiceRecord
 from shardex.transport.messages import NodeAddress
 from shardex.trust.identity import Role
 from shardex.trust.revocation import Revocation, RevocationKind
-from tests.api.harness import MODEL_NAME, find_free_port, register_cell
+from tests.api.harness import MODEL_NAME, find_free_port, register_absent_scheduler, register_partition
 from tests.support import wait_until
 
 
@@ -26,12 +26,25 @@ async def is_servable(client):
 
 async def test_model_behind_a_stopped_gateway_is_unavailable(monkeypatch, gateway, client, registry, packed_model):
     monkeypatch.setattr(gateway.api._forwarder._reporter, "is_connected", lambda _: True)  # As while it drains.
-    await register_cell(registry, packed_model.manifest, 1, [f"http://127.0.0.1:{find_free_port()}"])
+    await register_absent_scheduler(registry, packed_model.manifest, f"http://127.0.0.1:{find_free_port()}")
     gateway.engine.has_chain = False
     await gateway.api.refresh()
     await wait_until(lambda: gateway.api.health.assess_health().state == "down", 20)
     assert not await is_servable(client)
     assert "gateway" in gateway.api.health.assess_health().description
+
+
+async def test_gateway_that_is_down_is_named_and_its_members_are_not_counted(gateway, client, registry, packed_model):
+    for scheduler_id in ("a" * 64, "b" * 64):
+        await register_partition(registry, packed_model.manifest, scheduler_id)
+    assert (await client.get_json("/v1/models"))["data"][0]["holder_counts"] == [2] * 4
+    await registry.outages.put("b" * 64, OutageRecord("does not answer"))
+    await registry.refresh()
+    status = await client.get_json("/v1/status")
+    (problem,) = [each for each in status["health"]["problems"] if each["cause"] == "gateway_down"]
+    assert problem["node_ids"] == ["b" * 64]
+    assert "Gateway bbbbbbbbbbbb does not answer" in status["health"]["description"]
+    assert (status["models"][0]["holder_counts"], status["member_counts"]) == ([1] * 4, {"active": 4, "offline": 4})
 
 
 @pytest.mark.parametrize("has_room", [False, True])
@@ -49,11 +62,12 @@ async def test_full_window_without_a_replica_is_unavailable(
 
 
 @pytest.mark.parametrize("is_replica_down", [False, True])
-async def test_forwarded_model_needs_a_replica(gateway, client, registry, monkeypatch, is_replica_down):
+async def test_forwarded_model_needs_a_replica(gateway, client, registry, packed_model, monkeypatch, is_replica_down):
     await registry.services.put("replica", ServiceRecord(Role.REPLICA, NodeAddress("replica", "host", 1)))
     await registry.refresh()
     gateway.engine.has_chain = False
-    monkeypatch.setattr(Forwarder, "list_target_urls", lambda *_: ["http://other-cell"])
+    await register_partition(registry, packed_model.manifest, "other")
+    monkeypatch.setattr(Forwarder, "is_reachable", lambda *_: True)
     gateway.engine.auditor.replica_prober.unresponsive_ids = {"replica"} if is_replica_down else set()
     assert await is_servable(client) != is_replica_down
 

@@ -16,6 +16,7 @@ from shardex.coordinator import leases, members
 from shardex.coordinator.admission import AdmissionService
 from shardex.coordinator.placement import presence
 from shardex.coordinator.placement import service as placement
+from shardex.coordinator.placement.planner import PlacementChanges
 from shardex.errors import RevokedError, TooLargeError, UnauthorizedError
 from shardex.manifest.schema import BlockEntry, FileEntry, Shard
 from shardex.manifest.signing import sign_manifest
@@ -31,7 +32,7 @@ from shardex.node.messages import (
 )
 from shardex.registry.commands import Command
 from shardex.registry.coverage import Coverage
-from shardex.registry.records import BlockId, Capacity, MemberRecord, PublisherRecord, SuspensionRecord
+from shardex.registry.records import BlockId, Capacity, MemberRecord, PartitionRecord, PublisherRecord, SuspensionRecord
 from shardex.trust.identity import Identity, Role
 from shardex.trust.revocation import Revocation, RevocationKind
 from tests.support import run_shardex, wait_until
@@ -167,10 +168,12 @@ async def test_deposed_placement_leader_cannot_write(plane, monkeypatch):
     await asyncio.gather(members.refresh(), second_node.registry.members.refresh())
     await wait_until(first._keep_leadership)
     await wait_until(second._keep_leadership)
-    await first._commit_changes({"member": MemberRecord(CAPACITY, cell=1)})
-    assert (await members.get("member")).cell is None
-    await second._commit_changes({"member": MemberRecord(CAPACITY, cell=2)})
-    assert (await members.get("member")).cell == 2
+    for leader, partition_id, expected_id in ((first, "first", ""), (second, "second", "second")):
+        partitions = {partition_id: PartitionRecord("model", "gateway")}
+        await leader._commit_changes(PlacementChanges({}, {"member": MemberRecord(CAPACITY, partition_id)}, []))
+        await leader._commit_changes(PlacementChanges(partitions, {}, []))
+        assert (await members.get("member")).partition_id == expected_id
+        assert bool(await first_node.registry.partitions.get(partition_id)) == bool(expected_id)
 
 
 async def test_member_that_fits_no_block_is_told_the_size_needed(plane, create_manifest):

@@ -2,7 +2,9 @@
 
 import collections
 import itertools
+import operator
 import random
+import statistics
 
 import pytest
 from msgspec.structs import replace
@@ -10,7 +12,8 @@ from msgspec.structs import replace
 from shardex.coordinator.placement.holders import MAX_LOADING_SHARE
 from shardex.coordinator.placement.model import BlockCost
 from shardex.coordinator.placement.planner import PlacementInput, Planner
-from shardex.coordinator.placement.presence import LOST_AFTER_S, STALLED_AFTER_S, find_capable_members
+from shardex.coordinator.placement.presence import LOST_AFTER_S, OFFLINE_AFTER_S, STALLED_AFTER_S, assess_members
+from shardex.coordinator.placement.schedulers import estimate_partition_loads, sum_scheduler_loads
 from shardex.coordinator.placement.screeners import LOADED_COUNT_PER_BLOCK
 from shardex.coordinator.placement.standbys import LOADED_COUNT_WITH_STANDBYS
 from shardex.node.messages import MemberFaults
@@ -20,15 +23,16 @@ COST = BlockCost(memory_bytes=10, disk_bytes=10, work=1e6)
 
 
 class Simulation:
-    def __init__(self, block_counts, member_count, cell_count=1, uses_screens=False):
+    def __init__(self, block_counts, member_count, gateway_count=1, uses_screens=False):
         self.block_costs = {f"model-{index}": (COST,) * count for index, count in enumerate(block_counts)}
         self.records, self.demand = {}, {}
         self.absent_ids, self.convicted_ids, self.failing_ids = set(), set(), set()
         self.suspended_ids, self.unobtainable_names = set(), set()
         self.refusing_ids = set()
-        self.cells, self.uses_screens = list(range(cell_count)), uses_screens
+        self.gateway_ids, self.uses_screens = [f"gateway-{index}" for index in range(gateway_count)], uses_screens
+        self.partitions = {}
         self.now_s = 0.0
-        self.move_count = 0
+        self.move_count = self.partition_change_count = 0
         self.replace_leader()
         self.add_members(member_count)
 
@@ -56,17 +60,22 @@ class Simulation:
                 self.convicted_ids,
                 self.block_costs,
                 self.demand,
-                self.cells,
+                self.partitions,
+                self.gateway_ids,
                 self.uses_screens,
                 self.suspended_ids,
                 self.refusing_ids,
             )
-            for member_id, record in self.planner.plan_round(state, self.now_s).items():
+            changes = self.planner.plan_round(state, self.now_s)
+            self.partitions |= changes.new_partitions
+            for partition_id in changes.empty_partition_ids:
+                assert all(record.partition_id != partition_id for record in self.records.values())
+                del self.partitions[partition_id]
+            for member_id, record in changes.members.items():
                 previous = self.records[member_id]
-                self.move_count += previous.block is not None and (previous.block, previous.cell) != (
-                    record.block,
-                    record.cell,
-                )
+                self.move_count += previous.block not in (None, record.block)
+                self.partition_change_count += previous.partition_id not in ("", record.partition_id)
+                assert not record.block or self.partitions[record.partition_id].manifest_id == record.block.manifest_id
                 self.records[member_id] = record
         return self
 
@@ -79,6 +88,17 @@ class Simulation:
         return min(
             counts[BlockId(name, index)] for name, costs in self.block_costs.items() for index in range(len(costs))
         )
+
+    def count_chains(self, name):
+        """Return the number of whole chains of working members in each partition of a model, in rising order."""
+        records = [record for member_id, record in self.records.items() if member_id not in self.absent_ids]
+        counts = collections.Counter((each.partition_id, each.block) for each in records if each.is_admitted)
+        blocks = [BlockId(name, index) for index in range(len(self.block_costs[name]))]
+        keys = [key for key, partition in self.partitions.items() if partition.manifest_id == name]
+        return sorted(min(counts[key, block] for block in blocks) for key in keys)
+
+    def get_scheduler_id(self, member_id):
+        return self.partitions[self.records[member_id].partition_id].scheduler_id
 
     def list_holders(self, name, block_index):
         return [member_id for member_id, record in self.records.items() if record.block == BlockId(name, block_index)]
@@ -203,22 +223,25 @@ def test_block_whose_many_holders_all_refuse_gets_another(member_count):
     assert len(set(simulation.run_for(20).list_holders("model-0", 0)) - simulation.refusing_ids) >= 2
 
 
-def test_suspended_holders_are_replaced_and_keep_their_cell():
+def test_suspended_holders_are_replaced_and_keep_a_scheduler():
     simulation = Simulation([4], 6).run_for(10)
     simulation.suspended_ids = {each for index in (2, 3) for each in simulation.list_holders("model-0", index)}
     assert simulation.run_for(20).get_min_holder_count() == 1
-    assert [simulation.records[each].cell for each in simulation.suspended_ids] == [0, 0]
-    simulation.cells = [1]
+    assert set(map(simulation.get_scheduler_id, simulation.suspended_ids)) == {"gateway-0"}
+    simulation.block_costs = {"model-1": (COST,) * 4}
     simulation.run_for(LOST_AFTER_S)
-    assert [simulation.records[each].cell for each in simulation.suspended_ids] == [1, 1]
+    assert [partition.manifest_id for partition in simulation.partitions.values()] == ["model-1"]
+    assert set(map(simulation.get_scheduler_id, simulation.suspended_ids)) == {"gateway-0"}
+    simulation.block_costs = {}
+    assert set(map(simulation.run_for(10).get_scheduler_id, simulation.suspended_ids)) == {"gateway-0"}
 
 
 @pytest.mark.parametrize(("failure_count", "expected_ids"), [(1, "bcd"), (2, "cd"), (3, "abcd"), (4, "abcd")])
 def test_unreachable_gateway_counts_against_members_unless_most_cannot_reach_it(failure_count, expected_ids):
-    records = dict.fromkeys("abcde", MemberRecord(Capacity(1, 1), cell=0)) | {"f": MemberRecord(Capacity(1, 1), cell=1)}
-    faults = dict.fromkeys("abcd", MemberFaults()) | {"f": MemberFaults(is_local=True)}
-    faults |= dict.fromkeys("abcd"[:failure_count], MemberFaults(False, frozenset({"gateway"})))
-    assert find_capable_members(records, faults) == set(expected_ids)
+    scheduler_ids = dict.fromkeys("abcde", "gateway") | {"f": "other"}
+    faults = dict.fromkeys("abcd", MemberFaults(False, "former")) | {"f": MemberFaults(is_local=True)}
+    faults |= dict.fromkeys("abcd"[:failure_count], MemberFaults(False, "gateway"))
+    assert assess_members(faults, scheduler_ids.get) == (set(expected_ids), {"gateway"} if failure_count > 2 else set())
 
 
 def test_block_without_an_online_holder_is_covered_before_the_grace_period_ends():
@@ -325,31 +348,90 @@ def test_noisy_demand_moves_nobody():
     assert simulation.move_count == 0
 
 
-@pytest.mark.parametrize(("member_count", "expected_chain_count"), [(32, 4), (96, 12)])
-def test_cells_hold_whole_chains(member_count, expected_chain_count):
-    simulation = Simulation([4] * 4, member_count, cell_count=3).run_for(200)
-    counts = collections.Counter((record.cell, record.block) for record in simulation.records.values())
-    chains = {(cell, block.manifest_id) for cell, block in counts}
-    assert len(chains) == expected_chain_count
-    assert {cell for cell, _ in chains} == {0, 1, 2}
-    assert all(counts[cell, BlockId(name, index)] == 2 for cell, name in chains for index in range(4))
+@pytest.mark.parametrize(
+    ("holder_count", "expected_chain_counts"), [(1, [1]), (2, [2]), (5, [5]), (6, [3, 3]), (13, [4, 4, 5])]
+)
+def test_partitions_hold_about_four_whole_chains_on_different_gateways(holder_count, expected_chain_counts):
+    simulation = Simulation([4], 4 * holder_count, gateway_count=3).run_for(20)
+    assert simulation.count_chains("model-0") == expected_chain_counts
+    assert len({partition.scheduler_id for partition in simulation.partitions.values()}) == len(expected_chain_counts)
+    change_count = simulation.partition_change_count
+    simulation.replace_leader()
+    assert simulation.run_for(200).partition_change_count == change_count
 
 
-def test_duplicate_chains_dissolve_when_most_members_are_lost():
-    simulation = Simulation([4] * 4, 96, cell_count=3).run_for(10)
-    simulation.absent_ids = set(random.Random(0).sample(sorted(simulation.records), 64))
-    simulation.run_for(400)
-    slots = {(record.cell, record.block) for record in simulation.records.values() if record.is_online}
-    for name in simulation.block_costs:
-        assert any(all((cell, BlockId(name, index)) in slots for index in range(4)) for cell in simulation.cells)
-    move_count = simulation.move_count
-    assert simulation.run_for(400).move_count == move_count
+def test_busy_model_gets_smaller_partitions_until_its_demand_has_fallen():
+    simulation = Simulation([4], 32, gateway_count=8).run_for(20)
+    for demand, expected_chain_counts in ((1000, [4, 4]), (50_000, [2] * 4), (2000, [2] * 4), (0, [2, 3, 3])):
+        simulation.demand = {"model-0": demand}
+        assert simulation.run_for(200).count_chains("model-0") == expected_chain_counts
+        assert len({each.scheduler_id for each in simulation.partitions.values()}) == len(expected_chain_counts)
 
 
-def test_members_of_a_cell_without_gateways_move_to_another():
-    simulation = Simulation([4], 16, cell_count=2).run_for(10)
-    simulation.cells = [1]
-    assert {record.cell for record in simulation.run_for(4).records.values()} == {1}
+def test_loading_members_split_no_partition():
+    simulation = Simulation([4], 12, gateway_count=2).run_for(20)
+    simulation.failing_ids = set(simulation.add_members(20))
+    assert simulation.run_for(20).count_chains("model-0") == [3]
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_any_losses_that_leave_a_holder_of_each_block_leave_a_chain_without_a_download(seed):
+    generator, simulation = random.Random(seed), Simulation([4], 32, gateway_count=4)
+    simulation.demand = {"model-0": 50_000}
+    assert simulation.run_for(20).count_chains("model-0") == [2] * 4
+    simulation.absent_ids = {
+        each for index in range(4) for each in generator.sample(simulation.list_holders("model-0", index), 7)
+    }
+    assert (simulation.run_for(OFFLINE_AFTER_S + 4).count_chains("model-0"), simulation.move_count) == ([1], 0)
+
+
+def test_partition_that_loses_a_block_gets_a_holder_from_another():
+    simulation = Simulation([4], 48, gateway_count=3).run_for(20)
+    partition_id = min(simulation.partitions)
+    holder_ids = simulation.list_holders("model-0", 2)
+    simulation.absent_ids = {each for each in holder_ids if simulation.records[each].partition_id == partition_id}
+    assert simulation.run_for(OFFLINE_AFTER_S + 2).count_chains("model-0") == [2, 3, 3]
+
+
+def test_neither_id_nor_order_of_joining_selects_a_partition():
+    simulation = Simulation([1], 64).run_for(20)
+    partition_ids = [record.partition_id for record in simulation.records.values()]
+    for distance in (1, len(simulation.partitions)):
+        assert sum(map(operator.eq, partition_ids, partition_ids[distance:])) < 12
+
+
+def test_large_co_op_spreads_its_demand_over_all_gateways():
+    simulation = Simulation([4 + index % 5 for index in range(40)], 6000, gateway_count=70)
+    simulation.demand = {name: 640_000 / (index + 1) for index, name in enumerate(simulation.block_costs)}
+    simulation.run_for(8)
+    sizes = collections.Counter(record.partition_id for record in simulation.records.values())
+    loads = estimate_partition_loads(simulation.partitions, sizes, simulation.demand)
+    totals = sum_scheduler_loads(simulation.partitions, loads, simulation.gateway_ids).values()
+    assert max(totals) < 1.4 * statistics.mean(totals)
+    assert {count for name in simulation.block_costs for count in simulation.count_chains(name)} <= {2, 3, 4, 5}
+
+
+@pytest.mark.parametrize("uses_screens", [False, True])
+def test_every_scheduler_has_its_own_backups_for_its_blocks(uses_screens):
+    simulation = Simulation([4] * 12, 144, gateway_count=3, uses_screens=uses_screens).run_for(20)
+    loaded_counts = collections.Counter(
+        (simulation.get_scheduler_id(member_id), block)
+        for member_id, record in simulation.records.items()
+        for block in record.assigned_blocks
+    )
+    for partition in simulation.partitions.values():
+        for index in range(4):
+            assert loaded_counts[partition.scheduler_id, BlockId(partition.manifest_id, index)] >= 5
+
+
+def test_takeover_makes_no_standby_download_another_large_block():
+    simulation = Simulation([4] * 8, 96, gateway_count=2)
+    simulation.block_costs = dict.fromkeys(simulation.block_costs, (COST._replace(disk_bytes=4 << 30),) * 4)
+    standbys = list_standbys(simulation.run_for(20))
+    for key, partition in simulation.partitions.items():
+        if partition.scheduler_id == "gateway-0":
+            simulation.partitions[key] = replace(partition, scheduler_id=f"successor-{int(key, 16) % 2}")
+    assert standbys.items() <= list_standbys(simulation.run_for(300)).items()
 
 
 def test_screeners_are_assigned_within_capacity_and_replaced():

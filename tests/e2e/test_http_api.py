@@ -161,13 +161,15 @@ def test_status_and_balance_tables(shared_cluster):
     assert "treasury" in run_shardex("balance", "--all", "--cluster", shared_cluster.cluster_path)
 
 
-async def test_gateway_whose_cell_lost_its_members_forwards(start_cluster):
-    cluster = await start_cluster(cell_count=2)
+async def test_gateway_whose_partition_lost_its_members_forwards(start_cluster):
+    cluster = await start_cluster(gateway_count=2, member_count=24)
     await cluster.registry.refresh()
-    cells = {member_id: member.cell for member_id, member in cluster.registry.members.rows.items()}
-    await asyncio.gather(*(cluster.stop_node(node) for node in cluster.description.nodes if cells.get(node.id) == 0))
+    schedulers = {each: cluster.registry.ownership.get_scheduler_id(each) for each in cluster.registry.members.rows}
+    lost_id, other_id = set(schedulers.values())
+    lost_nodes = [node for node in cluster.description.nodes if schedulers.get(node.id) == lost_id]
+    await asyncio.gather(*map(cluster.stop_node, lost_nodes))
     for url in cluster.description.api_urls:
         async with ApiClient([url], cluster.description.api_key) as client:
             *_, last_event = [event async for event in client.stream_events("/v1/completions", BODY)]
             jobs = (await client.get_json(f"/v1/requests/{last_event['id']}"))["jobs"]
-            assert [cells[job["member_id"]] for job in jobs] == [1] * 4
+            assert [schedulers[job["member_id"]] for job in jobs] == [other_id] * 4

@@ -1,57 +1,71 @@
 from unittest import mock
 
+import pytest
 from msgspec.structs import replace
 
 from shardex.chain.layout import JobSize
 from shardex.chain.messages import MemberStatus
 from shardex.clock import get_monotonic_s
-from shardex.coordinator.members import _set_capacity
-from shardex.gateway.scheduler.routing.directory import Directory
+from shardex.gateway.scheduler.routing.directory import ACQUISITION_TIMEOUT_S, Directory
 from shardex.gateway.scheduler.routing.member_state import MemberState
-from shardex.registry.records import BlockId, Capacity, MemberRecord
+from shardex.registry.records import BlockId, Capacity, MemberRecord, PartitionRecord
+from shardex.registry.registry import Registry
+from shardex.store.connect import open_store
+
+MANIFEST_ID = "ab" * 32
+BLOCK, KEY = BlockId(MANIFEST_ID, 0), (MANIFEST_ID, 0)
+HOLDER = MemberRecord(Capacity(1, 1), "own", BLOCK, admitted_blocks=(BLOCK,))
 
 
-def test_member_that_moved_to_another_cell_gets_no_jobs_or_screens():
-    block, key = BlockId("model", 0), ("model", 0)
-    record = MemberRecord(Capacity(1, 1), cell=3, block=block, admitted_blocks=(block,))
-    registry = mock.Mock(members=mock.Mock(rows={"member": record}), convictions=mock.Mock(rows={}))
-    registry.suspensions.rows = registry.disputes.rows = registry.witness_periods.rows = {}
-    directory = Directory(mock.Mock(), registry, mock.Mock(is_convicted=lambda _: False), cell=3)
-    (handle_row_change,) = registry.members.add_listener.call_args.args
-    member = directory.get_member("member")
-    member.loaded_blocks = [key]
-    handle_row_change("member", record)
-    assert directory.holders[key] == directory.loaders[key] == [member]
-
-    registry.members.rows["member"] = replace(record, cell=4)
-    handle_row_change("member", registry.members.rows["member"])
-    assert directory.holders[key] == directory.loaders[key] == []
+@pytest.fixture
+async def registry(tmp_path):
+    registry = Registry(open_store(f"sqlite:///{tmp_path}/store.sqlite"))
+    await registry.partitions.write({each: PartitionRecord(MANIFEST_ID, each) for each in ("own", "other")})
+    yield registry
+    await registry.store.close()
 
 
-def test_member_cannot_choose_its_ring_position_by_its_id():
-    block, key = BlockId("model", 0), ("model", 0)
-    member_ids = [f"{index:064x}" for index in range(32)]
-    rows = {
-        member_id: replace(_set_capacity(Capacity(1, 1), None), cell=0, block=block, admitted_blocks=(block,))
-        for member_id in member_ids
-    }
-    registry = mock.Mock(members=mock.Mock(rows=rows), convictions=mock.Mock(rows={}))
-    registry.suspensions.rows = registry.disputes.rows = registry.witness_periods.rows = {}
+async def create_directory(registry, records):
+    await registry.members.write(records)
+    await registry.refresh()
+    return Directory(mock.Mock(), registry, mock.Mock(is_convicted=lambda _: False), "own")
 
-    def list_ring(connected_ids):
-        directory = Directory(mock.Mock(), registry, mock.Mock(is_convicted=lambda _: False), cell=0)
-        for member_id in connected_ids:
-            directory._apply_status(directory.get_member(member_id), MemberStatus(None, [key], [], JobSize(1, 1)))
-        return [member.member_id for member in directory.holders[key]]
 
-    assert list_ring(member_ids) == list_ring(member_ids[::-1]) != member_ids
-    assert sorted(list_ring(member_ids)) == member_ids
+@pytest.mark.parametrize("is_partition_moved", [False, True])
+async def test_member_gets_jobs_only_while_this_scheduler_owns_it(registry, is_partition_moved):
+    directory = await create_directory(registry, {"member": HOLDER})
+    member, acquisitions = directory.get_member("member"), []
+    directory.handle_acquisition = lambda *arguments: acquisitions.append((*arguments, list(directory.holders[KEY])))
+    directory.handle_loss = mock.Mock()
+    directory._apply_status(member, MemberStatus(None, [KEY], [], JobSize(1, 1)))
+    assert directory.holders[KEY] == directory.loaders[KEY] == [member]
+    for scheduler_id, expected in (("other", []), ("own", [member])):
+        if is_partition_moved:
+            await registry.partitions.put("own", PartitionRecord(MANIFEST_ID, scheduler_id))
+        else:
+            await registry.members.put("member", replace(HOLDER, partition_id=scheduler_id))
+        await registry.refresh()
+        assert directory.holders[KEY] == directory.loaders[KEY] == expected
+    assert acquisitions == [(member, "other", [])]
+    directory.handle_loss.assert_not_called()  # Its running jobs finish.
+
+
+async def test_model_changes_owner_until_an_acquired_block_can_take_a_job(registry):
+    directory = await create_directory(registry, {"member": replace(HOLDER, partition_id="other")})
+    assert (directory.is_changing_owner(MANIFEST_ID, 1), directory.is_changing_owner("elsewhere", 1)) == (False, True)
+    await registry.partitions.put("other", PartitionRecord(MANIFEST_ID, "own"))
+    await registry.refresh()
+    assert directory.is_changing_owner(MANIFEST_ID, 1)
+    with mock.patch(f"{Directory.__module__}.get_monotonic_s", return_value=get_monotonic_s() + ACQUISITION_TIMEOUT_S):
+        assert not directory.is_changing_owner(MANIFEST_ID, 1)
+    directory._apply_status(directory.get_member("member"), MemberStatus(None, [KEY], [], JobSize(1, 1)))
+    assert not directory.is_changing_owner(MANIFEST_ID, 1)
 
 
 def test_relayed_job_count_doubles_only_while_delays_recur(monkeypatch):
     member, job_counts = MemberState("member"), []
     for now_s in [*range(1000, 1008), 2000]:
-        monkeypatch.setattr("shardex.gateway.scheduler.routing.directory.get_monotonic_s", lambda now_s=now_s: now_s)
+        monkeypatch.setattr(f"{MemberState.__module__}.get_monotonic_s", lambda now_s=now_s: now_s)
         for _ in range(20):  # One delay affects all of the member's streams.
             member.relay_after_delay()
         job_counts.append(member.relayed_job_count)
@@ -60,12 +74,9 @@ def test_relayed_job_count_doubles_only_while_delays_recur(monkeypatch):
     assert job_counts == [1, 2, 4, 8, 16, 32, 64, 100, 1]
 
 
-def test_absent_member_counts_toward_the_largest_job_until_it_loses_its_block_or_stays_away():
-    block, key, job_size = BlockId("model", 0), ("model", 0), JobSize(100, 100)
-    rows = dict.fromkeys(("small", "large"), MemberRecord(Capacity(1, 1), 0, block, admitted_blocks=(block,)))
-    registry = mock.Mock(members=mock.Mock(rows=rows), convictions=mock.Mock(rows={}))
-    registry.suspensions.rows = registry.disputes.rows = registry.witness_periods.rows = {}
-    directory = Directory(mock.Mock(), registry, mock.Mock(is_convicted=lambda _: False), cell=0)
+async def test_absent_member_counts_toward_the_largest_job_until_it_loses_its_block_or_stays_away(registry):
+    key, job_size, rows = KEY, JobSize(100, 100), dict.fromkeys(("small", "large"), HOLDER)
+    directory = await create_directory(registry, rows)
     small_member, large_member = map(directory.get_member, rows)
     directory._apply_status(small_member, MemberStatus(None, [key], [], JobSize(1, 1)))
     assert not directory.is_oversized(key, job_size)  # The other has not reported its limits yet.
@@ -80,17 +91,15 @@ def test_absent_member_counts_toward_the_largest_job_until_it_loses_its_block_or
         assert directory.is_oversized(key, job_size)
         with mock.patch.object(large_member, "connection", mock.Mock()):  # It is back, and loads its block.
             assert not directory.is_oversized(key, job_size)
-    rows["large"] = MemberRecord(Capacity(1, 1), 0)
+    await registry.members.put("large", MemberRecord(Capacity(1, 1), "own"))
+    await registry.refresh()
     assert directory.is_oversized(key, job_size)
 
 
-def test_holder_that_offers_no_block_is_reported_unless_most_do_not(monkeypatch):
-    block, key = BlockId("model", 0), ("model", 0)
-    rows = dict.fromkeys("abcd", MemberRecord(Capacity(1, 1), 0, block, admitted_blocks=(block,)))
-    rows |= {"offline": replace(rows["a"], is_online=False), "other cell": replace(rows["a"], cell=1)}
-    registry = mock.Mock(members=mock.Mock(rows=rows), convictions=mock.Mock(rows={}))
-    registry.suspensions.rows = registry.disputes.rows = registry.witness_periods.rows = {}
-    directory = Directory(mock.Mock(), registry, mock.Mock(is_convicted=lambda _: False), cell=0)
+async def test_holder_that_offers_no_block_is_reported_unless_most_do_not(registry, monkeypatch):
+    key, rows = KEY, dict.fromkeys("abcd", HOLDER)
+    rows |= {"offline": replace(HOLDER, is_online=False), "elsewhere": replace(HOLDER, partition_id="other")}
+    directory = await create_directory(registry, rows)
 
     def find_failing_holders(now_s, offering_ids):
         monkeypatch.setattr("shardex.gateway.scheduler.routing.directory.get_monotonic_s", lambda: now_s)

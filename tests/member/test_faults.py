@@ -18,7 +18,7 @@ from shardex.member.worker import Worker
 from shardex.model.reference import open_model
 from shardex.model.standin import write_standin
 from shardex.node.config import WEIGHT_SHARE_OF_MEMORY, NodeConfig
-from shardex.node.messages import Assignment, MemberFaults
+from shardex.node.messages import Assignment, MemberFaults, SchedulerAssignment
 from shardex.registry.records import BlockId
 from shardex.transport.messages import NodeAddress
 from shardex.trust.identity import Role
@@ -33,7 +33,9 @@ async def member(tmp_path):
     node.trust.is_convicted.return_value = False
     worker = Worker(node, Behavior())
     follower = AssignmentFollower(node, worker)
-    follower.assignment = Assignment(BLOCK, (), (BLOCK,), GATEWAYS)
+    worker._gateways = mock.Mock()
+    follower.assignment = Assignment(BLOCK, (), (BLOCK,), SchedulerAssignment(GATEWAYS[0]))
+    follower._apply_scheduler(follower.assignment.scheduler)
     follower.loaded_blocks.add(BLOCK)
     write_standin(tmp_path / "model", "tiny", 0)
     content, _ = open_model(tmp_path / "model", 4)
@@ -76,15 +78,31 @@ async def test_memory_limit_that_fits_no_job_is_a_fault(member):
     assert (status.state, "raise max_job_memory_bytes" in status.reason) == ("idle", True)
 
 
-async def test_unreachable_gateways_are_reported_and_named(member):
-    assert await get_reported_faults(member) == MemberFaults(False, frozenset({"first", "second"}))
-    assert describe_member(member).list_lines()["State"].startswith("idle: cannot reach the gateway at host:1, host:2")
-    open_session(member, GATEWAYS[0])
-    assert await get_reported_faults(member) == MemberFaults(False, frozenset({"second"}))
-    assert (describe_member(member).state, "at host:2;" in describe_member(member).warning) == ("active", True)
+async def test_unreachable_scheduler_is_reported_and_named(member):
     open_session(member, GATEWAYS[1])
+    assert await get_reported_faults(member) == MemberFaults(False, "first")
+    assert describe_member(member).list_lines()["State"].startswith("idle: cannot reach the gateway at host:1;")
+    open_session(member, GATEWAYS[0])
     assert await get_reported_faults(member) == MemberFaults()
     assert describe_member(member).list_lines() == {"State": "active"}
+
+
+async def test_former_scheduler_is_offered_no_block_and_is_left_once_its_jobs_are_released(member):
+    worker, (former, current) = member.worker, (open_session(member, each) for each in GATEWAYS)
+
+    def list_dialled_gateways():
+        worker.leave_former_schedulers()
+        return list(worker._gateways.set_addresses.call_args.args[0])
+
+    worker._runner.jobs[b"ticket"] = mock.Mock(gateway=former)
+    worker.set_scheduler(GATEWAYS[1])
+    assert [each.send.call_args.args[0].loaded_blocks for each in (former, current)] == [[], [("manifest", 1)]]
+    assert list_dialled_gateways() == list(GATEWAYS)
+    worker._runner.jobs.clear()
+    worker._sessions["first"].unreleased_ids.add(b"ticket")
+    assert list_dialled_gateways() == list(GATEWAYS)
+    worker._sessions["first"].unreleased_ids.clear()
+    assert list_dialled_gateways() == [GATEWAYS[1]]
 
 
 @pytest.mark.parametrize(("block_count", "must_wait"), [(1.5, True), (2.5, False)])

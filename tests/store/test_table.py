@@ -250,7 +250,7 @@ async def test_service_registers_again_after_a_rollback(sqlite_store):
 
 async def test_gateway_replaces_only_the_earlier_id_of_its_address(sqlite_store):
     registry = Registry(sqlite_store)
-    for node_id, port, cell in (("earlier", 1, 0), ("other", 2, 1), ("new", 1, 1)):
-        await registry.register_service(ServiceRecord(Role.GATEWAY, NodeAddress(node_id, "host", port), cell))
+    for node_id, port in (("earlier", 1), ("other", 2), ("new", 1)):
+        await registry.register_service(ServiceRecord(Role.GATEWAY, NodeAddress(node_id, "host", port)))
         await registry.refresh()
     assert registry.services.rows.keys() == {"other", "new"}

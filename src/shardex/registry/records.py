@@ -42,7 +42,7 @@ class MemberRecord(Struct, frozen=True, gc=False):
         return (self.block, *self.screen_blocks) if self.block else self.screen_blocks
 
 
-class PartitionRecord(Struct, frozen=True, order=True, gc=False):
+class PartitionRecord(Struct, frozen=True, gc=False):
     """A group of one model's members, and the gateway that gives them jobs."""
 
     manifest_id: str

@@ -12,6 +12,7 @@ A gateway that most of its members cannot reach is also down. It is tried again 
 """
 
 import dataclasses
+import math
 from collections.abc import Container, Iterable
 from typing import NamedTuple
 
@@ -75,15 +76,17 @@ class LivenessTracker:
         self.now_s = now_s = self.now_s + TICK_INTERVAL_S
         self._gateways = {each: self._get_gateway(each) for each in gateway_ids}
         # If most connections close together, this coordinator's network is the likelier cause.
-        closed_count = sum(each.closed_at_s is not None and not each.cause for each in self._gateways.values())
-        trusts_closes = 2 * closed_count <= len(self._gateways)
+        closed = [each for each in self._gateways.values() if each.closed_at_s is not None and not each.cause]
+        if 2 * len(closed) > len(self._gateways):
+            for gateway in closed:
+                gateway.closed_at_s = math.inf
         states = GatewayStates([], set(), {})
         for gateway_id, gateway in self._gateways.items():
             if gateway_id not in unreachable_ids or gateway.cause:
                 gateway.reached_at_s = now_s
             is_ready = gateway.state == SchedulerState.READY and now_s - gateway.ready_at_s <= SUSPECT_AFTER_S
             is_up = is_ready and gateway.closed_at_s is None and now_s >= gateway.excluded_until_s
-            if cause := self._find_cause(gateway, trusts_closes) or ("" if is_up else gateway.cause):
+            if cause := self._find_cause(gateway) or ("" if is_up else gateway.cause):
                 self._record_outage(gateway)
                 states.outage_causes[gateway_id] = cause
             elif is_up:
@@ -98,11 +101,11 @@ class LivenessTracker:
             self._gateways[gateway_id] = _Gateway(ready_at_s=self.now_s, reached_at_s=self.now_s)
         return self._gateways[gateway_id]
 
-    def _find_cause(self, gateway: _Gateway, trusts_closes: bool) -> str:
+    def _find_cause(self, gateway: _Gateway) -> str:
         now_s = self.now_s
         if gateway.state == SchedulerState.STOPPING:
             return "was stopped"
-        if trusts_closes and gateway.closed_at_s is not None and now_s - gateway.closed_at_s > CLOSED_DOWN_AFTER_S:
+        if gateway.closed_at_s is not None and now_s - gateway.closed_at_s > CLOSED_DOWN_AFTER_S:
             return "does not answer"
         if now_s - gateway.ready_at_s > DOWN_AFTER_S:
             is_heard = gateway.state and now_s - gateway.heard_at_s <= SUSPECT_AFTER_S

@@ -14,7 +14,7 @@ from collections.abc import Container, Iterable, Mapping
 from msgspec.structs import replace
 
 from shardex.coordinator.placement.model import MIN_HOLDER_COUNT, Member, ModelLoad
-from shardex.coordinator.placement.schedulers import estimate_partition_load, sum_scheduler_loads
+from shardex.coordinator.placement.schedulers import estimate_partition_loads, sum_scheduler_loads
 from shardex.registry.records import PartitionRecord
 
 # Holders of each block in a partition. The gap between the two keeps it from being split and merged in turn.
@@ -57,9 +57,6 @@ class Partitioner:
         self._gateway_ids = gateway_ids
         self._generator = generator
         self._total_demand = sum(model.demand for model in models)
-        demand = {model.manifest_id: model.demand for model in models}
-        loads = estimate_partition_load(self.partitions, self._sizes, demand)
-        self._loads = sum_scheduler_loads(self.partitions, loads, gateway_ids)
 
     def assign_partitions(self, holders: Iterable[Member], suspended_ids: Container[str]) -> None:
         """`holders` are the members that count as such. The others keep their partition while it exists."""
@@ -71,39 +68,42 @@ class Partitioner:
         existing_ids = collections.defaultdict[str, list[str]](list)
         for partition_id, partition in sorted(self.partitions.items()):
             existing_ids[partition.manifest_id].append(partition_id)
-        kept_ids: list[str] = []
+        partition_ids: dict[str, list[str]] = {}  # By manifest ID.
         for model in self._models:
             if any(model_blocks := blocks[model.manifest_id]):
                 holder_count = min(sum(each in serving_members for each in members) for members in model_blocks)
-                member_count = sum(map(len, model_blocks))
-                partition_ids = self._resize_model(model, existing_ids[model.manifest_id], holder_count, member_count)
+                partition_ids[model.manifest_id] = self._resize_model(model, existing_ids[model.manifest_id], holder_count)
                 for members in model_blocks:
-                    self._spread_block(members, serving_members, partition_ids)
-                kept_ids += partition_ids
+                    self._spread_block(members, serving_members, partition_ids[model.manifest_id])
+        kept_ids = [each for model_ids in partition_ids.values() for each in model_ids]
+        self._select_schedulers()
         self._attach_idle_members(kept_ids or list(self.partitions), suspended_ids)
 
-    def _resize_model(
-        self, model: ModelLoad, existing_ids: list[str], holder_count: int, member_count: int
-    ) -> list[str]:
+    def _resize_model(self, model: ModelLoad, existing_ids: list[str], holder_count: int) -> list[str]:
         """Return the IDs of the partitions that the model keeps or gains, largest first."""
         counts = compute_partition_range(holder_count, model.demand, self._total_demand, len(self._gateway_ids))
         partition_ids = sorted(existing_ids, key=lambda each: -self._sizes[each])
         if holder_count:  # Otherwise no division could serve the model.
             del partition_ids[counts[-1] :]
         while len(partition_ids) < counts[0]:
-            # A model's partitions go to different gateways where the loads allow, so that one loss stops few.
-            owned_counts = collections.Counter(self.partitions[each].scheduler_id for each in partition_ids)
-            partition_id, draft = self._generator.randbytes(8).hex(), PartitionRecord(model.manifest_id, "")
-            load = estimate_partition_load(
-                {partition_id: draft},
-                {partition_id: member_count // counts[0]},
-                {model.manifest_id: model.demand / counts[0]},
-            )[partition_id]
-            scheduler_id = min(self._gateway_ids, key=lambda each: self._loads[each] + load * owned_counts[each])
-            self._loads[scheduler_id] += load
-            self.partitions[partition_id] = replace(draft, scheduler_id=scheduler_id)
-            partition_ids.append(partition_id)
+            partition_ids.append(self._generator.randbytes(8).hex())
+            self.partitions[partition_ids[-1]] = PartitionRecord(model.manifest_id, "")
         return partition_ids
+
+    def _select_schedulers(self) -> None:
+        """Give each new partition a gateway. A model's go to different ones where the loads allow."""
+        if not (new_ids := [key for key, partition in self.partitions.items() if not partition.scheduler_id]):
+            return
+        sizes = collections.Counter(member.record.partition_id for member in self._members)
+        loads = estimate_partition_loads(self.partitions, sizes, {each.manifest_id: each.demand for each in self._models})
+        totals = sum_scheduler_loads(self.partitions, loads, self._gateway_ids)
+        owned_counts = collections.Counter(self.partitions.values())
+        for key in sorted(new_ids, key=loads.__getitem__, reverse=True):
+            rows = [replace(self.partitions[key], scheduler_id=each) for each in self._gateway_ids]
+            row = min(rows, key=lambda each: totals[each.scheduler_id] + loads[key] * owned_counts[each])
+            self.partitions[key] = row
+            totals[row.scheduler_id] += loads[key]
+            owned_counts[row] += 1
 
     def _spread_block(self, members: list[Member], serving_members: set[Member], partition_ids: list[str]) -> None:
         """Ties favour the first of `partition_ids` in every block, so that surplus holders form whole chains."""

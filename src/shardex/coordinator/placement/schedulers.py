@@ -19,7 +19,7 @@ MIN_MOVE_INTERVAL_S = 60.0
 MAX_DISPLACEMENT_S = 600.0
 
 
-def estimate_partition_load(
+def estimate_partition_loads(
     partitions: Mapping[str, PartitionRecord], sizes: Mapping[str, int], demand: Mapping[str, float]
 ) -> dict[str, float]:
     """Return the load by partition ID. `sizes` are member counts, and `demand` is in tokens per second by manifest."""

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from shardex.clock import get_monotonic_s
 from shardex.coordinator.placement.liveness import TICK_INTERVAL_S, GatewayStates, LivenessTracker
-from shardex.coordinator.placement.schedulers import SchedulerAssigner, estimate_partition_load
+from shardex.coordinator.placement.schedulers import SchedulerAssigner, estimate_partition_loads
 from shardex.errors import UnavailableError
 from shardex.node.messages import SchedulerHeartbeat
 from shardex.registry.records import OutageRecord
@@ -118,7 +118,7 @@ class TakeoverService:
         registry, states = self._registry, self.states
         partitions = registry.partitions.rows
         sizes = {key: len(registry.ownership.get_member_ids(key)) for key in partitions}
-        loads = estimate_partition_load(partitions, sizes, self._demand)
+        loads = estimate_partition_loads(partitions, sizes, self._demand)
         removed_ids = {partition.scheduler_id for partition in partitions.values()} - registry.services.rows.keys()
         down_ids = removed_ids.union(states.outage_causes)
         up_ids = [each for each in states.up_ids if each not in down_ids]

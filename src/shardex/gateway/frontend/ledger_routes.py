@@ -224,6 +224,6 @@ def _get_member_state(registry: Registry, member_id: str, member: MemberRecord) 
         return "convicted"
     if member_id in registry.suspensions.rows:
         return "suspended"
-    if not member.is_online:
+    if not member.is_online or registry.ownership.get_scheduler_id(member_id) in registry.outages.rows:
         return "offline"
     return "active" if member.is_admitted else "joining"

@@ -1,0 +1,150 @@
+"""Gateways' liveness and the moves of partitions, tick by tick."""
+
+import collections
+import random
+
+import pytest
+
+from shardex.coordinator.placement.liveness import TICK_INTERVAL_S, LivenessTracker
+from shardex.coordinator.placement.schedulers import SchedulerAssigner
+from shardex.node.messages import SchedulerState
+from shardex.registry.records import PartitionRecord
+
+
+class Simulation:
+    def __init__(self, gateway_count=3, loads=(1.0,) * 6):
+        self.tracker, self.assigner = LivenessTracker(), SchedulerAssigner()
+        self.heartbeats = {f"gateway-{index}": SchedulerState.READY for index in range(gateway_count)}  # None: silent.
+        self.loads = {f"partition-{index}": load for index, load in enumerate(loads)}
+        self.owners = {key: f"gateway-{index % gateway_count}" for index, key in enumerate(self.loads)}
+        self.cut_off_ids, self.has_store, self.move_count = set(), True, 0
+        self.run_for(5)
+
+    def run_for(self, duration_s):
+        for _ in range(round(duration_s / TICK_INTERVAL_S)):
+            for gateway_id, state in self.heartbeats.items():
+                if state:
+                    self.tracker.record_heartbeat(gateway_id, state)
+            if not self.has_store:
+                self.tracker.restart_timeouts()
+            self.states = states = self.tracker.advance_tick(
+                self.heartbeats, self.cut_off_ids & {*self.owners.values()}
+            )
+            partitions = {key: PartitionRecord("model", owner_id) for key, owner_id in self.owners.items()}
+            moves = self.assigner.plan_moves(
+                partitions, self.loads, states.up_ids, states.stable_ids, states.outage_causes, self.tracker.now_s
+            )
+            if self.has_store:
+                self.owners |= moves
+                self.move_count += len(moves)
+        return self
+
+    def count_partitions(self):
+        counts = collections.Counter(self.owners.values())
+        return [counts[each] for each in self.heartbeats]
+
+    def kill_gateway(self, gateway_id):
+        self.heartbeats[gateway_id] = None
+        self.tracker.record_close(gateway_id)
+
+
+@pytest.mark.parametrize(
+    ("fault", "kept_s", "moved_s", "cause"),
+    [
+        ("stop", 0, 0.25, "was stopped"),
+        ("kill", 0.25, 1, "does not answer"),
+        ("pause", 4.5, 5.5, "does not answer"),
+        ("no store", 4.5, 5.5, "has no trust lease, or cannot write to the store"),
+        ("no members", 5.5, 6.5, "is unreachable for most of its members"),
+    ],
+)
+def test_partitions_leave_a_failed_gateway_and_return_to_it(fault, kept_s, moved_s, cause):
+    simulation = Simulation()
+    owners = dict(simulation.owners)
+    if fault == "kill":
+        simulation.kill_gateway("gateway-0")
+    elif fault == "no members":
+        simulation.cut_off_ids = {"gateway-0"}
+    else:
+        simulation.heartbeats["gateway-0"] = {"stop": SchedulerState.STOPPING, "no store": SchedulerState.UNREADY}.get(
+            fault
+        )
+    assert simulation.run_for(kept_s).owners == owners
+    assert simulation.run_for(moved_s - kept_s).count_partitions() == [0, 3, 3]
+    assert simulation.states.outage_causes == {"gateway-0": cause}
+    simulation.heartbeats["gateway-0"], simulation.cut_off_ids = SchedulerState.READY, set()
+    assert simulation.run_for(40).owners == owners
+    assert (simulation.move_count, simulation.states.outage_causes) == (4, {})
+
+
+def test_repeated_stalls_of_a_busy_gateway_move_nothing():
+    simulation = Simulation()
+    for _ in range(50):
+        simulation.heartbeats["gateway-0"] = None
+        simulation.run_for(4).heartbeats["gateway-0"] = SchedulerState.READY
+        simulation.run_for(0.25)
+    assert simulation.move_count == 0
+
+
+@pytest.mark.parametrize("state", [None, SchedulerState.UNREADY])
+def test_gateways_that_recover_from_a_store_outage_at_different_times_keep_their_partitions(state):
+    simulation = Simulation()
+    simulation.heartbeats = dict.fromkeys(simulation.heartbeats, state)
+    simulation.run_for(4.5).has_store = False  # The coordinator notices it only then.
+    simulation.run_for(90).has_store = True
+    for gateway_id in simulation.heartbeats:
+        simulation.run_for(1).heartbeats[gateway_id] = SchedulerState.READY
+    assert simulation.run_for(60).move_count == 0
+
+
+def test_gateways_that_all_redial_keep_their_partitions():
+    simulation = Simulation()
+    for gateway_id in simulation.heartbeats:
+        simulation.kill_gateway(gateway_id)
+    for gateway_id in simulation.heartbeats:
+        simulation.run_for(1).heartbeats[gateway_id] = SchedulerState.READY
+    assert simulation.run_for(60).move_count == 0
+
+
+def test_gateway_that_keeps_failing_soon_gets_no_partition():
+    simulation = Simulation()
+    for cycle_index in range(40):
+        simulation.kill_gateway("gateway-0")
+        simulation.run_for(5).heartbeats["gateway-0"] = SchedulerState.READY
+        assert simulation.run_for(10).count_partitions()[0] == 0 or cycle_index < 3
+
+
+def test_gateway_that_no_member_reaches_is_tried_ever_more_rarely():
+    simulation = Simulation()
+    simulation.cut_off_ids = {"gateway-0"}
+    assert simulation.run_for(1800).move_count <= 4 * 7
+
+
+def test_only_gateway_keeps_its_partitions_while_it_is_down():
+    simulation = Simulation(1)
+    simulation.kill_gateway("gateway-0")
+    assert simulation.run_for(60).count_partitions() == [6]
+
+
+def test_new_gateway_gets_its_share():
+    simulation = Simulation(3, (1.0,) * 12)
+    simulation.heartbeats["gateway-3"] = SchedulerState.READY
+    assert (simulation.run_for(10).count_partitions(), simulation.move_count) == ([3] * 4, 3)
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_uneven_loads_are_spread_and_noise_then_moves_little(seed):
+    generator, loads = random.Random(seed), [min(1 / rank, 0.125) for rank in range(1, 65)]
+    generator.shuffle(loads)
+    simulation = Simulation(8, loads).run_for(200)
+    totals = collections.Counter()
+    for key, owner_id in simulation.owners.items():
+        totals[owner_id] += simulation.loads[key]
+    assert max(totals.values()) <= 1.25 * sum(loads) / 8
+    move_count = simulation.move_count
+    for _ in range(60):
+        simulation.loads = {
+            key: load * generator.uniform(0.9, 1.1) for key, load in zip(simulation.loads, loads, strict=True)
+        }
+        simulation.run_for(10)
+    assert simulation.move_count <= move_count + 3
