@@ -1,7 +1,7 @@
 """Detecting dead or paused writers, and taking over their open checks."""
 
 import time
-from collections.abc import Iterable
+from collections.abc import Awaitable, Callable, Iterable
 from typing import NamedTuple
 
 from msgspec.structs import replace
@@ -73,7 +73,7 @@ def limit_checks(checks: Iterable[OpenCheck]) -> list[OpenCheck]:
     return selected_checks
 
 
-async def adopt_writer(store: Store, appender: LogAppender, suspect: Suspect) -> list[OpenCheck]:
+async def adopt_writer(store: Store, appender: LogAppender, suspect: Suspect, prepare_adoption: Callable[[list[OpenCheck]], Awaitable[None]]) -> list[OpenCheck]:
     """Fence `suspect`, return its allowances, and move its oldest open checks to `appender`'s log, atomically.
 
     Return the checks moved: none if the suspect wrote again or another writer adopted it first.
@@ -91,6 +91,7 @@ async def adopt_writer(store: Store, appender: LogAppender, suspect: Suspect) ->
         )
     else:
         head = replace(head, replay_sequence=head.sequence + 1, first_check_id=None, oldest_check_opened_at_s=None)
+    await prepare_adoption(checks)
     batch = Batch(closed_writer_id=suspect.writer_id, carried_checks=checks, fenced_at_s=int(time.time()))
     updates = {layout.HEAD_PREFIX + suspect.writer_id: Update(suspect.head_revision, head)}
     return checks if await appender.append_batch(batch, updates) else []

@@ -6,7 +6,7 @@ import itertools
 import logging
 import math
 import time
-from collections.abc import Callable, Collection
+from collections.abc import Awaitable, Callable, Collection
 from dataclasses import dataclass
 
 from blake3 import blake3
@@ -99,6 +99,8 @@ class LedgerWriter:
         on_fenced: Callable[[], None],
     ) -> None:
         self.writer_id = blake3(gateway_id.encode()).hexdigest(8)
+        # Awaited with the checks that this writer is about to adopt. An UnavailableError postpones the adoption.
+        self.prepare_adoption: Callable[[list[OpenCheck]], Awaitable[None]] = lambda _: asyncio.sleep(0)
         self._store = store
         self._on_adopted = on_adopted
         self._on_fenced = on_fenced
@@ -119,7 +121,12 @@ class LedgerWriter:
         self._check_counts = CheckCounts()
         self._committed_at_s = self._committed_at_unix_s = self._marked_at_s = 0.0
         self._carry_sequence = self._marked_sequence = 0
-        self._is_closed = self._is_fenced = False
+        self._is_closed = self._is_fenced = self._is_adopting = False
+
+    @property
+    def has_stable_checks(self) -> bool:
+        """False while the log may have open checks that `on_adopted` has not received yet."""
+        return not (self._is_fenced or self._is_adopting)
 
     async def start(self) -> None:
         """Take over this gateway's log, waiting for the store if necessary."""
@@ -488,11 +495,14 @@ class LedgerWriter:
         for suspect in suspects:
             entries = self._appender.open_checks.entries
             provisional_ids = {check_id for check_id, (_, check) in entries.items() if check.job.is_running}
+            self._is_adopting = True
             try:
-                checks = await adopt_writer(self._store, self._appender, suspect)
+                checks = await adopt_writer(self._store, self._appender, suspect, self.prepare_adoption)
             except VerificationError as error:  # Otherwise one corrupt log would end every gateway in turn.
                 logger.error("cannot adopt writer_id=%s: %s", suspect.writer_id, error)
                 continue
+            finally:
+                self._is_adopting = False
             for check_id in provisional_ids & {
                 get_job_check_id(each.job) for each in checks if not each.job.is_running
             }:

@@ -1,7 +1,13 @@
-"""The window: the work that a member may do past its oldest unresolved check. journal/audit-window.md derives it."""
+"""The window: the work that a member may do past its oldest unresolved check. journal/audit-window.md derives it.
 
-import bisect
-import collections
+Only a member's scheduler starts its jobs, so one window counts them all. After a change of scheduler, other gateways
+may still have jobs or checks of the member. They announce those as claims, which the new window counts:
+
+- A claim with an open check fills the window, because the member's lag since that check is unknown here.
+- A claim of running jobs counts them. Any of them may end with a draw before its gateway renews the claim, so the
+  window also counts every job that ends here meanwhile.
+"""
+
 import math
 from collections.abc import Hashable
 from typing import NamedTuple
@@ -13,9 +19,11 @@ MIN_WINDOW_JOB_COUNT = 64
 WINDOW_STAKE_SHARE = 1 / 8
 
 
-def compute_lag_share(gateway_count: int) -> int:
-    """Return one gateway's share of the bound. One extra share covers a dead gateway's unadopted checks."""
-    return max(1, MAX_LAG_JOB_COUNT // (gateway_count + 1))
+class Claim(NamedTuple):
+    """What one gateway tells the others about a member."""
+
+    is_exclusive: bool  # It owns the member, or has an open check of it.
+    running_count: int = 0
 
 
 class _CheckOffset(NamedTuple):
@@ -23,11 +31,18 @@ class _CheckOffset(NamedTuple):
     ended_credit: int  # Including the checked job.
 
 
+class _ForeignClaim(NamedTuple):
+    running_count: int
+    received_ended_count: int  # When this renewal arrived.
+    # When the previous renewal arrived, which is about when this one was made. -inf fills the window.
+    covered_ended_count: float
+
+
 class LagWindow:
     """One member's jobs at one gateway.
 
     Ended jobs may reach MIN_WINDOW_JOB_COUNT, or WINDOW_STAKE_SHARE of the stake if that is more. Ended and running
-    jobs together never exceed MAX_LAG_JOB_COUNT. The gateways divide each limit equally.
+    jobs together never exceed MAX_LAG_JOB_COUNT.
     """
 
     def __init__(self) -> None:
@@ -36,37 +51,34 @@ class LagWindow:
         self._ended_count = 0
         self._ended_credit = 0
         self._stake_credit = 0
-        self._gateway_count = 1
         self._open_checks: dict[Hashable, _CheckOffset] = {}  # Oldest first.
-        self._end_times_s: collections.deque[float] = collections.deque(maxlen=MAX_LAG_JOB_COUNT)
-        self._remote_ended_counts: dict[Hashable, int] = {}  # At the end of each job that another gateway checks.
         self._blocking_check_ids: set[Hashable] = set()
+        self._foreign_claims: dict[Hashable, _ForeignClaim] = {}  # By gateway.
 
-    def update_limits(self, gateway_count: int, stake_credit: int, passed_check_count: int) -> None:
-        self._gateway_count = gateway_count
+    def update_limits(self, stake_credit: int, passed_check_count: int) -> None:
         self._stake_credit = stake_credit
         self.passed_check_count = max(self.passed_check_count, passed_check_count)
 
-    def get_lag(self) -> int:
+    def get_lag(self) -> float:
         """Return the number of jobs that are running, or ended no earlier than the oldest unresolved check."""
-        if not self._open_checks:
-            return self.running_count
-        ended_count = next(iter(self._open_checks.values())).ended_count
-        if self._remote_ended_counts:
-            ended_count = min(ended_count, *self._remote_ended_counts.values())
-        return self.running_count + self._ended_count - ended_count
+        running_count = self.running_count
+        offset: float = next(iter(self._open_checks.values())).ended_count if self._open_checks else self._ended_count
+        for claim in self._foreign_claims.values():
+            running_count += claim.running_count
+            offset = min(offset, claim.covered_ended_count)
+        return running_count + self._ended_count - offset
 
     def get_utilization(self) -> float:
-        """Return the used fraction of the window."""
+        """Return the used fraction of the window, at most 1."""
         if self._blocking_check_ids:
             return 1.0
-        lag_fraction = self.get_lag() / compute_lag_share(self._gateway_count)
-        if not self._open_checks:
-            return lag_fraction
-        oldest = next(iter(self._open_checks.values()))
-        job_fraction = (self._ended_count - oldest.ended_count - 1) / MIN_WINDOW_JOB_COUNT
-        credit_fraction = (self._ended_credit - oldest.ended_credit) / (WINDOW_STAKE_SHARE * self._stake_credit or 1)
-        return max(lag_fraction, self._gateway_count * min(job_fraction, credit_fraction))
+        utilization = self.get_lag() / MAX_LAG_JOB_COUNT
+        if self._open_checks:
+            oldest = next(iter(self._open_checks.values()))
+            job_fraction = (self._ended_count - oldest.ended_count - 1) / MIN_WINDOW_JOB_COUNT
+            max_credit = WINDOW_STAKE_SHARE * self._stake_credit or 1
+            utilization = max(utilization, min(job_fraction, (self._ended_credit - oldest.ended_credit) / max_credit))
+        return min(1.0, utilization)
 
     def has_room(self) -> bool:
         return self.get_utilization() < 1
@@ -74,20 +86,13 @@ class LagWindow:
     def start_job(self) -> None:
         self.running_count += 1
 
-    def end_job(self, check_id: Hashable | None, credit: int = 0, now_s: float = 0.0) -> None:
+    def end_job(self, check_id: Hashable | None, credit: int = 0) -> None:
         """End a running job that computed `credit` of work; `check_id` names its check, if it has one."""
         self.running_count -= 1
         self._ended_credit += credit
         if check_id is not None:
             self._open_checks[check_id] = _CheckOffset(self._ended_count, self._ended_credit)
         self._ended_count += 1
-        self._end_times_s.append(now_s)
-
-    def add_remote_check(self, check_id: Hashable, ended_at_s: float = math.inf) -> None:
-        """Count later jobs against another gateway's check; for MAX_LAG_JOB_COUNT, all since its job's `ended_at_s`."""
-        earlier_count = len(self._end_times_s) - bisect.bisect_left(self._end_times_s, ended_at_s)
-        self._remote_ended_counts[check_id] = self._ended_count - earlier_count
-        self._open_checks[check_id] = _CheckOffset(self._ended_count, self._ended_credit)
 
     def block_until_resolved(self, check_id: Hashable) -> None:
         """Keep the window full until `resolve_check(check_id)`."""
@@ -95,5 +100,24 @@ class LagWindow:
 
     def resolve_check(self, check_id: Hashable) -> None:
         self._open_checks.pop(check_id, None)
-        self._remote_ended_counts.pop(check_id, None)
         self._blocking_check_ids.discard(check_id)
+
+    def create_claim(self) -> Claim | None:
+        """Return the claim of a gateway that does not own the member, or None if it has nothing left to count."""
+        has_check = bool(self._open_checks or self._blocking_check_ids)
+        return Claim(has_check, self.running_count) if has_check or self.running_count else None
+
+    def apply_claim(self, gateway_id: Hashable, claim: Claim | None) -> None:
+        """Count another gateway's new or renewed claim; None ends it.
+
+        A new one fills the window until its first renewal, because its age is unknown.
+        """
+        previous = self._foreign_claims.pop(gateway_id, None)
+        received_ended_count = self._ended_count
+        if previous:  # Its jobs that have ended since count against this gateway's checks.
+            self._ended_count += max(0, previous.running_count - (claim.running_count if claim else 0))
+        if claim:
+            covered_ended_count = previous.received_ended_count if previous and not claim.is_exclusive else -math.inf
+            self._foreign_claims[gateway_id] = _ForeignClaim(
+                claim.running_count, received_ended_count, covered_ended_count
+            )

@@ -34,9 +34,19 @@ class ExcuseCause(enum.Enum):
     LIFTED_SUSPENSION = "lifted_suspension"
 
 
+class EdgeState(enum.Enum):
+    LOADED = enum.auto()  # A holder supplied the committed bytes.
+    MISSING = enum.auto()
+    UNREACHABLE = enum.auto()  # A holder is between schedulers, and so could not be asked.
+
+
+class _UnreachableEdgeError(Exception):
+    """Ends a round, from which nothing about the remaining blocks may be concluded."""
+
+
 @dataclasses.dataclass(frozen=True)
 class LoadEdge:
-    """Result: whether any holder supplied the committed bytes. The driver keeps the last two loaded edges.
+    """Result: its EdgeState. The driver keeps the last two loaded edges.
 
     Until `ResolveJob` or `ReleaseWindows`, the gateway gives no job to the ends of an edge that is missing or overdue.
     """
@@ -108,8 +118,8 @@ Action = (
 class RouteStatus(NamedTuple):
     convicted_indices: Set[int]
     suspended_indices: Set[int]  # By this check, including those that the driver has readmitted with a dispute.
-    connected_indices: Set[int]  # To any gateway, and not paused.
-    has_absent_gateway: bool = False
+    connected_indices: Set[int]  # To their schedulers, and not paused.
+    has_absent_gateway: bool = False  # It may have saved an edge.
     inherited_indices: Set[int] = frozenset()  # Blocks whose output begins with rows of a convicted predecessor.
 
     def can_explain(self, block_indices: Collection[int]) -> bool:
@@ -143,16 +153,21 @@ class CheckPolicy:
     def run(self) -> Generator[Action, Any, None]:
         """End once the drawn job is resolved and this check suspends no member. Call it again after `stop_judging`."""
         while self._pending_indices:
-            first_index, self._is_excuse_due = min(self._pending_indices), False
+            first_index, self._is_excuse_due, is_complete = min(self._pending_indices), False, True
             if self._is_revoked:  # A job whose span has failed stays disputed.
                 yield from self._excuse_jobs(self._pending_indices - self._suspended_indices, ExcuseCause.REVOKED_MODEL)
             else:
-                yield from self._judge_pending_blocks()
+                try:
+                    yield from self._judge_pending_blocks()
+                except _UnreachableEdgeError:
+                    is_complete = False
             yield from self._lift_suspensions()
             if self._drawn_index is not None and self._pending_indices <= self._suspended_indices:
                 outcome, self._drawn_index = self._outcomes.get(self._drawn_index, Outcome.SUSPENDED), None
                 yield ResolveJob(outcome, bool(self._pending_indices))
-            if self._pending_indices and min(self._pending_indices) >= first_index:
+            if self._pending_indices and not is_complete:  # No timeout advances.
+                yield WaitForChange(MIN_RETRY_DELAY_S)
+            elif self._pending_indices and min(self._pending_indices) >= first_index:
                 delay_s = min(MAX_RETRY_DELAY_S, self._total_delay_s + MIN_RETRY_DELAY_S)
                 self._total_delay_s += yield WaitForChange(MIN_RETRY_DELAY_S if self._is_excuse_due else delay_s)
 
@@ -257,6 +272,9 @@ class CheckPolicy:
 
 def _load_first_edge(edge_indices: range) -> Generator[Action, Any, int | None]:
     for edge_index in edge_indices:
-        if (yield LoadEdge(edge_index)):
+        state: EdgeState = yield LoadEdge(edge_index)
+        if state is EdgeState.UNREACHABLE:
+            raise _UnreachableEdgeError
+        if state is EdgeState.LOADED:
             return edge_index
     return None

@@ -6,7 +6,7 @@ import dataclasses
 import functools
 import logging
 import math
-from collections.abc import Coroutine, Sequence
+from collections.abc import Coroutine, Iterator, Sequence
 from typing import Any, NamedTuple
 
 from shardex.accounting.writer import LedgerWriter
@@ -24,16 +24,11 @@ from shardex.gateway.scheduler.auditing.checker import Checker
 from shardex.gateway.scheduler.auditing.epochs import Epochs
 from shardex.gateway.scheduler.auditing.evidence import RouteEvidence
 from shardex.gateway.scheduler.auditing.judges import Judges
-from shardex.gateway.scheduler.auditing.overdue_checks import (
-    OVERDUE_CHECK_AGE_S,
-    REPORT_INTERVAL_S,
-    OverdueCheckSharing,
-)
+from shardex.gateway.scheduler.auditing.claims import Claims
 from shardex.gateway.scheduler.auditing.relay import Relay
 from shardex.gateway.scheduler.auditing.releases import Releases
 from shardex.gateway.scheduler.auditing.saved_edges import SavedEdges
-from shardex.gateway.scheduler.auditing.screens import load_screen
-from shardex.gateway.scheduler.auditing.stakes import Stakes
+from shardex.gateway.scheduler.auditing.screens import Screeners, load_screen
 from shardex.gateway.scheduler.committed import CommittedAttempt, ExpectedPayment, Model
 from shardex.gateway.scheduler.routing.directory import Directory
 from shardex.gateway.scheduler.routing.member_state import MemberState
@@ -44,9 +39,6 @@ from shardex.ledger.records import Disposition, JobRecord, Outcome
 from shardex.node.runtime import Node
 from shardex.registry.suspensions import record_witnessed_jobs
 from shardex.tasks import retry_until_available, run_periodically, run_together, start_task
-from shardex.transport.messages import NodeAddress
-from shardex.transport.pool import ConnectionPool
-from shardex.trust.identity import Role
 
 logger = logging.getLogger(__name__)
 
@@ -92,21 +84,20 @@ class Auditor:
         self._node = node
         self._directory = directory
         self._writer = writer
-        self._gateway_count = 1
-        self._gateways = ConnectionPool(node.endpoint, Role.GATEWAY)
         self._saved_edges = SavedEdges(node.data_directory, node.config.max_spool_bytes)
         self._relay = Relay(node.endpoint, node.registry, directory, node.node_id, self._saved_edges.spool)
-        self._sharing = OverdueCheckSharing(node.endpoint, self._relay.pool, directory, node.registry)
-        self._stakes = Stakes(node.endpoint, self._gateways, directory, writer)
-        self._epochs = Epochs(node.registry, directory, node.node_id)
+        self._claims = Claims(node.registry, directory, writer, node.node_id, self._iterate_checked_members)
+        writer.prepare_adoption = self._claims.claim_checks
+        screeners = Screeners(node.registry, directory, node.node_id)
+        self._epochs = Epochs(node.registry, screeners.list_screened_blocks, node.node_id)
         self.judges = Judges(node.endpoint, node.registry, node.trust, node.data_directory)
         self.replica_prober = self.judges.prober
         self._checker = Checker(
-            directory, self._epochs, self.judges, writer, node.identity, self._saved_edges, node.data_directory
+            directory, self._relay, screeners, self._epochs, self.judges, writer, node.identity, self._saved_edges, node.data_directory
         )
         budget_bytes = int(EVIDENCE_SHARE_OF_MEMORY * node.config.get_usable_memory_bytes())
         self._budgets = EvidenceBudgets(max(MIN_EVIDENCE_BUDGET_BYTES, budget_bytes))
-        self._releases = Releases(directory, node.registry, writer, self._saved_edges)
+        self._releases = Releases(directory, self._relay, node.registry, writer, self._saved_edges)
         self._batches = CheckBatches()
         self._attempts: dict[bytes, _OpenAttempt] = {}  # By ticket ID.
         self._checks: dict[CheckId, _Check] = {}
@@ -114,6 +105,8 @@ class Auditor:
         self._adoption_tasks: set[asyncio.Task[None]] = set()  # They wait for a manifest, or check a screen.
         self._release_tasks: set[asyncio.Task[None]] = set()
         self._committing_route_count = 0  # Of those whose release waits only for durable resolutions.
+        self._deferred_members: collections.Counter[MemberState] = collections.Counter()  # Their check lacks its manifest.
+        node.registry.ownership.add_listener(self._handle_move)
 
     @property
     def charges_screens(self) -> bool:
@@ -128,10 +121,9 @@ class Auditor:
             self.replica_prober.run(),
             self.judges.status.run(self._directory),
             self._relay.run(),
+            self._claims.run(),
             run_periodically(self._epochs.update, UPDATE_INTERVAL_S),
-            run_periodically(self._share_overdue_checks, REPORT_INTERVAL_S),
             run_periodically(self._record_witnessed_jobs, UPDATE_INTERVAL_S),
-            run_periodically(self._stakes.send_report, REPORT_INTERVAL_S),
             run_periodically(self._releases.send_due, UPDATE_INTERVAL_S),
             run_periodically(self._releases.send_expiry_when_due, UPDATE_INTERVAL_S),
         )
@@ -148,14 +140,8 @@ class Auditor:
     def close(self) -> None:
         self.drop_checks()
         self.judges.close()
-        self._gateways.close()
-        self._relay.pool.close()
+        self._relay.gateways.close()
         self._saved_edges.spool.close_segment()
-
-    def set_other_gateways(self, addresses: Sequence[NodeAddress]) -> None:
-        """`addresses` are those of this cell, with which each member's window is shared."""
-        self._gateway_count = len(addresses) + 1
-        self._gateways.set_addresses(addresses)
 
     def count_unresolved_checks(self) -> int:
         checks = list(self._checks.values())  # The metrics' thread calls this too.
@@ -179,7 +165,7 @@ class Auditor:
         now_s = get_monotonic_s()
         for member in members:
             passed_check_count = self._writer.get_standing(member.member_id).passed_check_count
-            member.lag.update_limits(self._gateway_count, self._stakes.get_credit(member, now_s), passed_check_count)
+            member.lag.update_limits(self._get_stake_credit(member, now_s), passed_check_count)
         return ticket_id
 
     def draw_jobs(self, attempt: CommittedAttempt, is_running: bool, is_forced: bool = False) -> list[Disposition]:
@@ -193,7 +179,7 @@ class Auditor:
         for index, member in enumerate(state.members):
             draw = compute_draw(state.epoch.seed, draw_id, index, member.member_id)
             rates = state.epoch.get_rates(ticket.manifest_id, index)
-            min_rate = compute_probation_rate(state.computed_credit, self._stakes.get_credit(member, now_s), rates)
+            min_rate = compute_probation_rate(state.computed_credit, self._get_stake_credit(member, now_s), rates)
             if member.is_disputed or member.witnessed_job_count:
                 min_rate = max(min_rate, DISPUTED_MEMBER_RATE)
             disposition = Disposition.ESCALATION if is_forced else select_check(draw, rates, min_rate)
@@ -218,7 +204,7 @@ class Auditor:
         state = self._attempts[ticket_id]
         self._epochs.close_ticket(state.epoch)
         for index, member in enumerate(state.members):
-            member.lag.end_job(state.check_ids.get(index), state.computed_credit, get_monotonic_s())
+            member.lag.end_job(state.check_ids.get(index), state.computed_credit)
 
     def start_checks(
         self, attempt: CommittedAttempt, jobs: list[JobRecord], payment: ExpectedPayment | None = None
@@ -230,7 +216,7 @@ class Auditor:
         state, now_s = self._attempts.pop(attempt.ticket.ticket_id), get_monotonic_s()
         owned_jobs = []
         for member, job in zip(state.members, jobs, strict=True):
-            self._stakes.add_job(member, job.credit, now_s)
+            member.stake.add_job(job.credit, now_s)
             is_owned = job.disposition.opens_check and self._get_unresolved_check(get_job_check_id(job)) is not None
             if is_owned:
                 owned_jobs.append(job)
@@ -288,6 +274,7 @@ class Auditor:
 
     def drop_checks(self) -> None:
         """Forget every check, because this gateway was fenced and they belong to their adopter."""
+        self._claims.handle_fence()
         while self._checks:
             self._checks.popitem()[1].cancel()
         for task in (*self._adoption_tasks, *self._release_tasks):
@@ -306,16 +293,18 @@ class Auditor:
             if (period := rows.get(member_id)) and not self._directory.get_member(member_id).witnessed_job_count:
                 await record_witnessed_jobs(self._node.registry, member_id, period)
 
-    async def _share_overdue_checks(self) -> None:
-        now_s = get_monotonic_s()
-        self._sharing.send_report(
-            [
-                (check_id, now_s - driver.created_at_s)
-                for check_id, (_, driver, _) in self._checks.items()
-                if driver.started_at_s < now_s - OVERDUE_CHECK_AGE_S and driver.is_limiting_windows
-            ]
-        )
-        self._sharing.expire_reports()
+    def _get_stake_credit(self, member: MemberState, now_s: float) -> int:
+        """Return a lower bound. The ledger's standing is seconds old, and the member's newer jobs all ran here."""
+        return max(self._writer.get_standing(member.member_id).stake_credit, member.stake.get_credit(now_s))
+
+    def _iterate_checked_members(self) -> Iterator[MemberState]:
+        yield from self._deferred_members
+        for check in self._checks.values():
+            yield from check.driver.members
+
+    def _handle_move(self, _: str, previous_scheduler_id: str) -> None:
+        if previous_scheduler_id == self._node.node_id:  # The member's next scheduler waits for its checks.
+            self._batches.start_all()
 
     async def _judge_rejected_job(self, block_index: int, attempt: CommittedAttempt) -> None:
         try:
@@ -338,7 +327,16 @@ class Auditor:
         task.add_done_callback(self._adoption_tasks.discard)
 
     async def _adopt_after_refresh(self, checks: list[OpenCheck]) -> None:
-        await retry_until_available(self._node.registry.manifests.refresh)
+        members = [self._directory.get_member(check.job.signed_receipt.receipt.member_id) for check in checks]
+        self._deferred_members.update(members)
+        for member in members:
+            member.lag.block_until_resolved(id(checks))
+        try:
+            await retry_until_available(self._node.registry.manifests.refresh)
+        finally:
+            self._deferred_members -= collections.Counter(members)
+            for member in members:
+                member.lag.resolve_check(id(checks))
         if self._node.registry.get_manifest(checks[0].job.signed_receipt.receipt.manifest_id):
             self.adopt_checks(checks)
         else:
@@ -391,9 +389,11 @@ class Auditor:
 
     async def _run_check(self, driver: CheckDriver, job: JobRecord, is_adopted: bool) -> None:
         receipt = job.signed_receipt.receipt
-        window = self._directory.get_member(receipt.member_id).lag
-        # An adopted check blocks its member, and a new member may be corrupting every request.
-        is_urgent = is_adopted or window.passed_check_count < MIN_PASSED_CHECK_COUNT_FOR_BATCHING
+        member = self._directory.get_member(receipt.member_id)
+        window = member.lag
+        # An adopted or a moved member's check blocks it, and a new member may be corrupting every request.
+        is_blocking = is_adopted or not self._claims.is_owned(member)
+        is_urgent = is_blocking or window.passed_check_count < MIN_PASSED_CHECK_COUNT_FOR_BATCHING
         if receipt.token_count >= MIN_LONG_CHECK_TOKEN_COUNT:
             # Its replay needs the member's whole window, and would delay the checks that wait for their batch.
             self._batches.start_now(receipt.manifest_id)

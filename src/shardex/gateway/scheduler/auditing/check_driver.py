@@ -4,17 +4,16 @@ import asyncio
 import contextlib
 import functools
 import logging
-import math
 from collections.abc import Iterable, Set
 
 from msgspec.structs import replace
 
 from shardex.audit import policy
-from shardex.clock import get_monotonic_s
 from shardex.errors import RevokedError
 from shardex.gateway.scheduler.auditing.byte_budget import EvidenceBudgets
 from shardex.gateway.scheduler.auditing.checker import Checker
 from shardex.gateway.scheduler.auditing.evidence import RouteEvidence, compute_overdue_delay_s
+from shardex.gateway.scheduler.auditing.relay import BetweenSchedulersError
 from shardex.gateway.scheduler.edges import Edge
 from shardex.gateway.scheduler.running.pricing import compute_screen_credit
 from shardex.ledger.batch import get_check_id
@@ -47,9 +46,8 @@ class CheckDriver:
         self, node: Node, checker: Checker, budgets: EvidenceBudgets, route: RouteEvidence, job: JobRecord
     ) -> None:
         self.is_resolved = not job.disposition.opens_check  # Then only suspensions remain.
-        self.is_limiting_windows = not self.is_resolved
-        self.created_at_s = get_monotonic_s()
-        self.started_at_s = math.inf
+        self.members = route.members.values()
+        self._is_limiting_windows = not self.is_resolved
         self._registry = node.registry
         self._trust = node.trust
         self._data_directory = node.data_directory
@@ -71,7 +69,6 @@ class CheckDriver:
 
     async def run_check(self, is_adopted: bool) -> None:
         """Raise CancelledError if this gateway is revoked, so that the check stays open for its adopter."""
-        self.started_at_s = get_monotonic_s()
         await self._judge_route(is_adopted or self._has_unread_suspensions)
         while self._has_unread_suspensions:
             await self._judge_route(is_adopted=True)
@@ -110,11 +107,11 @@ class CheckDriver:
     def block_window(self) -> None:
         """Give the member no job until the verdict, because its lag since the checked job is unknown."""
         if not self.is_resolved:
-            self.is_limiting_windows = True
+            self._is_limiting_windows = True
             self._route.members[self._receipt.block_index].lag.block_until_resolved(get_check_id(self._receipt))
 
     def release_windows(self) -> None:
-        self.is_limiting_windows = False
+        self._is_limiting_windows = False
         self._route.members[self._receipt.block_index].lag.resolve_check(get_check_id(self._receipt))
         for edge_index in range(len(self._route.members) + 1):
             self._set_pause(edge_index, False)
@@ -145,7 +142,7 @@ class CheckDriver:
             case policy.LoadEdge(edge_index):
                 return await self._load_edge(edge_index)
             case policy.JudgeBlocks(span):
-                if not self.is_limiting_windows:
+                if not self._is_limiting_windows:
                     self.block_window()
                 disposition = self._disposition if checked_index in span else Disposition.ESCALATION
                 return await self._checker.judge_blocks(self._route, span, self._edges, disposition)
@@ -171,7 +168,7 @@ class CheckDriver:
                 return await self._wait_for_change(timeout_s)
         return None
 
-    async def _load_edge(self, edge_index: int) -> bool:
+    async def _load_edge(self, edge_index: int) -> policy.EdgeState:
         if self._reservation is None:
             self._round_snapshot = self._get_snapshot()
             self._reservation = contextlib.AsyncExitStack()
@@ -183,17 +180,21 @@ class CheckDriver:
         timer = asyncio.get_running_loop().call_later(delay_s, self._set_pause, edge_index, True)
         try:
             edge = await self._route.load_edge(edge_index, self._receipt.block_index, self._data_directory)
+        except BetweenSchedulersError:
+            self._set_pause(edge_index, True)
+            return policy.EdgeState.UNREACHABLE
         finally:
             timer.cancel()
         self._set_pause(edge_index, edge is None)
-        if edge is not None:
-            self._edges[edge_index] = edge
-        return edge is not None
+        if edge is None:
+            return policy.EdgeState.MISSING
+        self._edges[edge_index] = edge
+        return policy.EdgeState.LOADED
 
     def _set_pause(self, edge_index: int, is_paused: bool) -> None:
         for index in self._route.list_holder_indices(edge_index):
             window = self._route.members[index].lag
-            if is_paused and self.is_limiting_windows:
+            if is_paused and self._is_limiting_windows:
                 window.block_until_resolved((self, edge_index))
             else:
                 window.resolve_check((self, edge_index))

@@ -17,8 +17,9 @@ from shardex.errors import RevokedError, ShardexError
 from shardex.gateway.scheduler.auditing.epochs import Epochs
 from shardex.gateway.scheduler.auditing.evidence import RouteEvidence, request_signature
 from shardex.gateway.scheduler.auditing.judges import Judges
+from shardex.gateway.scheduler.auditing.relay import Relay
 from shardex.gateway.scheduler.auditing.saved_edges import SavedEdges
-from shardex.gateway.scheduler.auditing.screens import Screen, run_screen
+from shardex.gateway.scheduler.auditing.screens import Screen, Screeners, run_screen
 from shardex.gateway.scheduler.committed import CommittedAttempt, ExpectedPayment, Model
 from shardex.gateway.scheduler.edges import Edge, compute_edge_digest
 from shardex.gateway.scheduler.routing.directory import Directory
@@ -43,6 +44,8 @@ class Checker:
     def __init__(
         self,
         directory: Directory,
+        relay: Relay,
+        screeners: Screeners,
         epochs: Epochs,
         judges: Judges,
         writer: LedgerWriter,
@@ -57,6 +60,8 @@ class Checker:
         self._saved_edges = saved_edges
         self._temporary_directory = temporary_directory
         self._directory = directory
+        self._relay = relay
+        self._screeners = screeners
         self._epochs = epochs
         self._judges = judges
         self._writer = writer
@@ -75,12 +80,12 @@ class Checker:
             return verdict
         signed = SignedReceipt(route.receipts[index], b"")
         if len(input_edge) + len(output_edge) > _MAX_UNSIGNED_SIZE_BYTES:
-            signed = await request_signature(route.members[index], route.receipts[index], self._identity)
+            signed = await request_signature(self._relay, route.members[index], route.receipts[index], self._identity)
         evidence = Evidence(signed, input_edge, output_edge)
         if disposition == Disposition.SCREEN and is_admissible(model.manifest.content, index, input_edge):
             route_ids = {member.member_id for member in route.members.values()}
             screen = await run_screen(
-                self._directory, self._epochs, model, evidence, route_ids, self._temporary_directory
+                self._relay, self._screeners, self._epochs, model, evidence, route_ids, self._temporary_directory
             )
             if screen and await self._is_confirmed(model, evidence, screen, route.payment):
                 return _CONFIRMED_BY_SCREEN
@@ -197,7 +202,7 @@ class Checker:
             self._directory.mark_convicted(member_id)
         elif verdict.score > model.manifest.content.contract.tolerance_floor / 2:
             # Drift of this size makes screens disagree and the judge slow. Causing it must cost work, not credit.
-            self._directory.get_member(member_id).back_off()
+            self._relay.back_off(self._directory.get_member(member_id))
         return verdict
 
     async def _judge_signed_job(self, model: Model, evidence: Evidence, has_reused_prefix: bool) -> Verdict:
@@ -206,7 +211,8 @@ class Checker:
         member, pause_id = self._directory.get_member(receipt.member_id), object()
         member.lag.block_until_resolved(pause_id)
         try:
-            signed = Evidence(await request_signature(member, receipt, self._identity), evidence.input, evidence.output)
+            signed_receipt = await request_signature(self._relay, member, receipt, self._identity)
+            signed = Evidence(signed_receipt, evidence.input, evidence.output)
             return await self._judges.judge_job(model, signed, has_reused_prefix)
         finally:
             member.lag.resolve_check(pause_id)

@@ -3,14 +3,14 @@
 import collections
 import os
 import time
+from collections.abc import Callable
 
 from msgspec.structs import replace
 
 from shardex.audit.draw import SEED_SIZE_BYTES, AuditEpoch
-from shardex.audit.rates import MIN_SCREENER_COUNT, derive_rates
+from shardex.audit.rates import derive_rates
 from shardex.clock import get_monotonic_s
 from shardex.errors import UnavailableError
-from shardex.gateway.scheduler.routing.directory import Directory
 from shardex.registry.registry import Registry
 from shardex.store.interface import Selector, Store
 from shardex.store.revision_clock import RevisionClock
@@ -69,9 +69,9 @@ async def _list_keys(table: Table[AuditEpoch], gateway_id: str) -> list[str]:
 class Epochs:
     current: AuditEpoch
 
-    def __init__(self, registry: Registry, directory: Directory, gateway_id: str) -> None:
+    def __init__(self, registry: Registry, list_screened_blocks: Callable[[], dict[str, tuple[int, ...]]], gateway_id: str) -> None:
         self._registry = registry
-        self._directory = directory
+        self._list_screened_blocks = list_screened_blocks
         self._gateway_id = gateway_id
         self._table = _open_table(registry.store)
         self._open_epochs: list[AuditEpoch] = []  # The current one is last.
@@ -118,10 +118,3 @@ class Epochs:
         keys = await _list_keys(self._table, self._gateway_id)
         await self._table.write({}, [key for key in keys if key < oldest_key])
         self._pruning_due_s = get_monotonic_s() + EPOCH_DURATION_S
-
-    def _list_screened_blocks(self) -> dict[str, tuple[int, ...]]:
-        screened_blocks: dict[str, tuple[int, ...]] = {}
-        for (manifest_id, block_index), members in sorted(self._directory.loaders.items()):
-            if len(members) > MIN_SCREENER_COUNT:  # One of them is the job's own member.
-                screened_blocks[manifest_id] = (*screened_blocks.get(manifest_id, ()), block_index)
-        return screened_blocks

@@ -7,7 +7,7 @@ from pathlib import Path
 
 from shardex.chain.checks import FetchEdge, SignReceipt
 from shardex.errors import ShardexError, UnavailableError
-from shardex.gateway.scheduler.auditing.relay import FETCH_TIMEOUT_S, HEDGE_BYTES_PER_S, Relay
+from shardex.gateway.scheduler.auditing.relay import FETCH_TIMEOUT_S, HEDGE_BYTES_PER_S, BetweenSchedulersError, Relay, compute_fetch_timeout_s
 from shardex.gateway.scheduler.committed import EdgeReader, ExpectedPayment, Model
 from shardex.gateway.scheduler.edges import Edge, collect_edge, compute_edge_digest
 from shardex.gateway.scheduler.routing.directory import Directory
@@ -63,15 +63,26 @@ class RouteEvidence:
         return [index for index in (edge_index - 1, edge_index) if index in self.receipts]
 
     async def load_edge(self, edge_index: int, checked_index: int, temporary_directory: Path) -> Edge | None:
-        """Return the gateway's copy or either end's. The end nearer to block `checked_index` is asked first."""
-        indices = self.list_holder_indices(edge_index)
+        """Return the gateway's copy or either end's. The end nearer to block `checked_index` is asked first.
+
+        Raise BetweenSchedulersError if neither supplies it, and one of them could not be asked.
+        """
+        indices, errors = self.list_holder_indices(edge_index), list[BetweenSchedulersError]()
+
+        async def fetch_copy(block_index: int) -> Edge | None:
+            try:
+                return await self._fetch_edge(block_index, edge_index, temporary_directory)
+            except BetweenSchedulersError as error:
+                errors.append(error)
+                return None
+
         if self._read_edge and (edge := await self._verify_edge(edge_index, await self._read_edge(edge_index))):
             return edge
         hedge_delay_s = compute_hedge_delay_s(self.get_edge_size_bytes(edge_index))
         fetches = []
         try:
             for index in sorted(indices, key=lambda index: abs(index - checked_index)):
-                fetches.append(start_task(self._fetch_edge(index, edge_index, temporary_directory)))
+                fetches.append(start_task(fetch_copy(index)))
                 finished, _ = await asyncio.wait(fetches, timeout=hedge_delay_s, return_when=asyncio.FIRST_COMPLETED)
                 if any(fetch.result() for fetch in finished):
                     break
@@ -81,6 +92,8 @@ class RouteEvidence:
         finally:
             for task in fetches:  # The slower copy must not outlive the check's memory reservation.
                 task.cancel()
+        if errors:
+            raise errors[0]
         if self._read_edge:
             return None
         ticket_id, size_bytes = self.receipts[checked_index].ticket_id, self.get_edge_size_bytes(edge_index)
@@ -89,11 +102,14 @@ class RouteEvidence:
     async def _fetch_edge(self, block_index: int, edge_index: int, temporary_directory: Path) -> Edge | None:
         async def fetch_part(size_bytes: int, offset_bytes: int) -> bytes:
             request = FetchEdge(self.receipts[block_index].ticket_id, edge_index, size_bytes, offset_bytes)
-            return await self.relay.fetch_from_member(self.members[block_index], request)
+            timeout_s = compute_fetch_timeout_s(size_bytes)
+            return await self.relay.call_member(self.members[block_index], request, timeout_s, size_bytes)
 
         edge = None
         try:
             edge = await collect_edge(fetch_part, self.get_edge_size_bytes(edge_index), temporary_directory)
+        except BetweenSchedulersError:
+            raise
         except UnavailableError:
             self.unresponsive_indices.add(block_index)
             return None
@@ -110,10 +126,10 @@ class RouteEvidence:
         return edge if await compute_edge_digest(edge, receipt.salt) == expected_digest else None
 
 
-async def request_signature(member: MemberState, receipt: Receipt, witness: Identity) -> SignedReceipt:
+async def request_signature(relay: Relay, member: MemberState, receipt: Receipt, witness: Identity) -> SignedReceipt:
     """Return `receipt` signed by `member`, or else by `witness`, which attests to the member's verified tag."""
     with contextlib.suppress(ShardexError):
-        signed = SignedReceipt(receipt, await member.call(SignReceipt(receipt), SIGNATURE_TIMEOUT_S))
+        signed = SignedReceipt(receipt, await relay.call_member(member, SignReceipt(receipt), SIGNATURE_TIMEOUT_S))
         verify_receipt(signed)
         return signed
     return sign_receipt(receipt, witness)

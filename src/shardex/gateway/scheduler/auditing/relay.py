@@ -1,4 +1,10 @@
-"""Reaches, through the other gateways, the members and the saved edges that a check's owner does not have."""
+"""Reaches any member through its scheduler, and the edges that any gateway has saved.
+
+A check may belong to any gateway, and a screener to any partition, so epochs fence none of these calls. What matters
+is whose fault a failure is. It is the member's only if its scheduler says so, and has had time to connect it.
+Otherwise the member is between schedulers, and its check must wait. A member can gain nothing by staying there,
+because the ends of a missing edge get no jobs.
+"""
 
 import asyncio
 import collections
@@ -10,10 +16,12 @@ from typing import NoReturn
 
 from blake3 import blake3
 
-from shardex.chain.checks import FetchEdge
+from shardex.chain.checks import FetchEdge, RunScreen, SignReceipt
+from shardex.chain.messages import ReleaseJobs
 from shardex.chain.spool import Spool
 from shardex.clock import get_monotonic_s
-from shardex.errors import ShardexError, UnavailableError
+from shardex.errors import NoRouteError, ShardexError, UnavailableError
+from shardex.gateway.scheduler.auditing.gateway_connections import GatewayConnections
 from shardex.gateway.scheduler.edges import Edge, collect_edge
 from shardex.gateway.scheduler.routing.directory import Directory
 from shardex.gateway.scheduler.routing.member_state import MemberState
@@ -22,29 +30,50 @@ from shardex.tasks import run_periodically
 from shardex.transport.connection import Connection
 from shardex.transport.endpoint import Endpoint
 from shardex.transport.flow_control import MIN_PROGRESS_BYTES_PER_S
-from shardex.transport.messages import Request
-from shardex.transport.pool import ConnectionPool
+from shardex.transport.messages import Message, Request
 from shardex.trust.identity import Role
 
 FETCH_TIMEOUT_S = 2.0
 HEDGE_BYTES_PER_S = 2e6  # Below a home uplink.
 POLL_INTERVAL_S = 0.5
 POLL_TIMEOUT_S = 2.0
-# A started gateway counts as absent while its members redial. Its outer edges alone would cause a span check.
+# The time that a member has to connect, from the start of its scheduler or from its assignment.
 MEMBER_REDIAL_TIMEOUT_S = 6.0
+ONLINE_MEMBER_ARRIVAL_TIMEOUT_S = 30.0  # It learns of an assignment with its next trust lease, which lasts 20 s.
+
+MemberRequest = FetchEdge | SignReceipt | RunScreen
+
+
+class BetweenSchedulersError(UnavailableError):
+    """A member has no scheduler that can say whether it is present. No peer can send this type."""
 
 
 class ListSessions(Request[dict[str, bytes]]):
-    """Gateway to gateway: the session ID of each of `member_ids` that is connected to the receiver."""
+    """Gateway to scheduler: the session ID of each of `member_ids` that is connected to it."""
 
     member_ids: list[str]
 
 
-class RelayFetch(Request[bytes]):
-    """Gateway to gateway: a member's response to `request`. A plain FetchEdge asks for the gateway's saved edge."""
+class RelayCall(Request[bytes]):
+    """Gateway to scheduler: a member's response to `request`. NoRouteError if the member is absent or silent."""
 
     member_id: str
-    request: FetchEdge
+    request: MemberRequest
+    timeout_s: float
+    response_size_bytes: int
+
+
+class RelayRelease(Message):
+    """Gateway to scheduler, for its member."""
+
+    member_id: str
+    message: ReleaseJobs
+
+
+class BackOffMember(Message):
+    """Gateway to scheduler: prefer other members for a while."""
+
+    member_id: str
 
 
 def compute_fetch_timeout_s(size_bytes: int) -> float:
@@ -56,25 +85,31 @@ class Relay:
     def __init__(
         self, endpoint: Endpoint, registry: Registry, directory: Directory, gateway_id: str, spool: Spool
     ) -> None:
-        self.pool = ConnectionPool(endpoint, Role.GATEWAY)  # To the gateways of every cell.
+        self.gateways = GatewayConnections(endpoint, registry)
         self._registry = registry
+        self._ownership = registry.ownership
         self._directory = directory
         self._gateway_id = gateway_id
         self._spool = spool
-        self._ready_at_s = math.inf
+        self._started_at_s = math.inf
+        self._acquired_at_s: dict[str, float] = {}  # By member ID, since the start.
         self._watch_counts: collections.Counter[str] = collections.Counter()  # By member ID; never zero.
-        self._sessions: dict[str, dict[str, bytes]] = {}  # The responses to the latest poll, by gateway ID.
+        self._session_ids: dict[str, bytes] = {}  # By member ID, from the latest poll.
+        self._absent_ids: set[str] = set()  # The gateways that have not answered since a request for a saved edge.
+        self._ownership.add_listener(self._record_acquisition)
         endpoint.on_request(ListSessions, self._list_sessions, Role.GATEWAY)
-        endpoint.on_request(RelayFetch, self._relay_fetch, Role.GATEWAY)
+        endpoint.on_request(RelayCall, self._relay_call, Role.GATEWAY)
         endpoint.on_request(FetchEdge, self._read_saved_edge, Role.GATEWAY)
+        endpoint.on_message(RelayRelease, self._relay_release, Role.GATEWAY)
+        endpoint.on_message(BackOffMember, self._apply_backoff, Role.GATEWAY)
 
     async def run(self) -> NoReturn:
-        self._ready_at_s = get_monotonic_s() + MEMBER_REDIAL_TIMEOUT_S
+        self._started_at_s = get_monotonic_s()
         await run_periodically(self._poll_gateways, POLL_INTERVAL_S)
 
     @contextlib.contextmanager
     def watch_members(self, member_ids: Collection[str]) -> Iterator[None]:
-        """Poll the gateways meanwhile. Without that, every other gateway and its members count as absent."""
+        """Poll their schedulers meanwhile. Without that, the members of other schedulers count as absent."""
         self._watch_counts.update(member_ids)
         try:
             yield
@@ -82,24 +117,42 @@ class Relay:
             self._watch_counts -= collections.Counter(member_ids)
 
     def has_absent_gateway(self) -> bool:
-        """Return whether a registered gateway, which may hold a saved edge, does not answer."""
-        return not self._is_ready() or any(each not in self._sessions for each in self._list_other_ids())
+        """Return whether a registered gateway did not answer `fetch_saved_edge`, and has not returned."""
+        return not self._absent_ids.isdisjoint(self._registry.services.rows)
 
     def get_session_id(self, member: MemberState) -> bytes | None:
-        """Return a value that changes when `member` reconnects, or None if it is connected to no gateway."""
-        if member.connection:
-            return member.session_key
-        return next((each[member.member_id] for each in self._sessions.values() if member.member_id in each), None)
+        """Return a value that changes when `member` reconnects, or None if it is not connected to its scheduler."""
+        return member.session_key if member.connection else self._session_ids.get(member.member_id)
 
-    async def fetch_from_member(self, member: MemberState, request: FetchEdge) -> bytes:
-        timeout_s = compute_fetch_timeout_s(request.size_bytes)
-        if not member.connection:
-            for gateway_id, sessions in self._sessions.items():
-                if member.member_id in sessions and (connection := self.pool.connections.get(gateway_id)):
-                    # This connection shows no progress while the member uploads.
-                    timeout_s += FETCH_TIMEOUT_S + request.size_bytes / MIN_PROGRESS_BYTES_PER_S
-                    return await connection.call(RelayFetch(member.member_id, request), timeout_s, request.size_bytes)
-        return await member.call(request, timeout_s, request.size_bytes)
+    async def call_member(
+        self, member: MemberState, request: MemberRequest, timeout_s: float, response_size_bytes: int = 0
+    ) -> bytes:
+        """Raise BetweenSchedulersError if no scheduler can ask `member`. Any other error is the member's fault."""
+        if member.connection:  # One that has moved keeps its old session for a while.
+            try:
+                return await member.call(request, timeout_s, response_size_bytes)
+            except UnavailableError:
+                if self._is_owned(member) or member.connection:
+                    raise
+        scheduler_id = self._ownership.get_scheduler_id(member.member_id)
+        if scheduler_id not in ("", self._gateway_id):
+            return await self._call_scheduler(
+                scheduler_id, RelayCall(member.member_id, request, timeout_s, response_size_bytes)
+            )
+        if self._is_arriving(member) if scheduler_id else self._is_online(member):
+            raise BetweenSchedulersError(f"member_id={member.member_id} has not connected to a scheduler yet")
+        raise NoRouteError(f"member_id={member.member_id} is not connected")
+
+    def release_jobs(self, member: MemberState, message: ReleaseJobs) -> bool:
+        """Return False if `member` cannot be reached now."""
+        if member.connection:
+            member.send(message)
+            return True
+        return self._send_to_scheduler(member, RelayRelease(member.member_id, message))
+
+    def back_off(self, member: MemberState) -> None:
+        if not self._send_to_scheduler(member, BackOffMember(member.member_id)):
+            member.back_off()
 
     async def fetch_saved_edge(self, ticket_id: bytes, edge_index: int, size_bytes: int) -> Edge | None:
         """Return the copy of the ticket's gateway, not yet verified. A check does not name it, so all are asked."""
@@ -112,54 +165,105 @@ class Relay:
             except ShardexError:
                 return None
 
-        connections = [self.pool.connections[each] for each in self._sessions if each in self.pool.connections]
-        edges = await asyncio.gather(
-            fetch_copy(functools.partial(self._read_saved_edge, None)),
-            *(fetch_copy(functools.partial(_fetch_from_gateway, connection)) for connection in connections),
-        )
+        if edge := await fetch_copy(functools.partial(self._read_saved_edge, None)):
+            return edge
+        gateway_ids = {service.address.node_id for service in self._registry.list_services(Role.GATEWAY)}
+        other_ids = gateway_ids - self._absent_ids - {self._gateway_id}
+        edges = await asyncio.gather(*(fetch_copy(functools.partial(self._fetch_copy, each)) for each in other_ids))
         return next(filter(None, edges), None)
 
-    def _is_ready(self) -> bool:
-        return get_monotonic_s() >= self._ready_at_s
+    async def _fetch_copy(self, gateway_id: str, request: FetchEdge) -> bytes:
+        size_bytes = request.size_bytes
+        try:
+            return await self.gateways.call(gateway_id, request, compute_fetch_timeout_s(size_bytes), size_bytes)
+        except UnavailableError:
+            self._absent_ids.add(gateway_id)
+            raise
 
-    def _require_ready(self) -> None:
-        if not self._is_ready():
-            raise UnavailableError(f"gateway_id={self._gateway_id} is starting")
+    async def _call_scheduler(self, scheduler_id: str, call: RelayCall) -> bytes:
+        """This connection shows no progress while the member transfers, and a paused scheduler may be replaced."""
+        request_size_bytes = len(call.request.job.payload) if isinstance(call.request, RunScreen) else 0
+        transfer_s = (request_size_bytes + call.response_size_bytes) / MIN_PROGRESS_BYTES_PER_S
+        timeout_s = call.timeout_s + FETCH_TIMEOUT_S + transfer_s
+        task = asyncio.create_task(self.gateways.call(scheduler_id, call, timeout_s, call.response_size_bytes))
+        try:
+            while not (await asyncio.wait([task], timeout=POLL_INTERVAL_S))[0]:
+                if self._ownership.get_scheduler_id(call.member_id) != scheduler_id:
+                    raise UnavailableError("the member has moved")
+            return task.result()
+        except NoRouteError:
+            raise
+        except UnavailableError as error:
+            raise BetweenSchedulersError(f"scheduler_id={scheduler_id} of member_id={call.member_id}: {error}") from None
+        finally:
+            if not task.cancel() and not task.cancelled():
+                task.exception()  # Otherwise it is logged if this task was cancelled meanwhile.
 
-    def _list_other_ids(self) -> list[str]:
-        node_ids = (service.address.node_id for service in self._registry.list_services(Role.GATEWAY))
-        return [node_id for node_id in node_ids if node_id != self._gateway_id]
+    def _send_to_scheduler(self, member: MemberState, message: Message) -> bool:
+        scheduler_id = self._ownership.get_scheduler_id(member.member_id)
+        return scheduler_id not in ("", self._gateway_id) and self.gateways.send(scheduler_id, message)
+
+    def _record_acquisition(self, member_id: str, _: str) -> None:
+        if self._ownership.get_scheduler_id(member_id) == self._gateway_id:
+            self._acquired_at_s[member_id] = get_monotonic_s()
+        else:
+            self._acquired_at_s.pop(member_id, None)
+
+    def _is_owned(self, member: MemberState) -> bool:
+        return self._ownership.get_scheduler_id(member.member_id) == self._gateway_id
+
+    def _is_online(self, member: MemberState) -> bool:
+        record = self._registry.members.rows.get(member.member_id)
+        return record is not None and record.is_online and not member.is_convicted
+
+    def _is_arriving(self, member: MemberState) -> bool:
+        """Return whether an owned member may still be on its way to this gateway."""
+        timeout_s = ONLINE_MEMBER_ARRIVAL_TIMEOUT_S if self._is_online(member) else MEMBER_REDIAL_TIMEOUT_S
+        return get_monotonic_s() < max(self._started_at_s, self._acquired_at_s.get(member.member_id, 0.0)) + timeout_s
 
     async def _poll_gateways(self) -> None:
-        gateway_ids = self._list_other_ids()
-        self.pool.set_addresses(self._registry.services.rows[each].address for each in gateway_ids)
-        request = ListSessions([each for each in self._watch_counts if not self._directory.get_member(each).connection])
-        sessions = {}
+        self.gateways.close_idle()
+        self._absent_ids.intersection_update(self._registry.services.rows)
+        member_ids: dict[str, list[str]] = {each: [] for each in self._absent_ids if self._watch_counts}
+        for member_id in self._watch_counts:
+            scheduler_id = self._ownership.get_scheduler_id(member_id)
+            if scheduler_id not in ("", self._gateway_id) and not self._directory.get_member(member_id).connection:
+                member_ids.setdefault(scheduler_id, []).append(member_id)
+        session_ids = {}
 
         async def poll_gateway(gateway_id: str) -> None:
-            if connection := self.pool.connections.get(gateway_id):
-                with contextlib.suppress(ShardexError):
-                    sessions[gateway_id] = await connection.call(request, POLL_TIMEOUT_S)
+            with contextlib.suppress(ShardexError):
+                request = ListSessions(member_ids[gateway_id])
+                session_ids.update(await self.gateways.call(gateway_id, request, POLL_TIMEOUT_S))
+                self._absent_ids.discard(gateway_id)
 
-        if self._watch_counts:
-            await asyncio.gather(*map(poll_gateway, gateway_ids))
-        self._sessions = dict(sorted(sessions.items()))
+        await asyncio.gather(*map(poll_gateway, member_ids))
+        self._session_ids = session_ids
 
     async def _list_sessions(self, _: Connection, request: ListSessions) -> dict[str, bytes]:
-        self._require_ready()
         members = filter(None, map(self._directory.members.get, request.member_ids))
         return {member.member_id: blake3(member.session_key).digest(8) for member in members if member.connection}
 
-    async def _relay_fetch(self, _: Connection, message: RelayFetch) -> bytes:
-        member, size_bytes = self._directory.get_member(message.member_id), message.request.size_bytes
-        return await member.call(message.request, compute_fetch_timeout_s(size_bytes), size_bytes)
+    async def _relay_call(self, _: Connection, call: RelayCall) -> bytes:
+        member = self._directory.get_member(call.member_id)
+        if not member.connection and (not self._is_owned(member) or self._is_arriving(member)):
+            raise UnavailableError(f"member_id={call.member_id} is moving to or from gateway_id={self._gateway_id}")
+        if member.is_unresponsive and isinstance(call.request, RunScreen):
+            raise NoRouteError(f"member_id={call.member_id} is unresponsive")
+        try:
+            return await member.call(call.request, call.timeout_s, call.response_size_bytes)
+        except UnavailableError as error:
+            if member.connection or self._is_owned(member):
+                raise NoRouteError(str(error)) from None
+            raise UnavailableError(f"member_id={call.member_id} has left gateway_id={self._gateway_id}") from None
+
+    def _relay_release(self, _: Connection, release: RelayRelease) -> None:
+        self._directory.get_member(release.member_id).send(release.message)
+
+    def _apply_backoff(self, _: Connection, message: BackOffMember) -> None:
+        self._directory.get_member(message.member_id).back_off()
 
     async def _read_saved_edge(self, _: Connection | None, request: FetchEdge) -> bytes:
-        self._require_ready()
         return await self._spool.read_edge(
             request.ticket_id, request.edge_index, request.size_bytes, request.offset_bytes
         )
-
-
-async def _fetch_from_gateway(connection: Connection, request: FetchEdge) -> bytes:
-    return await connection.call(request, compute_fetch_timeout_s(request.size_bytes), request.size_bytes)

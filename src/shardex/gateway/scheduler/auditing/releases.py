@@ -8,6 +8,7 @@ from shardex.accounting.writer import LedgerWriter
 from shardex.chain.messages import ExpireJobs, ReleaseJobs
 from shardex.clock import get_monotonic_s
 from shardex.gateway.scheduler.auditing.evidence import RouteEvidence
+from shardex.gateway.scheduler.auditing.relay import Relay
 from shardex.gateway.scheduler.auditing.saved_edges import SavedEdges
 from shardex.gateway.scheduler.routing.directory import Directory
 from shardex.gateway.scheduler.routing.member_state import MemberState
@@ -28,7 +29,8 @@ class _Batch:
 
 
 class Releases:
-    def __init__(self, directory: Directory, registry: Registry, writer: LedgerWriter, saved_edges: SavedEdges) -> None:
+    def __init__(self, directory: Directory, relay: Relay, registry: Registry, writer: LedgerWriter, saved_edges: SavedEdges) -> None:
+        self._relay = relay
         self._saved_edges = saved_edges
         self._directory = directory
         self._registry = registry
@@ -53,14 +55,17 @@ class Releases:
             self._send_batch(member)
 
     async def send_due(self) -> None:
-        """Send the batches that are old, and those of members that report no block because they are draining."""
+        """Send the batches that are old, and those of members that report no block because they are leaving."""
         now_s = get_monotonic_s()
         for member, batch in list(self._batches.items()):
             if now_s >= batch.due_at_s or not member.loaded_blocks:
                 self._send_batch(member)
 
     async def send_expiry_when_due(self) -> None:
-        """Release the tickets that were adopted, or whose ReleaseJobs was lost: no check is as old as they."""
+        """Release the tickets that were adopted, or whose ReleaseJobs was lost.
+
+        A member's spool also serves the checks of its earlier schedulers, so the age is that of the co-op's oldest one.
+        """
         if get_monotonic_s() < self._expiry_due_s and self._retained_ids == list_suspending_ticket_ids(self._registry):
             return
         oldest_check_time_s = await self._writer.read_oldest_check_time_s()
@@ -77,5 +82,6 @@ class Releases:
             self._send_batch(member)
 
     def _send_batch(self, member: MemberState) -> None:
-        if member.connection or member.is_convicted:  # Otherwise the batch waits for a reconnection.
-            member.send(ReleaseJobs(self._batches.pop(member).ticket_ids))
+        """The batch of an unreachable member waits for its reconnection."""
+        if self._relay.release_jobs(member, ReleaseJobs(self._batches[member].ticket_ids)) or member.is_convicted:
+            del self._batches[member]

@@ -1,8 +1,13 @@
-"""Has another member recompute a drawn job."""
+"""Has another member recompute a drawn job.
+
+A partition has too few holders of a block to be unpredictable, so a screener is any member of the co-op that has
+passed the block's probe. Its scheduler relays the screen, and the job's gateway records and checks it.
+"""
 
 import asyncio
+import itertools
 import random
-from collections.abc import Container
+from collections.abc import Container, Iterator
 from pathlib import Path
 from typing import NamedTuple
 
@@ -13,15 +18,17 @@ from shardex.audit.evidence import Evidence
 from shardex.audit.policy import MIN_RETRY_DELAY_S, OUTER_EDGE_ROUND_COUNT
 from shardex.audit.rates import MIN_SCREENER_COUNT
 from shardex.chain.checks import SCREEN_SALT, RunScreen
-from shardex.chain.layout import MIN_MULTIPLICATIONS_PER_S
-from shardex.errors import ProtocolError, ShardexError, UnavailableError
+from shardex.chain.layout import MIN_MULTIPLICATIONS_PER_S, BlockKey
+from shardex.errors import NoRouteError, ProtocolError, ShardexError, UnavailableError
 from shardex.gateway.scheduler.auditing.epochs import Epochs
-from shardex.gateway.scheduler.auditing.relay import Relay
+from shardex.gateway.scheduler.auditing.relay import BetweenSchedulersError, Relay
 from shardex.gateway.scheduler.committed import Model
 from shardex.gateway.scheduler.edges import Edge, compute_edge_digest, prepare_job_input
 from shardex.gateway.scheduler.routing.directory import Directory
 from shardex.gateway.scheduler.routing.member_state import MemberState
 from shardex.ledger.receipt import Receipt, SignedReceipt, verify_receipt
+from shardex.registry.records import BlockId
+from shardex.registry.registry import Registry
 from shardex.transport.connection import MIN_BYTES_PER_S
 from shardex.transport.file_buffer import FileBuffer, cast_to_field
 
@@ -36,8 +43,42 @@ class Screen(NamedTuple):
     is_drawn: bool  # A replica checks the screen itself.
 
 
+class Screeners:
+    def __init__(self, registry: Registry, directory: Directory, gateway_id: str) -> None:
+        self._registry = registry
+        self._directory = directory
+        self._gateway_id = gateway_id
+
+    def iterate_members(self, key: BlockKey) -> Iterator[MemberState]:
+        """Yield the members that can run the block. For those of other schedulers, that lags by several seconds."""
+        registry = self._registry
+        for member_id in registry.ownership.get_admitted_ids(BlockId(*key)):
+            member, scheduler_id = self._directory.get_member(member_id), registry.ownership.get_scheduler_id(member_id)
+            if scheduler_id == self._gateway_id:
+                if key in member.usable_blocks:
+                    yield member
+            elif (
+                scheduler_id
+                and scheduler_id not in registry.outages.rows
+                and registry.members.rows[member_id].is_online
+                and member_id not in registry.suspensions.rows
+                and not member.is_convicted
+            ):
+                yield member
+
+    def list_screened_blocks(self) -> dict[str, tuple[int, ...]]:
+        """Return the indices of this scheduler's blocks that have enough screeners, by manifest ID."""
+        screened_blocks: dict[str, tuple[int, ...]] = {}
+        for key in sorted(key for key, members in self._directory.loaders.items() if members):
+            # One of them is the job's own member.
+            if any(itertools.islice(self.iterate_members(key), MIN_SCREENER_COUNT, None)):
+                screened_blocks[key[0]] = (*screened_blocks.get(key[0], ()), key[1])
+        return screened_blocks
+
+
 async def run_screen(
-    directory: Directory,
+    relay: Relay,
+    pool: Screeners,
     epochs: Epochs,
     model: Model,
     screened: Evidence,
@@ -49,12 +90,13 @@ async def run_screen(
     Members of the job's route are excluded, because one of them holds the output and could copy it.
     """
     receipt, job = screened.signed_receipt.receipt, screened.create_job_input()
-    loaders = directory.loaders[receipt.manifest_id, receipt.block_index]
-    screeners = [member for member in loaders if member.member_id != receipt.member_id]
-    if len(screeners) < MIN_SCREENER_COUNT:
-        return None
+    members = pool.iterate_members((receipt.manifest_id, receipt.block_index))
+    screeners = [member for member in members if member.member_id != receipt.member_id]
+    pool_size = len(screeners)
     screeners = [member for member in screeners if member.member_id not in route_ids and not member.is_unresponsive]
     for _ in range(min(len(screeners), MAX_SCREENER_ATTEMPT_COUNT)):
+        if pool_size < MIN_SCREENER_COUNT:
+            break
         screener = screeners.pop(_random.randrange(len(screeners)))
         try:
             ticket_id, epoch = epochs.open_ticket()
@@ -62,9 +104,11 @@ async def run_screen(
             break
         try:
             request = RunScreen(ticket_id, receipt.manifest_id, receipt.block_index, job)
-            evidence = await _call_screener(screener, model, request, receipt, temporary_directory)
-        except ShardexError:
-            screener.back_off()
+            evidence = await _call_screener(relay, screener, model, request, receipt, temporary_directory)
+        except ShardexError as error:
+            pool_size -= isinstance(error, BetweenSchedulersError | NoRouteError)  # It was listed, but is absent.
+            if not isinstance(error, BetweenSchedulersError):
+                relay.back_off(screener)
             continue
         finally:
             epochs.close_ticket(epoch)
@@ -101,7 +145,7 @@ async def _fetch_screen(relay: Relay, model: Model, signed: SignedReceipt) -> Ev
 
 
 async def _call_screener(
-    screener: MemberState, model: Model, request: RunScreen, receipt: Receipt, temporary_directory: Path | None = None
+    relay: Relay, screener: MemberState, model: Model, request: RunScreen, receipt: Receipt, temporary_directory: Path | None = None
 ) -> Evidence:
     layout, index = model.layout, receipt.block_index
     size_bytes = layout.get_edge_size_bytes(index + 1, receipt.token_count, receipt.prompt_token_count)
@@ -109,7 +153,8 @@ async def _call_screener(
     transfer_s = (len(request.job.payload) + size_bytes) / MIN_BYTES_PER_S
     request = replace(request, job=prepare_job_input(request.job, size_bytes, temporary_directory))
     reply_size_bytes = size_bytes + _SIGNATURE_SIZE_BYTES
-    output: Edge = await screener.call(request, MIN_SCREEN_TIMEOUT_S + compute_s + transfer_s, reply_size_bytes)
+    timeout_s = MIN_SCREEN_TIMEOUT_S + compute_s + transfer_s
+    output: Edge = await relay.call_member(screener, request, timeout_s, reply_size_bytes)
     if len(output) != reply_size_bytes:
         raise ProtocolError(f"the screen has {len(output)} bytes; expected {reply_size_bytes}")
     signature = bytes(output[size_bytes:])
