@@ -124,6 +124,12 @@ class StoreClient:
         await asyncio.sleep(self.write_delay_s)
         return await self._call_store(functools.partial(self._store.apply_transaction, *arguments))
 
+    async def watch_prefixes(self, prefixes):
+        """Report a possible write five times per second."""
+        while True:
+            yield None
+            await asyncio.sleep(0.2)
+
     async def _call_store(self, operation):
         await asyncio.sleep(self._generator.uniform(0.001, 0.005))
         if self.is_partitioned or self._generator.random() < self.timeout_probability:

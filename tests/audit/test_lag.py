@@ -4,7 +4,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from shardex.audit.lag import MIN_WINDOW_JOB_COUNT, LagWindow, compute_lag_share
+from shardex.audit.lag import MIN_WINDOW_JOB_COUNT, Claim, LagWindow
 from shardex.audit.rates import MAX_LAG_JOB_COUNT
 
 
@@ -34,9 +34,9 @@ def test_blocking_check_fills_the_window_until_it_is_resolved():
     assert window.has_room()
 
 
-def count_jobs_after_check(stake_credit, credits, gateway_count=1):
+def count_jobs_after_check(stake_credit, credits):
     window = LagWindow()
-    window.update_limits(gateway_count, stake_credit, 0)
+    window.update_limits(stake_credit, 0)
     for job_count, credit in enumerate(itertools.chain([10**9], credits)):
         window.start_job()
         window.end_job(None if job_count else "check", credit)
@@ -46,23 +46,46 @@ def count_jobs_after_check(stake_credit, credits, gateway_count=1):
 
 
 @pytest.mark.parametrize(
-    ("stake_credit", "gateway_count", "expected_count"),
-    [
-        (0, 1, MIN_WINDOW_JOB_COUNT),
-        (0, 4, MIN_WINDOW_JOB_COUNT // 4),
-        (12_000, 1, 150),
-        (12_000, 2, 75),
-        (10**9, 1, compute_lag_share(1) - 1),
-    ],
+    ("stake_credit", "expected_count"), [(0, MIN_WINDOW_JOB_COUNT), (12_000, 150), (10**9, MAX_LAG_JOB_COUNT - 1)]
 )
-def test_window_grows_with_the_stake_up_to_the_lag_bound(stake_credit, gateway_count, expected_count):
-    assert count_jobs_after_check(stake_credit, itertools.repeat(10), gateway_count) == expected_count
+def test_window_grows_with_the_stake_up_to_the_lag_bound(stake_credit, expected_count):
+    assert count_jobs_after_check(stake_credit, itertools.repeat(10)) == expected_count
 
 
 def test_two_long_jobs_do_not_fill_the_window_of_a_new_member():
     assert count_jobs_after_check(0, [2000, 2000, 31, 31]) is None
 
 
-@pytest.mark.parametrize("gateway_count", [1, 2, 8, 32])
-def test_shares_of_all_gateways_fit_the_bound(gateway_count):
-    assert 0 < compute_lag_share(gateway_count) * (gateway_count + 1) <= MAX_LAG_JOB_COUNT
+def fill_window(window):
+    job_count = 0
+    while window.has_room():
+        window.start_job()
+        window.end_job(None)
+        job_count += 1
+    return job_count
+
+
+def test_claim_with_an_open_check_fills_the_window_until_it_ends():
+    window = LagWindow()
+    for _ in range(3):
+        window.apply_claim("previous", Claim(is_exclusive=True))
+        assert not window.has_room()
+    window.apply_claim("previous", None)
+    assert window.get_lag() == 0
+
+
+def test_claim_of_running_jobs_counts_them_and_every_job_since_its_previous_renewal():
+    window, job_counts = LagWindow(), []
+    for _ in range(4):
+        window.apply_claim("previous", Claim(False, 100))
+        job_counts.append(fill_window(window))
+    assert job_counts == [0, MAX_LAG_JOB_COUNT - 100, 0, MAX_LAG_JOB_COUNT - 100]
+
+
+def test_jobs_that_end_at_the_previous_scheduler_count_against_a_check_here():
+    window = LagWindow()
+    window.apply_claim("previous", Claim(False, 100))
+    window.start_job()
+    window.end_job("check")
+    window.apply_claim("previous", None)
+    assert window.get_lag() == 101

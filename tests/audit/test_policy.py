@@ -16,7 +16,7 @@ def run_check(generator):
     indices = range(block_count)
     drawn_index, has_outer_edges = generator.choice(indices), generator.random() < 0.6
     wrong_indices = {index for index in indices if generator.random() < 0.25}
-    availability = generator.random()
+    availability, unreachable_share, is_unreachable = generator.random(), generator.choice([0, 0.3]), False
     convicted, suspended, outcomes, loaded, round_index = set(), set(), [], [], 0
     actions, event = policy.CheckPolicy(drawn_index, block_count).run(), None
     for _ in range(1000):
@@ -27,10 +27,13 @@ def run_check(generator):
         match action:
             case policy.LoadEdge(index):
                 is_held = has_outer_edges and index in (0, block_count)
-                event = is_held or round_index >= FAULTY_ROUND_COUNT or generator.random() < availability
-                loaded = loaded[-1:] + [index] * event
+                is_loaded = is_held or round_index >= FAULTY_ROUND_COUNT or generator.random() < availability
+                loaded = loaded[-1:] + [index] * is_loaded
+                event = policy.EdgeState.LOADED if is_loaded else policy.EdgeState.MISSING
+                if not is_loaded and generator.random() < unreachable_share:
+                    event, is_unreachable = policy.EdgeState.UNREACHABLE, True
             case policy.JudgeBlocks(span):
-                assert loaded == [span.start, span.stop]
+                assert loaded == [span.start, span.stop] and not is_unreachable
                 event = Verdict(not wrong_indices.isdisjoint(span), False, 0.0, "")
                 convicted |= wrong_indices & set(span) if len(span) == 1 else set()
                 last_span = span
@@ -46,7 +49,7 @@ def run_check(generator):
                 assert (outcome == Outcome.SUSPENDED) == (drawn_index in suspended)
                 outcomes.append(outcome)
             case policy.WaitForChange(timeout_s):
-                event, loaded, round_index = timeout_s, [], round_index + 1
+                event, loaded, round_index, is_unreachable = timeout_s, [], round_index + 1, False
     else:
         pytest.fail("the check does not end")
     (outcome,) = outcomes

@@ -9,7 +9,7 @@ from types import SimpleNamespace
 import pytest
 
 from shardex.audit import lag, policy
-from shardex.audit.rates import JOB_HORIZON, MAX_COLLUDING_SHARE, derive_rates
+from shardex.audit.rates import JOB_HORIZON, MAX_COLLUDING_SHARE, MAX_LAG_JOB_COUNT, derive_rates
 from shardex.gateway.scheduler.running import billing
 from shardex.gateway.scheduler.running.pricing import price_attempts
 from shardex.ledger.records import Outcome
@@ -26,6 +26,20 @@ SUBTLE_PAIR = Scenario(STRATEGIES["pair withholds, below the span tolerance"], b
 SLEEPERS = replace(PAIR, strategy=STRATEGIES["withholds"], burst_request_count=6, block_count=4, burst_interval_s=2400)
 # Streams long enough for interim records.
 LONG_STREAMS = replace(OUTAGES, block_count=4, burst_count=100, burst_request_count=6, token_interval_s=0.3)
+MOVING_MEMBERS = Scenario(
+    block_count=4, holder_count=1, gateway_count=3, burst_request_count=2000, move_interval_s=3, crash_interval_s=20
+)
+# Its stake allows the whole window, and a verdict takes longer than it stays with one scheduler.
+MOVING_CHEATER = replace(
+    MOVING_MEMBERS,
+    strategy=STRATEGIES["skips 5%"],
+    has_self_paid_stake=True,
+    block_count=2,
+    workload_name="short",
+    requests_per_s=100,
+    replica_tokens_per_s=10,
+    burst_request_count=50_000,
+)
 SCREEN_MODE = {"rates": derive_rates(0.005), "colluding_share": MAX_COLLUDING_SHARE}
 
 
@@ -163,21 +177,37 @@ def test_simulation_detects_too_few_draws():
     assert "cheater escapes" in run_scenario(scenario, 4)[1]
 
 
-def test_stalled_check_limits_the_window_at_every_gateway(monkeypatch):
-    strategy = replace(STRATEGIES["pair withholds, skips 5%"], block_index=0)
-    scenario = Scenario(strategy, block_count=3, holder_count=1, gateway_count=4, workload_name="short")
-    scenario = replace(scenario, requests_per_s=100)
-    assert not run_scenario(scenario, 6)[1]
-    monkeypatch.setattr(lag.LagWindow, "add_remote_check", lambda *_: None)
-    assert "window exceeded" in run_scenario(scenario, 6)[1]
+def test_window_holds_through_moves_and_takeovers(monkeypatch):
+    results, violations = run_scenario(MOVING_CHEATER, 6)
+    assert not violations
+    assert min(count_events(results, "moves"), count_events(results, "takeovers")) >= 10
+    assert max(result.max_lag_job_count for result in results) > MAX_LAG_JOB_COUNT / 2
+    monkeypatch.setattr(lag.LagWindow, "apply_claim", lambda *_: None)
+    assert {"window exceeded", "stopped late"} <= set(run_scenario(MOVING_CHEATER, 2)[1])
+
+
+def test_member_between_schedulers_is_neither_witnessed_nor_excused(monkeypatch):
+    def count_unjudged_checks():
+        results, violations = run_scenario(MOVING_MEMBERS, 2)
+        assert not violations and count_events(results, "fetches from a member between schedulers") >= 20
+        return count_events(results, "checks span_passed") + count_events(results, "checks excused")
+
+    assert count_unjudged_checks() == 0
+    monkeypatch.setattr(checks.Check, "_load_edge", load_edge_without_cause)
+    assert count_unjudged_checks() > 0
+
+
+def load_edge_without_cause(check, edge_index, load_edge=checks.Check._load_edge):
+    state = yield from load_edge(check, edge_index)
+    return policy.EdgeState.MISSING if state is policy.EdgeState.UNREACHABLE else state
 
 
 def test_simulation_detects_an_unbounded_window(monkeypatch):
     scenario = Scenario(STRATEGIES["skips all"], block_count=2, holder_count=1, workload_name="short")
     scenario = replace(scenario, requests_per_s=100, replica_tokens_per_s=20)
-    assert not run_scenario(scenario, 1)[1]
+    assert not run_scenario(scenario, 4)[1]
     monkeypatch.setattr(lag.LagWindow, "has_room", lambda _: True)
-    assert "window exceeded" in run_scenario(scenario, 1)[1]
+    assert "window exceeded" in run_scenario(scenario, 4)[1]
 
 
 def test_payments_match_the_tally_through_failovers_errors_and_gateway_crashes():

@@ -1,4 +1,8 @@
-"""Production auditors, ledger writers and registries on a virtual clock, with scripted members and replicas."""
+"""Production auditors, ledger writers and registries on a virtual clock, with scripted members and replicas.
+
+The harness stands in for placement. The first gateway schedules every member, and a member is connected only to its
+scheduler. When that is killed, another gateway takes its members over, unless it was started with is_successor=False.
+"""
 
 import asyncio
 import collections
@@ -16,23 +20,24 @@ from shardex.audit.verdict import Verdict
 from shardex.chain.checks import FetchEdge
 from shardex.chain.messages import ExpireJobs, ReleaseJobs
 from shardex.chain.ticket import Ticket
-from shardex.errors import NotFoundError, RevokedError, UnavailableError
+from shardex.errors import NotFoundError, RevokedError, ShardexError, UnavailableError
 from shardex.gateway.request import GenerationRequest
-from shardex.gateway.scheduler.auditing import auditor
+from shardex.gateway.scheduler.auditing import auditor, claims
 from shardex.gateway.scheduler.committed import CommittedAttempt
 from shardex.gateway.scheduler.routing.directory import Directory
 from shardex.gateway.scheduler.running.billing import Billing
 from shardex.ledger.receipt import compute_digest, verify_receipt
 from shardex.ledger.records import Disposition
 from shardex.model.job import Sampling
-from shardex.registry.records import Capacity, MemberRecord, ServiceRecord
+from shardex.registry.records import Capacity, MemberRecord, PartitionRecord, ServiceRecord
 from shardex.registry.registry import Registry
 from shardex.tasks import run_periodically, run_together
-from shardex.transport.messages import NodeAddress
+from shardex.transport.messages import NodeAddress, create_failure
 from shardex.trust.identity import Identity, Role
 from tests.accounting.simulation import run_simulation
 
 MEMBER_IDS = ["a", "b", "c", "d"]
+TAKEOVER_DELAY_S = 1.0
 
 
 class Member:
@@ -55,8 +60,8 @@ class Member:
 
 
 class Gateway:
-    def __init__(self, harness, gateway_id, cell):
-        self.harness, self.gateway_id = harness, gateway_id
+    def __init__(self, harness, gateway_id, is_successor):
+        self.harness, self.gateway_id, self.is_successor = harness, gateway_id, is_successor
         self.store = harness.cooperative.create_client()
         self.registry = Registry(self.store)
         self.registry.get_manifest = lambda _: harness.model.manifest
@@ -67,16 +72,14 @@ class Gateway:
         node.data_directory = harness.directory / gateway_id
         node.data_directory.mkdir(exist_ok=True)
         node.config = SimpleNamespace(get_usable_memory_bytes=lambda: 0, max_spool_bytes=1 << 30)
-        self.endpoint, self.reports = node.endpoint, []
-        self.directory = Directory(node.endpoint, self.registry, trust, cell)
+        self.endpoint, self.is_paused = node.endpoint, False
+        self.directory = Directory(node.endpoint, self.registry, trust, gateway_id)
         self.members = [self.directory.get_member(member_id) for member_id in MEMBER_IDS]
-        for state, member in zip(self.members, harness.members, strict=True):
-            connection = SimpleNamespace(send=member.send, call=functools.partial(harness.call_member, member))
-            state.connection = None if cell else connection
-        self.writer = LedgerWriter(self.store, gateway_id, cell, self._adopt_checks, self._drop_checks)
+        self.writer = LedgerWriter(self.store, gateway_id, 0, self._adopt_checks, self._drop_checks)
         with mock.patch.object(auditor, "Judges", return_value=harness.judges):
             self.auditor = auditor.Auditor(node, self.directory, self.writer)
-        self.auditor._relay.pool.set_addresses = lambda _: None
+        self.pool = self.auditor._relay.gateways._pool
+        self.pool.set_addresses = lambda _: None
         self.task = None
 
     def _adopt_checks(self, checks):
@@ -89,23 +92,32 @@ class Gateway:
         calls = other.endpoint.on_message.call_args_list + other.endpoint.on_request.call_args_list
         handlers, peer = {call.args[0]: call.args[1] for call in calls}, SimpleNamespace(peer_id=self.gateway_id)
 
-        def send(message):
-            self.reports.append(message)
-            handlers[type(message)](peer, message)
-
-        async def call(request, *_):
-            await asyncio.sleep(0.01)
-            if other.task.cancelled():
+        async def call(request, timeout_s, *_):
+            await asyncio.sleep(timeout_s if other.is_paused else 0.01)
+            if other.task.cancelled() or other.is_paused:
                 raise UnavailableError("the gateway is down")
-            return await handlers[type(request)](peer, request)
+            try:
+                return await handlers[type(request)](peer, request)
+            except ShardexError as error:
+                raise create_failure(1, error).create_error() from None
 
-        for pool in (self.auditor._gateways, self.auditor._relay.pool):
-            pool.connections[other.gateway_id] = SimpleNamespace(send=send, call=call)
+        self.pool.connections[other.gateway_id] = SimpleNamespace(
+            send=lambda message: handlers[type(message)](peer, message), call=call
+        )
+
+    def connect_members(self, member_ids):
+        for state, member in zip(self.members, self.harness.members, strict=True):
+            if state.member_id in member_ids:
+                for gateway in self.harness.gateways.values():
+                    gateway.directory.get_member(state.member_id).connection = None
+                call = functools.partial(self.harness.call_member, member)
+                state.connection = SimpleNamespace(send=member.send, call=call)
 
     def kill(self):
         self.task.cancel()
         self.auditor.drop_checks()
         self.auditor._saved_edges.spool.close_segment()
+        self.takeover_task = asyncio.create_task(self.harness.take_over_members(self))
 
     def list_paused_ids(self):
         return [member.member_id for member in self.members if not member.lag.has_room()]
@@ -168,6 +180,8 @@ class Harness:
         self.cooperative, self.model, self.directory = cooperative, model, directory
         self.gateways = {}  # The latest process of each, by ID.
         self.members = [Member() for _ in MEMBER_IDS]
+        self.scheduler_ids = dict.fromkeys(MEMBER_IDS, "gateway")
+        self.arriving_ids = set()  # These members do not connect to a new scheduler by themselves.
         self.token_counts = collections.defaultdict(list)  # Of each record, by ticket ID.
         self.judged_jobs = []  # Member ID and token count.
         self.reused_prefix_count = 0
@@ -182,25 +196,45 @@ class Harness:
         settlement = Settlement(cooperative.store, registry.convictions, registry.suspensions, archive, "node", 10**6)
         cooperative.nodes.append(SimpleNamespace(task=asyncio.create_task(settlement.run())))
 
-    async def start_gateway(self, gateway_id="gateway", cell=0):
-        """Every member is in cell 0."""
-        gateway = self.gateways[gateway_id] = Gateway(self, gateway_id, cell)
+    async def start_gateway(self, gateway_id="gateway", is_successor=True):
+        if not self.gateways:
+            await self.registry.members.write(
+                {each: MemberRecord(Capacity(0, 0), partition_id=each) for each in MEMBER_IDS}
+            )
+            await self.registry.partitions.write(dict.fromkeys(MEMBER_IDS, PartitionRecord("", gateway_id)))
+        gateway = self.gateways[gateway_id] = Gateway(self, gateway_id, is_successor)
+        for other in self.gateways.values():
+            if other is not gateway:
+                gateway.connect_gateway(other)
+                other.connect_gateway(gateway)
+        gateway.connect_members(set(self.list_owned_ids(gateway)) - self.arriving_ids)
+        await gateway.registry.refresh()
         await gateway.auditor.start()
         await gateway.writer.start()
         mirror = run_periodically(gateway.registry.refresh, 0.5)
         gateway.task = asyncio.create_task(run_together(gateway.writer.run(), gateway.auditor.run(), mirror))
         self.cooperative.nodes.append(gateway)
+        await asyncio.sleep(claims.UPDATE_INTERVAL_S / 2)  # It claims its members.
         return gateway
 
     async def register_gateways(self):
-        """Make the gateways know and reach each other, as they do in a real co-op."""
-        await self.registry.members.write(dict.fromkeys(MEMBER_IDS, MemberRecord(Capacity(0, 0), 0)))
-        for gateway_id, gateway in self.gateways.items():
-            address = NodeAddress(gateway_id, "", 0)
-            await self.registry.services.put(gateway_id, ServiceRecord(Role.GATEWAY, address, gateway.directory._cell))
-            for other in self.gateways.values():
-                if other is not gateway:
-                    gateway.connect_gateway(other)
+        """A check waits for the saved edges of a registered gateway that is down."""
+        for gateway_id in self.gateways:
+            await self.registry.services.put(gateway_id, ServiceRecord(Role.GATEWAY, NodeAddress(gateway_id, "", 0)))
+
+    def list_owned_ids(self, gateway):
+        return [member_id for member_id, each in self.scheduler_ids.items() if each == gateway.gateway_id]
+
+    async def move_members(self, gateway, member_ids=MEMBER_IDS):
+        self.scheduler_ids |= dict.fromkeys(member_ids, gateway.gateway_id)
+        await self.registry.partitions.write(dict.fromkeys(member_ids, PartitionRecord("", gateway.gateway_id)))
+        gateway.connect_members(set(member_ids) - self.arriving_ids)
+
+    async def take_over_members(self, lost):
+        await asyncio.sleep(TAKEOVER_DELAY_S)
+        successors = [each for each in self.gateways.values() if each.is_successor and not each.task.done()]
+        if successors and self.gateways[lost.gateway_id] is lost:
+            await self.move_members(successors[0], self.list_owned_ids(lost))
 
     def create_edge(self, edge_index, token_count):
         return bytes([edge_index]) * self.model.layout.get_edge_size_bytes(edge_index, token_count, 1)

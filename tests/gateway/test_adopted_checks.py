@@ -1,4 +1,4 @@
-"""Checks whose gateway crashes, is fenced or is replaced by one of another cell."""
+"""Checks whose gateway crashes or is fenced."""
 
 import asyncio
 import os
@@ -9,9 +9,7 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from shardex.accounting.adoption import FOREIGN_ADOPTION_TIMEOUT_S
 from shardex.audit.evidence import Evidence
-from shardex.audit.lag import MIN_WINDOW_JOB_COUNT
 from shardex.audit.policy import OUTER_EDGE_TIMEOUT_S, WINDOW_TIMEOUT_S, ExcuseCause
 from shardex.chain.checks import SCREEN_SALT, RunScreen
 from shardex.gateway.scheduler.auditing import auditor, checker
@@ -47,8 +45,8 @@ async def restart_gateway(harness):
 
 
 @simulate
-async def test_check_that_another_cell_adopts_waits_for_the_members_cell_and_limits_its_window(harness, gateway):
-    adopter = await harness.start_gateway("adopter", cell=1)
+async def test_adopted_check_waits_for_the_members_scheduler_and_fills_its_window(harness, gateway):
+    adopter = await harness.start_gateway("adopter", is_successor=False)
     await harness.register_gateways()
     harness.members[1].is_wrong = True
     await crash_before_verdict(harness, gateway, "b")
@@ -57,19 +55,18 @@ async def test_check_that_another_cell_adopts_waits_for_the_members_cell_and_lim
     harness.verdict_delay_s = 10
     gateway = await restart_gateway(harness)
     await asyncio.sleep(10)
-    await asyncio.gather(*(gateway.run_request("") for _ in range(MIN_WINDOW_JOB_COUNT + 1)))
     assert gateway.list_paused_ids() == ["b"]
     await asyncio.sleep(20)
     assert (await harness.list_ids("convictions"), await harness.list_ids("witness_periods")) == (["b"], [])
 
 
 @simulate
-async def test_suspension_that_another_cell_adopts_ends_when_the_edge_arrives(harness, gateway):
-    adopter = await harness.start_gateway("adopter", cell=1)
+async def test_suspension_that_another_gateway_adopts_ends_when_the_edge_arrives(harness, gateway):
+    adopter = await harness.start_gateway("adopter", is_successor=False)
     await harness.register_gateways()
     await suspend_pair(harness, gateway)
     gateway.kill()
-    await asyncio.sleep(FOREIGN_ADOPTION_TIMEOUT_S + 5)
+    await asyncio.sleep(ADOPTION_DELAY_S)
     assert adopter.writer._appender.open_checks.entries
     gateway = await restart_gateway(harness)
     await asyncio.sleep(300)
@@ -109,7 +106,7 @@ async def test_fence_that_drops_a_verdict_leaves_the_edges_to_the_adopter(harnes
 
 @simulate
 async def test_fenced_gateway_does_not_release_the_edges_of_its_adopters_check(harness, gateway):
-    adopter = await harness.start_gateway("adopter")
+    await harness.start_gateway("adopter")
     await harness.register_gateways()
     harness.members[1].is_wrong = True
     harness.withhold_edge(2)
@@ -122,7 +119,7 @@ async def test_fenced_gateway_does_not_release_the_edges_of_its_adopters_check(h
     await request.commit_record(30, "")
     await asyncio.sleep(RELEASE_TIMEOUT_S)
     assert not any(member.released_ids for member in harness.members)
-    harness.members[2].withheld_indices, adopter.members[2].session_key = set(), b"reconnected"
+    harness.members[2].withheld_indices, gateway.members[2].session_key = set(), b"reconnected"
     await asyncio.sleep(3)
     assert (await harness.list_unresolved_ids(), await harness.list_ids("convictions")) == ([], ["b"])
 
@@ -173,6 +170,7 @@ async def test_checks_without_edges_pause_no_online_member_while_another_is_abse
     shutil.rmtree(harness.directory / "gateway")
     for edge_index in range(5):
         harness.withhold_edge(edge_index)
+    await harness.registry.members.update("c", lambda record: replace(record, is_online=False))
     gateway = await harness.start_gateway()
     gateway.members[2].connection = None
     await asyncio.sleep(2 * WINDOW_TIMEOUT_S)
@@ -195,13 +193,16 @@ async def test_paused_holder_of_the_last_copy_counts_as_absent(harness, gateway)
 
 
 @simulate
-async def test_suspended_member_that_moves_to_another_cell_is_judged(harness, gateway):
-    other = await harness.start_gateway("other", cell=1)
+async def test_suspended_member_that_moves_to_another_scheduler_is_judged(harness, gateway):
+    other = await harness.start_gateway("other", is_successor=False)
     await harness.register_gateways()
     await suspend_pair(harness, gateway)
-    connection, gateway.members[2].connection = gateway.members[2].connection, None
+    harness.arriving_ids = {"c"}
+    gateway.members[2].connection = None
+    await harness.move_members(other, "c")
     await asyncio.sleep(300)
-    harness.members[2].withheld_indices, other.members[2].connection = set(), connection
+    harness.members[2].withheld_indices = set()
+    other.connect_members("c")
     await asyncio.sleep(4)
     assert (await harness.list_unresolved_ids(), await harness.list_ids("convictions")) == ([], ["b"])
 
@@ -304,7 +305,7 @@ async def test_check_of_format_version_1_is_excused_and_pauses_nobody(harness, g
 def patch_screener(harness, handle_screen=lambda: None, is_drawn=True):
     """Make the member "screener" answer each screen."""
 
-    async def run_screen(directory, epochs, model, screened, route_ids, temporary_directory):
+    async def run_screen(relay, pool, epochs, model, screened, route_ids, temporary_directory):
         receipt = screened.signed_receipt.receipt
         request = RunScreen(os.urandom(16), receipt.manifest_id, receipt.block_index, screened.create_job_input())
         digests = [compute_digest(edge, SCREEN_SALT) for edge in (screened.input, screened.output)]

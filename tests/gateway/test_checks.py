@@ -8,14 +8,11 @@ from msgspec.structs import replace
 
 from shardex.accounting.adoption import ADOPTION_TIMEOUT_S
 from shardex.audit.draw import AuditEpoch, compute_draw
-from shardex.audit.lag import MIN_WINDOW_JOB_COUNT
 from shardex.audit.policy import OUTER_EDGE_TIMEOUT_S
-from shardex.audit.probation import STAKE_WINDOW_S, compute_probation_rate
+from shardex.audit.probation import compute_probation_rate
 from shardex.audit.rates import derive_rates
-from shardex.clock import get_monotonic_s
 from shardex.errors import NotFoundError
 from shardex.gateway.scheduler.auditing import auditor, check_batches, checker
-from shardex.gateway.scheduler.auditing.overdue_checks import REPORT_LIFETIME_S
 from shardex.gateway.scheduler.auditing.releases import EXPIRY_INTERVAL_S, EXPIRY_MARGIN_S, MAX_RELEASE_DELAY_S
 from shardex.ledger.records import Disposition
 from shardex.ledger.views import Standing
@@ -87,36 +84,6 @@ async def test_ends_of_an_overdue_edge_are_paused_only_until_it_arrives(harness,
     for delay_s, expected_ids in ((1, []), (3, ["a", "b"]), (8, [])):
         await asyncio.sleep(delay_s)
         assert gateway.list_paused_ids() == expected_ids
-
-
-@simulate
-async def test_slow_check_limits_the_window_at_another_gateway_until_it_or_its_gateway_ends(harness, gateway):
-    other = await harness.start_gateway("other")
-    await harness.register_gateways()
-    harness.verdict_delay_s = 20
-    for end_check, delay_s in ((lambda: None, 20), (gateway.kill, REPORT_LIFETIME_S + 0.3)):
-        await gateway.run_request("b")
-        await asyncio.sleep(1)
-        assert other.list_paused_ids() == []
-        await asyncio.gather(*(other.run_request("") for _ in range(MIN_WINDOW_JOB_COUNT + 1)))
-        assert other.list_paused_ids() == ["b"]
-        end_check()
-        await asyncio.sleep(delay_s)
-        assert other.list_paused_ids() == []
-
-
-@simulate
-async def test_jobs_that_another_gateway_ends_before_a_check_is_reported_count_toward_the_limit(harness, gateway):
-    other = await harness.start_gateway("other")
-    await harness.register_gateways()
-    await asyncio.gather(*(other.run_request("") for _ in range(5)))
-    harness.verdict_delay_s = 20
-    await asyncio.sleep(1)
-    await gateway.run_request("b")
-    await asyncio.gather(*(other.run_request("") for _ in range(30)))
-    assert other.members[1].lag.get_lag() == 0
-    await asyncio.sleep(1)
-    assert other.members[1].lag.get_lag() == 30
 
 
 @simulate
@@ -202,8 +169,7 @@ async def test_outer_edge_that_is_lost_with_a_gateway_blames_nobody(harness, gat
     harness.verdict_delay_s = 1000
     await gateway.run_request("a")
     gateway.kill()
-    await wait_until(adopter.list_paused_ids)
-    assert adopter.list_paused_ids() == ["a"]
+    await wait_until(lambda: adopter.list_paused_ids() == ["a"])
     await asyncio.sleep(5)
     assert adopter.list_paused_ids() == await harness.list_unresolved_ids() == []
     assert await harness.count_held_checks() == [0] * 4
@@ -212,19 +178,17 @@ async def test_outer_edge_that_is_lost_with_a_gateway_blames_nobody(harness, gat
 @simulate
 async def test_adopted_check_waits_for_members_that_restart_one_by_one(harness, gateway):
     adopter = await harness.start_gateway("adopter")
-    connections = [member.connection for member in adopter.members]
-    for member in adopter.members:
-        member.connection = None
+    harness.arriving_ids = set("abcd")
     harness.members[0].is_wrong = True
     await gateway.run_request("a")
     gateway.kill()
     for index in range(40):
         adopter.members[3].session_key = bytes([index])
         await asyncio.sleep(2)
-    adopter.members[1].connection = connections[1]
+    adopter.connect_members("b")
     await asyncio.sleep(20)
     assert harness.members[1].fetch_count == 0
-    adopter.members[0].connection = connections[0]
+    adopter.connect_members("a")
     await asyncio.sleep(3)
     assert await harness.list_ids("convictions") == ["a"]
 
@@ -354,18 +318,10 @@ async def test_screens_that_the_reserved_fee_does_not_cover_go_to_replicas(harne
 
 
 @simulate
-async def test_gateways_share_a_stake_only_until_the_ledger_shows_it(harness, gateway):
-    other = await harness.start_gateway("other")
-    gateway.connect_gateway(other)
-    with mock.patch.object(other.writer, "get_standing", return_value=Standing()):
-        credit = (await (await gateway.open_request()).commit_record(10, [])).jobs[0].credit
-        await asyncio.sleep(1)
-        assert other.auditor._stakes.get_credit(other.members[0], get_monotonic_s()) == credit > 0
-    await asyncio.sleep(2 * STAKE_WINDOW_S)
-    gateway.reports.clear()
-    await (await gateway.open_request()).commit_record(5, [])
-    await asyncio.sleep(1)
-    assert gateway.reports == []
+async def test_scheduler_counts_a_new_members_credit_before_the_ledger_shows_it(harness, gateway):
+    with mock.patch.object(gateway.writer, "get_standing", return_value=Standing()):
+        assert (await gateway.run_request("")).min_rates == [1] * 4
+        assert (await gateway.run_request("")).min_rates == [0.5] * 4
 
 
 @simulate

@@ -25,7 +25,7 @@ async def test_old_epochs_are_deleted_although_modes_keep_changing(tmp_path, mon
     monkeypatch.setattr(epochs_module, "EPOCH_RETENTION_S", EPOCH_DURATION_S)
     store = SqliteStore(tmp_path / "store")
     registry = SimpleNamespace(store=store, get_settings=lambda: Settings(replica_budget=replica_budget))
-    epochs = Epochs(registry, SimpleNamespace(loaders={}), "gateway")
+    epochs = Epochs(registry, dict, "gateway")
     await epochs.start()
     for _ in range(10):
         now_s += EPOCH_DURATION_S / 2
@@ -46,7 +46,7 @@ async def test_seed_of_a_lost_gateway_is_published_only_once_it_can_draw_no_more
         monkeypatch.setattr(module, "get_monotonic_s", lambda: now_s)
     monkeypatch.setattr(epochs_module, "time", SimpleNamespace(time=lambda: now_s))  # Decades slow.
     registry = Registry(SqliteStore(tmp_path / "store"))
-    epochs, public_epochs = Epochs(registry, SimpleNamespace(loaders={}), "gateway"), PublicEpochs(registry)
+    epochs, public_epochs = Epochs(registry, dict, "gateway"), PublicEpochs(registry)
     await epochs.start()
     assert await list_published(has_reported=True) == [False]
     now_s += EPOCH_DURATION_S
@@ -54,7 +54,7 @@ async def test_seed_of_a_lost_gateway_is_published_only_once_it_can_draw_no_more
     now_s += LOST_GATEWAY_TIMEOUT_S + 1
     assert (await list_published(), await list_published(has_reported=True)) == ([True], [False])
     now_s += LOST_GATEWAY_TIMEOUT_S
-    await Epochs(registry, SimpleNamespace(loaders={}), "gateway").start()  # A restart, before its first report.
+    await Epochs(registry, dict, "gateway").start()  # A restart, before its first report.
     assert await list_published() == [True, False]
     with pytest.raises(UnavailableError, match="epoch has expired"):
         epochs.open_ticket()

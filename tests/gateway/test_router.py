@@ -5,7 +5,7 @@ import types
 
 import pytest
 
-from shardex.audit.lag import compute_lag_share
+from shardex.audit.rates import MAX_LAG_JOB_COUNT
 from shardex.chain.layout import JobSize
 from shardex.chain.messages import MAX_LINK_COUNT
 from shardex.errors import OverloadedError, UnavailableError
@@ -115,8 +115,8 @@ def test_screener_serves_when_no_holder_can():
 
 def test_member_at_its_lag_bound_gets_no_job():
     router, directory = create_router(1)
-    lag, lag_share = directory.members["2-0"].lag, compute_lag_share(1)
-    for index in range(lag_share):
+    lag = directory.members["2-0"].lag
+    for index in range(MAX_LAG_JOB_COUNT):
         select_route(router)
         lag.start_job()
         lag.end_job("check" if index == 0 else None)

@@ -73,7 +73,12 @@ def limit_checks(checks: Iterable[OpenCheck]) -> list[OpenCheck]:
     return selected_checks
 
 
-async def adopt_writer(store: Store, appender: LogAppender, suspect: Suspect, prepare_adoption: Callable[[list[OpenCheck]], Awaitable[None]]) -> list[OpenCheck]:
+async def adopt_writer(
+    store: Store,
+    appender: LogAppender,
+    suspect: Suspect,
+    prepare_adoption: Callable[[list[OpenCheck]], Awaitable[None]],
+) -> list[OpenCheck]:
     """Fence `suspect`, return its allowances, and move its oldest open checks to `appender`'s log, atomically.
 
     Return the checks moved: none if the suspect wrote again or another writer adopted it first.

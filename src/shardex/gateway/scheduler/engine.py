@@ -215,7 +215,6 @@ class Engine:
         addresses = [gateway.address for gateway in gateways if gateway.cell == node.config.cell]
         other_addresses = [address for address in addresses if address.node_id != node.node_id]
         self.chains.prefixes.set_gateways(other_addresses)
-        self.auditor.set_other_gateways(other_addresses)
         ids = sorted({node.node_id, *(address.node_id for address in addresses)})
         self._gateway_count = len(ids)
         self._router.set_gateways(ids.index(node.node_id), len(ids))

@@ -8,7 +8,6 @@ from shardex.audit.verdict import Verdict
 from shardex.gateway.scheduler.auditing.auditor import MIN_PASSED_CHECK_COUNT_FOR_BATCHING
 from shardex.gateway.scheduler.auditing.check_batches import compute_batch_interval_s
 from shardex.gateway.scheduler.auditing.evidence import compute_hedge_delay_s, compute_overdue_delay_s
-from shardex.gateway.scheduler.auditing.overdue_checks import OVERDUE_CHECK_AGE_S, REPORT_INTERVAL_S
 from shardex.gateway.scheduler.auditing.relay import compute_fetch_timeout_s
 from shardex.gateway.scheduler.routing.member_state import WITNESSED_JOB_COUNT
 from shardex.ledger.records import Disposition, Outcome
@@ -31,15 +30,30 @@ class Check:
         self._world = world
         self._block_index = block_index
         self._disposition = disposition
-        self._windows = [member.windows[attempt.gateway_index] for member in attempt.members]
+        self._is_blocking = True
+        self._set_gateway(attempt.gateway_index)
         self._process = self._run_check(is_adopted=False)
         world.resume_process(self._process, COMMIT_DELAY_S)
 
-    def restart_at_adopter(self, delay_s: float) -> None:
+    def stop(self) -> None:
         self._world.stop_process(self._process)
+
+    def restart_at_adopter(self, gateway_index: int) -> None:
         self.attempt.relayed_indices.clear()
+        self._set_gateway(gateway_index)
+        self._is_blocking = not self.is_resolved
+        if self._is_blocking:
+            self._windows[self._block_index].block_until_resolved(self)
         self._process = self._run_check(is_adopted=True)
-        self._world.resume_process(self._process, delay_s)
+        self._world.resume_process(self._process)
+
+    def _set_gateway(self, gateway_index: int) -> None:
+        self.gateway_index = gateway_index
+        self._windows = [member.windows[gateway_index] for member in self.attempt.members]
+
+    def _update_claims(self) -> None:
+        if any(member.scheduler_index != self.gateway_index for member in self.attempt.members):
+            self._world.gateways.update_claims(self.gateway_index)
 
     def has_lost_edge(self, block_index: int) -> bool:
         ended_at_s, member = self.attempt.ended_at_s, self.attempt.members[block_index]
@@ -47,18 +61,16 @@ class Check:
 
     def _run_check(self, is_adopted: bool) -> Process:
         world, window = self._world, self._windows[self._block_index]
-        self._is_blocking = not self.is_resolved
-        if is_adopted and not self.is_resolved:
-            window.block_until_resolved(self)
-        elif (
-            window.passed_check_count >= MIN_PASSED_CHECK_COUNT_FOR_BATCHING
+        if (
+            not is_adopted
+            and self.attempt.members[self._block_index].scheduler_index == self.gateway_index
+            and window.passed_check_count >= MIN_PASSED_CHECK_COUNT_FOR_BATCHING
             and self._disposition != Disposition.ESCALATION
         ):
             poll_s = _BATCH_POLL_REQUEST_COUNT / world.scenario.requests_per_s
             while (delay_s := -world.now_s % compute_batch_interval_s(window.get_utilization())) > poll_s:
                 yield poll_s / 2
             yield delay_s
-        world.resume_process(self._report_overdue(), OVERDUE_CHECK_AGE_S + REPORT_INTERVAL_S)
         block_index = None if self.is_resolved else self._block_index
         actions = world.scenario.policy_type(
             block_index, len(self._windows), self._get_status().suspended_indices
@@ -71,12 +83,6 @@ class Check:
                 del world.open_checks[self]
                 return
             event = yield from self._perform_action(action)
-
-    def _report_overdue(self) -> Process:
-        if self._is_blocking:
-            for window in self.attempt.members[self._block_index].windows:
-                window.add_remote_check((self, "remote"), self.attempt.ended_at_s + COMMIT_DELAY_S)
-        yield from ()
 
     def _readmit_member(self, member: Member) -> Process:
         if self in member.suspending_checks:
@@ -131,8 +137,6 @@ class Check:
     def _release_windows(self) -> None:
         self._is_blocking = False
         self._windows[self._block_index].resolve_check(self)
-        for window in self.attempt.members[self._block_index].windows:
-            window.resolve_check((self, "remote"))
         for edge_index in range(len(self._windows) + 1):
             self._set_pause(edge_index, False)
 
@@ -149,9 +153,10 @@ class Check:
             {index for index, member in members if not member.outage_count},
         )
 
-    def _load_edge(self, edge_index: int) -> Generator[float, None, bool]:
+    def _load_edge(self, edge_index: int) -> Generator[float, None, policy.EdgeState]:
         if edge_index in self.attempt.relayed_indices:
-            return True
+            return policy.EdgeState.LOADED
+        is_moving = any(map(self._is_between_schedulers, self.attempt.members[max(0, edge_index - 1) : edge_index + 1]))
         size_bytes = self.attempt.token_count * self._world.scenario.row_size_bytes
         is_supplied, duration_s = self._fetch_edge(edge_index, size_bytes)
         if duration_s > (overdue_delay_s := compute_overdue_delay_s(size_bytes)):
@@ -160,12 +165,19 @@ class Check:
             duration_s -= overdue_delay_s
         yield duration_s
         self._set_pause(edge_index, not is_supplied)
-        return is_supplied
+        if is_supplied:
+            return policy.EdgeState.LOADED
+        self._world.result.counts["fetches from a member between schedulers"] += is_moving
+        return policy.EdgeState.UNREACHABLE if is_moving else policy.EdgeState.MISSING
+
+    def _is_between_schedulers(self, member: Member) -> bool:
+        return self._world.now_s < member.arrives_at_s or member.scheduler_index in self._world.gateways.down_indices
 
     def _set_pause(self, edge_index: int, is_paused: bool) -> None:
         for window in self._windows[max(0, edge_index - 1) : edge_index + 1]:
             is_blocking = is_paused and self._is_blocking
             (window.block_until_resolved if is_blocking else window.resolve_check)((self, edge_index))
+        self._update_claims()
 
     def _fetch_edge(self, edge_index: int, size_bytes: int) -> tuple[bool, float]:
         """Ask one end, and the other after the hedge delay. Return whether either supplies the edge, and the time."""
@@ -176,7 +188,7 @@ class Check:
             member = members[index]
             if start_s >= success_s:
                 break
-            if member.outage_count or self.has_lost_edge(index):
+            if member.outage_count or self.has_lost_edge(index) or self._is_between_schedulers(member):
                 end_s = start_s + ROUND_TRIP_S
             elif self._is_withholding(member):  # It sends wrong bytes, as slowly as the transport allows.
                 end_s = start_s + compute_fetch_timeout_s(size_bytes) + size_bytes / MIN_PROGRESS_BYTES_PER_S

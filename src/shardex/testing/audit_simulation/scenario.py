@@ -65,6 +65,9 @@ class Scenario:
     burst_request_count: int = 50_000
     burst_interval_s: float = 0.0
     has_faults: bool = False
+    # Mean times during a burst, apart from its fault; 0 for never.
+    move_interval_s: float = 0.0  # Between moves of one holder of each block to another scheduler.
+    crash_interval_s: float = 0.0  # Between crashes of a scheduler.
 
 
 @dataclasses.dataclass
@@ -76,7 +79,7 @@ class Result:
     cheater_state: str = "active"
     job_count: int = 0  # From its first skip.
     undrawn_skip_count: int = 0  # Before its first drawn one.
-    late_job_count: int = 0  # After its first drawn skip, if no colluding screener passed that.
+    late_job_count: int = 0  # After its first drawn skip, if no colluding screener or span's tolerance passes that.
     max_lag_job_count: int = 0  # After any such skip, until its check has ended and lets the cheater work.
     skipped_credit: int = 0
     computed_credit: int = 0  # Still pending, so its conviction took it.

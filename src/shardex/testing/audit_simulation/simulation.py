@@ -11,6 +11,7 @@ from shardex.audit.rates import DISPUTED_MEMBER_RATE, JOB_HORIZON, MAX_LAG_JOB_C
 from shardex.errors import UnavailableError
 from shardex.gateway.scheduler.running.policy import RequestState
 from shardex.testing.audit_simulation.checks import Check
+from shardex.testing.audit_simulation.gateways import Gateways
 from shardex.testing.audit_simulation.payments import Ledger, Request
 from shardex.testing.audit_simulation.scenario import Result, Scenario
 from shardex.testing.audit_simulation.world import Attempt, Member, Process, World
@@ -20,7 +21,6 @@ YEAR_S = 365.25 * 86400
 MAX_TOKEN_COUNT = 8192
 TURN_DURATION_S = 60.0  # The router prefers one chain for this long, which concentrates the load.
 ROUTE_TIMEOUT_S = 0.5
-ADOPTION_DELAY_S = 5.0
 ABORTED_SHARE = 0.02  # With faults: requests that end early with an error, as after a revocation.
 MAX_CRASH_DELAY_S = 60.0  # Half of the gateway crashes are delayed, so that they follow interim records.
 MAX_OUTAGE_S = 8 * 3600.0
@@ -32,8 +32,9 @@ _FAULT_DURATIONS_S = {
     "shared outage": 1800.0,
     "shared power cut": 1800.0,
     "gateway crash": 0.0,
+    "move": 0.0,
 }
-_FAULT_WEIGHTS = [40, 20, 10, 20, 5, 5]
+_FAULT_WEIGHTS = [40, 20, 10, 20, 5, 5, 5]
 
 
 def compute_mean_token_count(workload_name: str) -> int:
@@ -54,6 +55,7 @@ class _Simulation(World):
     def __init__(self, scenario: Scenario, seed: int) -> None:
         super().__init__(scenario, seed)
         self.ledger = Ledger(self)
+        self.gateways = Gateways(self)
         self._running_requests: dict[Request, Process] = {}
         self._skip_checks: collections.deque[tuple[Check, int]] = collections.deque()  # With `result.job_count`.
 
@@ -69,7 +71,11 @@ class _Simulation(World):
             for _ in range(scenario.burst_request_count):
                 if self._is_trial_over():
                     break
-                yield self.random.expovariate(scenario.requests_per_s)
+                yield (delay_s := self.random.expovariate(scenario.requests_per_s))
+                if scenario.move_interval_s and self.gateway_random.random() < delay_s / scenario.move_interval_s:
+                    self._move_chain()
+                if scenario.crash_interval_s and self.gateway_random.random() < delay_s / scenario.crash_interval_s:
+                    self.resume_process(self._crash_scheduler())
                 self.resume_process(self._run_request())
         self.result.member_years = self.now_s * scenario.block_count * scenario.holder_count / YEAR_S
         yield 0.0  # The last request starts.
@@ -101,6 +107,7 @@ class _Simulation(World):
             if cheater.is_convicted:
                 result.computed_credit = sum(credit for _, credit, is_skipped in cheater.pending_jobs if not is_skipped)
             result.violations["window exceeded"] += result.max_lag_job_count > MAX_LAG_JOB_COUNT
+            result.violations["stopped late"] += result.late_job_count > MAX_LAG_JOB_COUNT
         self.ledger.check_balances()
         result.violations = +result.violations
 
@@ -119,14 +126,10 @@ class _Simulation(World):
         self.result.counts[f"faults: {kind}"] += 1
         if kind == "gateway crash":
             yield max(0.0, self.request_random.uniform(-MAX_CRASH_DELAY_S, MAX_CRASH_DELAY_S))
-            gateway_index = self.random.randrange(self.scenario.gateway_count)
-            for request, process in self._running_requests.items():
-                if request.gateway_index == gateway_index:
-                    request.has_crashed = True
-                    self.resume_process(process)
-            for check in self.open_checks:
-                if check.attempt.gateway_index == gateway_index:
-                    check.restart_at_adopter(ADOPTION_DELAY_S)
+            yield from self._crash_scheduler()
+            return
+        if kind == "move":
+            self._move_chain()
             return
         count = self.random.randint(2, 4) if kind.startswith("shared") else 1
         start = self.random.randrange(self.scenario.block_count - count + 1)
@@ -141,6 +144,25 @@ class _Simulation(World):
             member.outage_count -= 1
             self.report_change(member)
 
+    def _get_busy_gateway_index(self) -> int:
+        return self.holders[0][self._get_turn_index()].scheduler_index
+
+    def _crash_scheduler(self) -> Process:
+        if (gateway_index := self._get_busy_gateway_index()) not in self.gateways.down_indices:
+            self.result.counts["takeovers"] += 1
+            for request, process in self._running_requests.items():
+                if request.gateway_index == gateway_index:
+                    request.has_crashed = True
+                    self.resume_process(process)
+            yield from self.gateways.crash_gateway(gateway_index)
+
+    def _move_chain(self) -> None:
+        """Move the chain in use. Its running jobs end at their old scheduler."""
+        if (gateway_index := self._get_busy_gateway_index()) not in self.gateways.down_indices:
+            self.result.counts["moves"] += 1
+            members = [holders[self._get_turn_index()] for holders in self.holders]
+            self.gateways.move_members(members, self.gateways.select_gateway(gateway_index))
+
     def _get_turn_index(self) -> int:
         return int(self.now_s / TURN_DURATION_S) % self.scenario.holder_count
 
@@ -149,7 +171,7 @@ class _Simulation(World):
         return min(MAX_TOKEN_COUNT, math.ceil(length))
 
     def _run_request(self) -> Process:
-        counts, gateway_index = self.result.counts, self.random.randrange(self.scenario.gateway_count)
+        counts, gateway_index = self.result.counts, self._get_busy_gateway_index()
         prompt_count, output_count = map(self._draw_length, WORKLOADS[self.scenario.workload_name])
         counts["requests"] += 1
         abort_at_s = math.inf
@@ -159,15 +181,14 @@ class _Simulation(World):
         self._running_requests[request] = self.current_process
         while request.policy.state is RequestState.READY and (members := (yield from self._wait_for_route(request))):
             request.policy.start_attempt()
-            attempt = self._start_attempt(gateway_index, members, prompt_count, output_count)
+            attempt = self._start_attempt(request.gateway_index, members, prompt_count, output_count)
             request.attempts.append(attempt)
             self.running_attempts[attempt] = self.current_process
             # A loss of a member or of the gateway resumes this process earlier.
             yield min(attempt.duration_s, abort_at_s - self.now_s + 1e-7)
             del self.running_attempts[attempt]
             if request.has_crashed:
-                for check in self._end_attempt(attempt, attempt.recorded_token_count):
-                    check.restart_at_adopter(ADOPTION_DELAY_S)
+                self._end_attempt(attempt, attempt.recorded_token_count)
                 break
             self._end_attempt(attempt, attempt.count_committed_positions(self.now_s))
             generated_count = attempt.count_generated_tokens(self.now_s)
@@ -181,9 +202,17 @@ class _Simulation(World):
     def _wait_for_route(self, request: Request) -> Generator[float, None, list[Member] | None]:
         deadline_s = self.now_s + ROUTE_TIMEOUT_S
         while not request.has_crashed:
-            if members := self._select_route(request.gateway_index):
-                return members
-            if not all(any(member.is_routable for member in holders) for holders in self.holders):
+            # Before any attempt, the front end may try every scheduler.
+            first_members = [] if request.attempts else self.holders[0]
+            for gateway_index in dict.fromkeys(
+                [request.gateway_index, *(each.scheduler_index for each in first_members)]
+            ):
+                if gateway_index not in self.gateways.down_indices and (members := self._select_route(gateway_index)):
+                    request.gateway_index = gateway_index
+                    return members
+            if request.gateway_index in self.gateways.down_indices or not all(
+                any(self._is_usable(member, request.gateway_index) for member in holders) for holders in self.holders
+            ):
                 self.result.counts["requests without a chain"] += 1
                 break
             if self.now_s > deadline_s:
@@ -192,11 +221,14 @@ class _Simulation(World):
             yield ROUTE_TIMEOUT_S / 8
         return None
 
+    def _is_usable(self, member: Member, gateway_index: int) -> bool:
+        return member.is_routable and member.scheduler_index == gateway_index and self.now_s >= member.arrives_at_s
+
     def _select_route(self, gateway_index: int) -> list[Member] | None:
         members, start, is_diverted = [], self._get_turn_index(), False
         for holders in self.holders:
             for member in holders[start:] + holders[:start]:
-                if member.is_routable:
+                if self._is_usable(member, gateway_index):
                     if member.windows[gateway_index].has_room():
                         members.append(member)
                         break
@@ -211,7 +243,7 @@ class _Simulation(World):
     ) -> Attempt:
         scenario, relayed_indices = self.scenario, {0, len(members)}
         for index, member in enumerate(members):
-            member.windows[gateway_index].update_limits(scenario.gateway_count, member.stake_credit, 0)
+            member.windows[gateway_index].update_limits(member.stake_credit, 0)
             member.windows[gateway_index].start_job()
             member.witnessed_job_counts[gateway_index] = max(0, member.witnessed_job_counts[gateway_index] - 1)
             is_in_period = member.witness_period and self.now_s < member.witness_period.ends_at_s
@@ -234,11 +266,10 @@ class _Simulation(World):
             gateway_index, members, relayed_indices, self.now_s, duration_s, skipped_index, prompt_count, output_count
         )
 
-    def _end_attempt(self, attempt: Attempt, token_count: int) -> list[Check]:
-        """Draw its jobs, and return the checks that this opens."""
+    def _end_attempt(self, attempt: Attempt, token_count: int) -> None:
+        """Draw its jobs, and open their checks."""
         attempt.token_count, attempt.ended_at_s = token_count, self.now_s
         counts, rates, draw_id = self.result.counts, self.scenario.rates, self.random.randbytes(16)
-        checks = []
         counts["jobs"] += len(attempt.members) if token_count else 0
         counts["positions"] += token_count * len(attempt.members)
         for index, member in enumerate(attempt.members):
@@ -253,15 +284,24 @@ class _Simulation(World):
                 if disposition.opens_check:
                     check = Check(self, attempt, index, disposition)
                     self.open_checks[check] = None
-                    checks.append(check)
                     counts["drawn jobs"] += 1
                     counts["drawn positions"] += token_count
                 member.job_count += 1
                 member.add_pending_job(self.now_s, token_count, index == attempt.skipped_index)
                 if member is self.cheater:
                     self._count_cheaters_job(attempt, check)
-            member.windows[attempt.gateway_index].end_job(check, token_count, self.now_s)
-        return checks
+            member.windows[attempt.gateway_index].end_job(check, token_count)
+
+    def _passes_span_check(self, attempt: Attempt) -> bool:
+        """Return whether the skip is within a span's tolerance, and the accomplice can withhold the edge after it."""
+        strategy = self.scenario.strategy
+        assert strategy
+        edge_index = strategy.block_index + 1
+        return (
+            strategy.is_below_span_tolerance
+            and attempt.members[edge_index] is self.accomplice
+            and edge_index not in attempt.relayed_indices
+        )
 
     def _count_cheaters_job(self, attempt: Attempt, check: Check | None) -> None:
         result, is_skipped = self.result, attempt.skipped_index is not None
@@ -276,6 +316,6 @@ class _Simulation(World):
             result.skipped_credit += attempt.token_count
             self._has_drawn_skip |= check is not None
             if check and not check.is_vouched:
-                self._has_detectable_skip = True
+                self._has_detectable_skip |= not self._passes_span_check(attempt)
                 self._skip_checks.append((check, result.job_count))
             result.undrawn_skip_count += not self._has_drawn_skip

@@ -18,6 +18,7 @@ from shardex.testing.audit_simulation.scenario import Result, Scenario
 
 if TYPE_CHECKING:
     from shardex.testing.audit_simulation.checks import Check
+    from shardex.testing.audit_simulation.gateways import Gateways
     from shardex.testing.audit_simulation.payments import Ledger
 
 Process = Generator[float, None, None]  # Yields a delay, which `World.resume_process` may replace.
@@ -30,6 +31,8 @@ class Member:
         self.slowdown = 10 if is_slow else 1
         self.uplink_bytes_per_s = (5e6 if has_slow_uplink else 20e6) / 8
         self.uplink_free_at_s = 0.0
+        self.scheduler_index = 0
+        self.arrives_at_s = 0.0  # When it connects to its scheduler.
         self.windows = [LagWindow() for _ in range(gateway_count)]
         self.outage_count = 0  # Outages may overlap.
         self.power_cut_times_s: list[float] = []
@@ -85,12 +88,14 @@ class Attempt:
 class World:
     current_process: Process
     ledger: "Ledger"
+    gateways: "Gateways"
 
     def __init__(self, scenario: Scenario, seed: int) -> None:
         self.scenario = scenario
         self.result = Result()
         self.random = generator = random.Random(seed)
         self.request_random = random.Random(f"requests {seed}")  # For buffering, prefixes and aborts.
+        self.gateway_random = random.Random(f"gateways {seed}")  # For moves, takeovers and adoptions.
         self.now_s = 0.0
         self.seeds = [generator.randbytes(SEED_SIZE_BYTES) for _ in range(scenario.gateway_count)]
         self.holders = [

@@ -21,10 +21,10 @@ from shardex.gateway.scheduler.auditing.byte_budget import EvidenceBudgets
 from shardex.gateway.scheduler.auditing.check_batches import CheckBatches
 from shardex.gateway.scheduler.auditing.check_driver import CheckDriver
 from shardex.gateway.scheduler.auditing.checker import Checker
+from shardex.gateway.scheduler.auditing.claims import Claims
 from shardex.gateway.scheduler.auditing.epochs import Epochs
 from shardex.gateway.scheduler.auditing.evidence import RouteEvidence
 from shardex.gateway.scheduler.auditing.judges import Judges
-from shardex.gateway.scheduler.auditing.claims import Claims
 from shardex.gateway.scheduler.auditing.relay import Relay
 from shardex.gateway.scheduler.auditing.releases import Releases
 from shardex.gateway.scheduler.auditing.saved_edges import SavedEdges
@@ -93,7 +93,15 @@ class Auditor:
         self.judges = Judges(node.endpoint, node.registry, node.trust, node.data_directory)
         self.replica_prober = self.judges.prober
         self._checker = Checker(
-            directory, self._relay, screeners, self._epochs, self.judges, writer, node.identity, self._saved_edges, node.data_directory
+            directory,
+            self._relay,
+            screeners,
+            self._epochs,
+            self.judges,
+            writer,
+            node.identity,
+            self._saved_edges,
+            node.data_directory,
         )
         budget_bytes = int(EVIDENCE_SHARE_OF_MEMORY * node.config.get_usable_memory_bytes())
         self._budgets = EvidenceBudgets(max(MIN_EVIDENCE_BUDGET_BYTES, budget_bytes))
@@ -105,7 +113,9 @@ class Auditor:
         self._adoption_tasks: set[asyncio.Task[None]] = set()  # They wait for a manifest, or check a screen.
         self._release_tasks: set[asyncio.Task[None]] = set()
         self._committing_route_count = 0  # Of those whose release waits only for durable resolutions.
-        self._deferred_members: collections.Counter[MemberState] = collections.Counter()  # Their check lacks its manifest.
+        self._deferred_members: collections.Counter[MemberState] = (
+            collections.Counter()
+        )  # Their check lacks its manifest.
         node.registry.ownership.add_listener(self._handle_move)
 
     @property

@@ -69,7 +69,9 @@ async def _list_keys(table: Table[AuditEpoch], gateway_id: str) -> list[str]:
 class Epochs:
     current: AuditEpoch
 
-    def __init__(self, registry: Registry, list_screened_blocks: Callable[[], dict[str, tuple[int, ...]]], gateway_id: str) -> None:
+    def __init__(
+        self, registry: Registry, list_screened_blocks: Callable[[], dict[str, tuple[int, ...]]], gateway_id: str
+    ) -> None:
         self._registry = registry
         self._list_screened_blocks = list_screened_blocks
         self._gateway_id = gateway_id

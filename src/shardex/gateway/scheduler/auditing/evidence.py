@@ -7,7 +7,13 @@ from pathlib import Path
 
 from shardex.chain.checks import FetchEdge, SignReceipt
 from shardex.errors import ShardexError, UnavailableError
-from shardex.gateway.scheduler.auditing.relay import FETCH_TIMEOUT_S, HEDGE_BYTES_PER_S, BetweenSchedulersError, Relay, compute_fetch_timeout_s
+from shardex.gateway.scheduler.auditing.relay import (
+    FETCH_TIMEOUT_S,
+    HEDGE_BYTES_PER_S,
+    BetweenSchedulersError,
+    Relay,
+    compute_fetch_timeout_s,
+)
 from shardex.gateway.scheduler.committed import EdgeReader, ExpectedPayment, Model
 from shardex.gateway.scheduler.edges import Edge, collect_edge, compute_edge_digest
 from shardex.gateway.scheduler.routing.directory import Directory

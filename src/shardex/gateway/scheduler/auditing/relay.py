@@ -132,7 +132,7 @@ class Relay:
             try:
                 return await member.call(request, timeout_s, response_size_bytes)
             except UnavailableError:
-                if self._is_owned(member) or member.connection:
+                if self._is_owned(member):
                     raise
         scheduler_id = self._ownership.get_scheduler_id(member.member_id)
         if scheduler_id not in ("", self._gateway_id):
@@ -194,7 +194,9 @@ class Relay:
         except NoRouteError:
             raise
         except UnavailableError as error:
-            raise BetweenSchedulersError(f"scheduler_id={scheduler_id} of member_id={call.member_id}: {error}") from None
+            raise BetweenSchedulersError(
+                f"scheduler_id={scheduler_id} of member_id={call.member_id}: {error}"
+            ) from None
         finally:
             if not task.cancel() and not task.cancelled():
                 task.exception()  # Otherwise it is logged if this task was cancelled meanwhile.
@@ -253,7 +255,7 @@ class Relay:
         try:
             return await member.call(call.request, call.timeout_s, call.response_size_bytes)
         except UnavailableError as error:
-            if member.connection or self._is_owned(member):
+            if self._is_owned(member):
                 raise NoRouteError(str(error)) from None
             raise UnavailableError(f"member_id={call.member_id} has left gateway_id={self._gateway_id}") from None
 

@@ -29,7 +29,9 @@ class _Batch:
 
 
 class Releases:
-    def __init__(self, directory: Directory, relay: Relay, registry: Registry, writer: LedgerWriter, saved_edges: SavedEdges) -> None:
+    def __init__(
+        self, directory: Directory, relay: Relay, registry: Registry, writer: LedgerWriter, saved_edges: SavedEdges
+    ) -> None:
         self._relay = relay
         self._saved_edges = saved_edges
         self._directory = directory

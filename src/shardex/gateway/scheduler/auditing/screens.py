@@ -145,7 +145,12 @@ async def _fetch_screen(relay: Relay, model: Model, signed: SignedReceipt) -> Ev
 
 
 async def _call_screener(
-    relay: Relay, screener: MemberState, model: Model, request: RunScreen, receipt: Receipt, temporary_directory: Path | None = None
+    relay: Relay,
+    screener: MemberState,
+    model: Model,
+    request: RunScreen,
+    receipt: Receipt,
+    temporary_directory: Path | None = None,
 ) -> Evidence:
     layout, index = model.layout, receipt.block_index
     size_bytes = layout.get_edge_size_bytes(index + 1, receipt.token_count, receipt.prompt_token_count)

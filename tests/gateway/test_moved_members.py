@@ -1,0 +1,263 @@
+"""Windows, evidence and screens when a member changes its scheduler, or has another one than its check."""
+
+import asyncio
+from unittest import mock
+
+from msgspec.structs import replace
+
+from shardex.audit.policy import OUTER_EDGE_TIMEOUT_S
+from shardex.audit.rates import MAX_LAG_JOB_COUNT, MIN_SCREENER_COUNT
+from shardex.chain.checks import RunScreen
+from shardex.errors import UnavailableError
+from shardex.gateway.scheduler.auditing import screens
+from shardex.gateway.scheduler.auditing.claims import RENEWAL_INTERVAL_S
+from shardex.gateway.scheduler.auditing.gateway_connections import IDLE_TIMEOUT_S
+from shardex.gateway.scheduler.auditing.relay import ONLINE_MEMBER_ARRIVAL_TIMEOUT_S
+from shardex.ledger.records import Disposition
+from shardex.registry.records import BlockId, Capacity, MemberRecord, OutageRecord, PartitionRecord
+from tests.gateway.audit_harness import MEMBER_IDS, simulate
+from tests.gateway.test_adopted_checks import crash_before_verdict, get_excuse_counts
+from tests.gateway.test_checks import ADOPTION_DELAY_S, RELEASE_TIMEOUT_S, enter_screen_mode
+from tests.support import wait_until
+
+HANDOVER_DELAY_S = 2.0  # The harness's mirrors of the registry lag by up to 0.5 s.
+
+
+async def assert_stays_paused(gateway, member_id, duration_s):
+    for _ in range(round(duration_s / 0.002)):
+        assert member_id in gateway.list_paused_ids()
+        await asyncio.sleep(0.002)
+
+
+def is_owner(gateway):
+    return gateway.auditor._claims.is_owned(gateway.members[1])
+
+
+@simulate
+async def test_moved_member_gets_no_job_until_its_old_check_resolves(harness, gateway):
+    second, third = [await harness.start_gateway(each) for each in ("second", "third")]
+    harness.verdict_delay_s = 20
+    await gateway.run_request("b")
+    for scheduler in (second, third):
+        await harness.move_members(scheduler)
+        await wait_until(lambda scheduler=scheduler: is_owner(scheduler))
+        await assert_stays_paused(scheduler, "b", 8)
+        assert scheduler.list_paused_ids() == ["b"]
+    await asyncio.sleep(6)
+    assert third.list_paused_ids() == []
+
+
+@simulate
+async def test_running_jobs_of_the_old_scheduler_count_and_their_draws_fill_the_window(harness, gateway):
+    other = await harness.start_gateway("other")
+    requests = [await gateway.open_request() for _ in range(3)]
+    await harness.move_members(other)
+    await asyncio.sleep(HANDOVER_DELAY_S)
+    assert (other.list_paused_ids(), other.members[1].lag.get_lag()) == ([], 3)
+    harness.verdict_delay_s = 5
+    for request in requests:
+        await request.commit_record(10, "b")
+    await asyncio.sleep(2 * RENEWAL_INTERVAL_S)
+    assert other.list_paused_ids() == ["b"]
+    await asyncio.sleep(5 + RELEASE_TIMEOUT_S)
+    assert (other.list_paused_ids(), other.members[1].lag.get_lag()) == ([], 0)
+    assert all(len(member.released_ids) == 3 for member in harness.members)
+
+
+@simulate
+async def test_old_scheduler_that_stops_renewing_its_running_jobs_limits_the_new_one(harness, gateway):
+    other = await harness.start_gateway("other")
+    await gateway.open_request()
+    await harness.move_members(other)
+    await asyncio.sleep(HANDOVER_DELAY_S)
+    gateway.kill()
+    await asyncio.gather(*(other.run_request("") for _ in range(MAX_LAG_JOB_COUNT - 1)))
+    assert other.list_paused_ids() == MEMBER_IDS
+    await asyncio.sleep(ADOPTION_DELAY_S)
+    assert other.list_paused_ids() == []
+
+
+@simulate
+async def test_successor_counts_a_check_before_and_after_any_adoption(harness, gateway):
+    successor = await harness.start_gateway("successor")
+    adopters = [await harness.start_gateway(each, is_successor=False) for each in ("first", "second")]
+    successor.writer.prepare_adoption = mock.AsyncMock(side_effect=UnavailableError("it adopts nothing"))
+    harness.verdict_delay_s = 10_000
+    await gateway.run_request("b")
+    gateway.kill()
+    await wait_until(lambda: is_owner(successor))
+    await assert_stays_paused(successor, "b", ADOPTION_DELAY_S)
+    assert successor.list_paused_ids() == ["b"]
+    (adopter,) = [each for each in adopters if each.auditor.count_unresolved_checks()]
+    adopter.kill()
+    await assert_stays_paused(successor, "b", 2 * ADOPTION_DELAY_S)
+
+
+@simulate
+async def test_takeover_frees_every_member_within_ten_seconds(harness, gateway):
+    successor = await harness.start_gateway("successor")
+    await harness.start_gateway("other", is_successor=False)
+    await harness.register_gateways()
+    await crash_before_verdict(harness, gateway, "abcd")
+    await asyncio.sleep(8)
+    assert (is_owner(successor), successor.list_paused_ids(), len(harness.judged_jobs)) == (True, [], 4)
+
+
+@simulate
+async def test_fenced_scheduler_counts_the_check_that_its_adopter_has(harness, gateway):
+    await harness.start_gateway("adopter")
+    harness.verdict_delay_s = 10_000
+    await gateway.run_request("b")
+    gateway.store.is_partitioned = True
+    await asyncio.sleep(ADOPTION_DELAY_S)
+    gateway.store.is_partitioned = False
+    await wait_until(lambda: not gateway.auditor.count_unresolved_checks())
+    await assert_stays_paused(gateway, "b", 5)
+    assert gateway.list_paused_ids() == ["b"]
+
+
+@simulate
+async def test_check_that_a_woken_scheduler_records_after_its_takeover_fills_the_window(harness, gateway):
+    successor = await harness.start_gateway("successor")
+    request = await gateway.open_request()
+    gateway.store.is_partitioned, harness.verdict_delay_s = True, 10_000
+    await harness.move_members(successor)
+    await asyncio.sleep(ADOPTION_DELAY_S)
+    assert successor.list_paused_ids() == []
+    gateway.store.is_partitioned = False
+    await request.commit_record(10, "b")
+    await asyncio.sleep(HANDOVER_DELAY_S)
+    assert successor.list_paused_ids() == ["b"]
+
+
+async def move_pair_slowly(harness, gateway):
+    """Member b is wrong. It and the honest member c leave for another scheduler, and do not connect to it."""
+    other = await harness.start_gateway("other")
+    harness.members[1].is_wrong, harness.arriving_ids = True, set("bc")
+    await harness.move_members(other, "bc")
+    gateway.members[1].connection = gateway.members[2].connection = None
+    await asyncio.sleep(1)
+    await gateway.run_request("bc")
+    return other
+
+
+async def assert_only_the_cheater_is_blamed(harness, gateway):
+    assert (await harness.list_ids("convictions"), await harness.list_ids("witness_periods")) == (["b"], [])
+    assert (await harness.list_unresolved_ids(), get_excuse_counts(gateway)) == ([], {})
+
+
+@simulate
+async def test_members_on_their_way_to_a_scheduler_are_not_suspended(harness, gateway):
+    other = await move_pair_slowly(harness, gateway)
+    await asyncio.sleep(ONLINE_MEMBER_ARRIVAL_TIMEOUT_S - 5)
+    assert await harness.count_held_checks() == [0, 1, 1, 0]
+    other.connect_members("bc")
+    await asyncio.sleep(3)
+    await assert_only_the_cheater_is_blamed(harness, gateway)
+
+
+@simulate
+async def test_members_of_a_silent_scheduler_are_not_suspended_and_get_no_job(harness, gateway):
+    other = await move_pair_slowly(harness, gateway)
+    other.connect_members("bc")
+    other.is_paused = True
+    await asyncio.sleep(2 * OUTER_EDGE_TIMEOUT_S)
+    assert (await harness.count_held_checks(), other.list_paused_ids()) == ([0, 1, 1, 0], ["b", "c"])
+    harness.arriving_ids = set()
+    await harness.move_members(gateway, "bc")
+    await asyncio.sleep(4)
+    await assert_only_the_cheater_is_blamed(harness, gateway)
+
+
+@simulate
+async def test_members_that_never_connect_cannot_stall_their_check(harness, gateway):
+    await move_pair_slowly(harness, gateway)
+    await asyncio.sleep(ONLINE_MEMBER_ARRIVAL_TIMEOUT_S + 6)
+    assert await harness.list_ids("suspensions") == ["b", "c"]
+
+
+@simulate
+async def test_member_cannot_claim_to_be_between_schedulers(harness, gateway):
+    other = await move_pair_slowly(harness, gateway)
+    other.connect_members("bc")
+    for member in other.members[1:3]:
+        member.connection.call = mock.AsyncMock(side_effect=UnavailableError("moving"))
+    await asyncio.sleep(6)
+    assert await harness.list_ids("suspensions") == ["b", "c"]
+
+
+@simulate
+async def test_gateway_dials_only_the_scheduler_that_it_needs_and_writes_no_claims_at_rest(harness, gateway):
+    other, _ = [await harness.start_gateway(each) for each in ("other", "unused")]
+    await harness.register_gateways()
+    dialled_ids = []
+    gateway.pool.set_addresses = lambda addresses: dialled_ids.append([each.node_id for each in addresses])
+    await gateway.run_request("b")
+    revision = gateway.auditor._claims._table.revisions[gateway.writer.writer_id]
+    await asyncio.sleep(30)
+    assert not any(dialled_ids) and gateway.auditor._claims._table.revisions[gateway.writer.writer_id] == revision
+    request = await gateway.open_request()
+    await harness.move_members(other)
+    await asyncio.sleep(1)
+    await request.commit_record(10, "b")
+    await asyncio.sleep(RELEASE_TIMEOUT_S)
+    assert dialled_ids[-1] == ["other"]
+    await asyncio.sleep(IDLE_TIMEOUT_S)
+    assert dialled_ids[-1] == []
+
+
+async def add_screeners(harness, scheduler, screener_count):
+    """Return their IDs, and a list of those that get a screen. Each refuses it, so that several are asked."""
+    block, asked_ids = BlockId(harness.model.manifest.manifest_id, 1), []
+    member_ids = [f"screener-{index}" for index in range(screener_count)]
+    record = MemberRecord(Capacity(0, 0), partition_id="screeners", screen_blocks=(block,), admitted_blocks=(block,))
+    await harness.registry.partitions.put("screeners", PartitionRecord("", scheduler.gateway_id))
+    await harness.registry.members.write(dict.fromkeys(member_ids, record))
+    for member_id in member_ids:
+
+        async def call(request, *_, member_id=member_id):
+            assert isinstance(request, RunScreen)
+            asked_ids.append(member_id)
+            return b""
+
+        scheduler.directory.get_member(member_id).connection = mock.Mock(call=call)
+    await enter_screen_mode(harness)
+    return member_ids, asked_ids
+
+
+async def run_screened_request(gateway):
+    with mock.patch("shardex.gateway.scheduler.auditing.checker.is_admissible"):
+        await (await gateway.open_request()).commit_record(10, "b", disposition=Disposition.SCREEN)
+        await wait_until(lambda: not gateway.auditor.count_unresolved_checks())
+
+
+@simulate
+async def test_screeners_of_another_scheduler_are_all_used_and_backed_off_there(harness, gateway):
+    other = await harness.start_gateway("other")
+    member_ids, asked_ids = await add_screeners(harness, other, MIN_SCREENER_COUNT)
+    for _ in range(40):
+        await run_screened_request(gateway)
+    assert sorted(set(asked_ids)) == member_ids and len(asked_ids) == 40 * screens.MAX_SCREENER_ATTEMPT_COUNT
+    assert all(other.directory.get_member(each).backoff_until_s for each in member_ids)
+    assert harness.judged_jobs == [("b", 10)] * 40
+
+
+@simulate
+async def test_replica_judges_the_job_unless_eight_screeners_are_present(harness, gateway):
+    other = await harness.start_gateway("other")
+    member_ids, asked_ids = await add_screeners(harness, other, MIN_SCREENER_COUNT)
+    await harness.registry.outages.put("other", OutageRecord("silent"))
+    await asyncio.sleep(1)
+    await run_screened_request(gateway)
+    await harness.registry.outages.delete("other")
+    await harness.registry.members.update(member_ids[0], lambda record: replace(record, is_online=False))
+    await asyncio.sleep(1)
+    await run_screened_request(gateway)
+    await harness.registry.members.update(member_ids[0], lambda record: replace(record, is_online=True))
+    await asyncio.sleep(1)
+    other.directory.get_member(member_ids[0]).connection = None  # The registry does not know yet.
+    with mock.patch.object(screens._random, "randrange", side_effect=lambda _: asked_index):
+        pool = gateway.auditor._checker._screeners.iterate_members((harness.model.manifest.manifest_id, 1))
+        asked_index = [member.member_id for member in pool].index(member_ids[0])
+        await run_screened_request(gateway)
+    assert (asked_ids, harness.judged_jobs) == ([], [("b", 10)] * 3)
