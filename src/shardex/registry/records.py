@@ -26,14 +26,11 @@ class Capacity(Struct, frozen=True, gc=False):
 
 class MemberRecord(Struct, frozen=True, gc=False):
     capacity: Capacity
-    cell: int | None = None  # None until the first placement.
     partition_id: str = ""  # Empty until the first placement.
     block: BlockId | None = None  # The block that the member runs in chains.
     screen_blocks: tuple[BlockId, ...] = ()  # Blocks that it loads as a screener or a standby.
     admitted_blocks: tuple[BlockId, ...] = ()  # Those of `assigned_blocks` whose probe it has passed.
     is_online: bool = True  # Connected to a coordinator, and able to run jobs; lags by several seconds.
-    # Orders a block's holders, and so selects neighbours. The coordinator draws it, because a member chooses its ID.
-    ring_position: int = 0
 
     @property
     def is_admitted(self) -> bool:
@@ -45,7 +42,7 @@ class MemberRecord(Struct, frozen=True, gc=False):
         return (self.block, *self.screen_blocks) if self.block else self.screen_blocks
 
 
-class PartitionRecord(Struct, frozen=True, gc=False):
+class PartitionRecord(Struct, frozen=True, order=True, gc=False):
     """A group of one model's members, and the gateway that gives them jobs."""
 
     manifest_id: str
@@ -82,8 +79,8 @@ class ServiceRecord(Struct, frozen=True):
 
     role: Role
     address: NodeAddress
-    cell: int = 0  # Gateways only.
-    api_url: str = ""  # Gateways only.
+    api_url: str = ""  # Gateways only. Several may share one, behind a load balancer.
+    direct_api_url: str = ""  # That of the gateway's own `api_port`.
 
 
 class DeclinedBlocksRecord(Struct, frozen=True):

@@ -14,7 +14,7 @@ from shardex.gateway.scheduler.admission.slots import SlotPool
 from shardex.gateway.scheduler.auditing.auditor import Auditor
 from shardex.gateway.scheduler.committed import Model
 from shardex.gateway.scheduler.routing.directory import Directory
-from shardex.gateway.scheduler.routing.router import Router
+from shardex.gateway.scheduler.routing.router import MAINTENANCE_INTERVAL_S, Router
 from shardex.gateway.scheduler.running.billing import Billing
 from shardex.gateway.scheduler.running.chains import Chains
 from shardex.gateway.scheduler.running.generation import Generation
@@ -27,7 +27,6 @@ from shardex.manifest.schema import VerifiedManifest
 from shardex.model.text.tokenizer import ContextLengthError
 from shardex.node.runtime import Node
 from shardex.tasks import retry_until_available, run_periodically, run_together, start_task
-from shardex.trust.identity import Role
 
 DEMAND_REPORT_INTERVAL_S = 5.0
 LEDGER_TIMEOUT_S = 20.0  # As long as a trust lease, so no outage that the co-op survives fails a request.
@@ -38,15 +37,14 @@ _CANCELLATION_MESSAGE = "the client disconnected, or the gateway is stopping"
 
 
 class OversizedRequestError(ContextLengthError):
-    """The request exceeds the limits of this cell's members, or of the replicas."""
+    """The request exceeds the limits of this scheduler's members, or of the replicas."""
 
 
 class Engine:
     def __init__(self, node: Node) -> None:
-        self.directory = Directory(node.endpoint, node.registry, node.trust, node.config.cell)
+        self.directory = Directory(node.endpoint, node.registry, node.trust, node.node_id)
         self.admission = AdmissionControl(Deadlines(node.config.first_token_deadline_s, node.config.token_interval_s))
-        self.writer = LedgerWriter(node.store, node.node_id, node.config.cell, self._adopt_checks, self._drop_checks)
-        self._gateway_count = 1
+        self.writer = LedgerWriter(node.store, node.node_id, 0, self._adopt_checks, self._drop_checks)
         self.auditor = Auditor(node, self.directory, self.writer)
         self._node = node
         self._router = Router(self.directory)
@@ -61,9 +59,7 @@ class Engine:
         self._stop_error: UnavailableError | None = None
         self._models: dict[str, Model] = {}
         self._demand: collections.Counter[str] = collections.Counter()  # Tokens since the last report.
-        node.registry.services.add_listener(lambda *_: self._update_gateways())
         node.trust.add_listener(self._abort_untrusted_requests)
-        self._update_gateways()
 
     async def start(self) -> None:
         """Wait until the store has accepted this gateway's first writes. Requests are refused meanwhile."""
@@ -81,6 +77,7 @@ class Engine:
             self.admission.run(),
             self.auditor.run(),
             Watchdog(self.directory, self._router, self.admission, self.chains.attempts.values()).run(),
+            run_periodically(self.chains.maintain_chains, MAINTENANCE_INTERVAL_S),
             run_periodically(slow_members.inspect_streams, SWEEP_INTERVAL_S),
             run_periodically(self._fail_stalled_requests, LEDGER_TIMEOUT_S / 20),
             run_periodically(self._report_demand, DEMAND_REPORT_INTERVAL_S),
@@ -88,6 +85,17 @@ class Engine:
 
     def create_request_id(self) -> str:
         return self.writer.create_request_id()
+
+    def is_ready(self) -> bool:
+        """Return whether this gateway could serve a partition."""
+        return self._node.trust.has_lease and not self.is_starting and not self.writer.get_failure_duration_s()
+
+    def is_changing_owner(self, manifest: VerifiedManifest) -> bool:
+        return self.directory.is_changing_owner(manifest.manifest_id, len(manifest.content.blocks))
+
+    def may_reuse_prefixes(self, manifest: VerifiedManifest) -> bool:
+        context_length = manifest.content.architecture.context_length
+        return self.chains.prefixes.is_worth_retaining(self._get_model(manifest), context_length)
 
     def is_servable(self, manifest_id: str) -> bool:
         manifest = None if self.is_starting else self._node.registry.get_manifest(manifest_id)
@@ -134,19 +142,13 @@ class Engine:
         return result
 
     def _admit_request(self, request: GenerationRequest) -> None:
-        # Gateways fill the same chains first, so an unused chain shortens no queue.
-        first_holders = self.directory.holders[request.manifest.manifest_id, 0]
-        chain_count = sum([holder.lag.running_count > 0 for holder in first_holders]) or 1
-        gateways_per_chain = max(1.0, self._gateway_count / chain_count)
         model = self._get_model(request.manifest)
         prefix = self.chains.prefixes.find_prefix(model, request)
         healthy_chain_count = 1
         if self.admission.get_schedule(model).is_remote and not prefix:
             keys = [(request.manifest.manifest_id, index) for index in range(model.layout.block_count)]
             healthy_chain_count = min(map(self._router.count_preferred_members, keys)) or 1
-        self.admission.admit_request(
-            request, model, gateways_per_chain, prefix.token_count if prefix else 0, healthy_chain_count
-        )
+        self.admission.admit_request(request, model, prefix.token_count if prefix else 0, healthy_chain_count)
 
     async def _run_generation(self, generation: Generation) -> RequestRecord | ShardexError:
         request, capacity = generation.request, contextlib.AsyncExitStack()
@@ -208,16 +210,6 @@ class Engine:
 
     def _drop_checks(self) -> None:
         self.auditor.drop_checks()
-
-    def _update_gateways(self) -> None:
-        node = self._node
-        gateways = node.registry.list_services(Role.GATEWAY)
-        addresses = [gateway.address for gateway in gateways if gateway.cell == node.config.cell]
-        other_addresses = [address for address in addresses if address.node_id != node.node_id]
-        self.chains.prefixes.set_gateways(other_addresses)
-        ids = sorted({node.node_id, *(address.node_id for address in addresses)})
-        self._gateway_count = len(ids)
-        self._router.set_gateways(ids.index(node.node_id), len(ids))
 
     async def _report_demand(self) -> None:
         tokens_per_s = {manifest_id: count / DEMAND_REPORT_INTERVAL_S for manifest_id, count in self._demand.items()}
