@@ -67,7 +67,7 @@ async def generate_load(options, connect_store):
     account_weights = list(itertools.accumulate(1 / rank for rank in range(1, options.accounts + 1)))
     request_ids, latencies_s, fencings, refusals = [], [], [], []
     gateways = [
-        writer.LedgerWriter(store, f"gateway-{index}", index // 2, list, lambda: fencings.append(1))
+        writer.LedgerWriter(store, f"gateway-{index}", list, lambda: fencings.append(1))
         for index in range(options.gateways)
     ]
     for gateway in gateways:

@@ -121,7 +121,7 @@ async def generate_history(options):
                 key = layout.get_batch_key(HISTORY_WRITER_ID, stored.sequence)
                 memory.entries[key] = Entry(stamp_value(stored.encoded, 0), stored.revision)
             if len(history.segments) % ROUND_SEGMENT_COUNT == 0 or not pending:
-                head = layout.Head(0, sequence=stored.sequence, replay_sequence=stored.sequence + 1)
+                head = layout.Head(sequence=stored.sequence, replay_sequence=stored.sequence + 1)
                 memory.apply_transaction({}, {layout.HEAD_PREFIX + HISTORY_WRITER_ID: encode_value(head)}, ())
                 while await settlement._settler._run_round(MAX_ROUND_SIZE_BYTES):  # `run` would pause between rounds.
                     pass
@@ -150,7 +150,7 @@ def run_load_process(options, connect_store, process_index):
 
     async def append_batches(store):
         writer_id = os.urandom(8).hex()
-        appender = LogAppender(store, writer_id, 0)
+        appender = LogAppender(store, writer_id)
         await appender.claim_log()
         scheduled_at_s = time.monotonic()
         for _ in range(round(options.duration_s / interval_s)):
@@ -200,7 +200,7 @@ class Scenario:
         await self.convict_cheaters("trickle", 15, interval_s=1.0)
         await self.convict_cheaters("burst", 120)
         # The archiver stops at a batch with an open check.
-        appender, job = LogAppender(self.store, "1" * 16, 0), create_job("0" * 64, 0, Disposition.REPLICA)
+        appender, job = LogAppender(self.store, "1" * 16), create_job("0" * 64, 0, Disposition.REPLICA)
         await appender.claim_log()
         request = RequestRecord(create_request_id("1" * 16, 1, time.time()), TREASURY_ACCOUNT_ID, time.time(), [job])
         await appender.append_batch(Batch(requests=[request]), {})

@@ -60,7 +60,7 @@ async def write_checkpoint(store, member_ids):
 
 async def fill_log(store, member_ids, batch_count, request_count):
     writer_id = os.urandom(8).hex()
-    appender = LogAppender(store, writer_id, 0)
+    appender = LogAppender(store, writer_id)
     await appender.claim_log()
     for index in range(batch_count + 1):
         batch = Batch()

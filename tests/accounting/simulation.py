@@ -156,13 +156,13 @@ class FaultyHost(ArchiveHost):
 
 
 class Gateway:
-    def __init__(self, cooperative, gateway_id, cell):
+    def __init__(self, cooperative, gateway_id):
         self.gateway_id = gateway_id
         self.store = cooperative.create_client()
         self.open_jobs = []  # The checks that this process owns.
         self.adopted_checks = []
         self.fenced_count = 0
-        self.writer = LedgerWriter(self.store, gateway_id, cell, self._adopt_checks, self._drop_checks)
+        self.writer = LedgerWriter(self.store, gateway_id, self._adopt_checks, self._drop_checks)
         self.task = None
 
     def _adopt_checks(self, checks):
@@ -214,8 +214,8 @@ class Cooperative:
     def create_archive_client(self):
         return ArchiveClient(None, lambda: self.addresses, self.hosts)
 
-    async def start_gateway(self, gateway_id, cell=0):
-        gateway = Gateway(self, gateway_id, cell)
+    async def start_gateway(self, gateway_id):
+        gateway = Gateway(self, gateway_id)
         await gateway.writer.start()
         gateway.task = asyncio.create_task(gateway.writer.run())
         self.nodes.append(gateway)

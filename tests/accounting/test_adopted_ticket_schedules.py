@@ -7,7 +7,6 @@ import time
 import pytest
 from msgspec.structs import replace
 
-from shardex.accounting.adoption import FOREIGN_ADOPTION_TIMEOUT_S
 from shardex.accounting.checkpoint import CHECKPOINT_SELECTORS, decode_state
 from shardex.errors import InsufficientCreditError, UnavailableError
 from shardex.ledger.accounts import DisputedJob
@@ -16,6 +15,8 @@ from tests.accounting.simulation import run_simulation
 from tests.accounting.test_fault_schedules import MEMBER_IDS, SEED_COUNT
 from tests.accounting.test_open_request_schedules import OpenRequestScenario
 from tests.ledger.builders import create_chain_jobs, create_resolution
+
+FENCE_DURATION_S = 12
 
 
 class AdoptedTicketScenario(OpenRequestScenario):
@@ -27,7 +28,7 @@ class AdoptedTicketScenario(OpenRequestScenario):
     async def fence_gateway(self, duration_s):
         store = self.generator.choice(self.gateways).store
         store.is_partitioned = True
-        await asyncio.sleep(FOREIGN_ADOPTION_TIMEOUT_S + 2)
+        await asyncio.sleep(FENCE_DURATION_S)
         store.is_partitioned = False
         await asyncio.sleep(duration_s)
 

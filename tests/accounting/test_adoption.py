@@ -5,9 +5,10 @@ import pytest
 from msgspec.structs import replace
 
 from shardex.accounting import adoption, layout
-from shardex.accounting.adoption import ADOPTION_TIMEOUT_S, FOREIGN_ADOPTION_TIMEOUT_S
+from shardex.accounting.adoption import ADOPTION_TIMEOUT_S
 from shardex.accounting.operations import grant_credit
 from shardex.accounting.writer import CARRY_INTERVAL_S, MAX_BATCH_JOB_COUNT
+from shardex.errors import UnavailableError
 from shardex.ledger.batch import get_job_check_id
 from shardex.ledger.records import Disposition, Outcome
 from shardex.manifest.limits import MAX_BLOCK_COUNT
@@ -42,12 +43,18 @@ async def test_checks_of_one_batch_that_exceed_a_transaction_are_adopted_and_car
 @simulate
 async def test_partly_adopted_batch_has_one_owner_per_check_after_two_restarts(cooperative):
     (dead,) = await start_gateways(cooperative, 1)
-    adopter = await cooperative.start_gateway("adopter", cell=1)
+    adopter = await cooperative.start_gateway("adopter")
     await dead.commit_request(create_checked_routes(80))
     dead.task.cancel()
+
+    async def allow_one_adoption(_):
+        if adopter.open_jobs:
+            raise UnavailableError("injected")
+
+    adopter.writer.prepare_adoption = allow_one_adoption
     with pytest.MonkeyPatch.context() as patch:
         patch.setattr(adoption, "MAX_CHECKS_SIZE_BYTES", 50_000)
-        await asyncio.sleep(FOREIGN_ADOPTION_TIMEOUT_S + 3)
+        await asyncio.sleep(ADOPTION_TIMEOUT_S + 3)
     assert 0 < len(adopter.open_jobs) < 80
     for _ in range(2):
         restarted = await cooperative.start_gateway(dead.gateway_id)
@@ -112,7 +119,7 @@ async def test_outcome_of_a_provisional_check_does_not_close_the_final_one(coope
         return await append_batch(batch, updates)
 
     adopter.writer._appender.append_batch = resolve_during_adoption
-    second.writer._detector.find_suspects = lambda *_: []
+    second.writer._ring.find_suspects = lambda *_: []
     for gateway, is_running in ((first, True), (second, False)):
         await gateway.commit_request([replace(job, is_running=is_running)], is_interim=is_running)
         gateway.task.cancel()

@@ -65,7 +65,7 @@ class Scenario:
     async def run_schedule(self):
         for account_id, credit in GRANTS.items():
             await grant_credit(self.cooperative.store, account_id, credit)
-        self.gateways = [await self.cooperative.start_gateway(f"gateway-{index}", index // 2) for index in range(3)]
+        self.gateways = [await self.cooperative.start_gateway(f"gateway-{index}") for index in range(3)]
         self.coordinators = [self.cooperative.start_coordinator(f"coordinator-{index}") for index in range(2)]
         checker = asyncio.create_task(self.run_checks())
         clients = [asyncio.create_task(self.run_client()) for _ in range(12)]
@@ -145,7 +145,7 @@ class Scenario:
         index = self.generator.randrange(len(self.gateways))
         self.gateways[index].task.cancel()
         await asyncio.sleep(duration_s)
-        self.gateways[index] = await self.cooperative.start_gateway(f"gateway-{index}", index // 2)
+        self.gateways[index] = await self.cooperative.start_gateway(f"gateway-{index}")
 
     async def kill_coordinator(self, duration_s):
         index = self.generator.randrange(len(self.coordinators))

@@ -5,9 +5,8 @@ from unittest import mock
 
 from shardex.accounting import checkpoint, layout, settler
 from shardex.accounting.funding import read_funds
-from shardex.accounting.log import HEADS_SELECTOR
 from shardex.accounting.operations import grant_credit
-from shardex.accounting.progress import SUMMARY_SELECTOR, SettlementProgress
+from shardex.accounting.overview import read_overview
 from shardex.errors import TooLargeError
 from tests.accounting.simulation import simulate
 from tests.ledger.builders import create_job
@@ -78,15 +77,13 @@ async def test_accounts_may_exceed_one_transaction(cooperative):
 
 @simulate
 async def test_stall_of_settlement_is_measured_only_while_batches_wait(cooperative):
-    gateway, progress = await start_funded_gateway(cooperative), SettlementProgress()
+    gateway = await start_funded_gateway(cooperative)
 
     async def measure_stall_s():
-        for _ in range(2):
-            await asyncio.sleep(40)
-            progress.observe_snapshot(await cooperative.store.read(HEADS_SELECTOR, SUMMARY_SELECTOR))
-        return round(progress.stall_duration_s)
+        await asyncio.sleep(40)
+        return (await read_overview(cooperative.store)).settlement_stall_s
 
     await gateway.commit_request([create_job("member")])
-    assert await measure_stall_s() == 40
+    assert 37 < await measure_stall_s() < 41
     cooperative.start_coordinator()
     assert await measure_stall_s() == 0

@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from shardex.accounting import layout
-from shardex.accounting.adoption import ADOPTION_TIMEOUT_S, FOREIGN_ADOPTION_TIMEOUT_S
+from shardex.accounting.adoption import ADOPTION_TIMEOUT_S
 from shardex.accounting.appender import WRITE_FAILURE_TIMEOUT_S
 from shardex.accounting.operations import grant_credit
 from shardex.accounting.reader import MAX_WAITING_LOOKUP_COUNT
@@ -204,20 +204,21 @@ async def test_restarted_gateway_recovers_its_open_checks_after_archiving(cooper
         gateway.writer.resolve(create_resolution(job, outcome))
         await asyncio.sleep(1)
     assert await cooperative.get_job_states(request_id) == ["pending"]
+    await gateway.writer.load_standings(["member"])
     assert gateway.writer.get_standing("member") == Standing(10, 1)
     assert (await cooperative.reader.get_audit_totals()).oldest_unresolved_s == 0
 
 
 @simulate
-async def test_another_cell_adopts_a_backlog_larger_than_one_transaction(cooperative):
+async def test_backlog_larger_than_one_transaction_is_adopted(cooperative):
     (dead,) = await start_gateways(cooperative, 1)
-    adopters = [await cooperative.start_gateway(f"adopter-{index}", cell=1) for index in range(2)]
+    adopters = [await cooperative.start_gateway(f"adopter-{index}") for index in range(2)]
     for _ in range(5):
         await dead.commit_request([create_drawn_job() for _ in range(2001)])
     dead.task.cancel()
-    await asyncio.sleep(FOREIGN_ADOPTION_TIMEOUT_S - 1)
+    await asyncio.sleep(ADOPTION_TIMEOUT_S - 1)
     assert not any(adopter.open_jobs for adopter in adopters)
-    await asyncio.sleep(4 * FOREIGN_ADOPTION_TIMEOUT_S)
+    await asyncio.sleep(4 * ADOPTION_TIMEOUT_S)
     adopted_jobs = [job for adopter in adopters for job in adopter.open_jobs]
     assert sorted(adopted_jobs, key=lambda job: job.signed_receipt.receipt.ticket_id) == dead.open_jobs
 

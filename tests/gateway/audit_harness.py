@@ -73,7 +73,7 @@ class Gateway:
         for state, member in zip(self.members, harness.members, strict=True):
             connection = SimpleNamespace(send=member.send, call=functools.partial(harness.call_member, member))
             state.connection = None if cell else connection
-        self.writer = LedgerWriter(self.store, gateway_id, cell, self._adopt_checks, self._drop_checks)
+        self.writer = LedgerWriter(self.store, gateway_id, self._adopt_checks, self._drop_checks)
         with mock.patch.object(auditor, "Judges", return_value=harness.judges):
             self.auditor = auditor.Auditor(node, self.directory, self.writer)
         self.auditor._relay.pool.set_addresses = lambda _: None

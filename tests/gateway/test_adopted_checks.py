@@ -9,7 +9,7 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
-from shardex.accounting.adoption import FOREIGN_ADOPTION_TIMEOUT_S
+from shardex.accounting.adoption import ADOPTION_TIMEOUT_S
 from shardex.audit.evidence import Evidence
 from shardex.audit.lag import MIN_WINDOW_JOB_COUNT
 from shardex.audit.policy import OUTER_EDGE_TIMEOUT_S, WINDOW_TIMEOUT_S, ExcuseCause
@@ -69,7 +69,7 @@ async def test_suspension_that_another_cell_adopts_ends_when_the_edge_arrives(ha
     await harness.register_gateways()
     await suspend_pair(harness, gateway)
     gateway.kill()
-    await asyncio.sleep(FOREIGN_ADOPTION_TIMEOUT_S + 5)
+    await asyncio.sleep(ADOPTION_TIMEOUT_S + 5)
     assert adopter.writer._appender.open_checks.entries
     gateway = await restart_gateway(harness)
     await asyncio.sleep(300)
@@ -352,6 +352,7 @@ async def test_check_whose_record_waited_for_the_store_holds_expiry_from_the_end
         await request.commit_record(10, "b")
     await asyncio.sleep(100)  # The request's interim record is stalled meanwhile.
     await request.billing.commit_record(10, is_interim=False)
+    await asyncio.sleep(3)  # Until the next overview.
     assert await gateway.writer.read_oldest_check_time_s() == pytest.approx(ended_at_s, abs=1)
 
 

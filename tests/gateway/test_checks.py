@@ -291,6 +291,7 @@ async def test_probation_weighs_computed_positions_against_the_stake_from_every_
     new_gateway = await harness.start_gateway("new")
     await asyncio.sleep(2)
     request = await new_gateway.open_request(cached_token_count=96)
+    await asyncio.sleep(0.1)  # The standings are read while the job runs.
     with mock.patch.object(auditor, "compute_probation_rate", wraps=compute_probation_rate) as compute_rate:
         await request.commit_record(100, "a")
     price = harness.model.manifest.content.credit_per_token

@@ -147,7 +147,7 @@ async def test_released_member_can_claim_and_replace_its_api_key(registry):
 
 
 async def test_first_writer_creates_the_fence_key_and_can_suspend_until_it_closes(registry):
-    member_id, writer = min(registry.members.rows), LedgerWriter(registry.store, "new", 0, mock.Mock(), mock.Mock())
+    member_id, writer = min(registry.members.rows), LedgerWriter(registry.store, "new", mock.Mock(), mock.Mock())
     await writer.start()
     conditions = await writer.read_fence_conditions()
     assert conditions[FENCE_KEY] > 0

@@ -45,17 +45,19 @@ class _Append(NamedTuple):
     head: layout.Head
     conditions: dict[str, int]
     puts: dict[str, bytes]
+    deletes: list[str]
 
 
 class LogAppender:
     """One incarnation of a writer. The caller makes one append at a time."""
 
-    def __init__(self, store: Store, writer_id: str, cell: int | str) -> None:
-        self.head = layout.Head(cell)
+    def __init__(self, store: Store, writer_id: str) -> None:
+        self.head = layout.Head()
         self.head_revision = 0
         self.rollback_count = 0  # Rises when a claim finds that the store may have lost batches of this log.
         self.open_checks = OpenChecks()
-        self.recalled_account_ids: tuple[str, ...] = ()  # Published with the next head.
+        self.recalled_account_ids: tuple[str, ...] = ()  # Published with every append.
+        self.overview: layout.Overview | None = None  # Published with the next append.
         self._store = store
         self._revision_offset = 0
         self._rollback_revision = 0  # Of ROLLBACK_KEY, at the latest claim.
@@ -65,6 +67,8 @@ class LogAppender:
         self._unfinished_append: _Append | None = None  # Remains set if its caller is cancelled.
         self._writer_id = writer_id
         self._head_key = layout.HEAD_PREFIX + writer_id
+        self._recall_key = layout.RECALL_PREFIX + writer_id
+        self._has_stored_recall = False
 
     @property
     def revision(self) -> int:
@@ -93,7 +97,7 @@ class LogAppender:
         snapshot = await self._store.read(*map(Selector, (self._head_key, layout.REVISION_OFFSET_KEY, ROLLBACK_KEY)))
         self._revision_offset = layout.decode_entry(snapshot, layout.REVISION_OFFSET_KEY, int)
         entry = snapshot.entries.get(self._head_key)
-        head = decode_value(entry.value, layout.Head) if entry else layout.Head(self.head.cell)
+        head = decode_value(entry.value, layout.Head) if entry else layout.Head()
         self.open_checks = await replay_open_checks(self._store, self._writer_id, head)
         rollback_revision = layout.get_revision(snapshot, ROLLBACK_KEY)
         self.rollback_count += head.sequence < self.head.sequence or rollback_revision != self._rollback_revision
@@ -104,7 +108,6 @@ class LogAppender:
             head = replace(head, rewound_sequence=sequence, rewound_at_s=time.time())
         self.head = replace(
             head,
-            cell=self.head.cell,
             incarnation_id=os.urandom(16),
             write_count=0,
             ended_incarnations=head.list_incarnations()[-MAX_ENDED_INCARNATION_COUNT:],
@@ -133,7 +136,6 @@ class LogAppender:
             oldest_check_opened_at_s=oldest_check_opened_at_s,
             is_active=not is_last,
             written_at_s=time.time(),
-            recalled_account_ids=self.recalled_account_ids,
             fenced_revision=0,
             provisional_member_hashes=tuple(sorted(map(layout.hash_account_id, member_ids))),
         )
@@ -143,12 +145,20 @@ class LogAppender:
         conditions |= {self._head_key: self.head_revision, ROLLBACK_KEY: self._rollback_revision}
         puts = {key: encode_value(update.value) for key, update in updates.items()}
         puts[self._head_key] = encode_value(head)
+        deletes = []
         if batch.closed_writer_id is not None:
             puts[layout.FENCE_KEY] = b""
+            deletes.append(layout.RECALL_PREFIX + batch.closed_writer_id)
+        if self.recalled_account_ids and batch.closed_writer_id != self._writer_id:
+            puts[self._recall_key] = encode_value(self.recalled_account_ids)
+        elif self._has_stored_recall:
+            deletes.append(self._recall_key)
+        if self.overview is not None:
+            puts[layout.OVERVIEW_KEY], self.overview = encode_value(self.overview), None
         if not is_empty:
             batch_key = layout.get_batch_key(self._writer_id, sequence)
             puts[batch_key] = stamp_value(encode_value(batch), self._revision_offset)
-        self._unfinished_append = _Append(batch, head, conditions, puts)
+        self._unfinished_append = _Append(batch, head, conditions, puts, sorted(set(deletes)))
         return await self.finish_append()
 
     async def read_fence_conditions(self) -> dict[str, int]:
@@ -167,19 +177,20 @@ class LogAppender:
         """Complete the unfinished append, if there is one, and return whether it was written."""
         if self._unfinished_append is None:
             return False
-        batch, head, conditions, puts = self._unfinished_append
+        append = self._unfinished_append
         try:
-            revision = await self._transact_once(conditions, puts, head)
+            revision = await self._transact_once(append)
         finally:
             self._write_error = None
         self._unfinished_append = None
         if revision is None:
             return False
-        self.head, self.head_revision = head, revision
-        self.open_checks.apply_batch(batch, head.sequence, self.revision)
+        self.head, self.head_revision = append.head, revision
+        self._has_stored_recall = self._recall_key in append.puts
+        self.open_checks.apply_batch(append.batch, append.head.sequence, self.revision)
         return True
 
-    async def _transact_once(self, conditions: dict[str, int], puts: dict[str, bytes], head: layout.Head) -> int | None:
+    async def _transact_once(self, append: _Append) -> int | None:
         """Repeat the identical transaction until its outcome is known.
 
         A revision recurs only after a rollback, so once the conditions have failed, no delayed attempt can be applied.
@@ -188,13 +199,13 @@ class LogAppender:
         self._failure_count = 0
         while True:
             try:
-                if revision := await self._store.transact(conditions, puts):
+                if revision := await self._store.transact(append.conditions, append.puts, append.deletes):
                     return revision
                 snapshot = await self._store.read(Selector(self._head_key), Selector(ROLLBACK_KEY))
             except UnavailableError as error:
-                await self._handle_failure(f"append of sequence={head.sequence}", error)
+                await self._handle_failure(f"append of sequence={append.head.sequence}", error)
             else:
-                return self._interpret_conflict(snapshot, head)
+                return self._interpret_conflict(snapshot, append.head)
 
     async def _handle_failure(self, operation_name: str, error: UnavailableError) -> None:
         logger.warning("ledger %s will be retried: %s", operation_name, error)

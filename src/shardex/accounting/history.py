@@ -61,7 +61,7 @@ class History:
         snapshot = await self._store.read(Selector(layout.HEAD_PREFIX + writer_id), Selector(layout.ARCHIVE_KEY))
         state = layout.decode_entry(snapshot, layout.ARCHIVE_KEY, layout.ArchiveState)
         archived_sequence = state.sequences.get(writer_id, 0)
-        head, start_sequence = decode_heads(snapshot).get(writer_id, layout.Head(0)), request_id.sequence
+        head, start_sequence = decode_heads(snapshot).get(writer_id, layout.Head()), request_id.sequence
         if request_id.created_at_ms <= 1000 * head.rewound_at_s:
             start_sequence = min(start_sequence, head.rewound_sequence)
         newest: LoggedRequest | None = None

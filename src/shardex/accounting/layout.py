@@ -15,6 +15,9 @@ ValueT = TypeVar("ValueT")
 
 HEAD_PREFIX = "ledger/head/"  # + writer ID: Head. Never deleted, so a sequence is never reused.
 FENCE_KEY = "ledger/fence"  # Rewritten by every batch that closes a writer. Its value is empty.
+RECALL_PREFIX = "ledger/recall/"  # + writer ID: the IDs of the accounts whose allowances it needs; absent if none.
+OVERVIEW_KEY = "ledger/overview"
+STANDING_PREFIX = "ledger/standing/"  # + member ID: Standing.
 BATCH_PREFIX = "ledger/batch/"  # + writer ID and sequence: Batch, until it is archived.
 GRANTED_PREFIX = "ledger/granted/"  # + account ID: the sum of its grants and net transfers.
 WITHDRAWALS_PREFIX = "ledger/lane/"  # + account ID and partition index: the sum of the partition's withdrawals.
@@ -42,14 +45,14 @@ PARTITION_COUNT = 64
 class Head(Struct, frozen=True, array_like=True):
     """The end of a gateway's log. Every append requires this key's revision, so rewriting it fences the writer."""
 
-    cell: int | str
+    cell: int | str = 0  # Unused.
     incarnation_id: bytes = b""
     write_count: int = 0  # Makes each written head unique, so a writer can tell whether a timed-out write was applied.
     sequence: int = 0
     replay_sequence: int = 1  # Replaying the log from this batch yields all open checks.
     oldest_check_opened_at_s: float | None = None
     is_active: bool = False
-    recalled_account_ids: tuple[str, ...] = ()  # This writer needs the other writers' allowances of these.
+    recalled_account_ids: tuple[str, ...] = ()  # Unused.
     written_at_s: float = 0.0  # Unix time, by the writer's clock.
     ended_incarnations: tuple[tuple[bytes, int], ...] = ()  # The ID and last sequence of the latest ones, oldest first.
     first_check_id: CheckId | None = None  # The checks that precede it in batch `replay_sequence` were adopted.
@@ -72,6 +75,14 @@ class Head(Struct, frozen=True, array_like=True):
 
     def list_incarnations(self) -> tuple[tuple[bytes, int], ...]:
         return (*self.ended_incarnations, (self.incarnation_id, self.sequence))
+
+
+class Overview(Struct, frozen=True, array_like=True):
+    """What one writer has read in all heads; see `overview`."""
+
+    evidence_time_s: float = 0.0  # The least `Head.get_evidence_time_s` of the logs with duties.
+    oldest_check_opened_at_s: float | None = None
+    settlement_stall_s: float = 0.0  # For how long batches have waited while none was applied.
 
 
 class Grant(Struct, frozen=True, array_like=True):

@@ -17,6 +17,7 @@ from shardex.accounting.checkpoint import (
 )
 from shardex.accounting.log import HEADS_SELECTOR, decode_heads, get_agreed_time_s, get_last_sequences, iterate_logs
 from shardex.accounting.payer_index import PayerIndex, encode_payments
+from shardex.accounting.standings import StandingPublisher
 from shardex.clock import get_monotonic_s
 from shardex.errors import TooLargeError, UnavailableError
 from shardex.ledger.accounts import Account
@@ -55,6 +56,7 @@ class Settler:
         self.unarchived_batch_count = 0  # Applied to the state, and still in the store.
         self._store = store
         self._payer_index = PayerIndex(store)
+        self._standings = StandingPublisher(store)
         self._convictions = convictions
         self._suspensions = suspensions
         self._disputes = create_dispute_table(store)
@@ -80,6 +82,11 @@ class Settler:
 
     async def settle_when_due(self) -> None:
         """Apply the new batches, convictions and refunds, if this settler leads or should."""
+        await self._run_rounds()
+        if self._state is not None:
+            await self._standings.write_standings(self._get_checkpoint_conditions())
+
+    async def _run_rounds(self) -> None:
         max_size_bytes = MAX_ROUND_SIZE_BYTES
         try:
             while self.is_catching_up or get_monotonic_s() >= self._paused_until_s:
@@ -193,13 +200,17 @@ class Settler:
         if layout.get_revision(snapshot, layout.SUMMARY_KEY) != self._summary_revision:
             raise UnavailableError(f"another settler wrote a checkpoint after revision={self._summary_revision}")
         self._stored_values = {key: entry.value for key, entry in snapshot.entries.items()}
+        await self._standings.load_stored()
         state = decode_state(snapshot)
         state.start_recording_payments()
         return state
 
+    def _get_checkpoint_conditions(self) -> dict[str, int]:
+        return {layout.SUMMARY_KEY: self._summary_revision, ROLLBACK_KEY: self._rollback_revision}
+
     async def _write_checkpoint(self, state: LedgerState, transaction: Transaction, revision_offset: int) -> None:
         values = encode_state(state, self._settler_id, len(self._convictions.rows))
-        transaction.conditions |= {layout.SUMMARY_KEY: self._summary_revision, ROLLBACK_KEY: self._rollback_revision}
+        transaction.conditions |= self._get_checkpoint_conditions()
         puts = select_writes(values, self._stored_values)
         transaction.puts |= puts
         transaction.puts[layout.SUMMARY_KEY] = values[layout.SUMMARY_KEY]
@@ -216,4 +227,5 @@ class Settler:
         self._paused_until_s = get_monotonic_s() + pause_s
         self._unrefunded_member_ids = {key for key, member in state.members.items() if member.unrefunded_credit}
         self._payer_ids = state.payer_ids
+        self._standings.update_standings(state.members)
         self._refunds = {key: value for key, value in self._refunds.items() if state.members[key].unrefunded_credit}

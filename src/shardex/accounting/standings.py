@@ -1,38 +1,101 @@
-"""A gateway's copy of every member's standing, from the latest checkpoint."""
+"""Members' standings: one small value per member, which the settler writes and only that member's gateway reads.
 
-import msgspec
+A standing is derived from the checkpoint, and only sets draw rates and windows, so it may be seconds old. Both sides
+have a budget, which keeps the store's traffic independent of the number of members.
+"""
+
+import asyncio
+import heapq
+import itertools
+from collections.abc import Collection, Mapping
 
 from shardex.accounting import layout
 from shardex.clock import get_monotonic_s
 from shardex.ledger.accounts import Member
+from shardex.ledger.encoding import encode_value
 from shardex.ledger.views import Standing
 from shardex.store.interface import Selector, Store
+from shardex.tasks import wait_for_event
 
-REFRESH_INTERVAL_S = 1.0
-REFRESH_BYTES_PER_S = 150_000  # A large checkpoint is read less often.
-_member_decoder = msgspec.msgpack.Decoder(Member)
+REFRESH_INTERVAL_S = 2.0
+MIN_REFRESH_INTERVAL_S = 0.05  # While new members are asked about.
+MAX_READ_COUNT = 256  # Per refresh.
+MAX_WRITE_COUNT = 500  # Per round of the settler.
+IDLE_TIMEOUT_S = 600.0  # A member that nobody asks about for this long is no longer read.
+_NO_STANDING = Standing()
 
 
 class Standings:
-    """Decodes a member on first use, because a gateway uses only the members of its cell."""
+    """A gateway's copy of the standings that it has asked about."""
 
     def __init__(self, store: Store) -> None:
         self._store = store
-        self._entries: dict[str, msgspec.Raw | Standing] = {}
-        self._next_refresh_at_s = 0.0
+        self._standings: dict[str, Standing] = {}  # The least recently read first.
+        self._used_at_s: dict[str, float] = {}
+        self._has_new_members = asyncio.Event()
 
     def get_standing(self, member_id: str) -> Standing:
-        entry = self._entries.get(member_id, Standing())
-        if isinstance(entry, msgspec.Raw):
-            member = _member_decoder.decode(entry)
-            entry = self._entries[member_id] = Standing(member.stake_credit, member.passed_check_count)
-        return entry
+        self._used_at_s[member_id] = get_monotonic_s()
+        if member_id not in self._standings:
+            self._has_new_members.set()
+        return self._standings.get(member_id, _NO_STANDING)
+
+    async def load_standings(self, member_ids: Collection[str]) -> None:
+        unread_ids = iter(member_ids)
+        while group := list(itertools.islice(unread_ids, MAX_READ_COUNT)):
+            snapshot = await self._store.read(*(Selector(layout.STANDING_PREFIX + each) for each in group))
+            for member_id in group:
+                self._used_at_s.setdefault(member_id, get_monotonic_s())
+                self._standings.pop(member_id, None)
+                self._standings[member_id] = layout.decode_entry(snapshot, layout.STANDING_PREFIX + member_id, Standing)
 
     async def refresh_when_due(self) -> None:
-        if get_monotonic_s() < self._next_refresh_at_s:
-            return
-        snapshot = await self._store.read(Selector(layout.MEMBERS_PREFIX, is_prefix=True))
-        partitions = layout.decode_entries(snapshot, layout.MEMBERS_PREFIX, dict[str, msgspec.Raw])
-        self._entries = {member_id: encoded for rows in partitions.values() for member_id, encoded in rows.items()}
-        size_bytes = sum(len(entry.value) for entry in snapshot.entries.values())
-        self._next_refresh_at_s = get_monotonic_s() + size_bytes / REFRESH_BYTES_PER_S
+        """Read the new members as soon as there are any, and after REFRESH_INTERVAL_S the least recently read."""
+        deadline_s = get_monotonic_s() + REFRESH_INTERVAL_S
+        while (remaining_s := deadline_s - get_monotonic_s()) > 0:
+            self._has_new_members.clear()
+            await self.load_standings(sorted(self._used_at_s.keys() - self._standings.keys()))
+            await wait_for_event(self._has_new_members, remaining_s)
+            await asyncio.sleep(MIN_REFRESH_INTERVAL_S)
+        for member_id in [key for key, time_s in self._used_at_s.items() if time_s < deadline_s - IDLE_TIMEOUT_S]:
+            del self._used_at_s[member_id]
+            self._standings.pop(member_id, None)
+        await self.load_standings(list(itertools.islice(self._standings, MAX_READ_COUNT)))
+
+
+class StandingPublisher:
+    """Writes the standings of one settler's checkpoints, those that are furthest from their stored value first."""
+
+    def __init__(self, store: Store) -> None:
+        self._store = store
+        self._stored: dict[str, Standing] = {}  # It lacks a member whose write may or may not have been applied.
+        self._unwritten: dict[str, Standing] = {}
+
+    async def load_stored(self) -> None:
+        """Call before the first checkpoint, and whenever another settler may have written."""
+        self._unwritten = {}
+        snapshot = await self._store.read(Selector(layout.STANDING_PREFIX, is_prefix=True))
+        self._stored = layout.decode_entries(snapshot, layout.STANDING_PREFIX, Standing)
+
+    def update_standings(self, members: Mapping[str, Member]) -> None:
+        standings = ((key, Standing(each.stake_credit, each.passed_check_count)) for key, each in members.items())
+        self._unwritten = {key: standing for key, standing in standings if standing != self._stored.get(key)}
+
+    async def write_standings(self, conditions: Mapping[str, int]) -> None:
+        """`conditions` must fail once the checkpoint of the latest `update_standings` is replaced."""
+        member_ids = heapq.nlargest(MAX_WRITE_COUNT, self._unwritten, key=self._compute_relative_error)
+        standings = {member_id: self._unwritten[member_id] for member_id in member_ids}
+        for member_id in standings:
+            self._stored.pop(member_id, None)
+        puts = {layout.STANDING_PREFIX + key: encode_value(standing) for key, standing in standings.items()}
+        if puts and await self._store.transact(conditions, puts):
+            self._stored |= standings
+            for member_id in standings:
+                del self._unwritten[member_id]
+
+    def _compute_relative_error(self, member_id: str) -> float:
+        stored, current = self._stored.get(member_id), self._unwritten[member_id]
+        if stored is None:
+            return 2.0
+        stake_error = abs(stored.stake_credit - current.stake_credit) / (stored.stake_credit + current.stake_credit + 1)
+        return stake_error + 1 / (stored.passed_check_count + 1) - 1 / (current.passed_check_count + 1)

@@ -11,19 +11,15 @@ from dataclasses import dataclass
 
 from blake3 import blake3
 
-from shardex.accounting.adoption import (
-    HEARTBEAT_INTERVAL_S,
-    MAX_OBSERVATION_GAP_S,
-    FailureDetector,
-    Suspect,
-    adopt_writer,
-    limit_checks,
-)
+from shardex.accounting import layout
+from shardex.accounting.adoption import AdoptionHook, Suspect, adopt_writer, limit_checks
 from shardex.accounting.allowances import Allowances, Reservation
 from shardex.accounting.appender import RETRY_DELAY_S, AppendFencedError, LogAppender, Update
 from shardex.accounting.log import HEADS_SELECTOR, decode_heads
 from shardex.accounting.migration import require_supported_format
-from shardex.accounting.standings import REFRESH_INTERVAL_S, Standings
+from shardex.accounting.overview import OVERVIEW_INTERVAL_S, OverviewBuilder, read_overview
+from shardex.accounting.ring import HEARTBEAT_INTERVAL_S, MAX_OBSERVATION_GAP_S, WriterRing
+from shardex.accounting.standings import Standings
 from shardex.clock import get_monotonic_s, get_tick_delay_s
 from shardex.errors import (
     FencedError,
@@ -38,7 +34,7 @@ from shardex.ledger.batch import Batch, CheckCounts, CheckId, OpenCheck, get_che
 from shardex.ledger.records import RequestRecord, Resolution
 from shardex.ledger.request_id import create_request_id, parse_request_id
 from shardex.ledger.views import Standing
-from shardex.store.interface import Store
+from shardex.store.interface import Selector, Store
 from shardex.tasks import retry_until_available, run_periodically, run_together, wait_for_event
 
 __all__ = ["CommitUnknownError", "LedgerWriter", "Reservation"]
@@ -94,17 +90,19 @@ class LedgerWriter:
         self,
         store: Store,
         gateway_id: str,
-        cell: int | str,
         on_adopted: Callable[[list[OpenCheck]], None],
         on_fenced: Callable[[], None],
     ) -> None:
         self.writer_id = blake3(gateway_id.encode()).hexdigest(8)
+        # Receives the checks that an adoption is about to move. An UnavailableError postpones the adoption.
+        self.prepare_adoption: AdoptionHook = lambda _: asyncio.sleep(0)
         self._store = store
         self._on_adopted = on_adopted
         self._on_fenced = on_fenced
-        self._appender = LogAppender(store, self.writer_id, cell)
+        self._appender = LogAppender(store, self.writer_id)
         self._append_lock = asyncio.Lock()
-        self._detector = FailureDetector(self.writer_id, cell)
+        self._ring = WriterRing(self.writer_id)
+        self._overview_builder = OverviewBuilder(store)
         self._suspects: list[Suspect] = []
         self._wakeup = asyncio.Event()
         self._allowances = Allowances(store, self._wakeup.set)
@@ -136,7 +134,8 @@ class LedgerWriter:
         await run_together(
             run_periodically(self._poll_store, POLL_INTERVAL_S, is_aligned=True),
             run_periodically(self._commit_when_due, 0),
-            run_periodically(self._standings.refresh_when_due, REFRESH_INTERVAL_S, is_aligned=True),
+            run_periodically(self._update_overview, OVERVIEW_INTERVAL_S),
+            run_periodically(self._standings.refresh_when_due, 0),
         )
 
     async def close(self) -> None:
@@ -159,17 +158,19 @@ class LedgerWriter:
             queued.complete_commit(CommitUnknownError(f"{closed_error}, and the store did not confirm its last batch"))
 
     def get_standing(self, member_id: str) -> Standing:
-        """Return the member's standing in the whole co-op, a few seconds old."""
+        """Return the member's standing in the whole co-op, a few seconds old. The first call only starts its read."""
         return self._standings.get_standing(member_id)
+
+    async def load_standings(self, member_ids: Collection[str]) -> None:
+        """Read these standings now, so that the first `get_standing` of each is not empty."""
+        await self._standings.load_standings(member_ids)
 
     async def read_oldest_check_time_s(self) -> float:
         """Return the Unix time before which no check of the co-op was opened that still awaits its verdict.
 
         A stalled writer counts from its last write, because its provisional checks and queued records are not due yet.
         """
-        now_s = time.time()
-        heads = decode_heads(await self._store.read(HEADS_SELECTOR)).values()
-        return min([now_s, *(head.get_evidence_time_s() for head in heads if head.has_duties)])
+        return min(time.time(), (await read_overview(self._store)).evidence_time_s)
 
     async def read_latest_time_s(self) -> float:
         """Return the latest Unix time on any gateway's clock, as of its last write."""
@@ -471,25 +472,32 @@ class LedgerWriter:
 
     def _record_commit(self) -> None:
         self._committed_at_s, self._committed_at_unix_s = get_monotonic_s(), time.time()
-        self._detector.record_own_write(self._committed_at_s)
+        self._ring.record_own_write(self._committed_at_s)
 
     async def _poll_store(self) -> None:
-        snapshot = await self._store.read(HEADS_SELECTOR)
-        heads = [head for writer_id, head in decode_heads(snapshot).items() if writer_id != self.writer_id]
-        self._allowances.select_returns(
-            {each for head in heads if head.is_active for each in head.recalled_account_ids}
-        )
-        self._suspects = self._detector.find_suspects(snapshot, get_monotonic_s())
+        selectors = self._ring.list_selectors()
+        snapshot = await self._store.read(*selectors, Selector(layout.RECALL_PREFIX, is_prefix=True))
+        recalls = layout.decode_entries(snapshot, layout.RECALL_PREFIX, list[str])
+        recalls.pop(self.writer_id, None)
+        self._allowances.select_returns(set().union(*recalls.values()))
+        if self._ring.is_outdated(snapshot):
+            snapshot = await self._store.read(HEADS_SELECTOR, Selector(layout.FENCE_KEY))
+            self._ring.update_writers(snapshot)
+        self._suspects = self._ring.find_suspects(snapshot, get_monotonic_s())
         if self._suspects:
             self._wakeup.set()
 
+    async def _update_overview(self) -> None:
+        if self._ring.is_first:
+            self._appender.overview = await self._overview_builder.build_overview()
+
     async def _adopt_suspects(self) -> None:
         suspects, self._suspects = self._suspects, []
-        for suspect in suspects:
+        for suspect in filter(self._ring.is_still_suspect, suspects):
             entries = self._appender.open_checks.entries
             provisional_ids = {check_id for check_id, (_, check) in entries.items() if check.job.is_running}
             try:
-                checks = await adopt_writer(self._store, self._appender, suspect)
+                checks = await adopt_writer(self._store, self._appender, suspect, self.prepare_adoption)
             except VerificationError as error:  # Otherwise one corrupt log would end every gateway in turn.
                 logger.error("cannot adopt writer_id=%s: %s", suspect.writer_id, error)
                 continue

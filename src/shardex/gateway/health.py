@@ -8,8 +8,7 @@ from typing import Any, Literal
 
 from msgspec import Struct
 
-from shardex.accounting.log import HEADS_SELECTOR, decode_heads
-from shardex.accounting.progress import SUMMARY_SELECTOR, SettlementProgress
+from shardex.accounting.overview import read_overview
 from shardex.errors import UnavailableError
 from shardex.gateway.scheduler.engine import Engine
 from shardex.gateway.scheduler.prober import MAX_FAILED_PROBE_COUNT, PROBE_TIMEOUT_S, ServiceProber
@@ -72,7 +71,7 @@ class HealthMonitor:
         self.is_store_readable = True
         self._store_failure_counts: dict[str, int] = {}  # Of consecutive probes, by a store node's address.
         self._oldest_check_age_s = 0.0
-        self._settlement = SettlementProgress()
+        self._settlement_stall_s = 0.0
         self._causes: set[Cause] = set()
         for cause in Cause:
             is_present = functools.partial(self._has_cause, cause)
@@ -120,7 +119,7 @@ class HealthMonitor:
             if len(node_ids) == len(self._node.registry.list_services(Role.COORDINATOR)):
                 description += " No other coordinator renews trust leases."
             problems.append(Problem(Cause.COORDINATOR_UNRESPONSIVE, description, node_ids))
-        if not problems and (stall_s := self._settlement.stall_duration_s) > MAX_SETTLEMENT_STALL_S:
+        if not problems and (stall_s := self._settlement_stall_s) > MAX_SETTLEMENT_STALL_S:
             description = f"No credit has settled or been refunded for {stall_s:.0f} s; see the coordinators' logs."
             problems.append(Problem(Cause.SETTLEMENT_STALLED, description))
         if not self._node.trust.has_lease:
@@ -186,17 +185,13 @@ class HealthMonitor:
 
     async def _probe_store(self) -> None:
         try:
-            snapshot = await self._node.store.read(HEADS_SELECTOR, SUMMARY_SELECTOR)
-            heads = decode_heads(snapshot)
-            self._settlement.observe_snapshot(snapshot)
+            overview = await read_overview(self._node.store)
         except UnavailableError:
-            self.is_store_readable, self._settlement = False, SettlementProgress()
+            self.is_store_readable = False
             return
-        times_s = [head.oldest_check_opened_at_s for head in heads.values() if head.oldest_check_opened_at_s]
-        self.is_store_readable, self._oldest_check_age_s = (
-            True,
-            max(0.0, time.time() - min(times_s)) if times_s else 0.0,
-        )
+        self.is_store_readable, self._settlement_stall_s = True, overview.settlement_stall_s
+        opened_at_s = overview.oldest_check_opened_at_s
+        self._oldest_check_age_s = max(0.0, time.time() - opened_at_s) if opened_at_s else 0.0
 
 
 def _describe_unavailable_models(models: list[dict[str, Any]]) -> Problem:

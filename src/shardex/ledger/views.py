@@ -42,7 +42,7 @@ class MemberView(Struct, frozen=True):
     voided_credit: int = 0
 
 
-class Standing(Struct, frozen=True, gc=False):
+class Standing(Struct, frozen=True, array_like=True, gc=False):
     """What a member's identity has at stake, and has proved, in the whole co-op."""
 
     stake_credit: int = 0  # Its pending credit, without that of running requests.

@@ -45,7 +45,7 @@ class Engine:
     def __init__(self, node: Node) -> None:
         self.directory = Directory(node.endpoint, node.registry, node.trust, node.config.cell)
         self.admission = AdmissionControl(Deadlines(node.config.first_token_deadline_s, node.config.token_interval_s))
-        self.writer = LedgerWriter(node.store, node.node_id, node.config.cell, self._adopt_checks, self._drop_checks)
+        self.writer = LedgerWriter(node.store, node.node_id, self._adopt_checks, self._drop_checks)
         self._gateway_count = 1
         self.auditor = Auditor(node, self.directory, self.writer)
         self._node = node

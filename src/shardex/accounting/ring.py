@@ -1,0 +1,79 @@
+"""The ring of writers, through which each one finds dead ones while it reads a constant number of heads. It has no I/O.
+
+The ring holds every log that has duties, in the order of writer ID. Its rules:
+
+- A writer watches the WATCHED_WRITER_COUNT logs that precede its own.
+- A watched log is suspect once its head has stayed unchanged for ADOPTION_TIMEOUT_S, while the observer's own writes
+  succeeded. A closed log that still has open checks is suspect at once.
+- The nearest live successor adopts it. Each live writer in between adds RANK_DELAY_S, so a further one steps in if the
+  nearer one cannot, and they rarely race. A race is safe, because an adoption is conditional on the head's revision.
+- A log gains or loses its duties only in a transaction that rewrites FENCE_KEY, so only then are all heads read.
+
+In the ring A, B, C, D, the writer C adopts B after 4 s, and D would after 5 s. If A died too, C adopts both.
+"""
+
+import bisect
+import math
+
+from shardex.accounting import layout
+from shardex.accounting.adoption import ADOPTION_TIMEOUT_S, Suspect
+from shardex.accounting.log import decode_heads
+from shardex.store.interface import Selector, Snapshot
+
+HEARTBEAT_INTERVAL_S = 1.0
+RANK_DELAY_S = 1.0
+MAX_OBSERVATION_GAP_S = 2.5
+# A log waits for a second timeout only if this many successors died with it: 1 in 6,500 when a third of all die.
+WATCHED_WRITER_COUNT = 8
+
+
+class WriterRing:
+    def __init__(self, writer_id: str) -> None:
+        self.writer_count = 1  # Of the running writers.
+        self.is_first = False  # No running writer has a lower ID.
+        self._writer_id = writer_id
+        self._watched_ids: list[str] = []  # The nearest predecessor first.
+        self._fence_revision = -1
+        self._changed_at_s: dict[tuple[str, int], float] = {}  # When each (writer, head revision) was first seen.
+        self._own_write_at_s = -math.inf
+
+    def list_selectors(self) -> list[Selector]:
+        """Return what `find_suspects` and `is_outdated` need."""
+        return [Selector(layout.FENCE_KEY), *(Selector(layout.HEAD_PREFIX + each) for each in self._watched_ids)]
+
+    def is_outdated(self, snapshot: Snapshot) -> bool:
+        return layout.get_revision(snapshot, layout.FENCE_KEY) != self._fence_revision
+
+    def update_writers(self, snapshot: Snapshot) -> None:
+        """`snapshot` must hold FENCE_KEY and every head."""
+        heads = {key: head for key, head in decode_heads(snapshot).items() if key != self._writer_id}
+        writer_ids = sorted(key for key, head in heads.items() if head.has_duties)
+        index = bisect.bisect(writer_ids, self._writer_id)
+        self._watched_ids = (writer_ids[index:] + writer_ids[:index])[::-1][:WATCHED_WRITER_COUNT]
+        self._fence_revision = layout.get_revision(snapshot, layout.FENCE_KEY)
+        self.writer_count = 1 + sum(head.is_active for head in heads.values())
+        self.is_first = not any(heads[each].is_active for each in writer_ids[:index])
+
+    def record_own_write(self, now_s: float) -> None:
+        # After a store outage or a pause of this process, the others need time to show that they are alive.
+        if now_s - self._own_write_at_s > MAX_OBSERVATION_GAP_S:
+            self._changed_at_s.clear()
+        self._own_write_at_s = now_s
+
+    def is_still_suspect(self, suspect: Suspect) -> bool:
+        """Return False if this writer's own writes have had a gap since `find_suspects` returned `suspect`."""
+        return (suspect.writer_id, suspect.head_revision) in self._changed_at_s
+
+    def find_suspects(self, snapshot: Snapshot, now_s: float) -> list[Suspect]:
+        """Record the watched heads in `snapshot`, which was read at `now_s`, and return the writers to adopt."""
+        previous_times_s, self._changed_at_s = self._changed_at_s, {}
+        suspects, rank = [], 0
+        for writer_id in self._watched_ids:
+            head = layout.decode_entry(snapshot, layout.HEAD_PREFIX + writer_id, layout.Head)
+            key = writer_id, layout.get_revision(snapshot, layout.HEAD_PREFIX + writer_id)
+            changed_at_s = self._changed_at_s[key] = previous_times_s.get(key, now_s)
+            silence_s = now_s - changed_at_s
+            if head.has_duties and silence_s >= ADOPTION_TIMEOUT_S * head.is_active + RANK_DELAY_S * rank:
+                suspects.append(Suspect(writer_id, head, key[1]))
+            rank += head.is_active and silence_s < MAX_OBSERVATION_GAP_S
+        return suspects
