@@ -25,7 +25,6 @@ from shardex.registry.access import compute_secret_digest, find_api_key
 from shardex.registry.commands import Command
 from shardex.registry.registry import Registry
 from shardex.registry.suspensions import set_suspension
-from shardex.store.interface import Selector
 from shardex.store.sqlite import SqliteStore
 from shardex.trust.identity import Role
 from tests.support import run_shardex
@@ -35,7 +34,7 @@ OPTIONS = LocalClusterOptions(Path("co-op"), models=("model",), node_settings={"
 VOLATILE_FIELDS = {"time_s", "history", "health", "holder_counts"}
 
 
-@pytest.fixture(autouse=True, params=["e11171c", "1cf7ee6", "0.1.0"])
+@pytest.fixture(autouse=True, params=["066d9f5", "e11171c", "1cf7ee6", "0.1.0"])
 def extract_fixture(tmp_path, request):
     with tarfile.open(Path(__file__).with_name(f"release-{request.param}.tar.xz")) as archive:
         archive.extraction_filter = getattr(tarfile, "data_filter", None)  # Python 3.11.4 added it.
@@ -113,10 +112,8 @@ async def test_nothing_changes_a_store_that_an_earlier_service_has_open():
 
 @pytest.fixture
 async def registry():
-    """The released store, which has neither the tables of `CommandOrder` nor FENCE_KEY."""
+    """The released store. Before 066d9f5, it has neither the tables of `CommandOrder` nor FENCE_KEY."""
     store = SqliteStore(Path("co-op/store.sqlite").absolute())
-    prefixes = ("model_commands/", "api_key_commands/", FENCE_KEY)
-    assert not (await store.read(*(Selector(prefix, is_prefix=True) for prefix in prefixes))).entries
     await (registry := Registry(store)).refresh()
     yield registry
     await store.close()
