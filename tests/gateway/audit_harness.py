@@ -75,7 +75,7 @@ class Gateway:
         self.endpoint, self.is_paused = node.endpoint, False
         self.directory = Directory(node.endpoint, self.registry, trust, gateway_id)
         self.members = [self.directory.get_member(member_id) for member_id in MEMBER_IDS]
-        self.writer = LedgerWriter(self.store, gateway_id, 0, self._adopt_checks, self._drop_checks)
+        self.writer = LedgerWriter(self.store, gateway_id, self._adopt_checks, self._drop_checks)
         with mock.patch.object(auditor, "Judges", return_value=harness.judges):
             self.auditor = auditor.Auditor(node, self.directory, self.writer)
         self.pool = self.auditor._relay.gateways._pool

@@ -353,6 +353,7 @@ async def test_check_whose_record_waited_for_the_store_holds_expiry_from_the_end
         await request.commit_record(10, "b")
     await asyncio.sleep(100)  # The request's interim record is stalled meanwhile.
     await request.billing.commit_record(10, is_interim=False)
+    await asyncio.sleep(3)  # Until the next overview.
     assert await gateway.writer.read_oldest_check_time_s() == pytest.approx(ended_at_s, abs=1)
 
 
