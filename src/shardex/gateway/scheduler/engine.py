@@ -27,7 +27,6 @@ from shardex.manifest.schema import VerifiedManifest
 from shardex.model.text.tokenizer import ContextLengthError
 from shardex.node.runtime import Node
 from shardex.tasks import retry_until_available, run_periodically, run_together, start_task
-from shardex.trust.identity import Role
 
 DEMAND_REPORT_INTERVAL_S = 5.0
 LEDGER_TIMEOUT_S = 20.0  # As long as a trust lease, so no outage that the co-op survives fails a request.
@@ -45,7 +44,7 @@ class Engine:
     def __init__(self, node: Node) -> None:
         self.directory = Directory(node.endpoint, node.registry, node.trust, node.node_id)
         self.admission = AdmissionControl(Deadlines(node.config.first_token_deadline_s, node.config.token_interval_s))
-        self.writer = LedgerWriter(node.store, node.node_id, 0, self._adopt_checks, self._drop_checks)
+        self.writer = LedgerWriter(node.store, node.node_id, self._adopt_checks, self._drop_checks)
         self.auditor = Auditor(node, self.directory, self.writer)
         self._node = node
         self._router = Router(self.directory)
@@ -60,9 +59,7 @@ class Engine:
         self._stop_error: UnavailableError | None = None
         self._models: dict[str, Model] = {}
         self._demand: collections.Counter[str] = collections.Counter()  # Tokens since the last report.
-        node.registry.services.add_listener(lambda *_: self._update_gateways())
         node.trust.add_listener(self._abort_untrusted_requests)
-        self._update_gateways()
 
     async def start(self) -> None:
         """Wait until the store has accepted this gateway's first writes. Requests are refused meanwhile."""
@@ -213,13 +210,6 @@ class Engine:
 
     def _drop_checks(self) -> None:
         self.auditor.drop_checks()
-
-    def _update_gateways(self) -> None:
-        node = self._node
-        gateways = node.registry.list_services(Role.GATEWAY)
-        addresses = [gateway.address for gateway in gateways]
-        other_addresses = [address for address in addresses if address.node_id != node.node_id]
-        self.auditor.set_other_gateways(other_addresses)
 
     async def _report_demand(self) -> None:
         tokens_per_s = {manifest_id: count / DEMAND_REPORT_INTERVAL_S for manifest_id, count in self._demand.items()}

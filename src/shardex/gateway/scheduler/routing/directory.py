@@ -34,8 +34,6 @@ class Directory:
         self.holders: dict[BlockKey, list[MemberState]] = collections.defaultdict(list)  # By `chain_block`.
         self.loaders: dict[BlockKey, list[MemberState]] = collections.defaultdict(list)  # By `usable_blocks`.
         self.handle_loss: Callable[[MemberState], None] = lambda _: None  # On disconnection, suspension, conviction.
-        # Called with the previous scheduler's ID, or "", before a member that this one now owns can get a job.
-        self.handle_acquisition: Callable[[MemberState, str], None] = lambda *_: None
         self._registry = registry
         self._trust = trust
         self._node_id = node_id
@@ -110,13 +108,12 @@ class Directory:
         if member := self.members.get(member_id):
             self._index_member(member)
 
-    def _apply_scheduler(self, member_id: str, previous_id: str) -> None:
+    def _apply_scheduler(self, member_id: str, _: str) -> None:
         if self._registry.ownership.get_scheduler_id(member_id) == self._node_id:
             member = self.get_member(member_id)
             member.failures = FailureHistory()  # Its absence so far was no fault.
             if (record := self._registry.members.rows.get(member_id)) and record.block and record.is_admitted:
                 self._acquired_at_s[record.block.manifest_id, record.block.block_index] = get_monotonic_s()
-            self.handle_acquisition(member, previous_id)
         self._apply_record(member_id, None)
 
     def _apply_suspension(self, member_id: str, suspension: SuspensionRecord | None) -> None:
