@@ -67,7 +67,7 @@ async def measure_synthetic_registry(directory: Path, member_count: int) -> None
     async with open_registry(directory, model) as registry:
         await registry.members.write(
             {
-                f"{index:064x}": MemberRecord(Capacity(1, 1), 0, block, (), (block,))
+                f"{index:064x}": MemberRecord(Capacity(1, 1), "", block, (), (block,))
                 for index, block in enumerate(blocks)
             }
         )

@@ -425,6 +425,7 @@ async def test_sent_answer_is_confirmed(exchange, registry, fields):
 @pytest.mark.parametrize("is_forwarded", [True])
 @pytest.mark.parametrize("fields", [{}, {"stream": True, "verification": "full"}])
 async def test_answer_that_is_lost_between_the_gateways_costs_nothing(monkeypatch, exchange, registry, fields):
+    monkeypatch.setattr("shardex.gateway.frontend.dispatch.TAKEOVER_TIMEOUT_S", 0)
     monkeypatch.setattr("aiohttp.ClientResponse.read", mock.AsyncMock(side_effect=TimeoutError))
     monkeypatch.setattr("shardex.gateway.frontend.forwarding._iterate_events", mock.Mock(side_effect=TimeoutError))
     (await exchange.send_request(max_tokens=5, **fields)).emit_tokens(5)
@@ -544,8 +545,8 @@ async def test_forwarder_checks_the_manifest_that_the_serving_gateway_selected(e
     forwarder, manifest_id = exchange.forwarder, packed_model.manifest.manifest_id
     forward_request = forwarder.api._forwarder.forward_request
     other_manifest = copy.copy(packed_model.manifest)
-    forwarder.api._forwarder.forward_request = lambda request, body, _, is_buffered: forward_request(
-        request, body, other_manifest, is_buffered
+    forwarder.api._forwarder.forward_request = lambda request, body, gateway_id: forward_request(
+        request, body._replace(manifest=other_manifest), gateway_id
     )
     with mock.patch.object(forwarder.node.trust, "require") as require:
         await exchange.start_stream()

@@ -53,8 +53,8 @@ async def test_dropped_choice_reports_no_charge(monkeypatch, exchange, registry)
 async def test_forwarder_checks_the_manifest_of_the_answer(exchange, packed_model):
     forwarder, other_manifest = exchange.forwarder, copy.copy(packed_model.manifest)
     forward_request = forwarder.api._forwarder.forward_request
-    forwarder.api._forwarder.forward_request = lambda request, body, _, is_buffered: forward_request(
-        request, body, other_manifest, is_buffered
+    forwarder.api._forwarder.forward_request = lambda request, body, gateway_id: forward_request(
+        request, body._replace(manifest=other_manifest), gateway_id
     )
     with mock.patch.object(forwarder.node.trust, "require") as require:
         (await exchange.send_request(max_tokens=5)).emit_tokens(5)

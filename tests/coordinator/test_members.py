@@ -247,10 +247,10 @@ async def test_coverage_omits_suspended_members(plane, create_manifest):
     await plane.stop_node("coordinator-0")
     async with plane.operator.open_registry() as registry:
         coverage = Coverage(registry)
-        await registry.members.put("member", MemberRecord(CAPACITY, 0, block, admitted_blocks=(block,)))
+        await registry.partitions.put("partition", PartitionRecord(manifest.manifest_id, "gateway"))
+        await registry.members.put("member", MemberRecord(CAPACITY, "partition", block, admitted_blocks=(block,)))
         for expected_count in (1, 0):
             await registry.refresh()
-            coverage.refresh()
             assert coverage.count_holders(manifest)[0] == expected_count
             await registry.suspensions.put("member", SuspensionRecord(0, frozenset({"ticket/0"})))
 

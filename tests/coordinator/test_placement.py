@@ -62,6 +62,7 @@ class Simulation:
                 self.demand,
                 self.partitions,
                 self.gateway_ids,
+                len(self.gateway_ids),
                 self.uses_screens,
                 self.suspended_ids,
                 self.refusing_ids,

@@ -16,7 +16,7 @@ from shardex.node.messages import PublishManifest
 from shardex.node.runtime import create_service_record
 from shardex.registry.commands import Command
 from shardex.registry.manifest_use import MAX_AGE_S, ManifestUseRecord, open_use_table
-from shardex.registry.records import BlockId, DemandRecord, MemberRecord
+from shardex.registry.records import BlockId, DemandRecord, MemberRecord, PartitionRecord
 from shardex.registry.registry import Registry
 from shardex.trust.identity import Identity, Role
 from shardex.trust.revocation import Revocation, RevocationKind
@@ -43,7 +43,7 @@ async def test_unpublished_manifest_keeps_its_members_while_a_gateway_uses_it(
         return (await registry.members.get("member")).block
 
     await registry.services.put(node.node_id, create_service_record(node.config, node.address))
-    await registry.members.put("member", MemberRecord(CAPACITY, 0, block))
+    await registry.members.put("member", MemberRecord(CAPACITY, "", block))
     slow_time_s = time.time() - 900
     await uses.put("gateway", ManifestUseRecord(slow_time_s, frozenset({manifest.manifest_id})))
     await registry.unpublish(manifest.content.name, manifest.content.signer_id)
@@ -108,7 +108,9 @@ async def test_previous_version_waits_for_an_absent_holder(plane, republished, m
     await plane.stop_node("coordinator-0")
     for index in range(holder_count):
         block = BlockId(first.manifest_id, index)
-        await node.registry.members.put(str(index), MemberRecord(CAPACITY, 0, block, (), (block,), is_online=index > 0))
+        await node.registry.members.put(
+            str(index), MemberRecord(CAPACITY, "", block, (), (block,), is_online=index > 0)
+        )
     service = catalog.CatalogService(mock.Mock(), node.registry)
     for time_s in (0, expected_s - 1, expected_s):
         monkeypatch.setattr(catalog, "get_monotonic_s", mock.Mock(return_value=time_s))
@@ -133,7 +135,8 @@ async def test_third_version_replaces_the_one_that_does_not_answer(plane, republ
     await plane.stop_node("coordinator-0")
     for index in range(holder_count):
         block = BlockId(second.manifest_id, index)
-        await node.registry.members.put(str(index), MemberRecord(CAPACITY, 0, block, (), (block,), is_online=True))
+        await node.registry.members.put(str(index), MemberRecord(CAPACITY, "partition", block, (), (block,)))
+    await node.registry.partitions.put("partition", PartitionRecord(second.manifest_id, node.node_id))
     service = catalog.CatalogService(mock.Mock(), node.registry)
     connection, request = mock.Mock(peer_id=third.content.signer_id), PublishManifest(third.signed, Command(""))
     assert await service._publish_manifest(connection, request) == (second if holder_count == 4 else first).manifest_id

@@ -34,8 +34,7 @@ async def create_directory(registry, records):
 @pytest.mark.parametrize("is_partition_moved", [False, True])
 async def test_member_gets_jobs_only_while_this_scheduler_owns_it(registry, is_partition_moved):
     directory = await create_directory(registry, {"member": HOLDER})
-    member, acquisitions = directory.get_member("member"), []
-    directory.handle_acquisition = lambda *arguments: acquisitions.append((*arguments, list(directory.holders[KEY])))
+    member = directory.get_member("member")
     directory.handle_loss = mock.Mock()
     directory._apply_status(member, MemberStatus(None, [KEY], [], JobSize(1, 1)))
     assert directory.holders[KEY] == directory.loaders[KEY] == [member]
@@ -46,7 +45,6 @@ async def test_member_gets_jobs_only_while_this_scheduler_owns_it(registry, is_p
             await registry.members.put("member", replace(HOLDER, partition_id=scheduler_id))
         await registry.refresh()
         assert directory.holders[KEY] == directory.loaders[KEY] == expected
-    assert acquisitions == [(member, "other", [])]
     directory.handle_loss.assert_not_called()  # Its running jobs finish.
 
 

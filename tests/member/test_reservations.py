@@ -43,6 +43,7 @@ class SecondMember:
         loaded = LoadedBlock(mock.Mock(content=content), 1, blocks[1], self.layout)
         sessions = {"gateway": runner.GatewaySession(self.gateway, TicketVerifier(SESSION_KEY), set())}
         self.runner = runner.JobRunner(node, Behavior(), {("model", 1): loaded}, sessions, mock.Mock(), spool)
+        self.runner.scheduler_id = "gateway"
         self.row = blocks[0].replay([JobInput(bytes(4), 1, Sampling())])[0]
         self.sequence = 0
 
@@ -137,3 +138,12 @@ async def test_paused_gateway_loses_its_reservation_but_not_its_edges(create_mem
     await member.runner.fail_abandoned_jobs()
     assert (job.is_running, member.runner.reserved_bytes > 0) == (not is_paused, not is_paused)
     assert member.spool.get_edge_size_bytes(job.ticket.ticket_id, 1) == 3 * len(member.row)
+
+
+async def test_former_scheduler_starts_no_job_and_its_running_ones_continue(create_member):
+    member = create_member()
+    running_job = member.start_job(1, 8)
+    member.runner.scheduler_id = "successor"
+    assert member.start_job(1, 8) is None
+    assert "another scheduler" in repr(member.gateway.send.call_args.args[0])
+    assert running_job.is_running

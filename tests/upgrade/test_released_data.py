@@ -31,7 +31,7 @@ from tests.support import run_shardex
 
 OPTIONS = LocalClusterOptions(Path("co-op"), models=("model",), node_settings={"receipt_retention_days": 1e6})
 # These describe running processes, or placement, and not stored data.
-VOLATILE_FIELDS = {"time_s", "history", "health", "holder_counts"}
+VOLATILE_FIELDS = {"time_s", "history", "health", "holder_counts", "cell", "partition_id", "scheduler_id"}
 
 
 @pytest.fixture(autouse=True, params=["066d9f5", "e11171c", "1cf7ee6", "0.1.0"])
@@ -50,7 +50,9 @@ def normalize_response(value):
     if not isinstance(value, dict):
         return {"pending": "settled", "supervised": "active"}.get(value, value)
     fields = {name: normalize_response(item) for name, item in value.items() if name not in VOLATILE_FIELDS}
-    if "job_count" in fields and "cell" in fields:  # A member may be placed on another block.
+    if (
+        "job_count" in fields and "state" in fields and "block_index" in fields
+    ):  # A member may be placed on another block.
         del fields["block_index"], fields["model"]
     fields.pop("owed_credit", None)  # The migration cancels owed fines and supervisions.
     if fined_credit := fields.pop("fined_credit", 0):

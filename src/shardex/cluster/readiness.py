@@ -61,8 +61,8 @@ def find_pending_placement(registry: Registry) -> str | None:
         if record.is_online and record.block and record.block.manifest_id in manifest_ids
     }
     members = [Member(*item) for item in records.items()]
-    partitioner = Partitioner(partitions, members, models, gateway_ids, generator)
-    partitioner.assign_partitions([each for each in members if each.member_id not in registry.suspensions.rows], ())
+    partitioner = Partitioner(partitions, members, models, gateway_ids, len(gateway_ids), generator)
+    partitioner.assign_partitions([each for each in members if each.member_id not in registry.suspensions.rows])
     if any(member.record != records[member.member_id] for member in members):
         return "members are moving between partitions"
     had_extra_blocks = any(record.screen_blocks for record in records.values())

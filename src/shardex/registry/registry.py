@@ -56,8 +56,9 @@ class Registry:
         self.store = store
         self.manifests = Table(store, "manifests", SignedManifest)  # By manifest ID; never deleted.
         self.models = Table(store, "models", ModelRecord, dependencies=[self.manifests])  # By name.
-        self.members = Table(store, "members", MemberRecord)  # By node ID.
-        self.services = Table(store, "services", ServiceRecord)  # By node ID.
+        # By node ID. Version 1 had cells; placement gives its members partitions, and they keep their blocks.
+        self.members = Table(store, "members", MemberRecord, version=2, earlier_versions=[1])
+        self.services = Table(store, "services", ServiceRecord, version=2, earlier_versions=[1])
         self.partitions = Table(store, "partitions", PartitionRecord)  # By a random partition ID.
         self.outages = Table(store, "outages", OutageRecord)  # By gateway ID.
         self.ownership = Ownership(self.members, self.partitions, self.services)

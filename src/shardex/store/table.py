@@ -36,11 +36,18 @@ class Table(Generic[RowT]):
 
     `rows` and `revisions` mirror the table as of the store revision `revision`. Only `refresh` and
     `mirror_tables` change them; the table's own writes do not. Callers must not modify a mirrored row.
+    Rows of `earlier_versions` must decode as `row_type`, which ignores removed fields and has defaults for new ones.
     A change becomes visible only after every earlier change to `dependencies` has.
     """
 
     def __init__(
-        self, store: Store, name: str, row_type: type[RowT], version: int = 1, dependencies: Sequence["Table[Any]"] = ()
+        self,
+        store: Store,
+        name: str,
+        row_type: type[RowT],
+        version: int = 1,
+        earlier_versions: Sequence[int] = (),
+        dependencies: Sequence["Table[Any]"] = (),
     ) -> None:
         self.store = store
         self.name = name
@@ -49,6 +56,7 @@ class Table(Generic[RowT]):
         self.revision = 0
         self._dependencies = dependencies
         self._version_byte = bytes([version])
+        self._readable_version_bytes = [bytes([each]) for each in (*earlier_versions, version)]
         self._decoder = msgspec.msgpack.Decoder(row_type)
         self._row_prefix = f"{name}/rows/"
         self._write_marker_key = f"{name}/written"  # Rewritten by every write.
@@ -250,7 +258,7 @@ class Table(Generic[RowT]):
         return self._version_byte + msgspec.msgpack.encode(row)
 
     def _decode_row(self, key: str, value: bytes) -> RowT:
-        if value[:1] != self._version_byte:
+        if value[:1] not in self._readable_version_bytes:
             raise InvalidInputError(
                 f"table={self.name} key={key} has version=0x{value[:1].hex()}; expected 0x{self._version_byte.hex()}"
             )

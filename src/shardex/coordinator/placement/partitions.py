@@ -3,13 +3,13 @@
 - Only serving holders decide how many partitions a model has, so a download or an absence leaves none incomplete.
 - A block's serving holders are spread evenly over the partitions. A change of partition needs no download.
 - Which member changes its partition is random, so that no member can choose its neighbours.
-- A member that had a partition always has one, because its evidence is fetched through its scheduler.
+- A member without a block also has a partition, because its evidence is fetched through its scheduler.
 """
 
 import collections
 import math
 import random
-from collections.abc import Container, Iterable, Mapping
+from collections.abc import Iterable, Mapping
 
 from msgspec.structs import replace
 
@@ -47,6 +47,7 @@ class Partitioner:
         members: list[Member],
         models: list[ModelLoad],
         gateway_ids: list[str],
+        gateway_count: int,
         generator: random.Random,
     ) -> None:
         self._sizes = collections.Counter(member.record.partition_id for member in members)
@@ -55,10 +56,11 @@ class Partitioner:
         self._members = members
         self._models = models
         self._gateway_ids = gateway_ids
+        self._gateway_count = gateway_count
         self._generator = generator
         self._total_demand = sum(model.demand for model in models)
 
-    def assign_partitions(self, holders: Iterable[Member], suspended_ids: Container[str]) -> None:
+    def assign_partitions(self, holders: Iterable[Member]) -> None:
         """`holders` are the members that count as such. The others keep their partition while it exists."""
         serving_members = {member for member in holders if member.is_serving}
         blocks = {model.manifest_id: [list[Member]() for _ in model.blocks] for model in self._models}
@@ -72,16 +74,18 @@ class Partitioner:
         for model in self._models:
             if any(model_blocks := blocks[model.manifest_id]):
                 holder_count = min(sum(each in serving_members for each in members) for members in model_blocks)
-                partition_ids[model.manifest_id] = self._resize_model(model, existing_ids[model.manifest_id], holder_count)
+                partition_ids[model.manifest_id] = self._resize_model(
+                    model, existing_ids[model.manifest_id], holder_count
+                )
                 for members in model_blocks:
                     self._spread_block(members, serving_members, partition_ids[model.manifest_id])
         kept_ids = [each for model_ids in partition_ids.values() for each in model_ids]
         self._select_schedulers()
-        self._attach_idle_members(kept_ids or list(self.partitions), suspended_ids)
+        self._attach_idle_members(kept_ids or list(self.partitions))
 
     def _resize_model(self, model: ModelLoad, existing_ids: list[str], holder_count: int) -> list[str]:
         """Return the IDs of the partitions that the model keeps or gains, largest first."""
-        counts = compute_partition_range(holder_count, model.demand, self._total_demand, len(self._gateway_ids))
+        counts = compute_partition_range(holder_count, model.demand, self._total_demand, self._gateway_count)
         partition_ids = sorted(existing_ids, key=lambda each: -self._sizes[each])
         if holder_count:  # Otherwise no division could serve the model.
             del partition_ids[counts[-1] :]
@@ -95,7 +99,9 @@ class Partitioner:
         if not (new_ids := [key for key, partition in self.partitions.items() if not partition.scheduler_id]):
             return
         sizes = collections.Counter(member.record.partition_id for member in self._members)
-        loads = estimate_partition_loads(self.partitions, sizes, {each.manifest_id: each.demand for each in self._models})
+        loads = estimate_partition_loads(
+            self.partitions, sizes, {each.manifest_id: each.demand for each in self._models}
+        )
         totals = sum_scheduler_loads(self.partitions, loads, self._gateway_ids)
         owned_counts = collections.Counter(self.partitions.values())
         for key in sorted(new_ids, key=loads.__getitem__, reverse=True):
@@ -133,12 +139,12 @@ class Partitioner:
             member.set_partition(receiver_id)
             serving[receiver_id].append(member)
 
-    def _attach_idle_members(self, partition_ids: list[str], suspended_ids: Container[str]) -> None:
+    def _attach_idle_members(self, partition_ids: list[str]) -> None:
         """Give the members without a block one of `partition_ids`, if possible at their present scheduler."""
         kept_ids = set(partition_ids)
         ids_by_scheduler = {self.partitions[each].scheduler_id: each for each in partition_ids}
         for member in self._members if partition_ids else ():
             partition_id = member.record.partition_id
-            if partition_id not in kept_ids and (partition_id or member.member_id in suspended_ids):
+            if partition_id not in kept_ids:
                 scheduler_id = previous.scheduler_id if (previous := self.partitions.get(partition_id)) else ""
                 member.set_partition(ids_by_scheduler.get(scheduler_id) or self._generator.choice(partition_ids))

@@ -39,6 +39,7 @@ class PlacementInput(NamedTuple):
     demand: Mapping[str, float]  # Tokens per second, by manifest ID.
     partitions: Mapping[str, PartitionRecord]
     gateway_ids: list[str]  # Those that may get new partitions. Without any, only `is_online` changes.
+    gateway_count: int  # Running or not, so that an outage merges no partitions.
     uses_screens: bool
     suspended_ids: Container[str] = ()
     failing_ids: Container[str] = ()  # As gateways report them.
@@ -144,8 +145,10 @@ class Planner:
             repair_coverage(slots)
             assign_stalled_members(slots, stalled)
             follow_demand(slots, holders)
-        partitioner = Partitioner(state.partitions, members, models, state.gateway_ids, self._generator)
-        partitioner.assign_partitions(holders, state.suspended_ids)
+        partitioner = Partitioner(
+            state.partitions, members, models, state.gateway_ids, state.gateway_count, self._generator
+        )
+        partitioner.assign_partitions(holders)
         partitions = partitioner.partitions
         self._observe_schedulers(partitions, now_s)
 

@@ -164,6 +164,7 @@ class PlacementService:
             demand,
             registry.partitions.rows,
             self.takeover.states.up_ids,
+            len(registry.list_services(Role.GATEWAY)),
             derive_rates(registry.get_settings().replica_budget).uses_screens,
             registry.suspensions.rows,
             failing_ids,
