@@ -26,7 +26,7 @@ from shardex.member.assignment import REPORT_INTERVAL_S
 from shardex.node.config import parse_address
 from shardex.node.directory import NodeDirectory, load_key
 from shardex.node.link import CoordinatorLink
-from shardex.node.messages import AnnounceMember, AssignmentChanged, ReportMember
+from shardex.node.messages import AnnounceMember, AssignmentChanged, ReportMember, SchedulerChanged
 from shardex.registry.records import Capacity
 from shardex.tasks import wait_for_event
 from shardex.transport.endpoint import Credentials, Endpoint
@@ -52,6 +52,7 @@ class SimulatedMember:
         self.is_assigned = False
         self._must_report = asyncio.Event()
         self.trust.add_listener(self._count_lease_loss)
+        endpoint.on_message(SchedulerChanged, lambda *_: None, Role.COORDINATOR)
         endpoint.on_message(AssignmentChanged, lambda *_: self._must_report.set(), Role.COORDINATOR)
         endpoint.on_connect(lambda connection: connection.send(AnnounceMember()))
         endpoint.on_connect(self._handle_connect)

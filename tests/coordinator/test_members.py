@@ -28,6 +28,7 @@ from shardex.node.messages import (
     MemberFaults,
     PublishManifest,
     ReportMember,
+    SchedulerChanged,
     UnpublishModel,
 )
 from shardex.registry.commands import Command
@@ -90,6 +91,11 @@ async def test_only_its_signer_can_unpublish_a_name(plane, create_manifest):
         await publisher.call_coordinator(UnpublishModel(manifest.content.name, Command("")))
 
 
+def ignore_pushes(node):
+    for message_type in (AssignmentChanged, SchedulerChanged):
+        node.endpoint.on_message(message_type, lambda *_: None, Role.COORDINATOR)
+
+
 async def start_scripted_member(plane, name, probe_output):
     """Return a function that reports the member's assigned block, and every other one, as loaded."""
     node = await plane.start_node(name)
@@ -98,7 +104,7 @@ async def start_scripted_member(plane, name, probe_output):
         return probe_output
 
     node.endpoint.on_request(RunProbe, answer_probe, Role.COORDINATOR)
-    node.endpoint.on_message(AssignmentChanged, lambda *_: None, Role.COORDINATOR)
+    ignore_pushes(node)
     (manifest_id,) = plane.coordinators[0].registry.manifests.rows
     return lambda: node.call_coordinator(ReportMember(CAPACITY, [BlockId(manifest_id, index) for index in range(4)]))
 
@@ -180,7 +186,7 @@ async def test_member_that_fits_no_block_is_told_the_size_needed(plane, create_m
     await publish_manifest(plane, create_manifest(Identity.generate()))
     await plane.start_node("gateway", Role.GATEWAY)
     member = await plane.start_node("member")
-    member.endpoint.on_message(AssignmentChanged, lambda *_: None, Role.COORDINATOR)
+    ignore_pushes(member)
 
     async def get_notice():
         notice = (await member.call_coordinator(ReportMember(Capacity(8, 1 << 30), []))).notice
@@ -202,7 +208,7 @@ async def test_reports_of_an_idle_member_estimate_block_costs_once_per_change(pl
     await publish_manifest(plane, manifest := create_manifest(Identity.generate()))
     await plane.start_node("gateway", Role.GATEWAY)
     member = await plane.start_node("member")
-    member.endpoint.on_message(AssignmentChanged, lambda *_: None, Role.COORDINATOR)
+    ignore_pushes(member)
 
     async def has_notice(text):
         return text in (await member.call_coordinator(ReportMember(Capacity(8, 1 << 30), []))).notice
@@ -217,7 +223,7 @@ async def test_reports_of_an_idle_member_estimate_block_costs_once_per_change(pl
 async def test_member_is_offline_while_it_reports_a_fault(plane, monkeypatch):
     monkeypatch.setattr(presence, "OFFLINE_AFTER_S", 0.5)
     member, rows = await plane.start_node("member"), plane.coordinators[0].registry.members.rows
-    member.endpoint.on_message(AssignmentChanged, lambda *_: None, Role.COORDINATOR)
+    ignore_pushes(member)
 
     async def is_state_recorded(has_fault):
         await member.call_coordinator(ReportMember(CAPACITY, [], MemberFaults(has_fault)))
@@ -260,7 +266,7 @@ async def test_key_in_two_processes_warns_both_until_one_stops(plane):
     shutil.copytree(plane.directory / "member", plane.directory / "copy", ignore=shutil.ignore_patterns(".*"))
     nodes.append(await plane.run_node("copy"))
     for node in nodes:
-        node.endpoint.on_message(AssignmentChanged, lambda *_: None, Role.COORDINATOR)
+        ignore_pushes(node)
 
     async def count_warnings():
         assignments = [await node.call_coordinator(ReportMember(CAPACITY, [])) for node in nodes]
@@ -278,7 +284,7 @@ async def test_key_in_two_processes_warns_both_until_one_stops(plane):
 
 async def test_suspended_member_is_told_so_until_it_is_lifted_by_short_id(plane):
     member = await plane.start_node("member")
-    member.endpoint.on_message(AssignmentChanged, lambda *_: None, Role.COORDINATOR)
+    ignore_pushes(member)
 
     async def has_suspension(is_expected):
         return (await member.call_coordinator(ReportMember(CAPACITY, []))).is_suspended == is_expected

@@ -1,0 +1,108 @@
+"""The partitions of a gateway that fails or joins."""
+
+import asyncio
+import os
+import signal
+
+import pytest
+
+from shardex.cluster.api_client import ApiClient
+from shardex.trust.identity import Role
+from tests.support import run_shardex, wait_until
+
+PATH = "/v1/completions"
+BODY = {"prompt": [1, 2], "max_tokens": 4, "temperature": 0, "return_token_ids": True}
+MODEL_NAMES = ("standin-0", "standin-1")
+
+
+@pytest.fixture
+async def cluster(start_cluster):
+    """Each of its two gateways has the only partition of one model."""
+    cluster = await start_cluster(standin_count=2, member_count=4 + 5, gateway_count=2)
+
+    async def is_spread():
+        return len(set((await map_schedulers(cluster)).values())) == 2
+
+    await wait_until(is_spread)
+    return cluster
+
+
+async def map_schedulers(cluster):
+    await (registry := cluster.registry).refresh()
+    names = {row.manifest_id: name for name, row in registry.models.rows.items()}
+    return {names[row.manifest_id]: row.scheduler_id for row in registry.partitions.rows.values()}
+
+
+async def complete_all_models(client):
+    responses = await asyncio.gather(*(client.post_json(PATH, {**BODY, "model": name}) for name in MODEL_NAMES))
+    return [response["choices"] for response in responses]
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP, signal.SIGTERM], ids=lambda each: each.name)
+async def test_requests_wait_for_a_takeover_and_the_gateway_gets_its_partition_back(cluster, signal_number):
+    schedulers, (survivor, lost) = await map_schedulers(cluster), cluster.list_nodes(Role.GATEWAY)
+    async with ApiClient(cluster.description.api_urls[:1], cluster.description.admin_key) as client:
+        expected = await complete_all_models(client)
+        os.kill(lost.pid, signal_number)
+        try:
+            assert await complete_all_models(client) == expected
+
+            async def find_outage():
+                problems = (await client.get_json("/v1/status"))["health"]["problems"]
+                return [each["node_ids"] for each in problems if each["cause"] == "gateway_down"]
+
+            assert await wait_until(find_outage) == [[lost.id]]
+            assert set((await map_schedulers(cluster)).values()) == {survivor.id}
+            assert await complete_all_models(client) == expected
+        finally:
+            if signal_number == signal.SIGSTOP:
+                os.kill(lost.pid, signal.SIGCONT)
+        if signal_number != signal.SIGSTOP:
+            await cluster.restart_node(lost)
+
+        async def has_returned():
+            assert await complete_all_models(client) == expected
+            return await map_schedulers(cluster) == schedulers
+
+        await wait_until(has_returned)
+        assert await complete_all_models(client) == expected
+    await cluster.wait_until_ready()
+    assert not cluster.registry.convictions.rows and not cluster.registry.suspensions.rows
+
+
+async def test_streams_finish_at_their_scheduler_when_their_partition_moves(cluster):
+    schedulers, (_, lost) = await map_schedulers(cluster), cluster.list_nodes(Role.GATEWAY)
+    (name,) = [name for name, scheduler_id in schedulers.items() if scheduler_id == lost.id]
+    await cluster.stop_node(lost)
+    await cluster.restart_node(lost)
+    body, has_returned = {**BODY, "model": name, "max_tokens": 1000, "ignore_eos": True}, False
+
+    async def read_streams(client):
+        while not has_returned:
+            *events, last_event = [event async for event in client.stream_events(PATH, body)]
+            assert (
+                sum(len(choice["token_ids"]) for event in [*events, last_event] for choice in event["choices"]) == 1000
+            )
+            assert len(last_event["shardex"]["jobs"]) == 4 + MODEL_NAMES.index(name)
+
+    async def is_restored():
+        return await map_schedulers(cluster) == schedulers
+
+    async with ApiClient(cluster.description.api_urls[:1], cluster.description.admin_key) as client:
+        async with asyncio.TaskGroup() as group:
+            for _ in range(3):
+                group.create_task(read_streams(client))
+            await wait_until(is_restored)
+            has_returned = True
+        await complete_all_models(client)
+
+
+async def test_removed_gateway_leaves_no_outage(cluster):
+    survivor, lost = cluster.list_nodes(Role.GATEWAY)
+    await cluster.stop_node(lost)
+    await asyncio.to_thread(run_shardex, "service", "remove", lost.id, "--cluster", cluster.cluster_path)
+
+    async def is_forgotten():
+        return set((await map_schedulers(cluster)).values()) == {survivor.id} and not cluster.registry.outages.rows
+
+    await wait_until(is_forgotten)
