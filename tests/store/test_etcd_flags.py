@@ -4,7 +4,7 @@ import pytest
 
 from shardex.errors import InvalidInputError
 from shardex.store.server.config import StoreNodeAddress, StoreNodeConfig
-from shardex.store.server.process import create_flags
+from shardex.store.server.process import create_flags, start_etcd
 
 
 @pytest.fixture
@@ -34,3 +34,13 @@ def test_etcd_that_a_crash_can_corrupt_is_refused(create_flags_for_version):
     with pytest.raises(InvalidInputError, match=r"install 3\.5\.6 or later"):
         create_flags_for_version("3.5.5")
     assert create_flags_for_version("3.5.6")
+
+
+def test_etcd_inherits_no_proxy_variable(tmp_path, monkeypatch):
+    (tmp_path / "etcd").write_text(f"#!/bin/sh\nexport -p > {tmp_path}/environment\n")
+    (tmp_path / "etcd").chmod(0o755)
+    for name in ("PATH", "HTTPS_PROXY", "https_proxy", "ALL_PROXY", "KEPT"):
+        monkeypatch.setenv(name, str(tmp_path))
+    assert start_etcd({}).wait() == 0
+    environment = (tmp_path / "environment").read_text()
+    assert "KEPT=" in environment and "_proxy=" not in environment.lower()

@@ -289,9 +289,9 @@ async def test_dial_that_times_out_after_its_handshake_leaves_no_connection(serv
     loop = asyncio.get_running_loop()
     create_connection, transports = loop.create_connection, []
 
-    async def time_out_late(*arguments):
+    async def time_out_late(*arguments, **options):
         """As uvloop does in a busy process: it never calls `connection_lost` for a cancelled dial."""
-        transport, connection = await create_connection(*arguments)
+        transport, connection = await create_connection(*arguments, **options)
         transports.append(transport)
         await connection.wait_open()
         raise TimeoutError

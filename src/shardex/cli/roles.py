@@ -55,7 +55,7 @@ def join_cooperative(
     # A directory that holds only a restored identity.key is new too.
     is_new = not (NodeDirectory(data_directory).identity_path.exists() and (data_directory / CONFIG_FILE_NAME).exists())
     if public_host:
-        settings |= {"listen_host": "0.0.0.0", "advertised_host": public_host, "outbound_only": False}
+        settings |= {"listen_host": "::", "advertised_host": public_host.strip("[]"), "outbound_only": False}
         if is_new or not read_config_file(data_directory).get("listen_port"):
             port = port or DEFAULT_MEMBER_PORT
     elif is_new:

@@ -20,6 +20,7 @@ from shardex.errors import InvalidInputError
 from shardex.files import read_text_file, write_atomically
 from shardex.node.resources import measure_core_count, measure_memory_bytes
 from shardex.transport.messages import NodeAddress
+from shardex.transport.sockets import WILDCARD_HOSTS
 from shardex.trust.identity import Role
 
 MEMBER_DRAIN_TIMEOUT_S = 60.0  # Launchers and deploy/shardex@.service wait longer than this before SIGKILL.
@@ -30,7 +31,6 @@ RUNTIME_MEMORY_BYTES = 320 << 20  # The interpreter, the compiled kernels, their
 CHECK_RUNTIME_MEMORY_BYTES = 256 << 20
 WEIGHT_SHARE_OF_MEMORY = 2 / 3  # Of a member's usable memory. The rest holds KV caches.
 DEFAULT_MAX_JOB_MEMORY_BYTES = 2 << 30
-_WILDCARD_HOSTS = ("0.0.0.0", "::")
 _SIZE_PATTERN = re.compile(r"(\d+(?:\.\d+)?) ?(?:([KMGT])(i?))?B?")
 _API_URL_PATTERN = re.compile(r"https?://[^/\s]+(/\S*)?")
 _get_machine_memory_bytes = functools.cache(measure_memory_bytes)  # Each job asks.
@@ -97,7 +97,7 @@ class NodeConfig(Struct, frozen=True, kw_only=True, omit_defaults=True):
     def __post_init__(self) -> None:
         for coordinator in self.coordinators:
             parse_address(coordinator, "coordinators")
-        if self.get_advertised_host() in _WILDCARD_HOSTS:
+        if self.get_advertised_host() in WILDCARD_HOSTS:
             raise InvalidInputError(
                 f"listen_host={self.listen_host} requires advertised_host, the host that peers dial"
             )
@@ -135,7 +135,7 @@ class NodeConfig(Struct, frozen=True, kw_only=True, omit_defaults=True):
 
     def get_api_url(self) -> str:
         scheme = "https" if self.uses_api_tls else "http"
-        host = self.get_advertised_host() if self.api_host in _WILDCARD_HOSTS else self.api_host
+        host = self.get_advertised_host() if self.api_host in WILDCARD_HOSTS else self.api_host
         return self.api_url.rstrip("/") or f"{scheme}://{format_address(host, self.api_port)}"
 
 

@@ -67,6 +67,9 @@ def open_channel(address: str, credentials: StoreCredentials) -> Any:
         "grpc.max_receive_message_length": -1,
         "grpc.initial_reconnect_backoff_ms": 100,
         "grpc.max_reconnect_backoff_ms": 500,
+        # A node's name may move. By default, a dial lasts 20 s, and a name is looked up at most every 30 s.
+        "grpc.min_reconnect_backoff_ms": 4000,
+        "grpc.dns_min_time_between_resolutions_ms": 500,
         "grpc.keepalive_time_ms": 10_000,
         "grpc.keepalive_timeout_ms": 10_000,
         "grpc.use_local_subchannel_pool": 1,

@@ -30,7 +30,9 @@ from shardex.swarm.messages import (
 from shardex.swarm.stream import FrameStream
 from shardex.transport.connection import Connection
 from shardex.transport.endpoint import Endpoint
+from shardex.transport.listener import Listener
 from shardex.transport.messages import NodeAddress
+from shardex.transport.sockets import connect_socket
 from shardex.trust.identity import ENROLLED_ROLES
 
 HANDSHAKE_TIMEOUT_S = 10.0
@@ -61,19 +63,18 @@ class Connector:
         self._buffers = buffers
         self._on_accept = on_accept
         self._secret = os.urandom(32)
-        self._server: asyncio.Server | None = None
+        self._server: Listener | None = None
         self._handshake_timers: dict[FrameStream, asyncio.TimerHandle] = {}
         self._tickets: dict[str, _CachedTicket] = {}
         # Concurrent dials to one peer share a TLS handshake.
         self._ticket_locks: weakref.WeakValueDictionary[NodeAddress, asyncio.Lock] = weakref.WeakValueDictionary()
 
     async def listen(self, host: str, port: int) -> None:
-        loop = asyncio.get_running_loop()
         try:
-            self._server = await loop.create_server(self._accept_stream, host, port, backlog=MAX_HANDSHAKE_COUNT)
+            self._server = Listener(host, port, self._accept_stream, None)
         except OSError as error:
             raise UnavailableError(f"cannot listen on {host}:{port}: {error}") from None
-        issue_ticket = functools.partial(self._issue_ticket, self._server.sockets[0].getsockname()[1])
+        issue_ticket = functools.partial(self._issue_ticket, self._server.port)
         self._endpoint.on_request(GetLinkTicket, issue_ticket, *ENROLLED_ROLES)
 
     async def dial(self, address: NodeAddress) -> FrameStream:
@@ -129,7 +130,8 @@ class Connector:
             is_settled.set()
 
         stream.peer_id, stream.on_frame, stream.on_close = address.node_id, handle_welcome, is_settled.set
-        await asyncio.get_running_loop().create_connection(lambda: stream, address.host, ticket.port)
+        peer_socket = await connect_socket(address.host, ticket.port)
+        await asyncio.get_running_loop().create_connection(lambda: stream, sock=peer_socket)
         stream.send(Hello(PROTOCOL_VERSION, self._node_id, ticket.expiry_s, nonce))
         await is_settled.wait()
         if stream.is_closed:

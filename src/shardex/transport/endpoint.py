@@ -3,6 +3,7 @@
 import asyncio
 import collections
 import functools
+import socket
 import ssl
 
 from shardex.errors import OverloadedError, UnavailableError
@@ -10,12 +11,12 @@ from shardex.transport.allowance import MessageAllowance
 from shardex.transport.connection import Connection
 from shardex.transport.dispatcher import Dispatcher
 from shardex.transport.paced_listener import PacedListener
+from shardex.transport.sockets import connect_socket
 from shardex.transport.tls import Credentials, create_context
 from shardex.trust.identity import Role
 
 __all__ = ["Credentials", "Endpoint"]
 
-CONNECT_TIMEOUT_S = 5.0
 MAX_CONNECTIONS_PER_MEMBER = 16
 MAX_CONNECTIONS_PER_PUBLISHER = 64  # Its concurrent commands share one identity.
 _MAX_CONNECTION_COUNTS = {Role.MEMBER: MAX_CONNECTIONS_PER_MEMBER, Role.PUBLISHER: MAX_CONNECTIONS_PER_PUBLISHER}
@@ -51,15 +52,29 @@ class Endpoint(Dispatcher):
     async def connect(self, host: str, port: int, role: Role | None = None, node_id: str | None = None) -> Connection:
         """Dial a peer whose certificate must have `role` and `node_id`, where given."""
         try:
-            async with asyncio.timeout(CONNECT_TIMEOUT_S):
-                connection = await self._open_socket(host, port)
+            peer_socket = await connect_socket(host, port)
         except (OSError, ValueError, OverflowError) as error:
             raise UnavailableError(f"cannot connect to {host}:{port}: {str(error) or 'timed out'}") from None
+        return await self.open_connection(peer_socket, False, role, node_id)
+
+    async def open_connection(
+        self, peer_socket: socket.socket, is_server: bool, role: Role | None, node_id: str | None
+    ) -> Connection:
+        """Take over a connected socket, and authenticate its peer as `connect` does."""
+        connection = self._create_connection(is_server, False)
+        try:
+            await asyncio.get_running_loop().create_connection(lambda: connection, sock=peer_socket)
+        except BaseException as error:
+            connection.connection_lost(None)  # When cancelled, uvloop closes the socket and does not tell the protocol.
+            if isinstance(error, OSError):
+                raise UnavailableError(f"cannot open a connection: {error}") from None
+            raise
         try:
             await connection.wait_open()
             if role not in (None, connection.peer_role) or node_id not in (None, connection.peer_id):
                 raise UnavailableError(
-                    f"{host}:{port} is {connection.peer_role} {connection.peer_id}, expected {role} {node_id or ''}"
+                    f"{connection.peer_host} is {connection.peer_role} {connection.peer_id}, "
+                    f"expected {role} {node_id or ''}"
                 )
         except BaseException:
             connection.close()
@@ -72,21 +87,6 @@ class Endpoint(Dispatcher):
         for connection in list(self.connections):
             connection.flush()
             connection.close()
-
-    async def _open_socket(self, host: str, port: int) -> Connection:
-        connections: list[Connection] = []
-
-        def create_protocol() -> Connection:
-            connections.append(self._create_connection(False, False))
-            return connections[0]
-
-        try:
-            await asyncio.get_running_loop().create_connection(create_protocol, host, port)
-        except BaseException:
-            for connection in connections:  # When cancelled, uvloop closes the socket and does not tell the protocol.
-                connection.connection_lost(None)
-            raise
-        return connections[0]
 
     def _create_connection(self, is_server: bool, allow_anonymous: bool) -> Connection:
         key = (is_server, allow_anonymous)

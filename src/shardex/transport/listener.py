@@ -12,6 +12,7 @@ import ssl
 from collections.abc import Callable
 
 from shardex.tasks import start_task
+from shardex.transport.sockets import bind_listeners
 
 logger = logging.getLogger(__name__)
 
@@ -25,39 +26,43 @@ class Listener:
     """Listens from construction until `close`. The constructor raises OSError if it cannot bind."""
 
     def __init__(
-        self, host: str, port: int, create_protocol: Callable[[], asyncio.Protocol], tls_context: ssl.SSLContext | None
+        self,
+        host: str,
+        port: int,
+        create_protocol: Callable[[], asyncio.BaseProtocol],
+        tls_context: ssl.SSLContext | None,
     ) -> None:
         self._create_protocol = create_protocol
         self._tls_context = tls_context
         self._loop = asyncio.get_running_loop()
-        family = socket.AF_INET6 if ":" in host else socket.AF_INET
-        self._socket = socket.create_server((host, port), family=family, backlog=BACKLOG)
-        self._socket.setblocking(False)
-        self.port: int = self._socket.getsockname()[1]
+        self._sockets = bind_listeners(host, port, BACKLOG)
+        self.port: int = self._sockets[0].getsockname()[1]
         self._is_closed = False
-        self._resume_accepting()
+        for listener in self._sockets:
+            self._resume_accepting(listener)
 
     def close(self) -> None:
         """Stop accepting. Open connections are unaffected."""
         if not self._is_closed:
             self._is_closed = True
-            self._loop.remove_reader(self._socket)
-            self._socket.close()
+            for listener in self._sockets:
+                self._loop.remove_reader(listener)
+                listener.close()
 
-    def _resume_accepting(self) -> None:
+    def _resume_accepting(self, listener: socket.socket) -> None:
         if not self._is_closed:
-            self._loop.add_reader(self._socket, self._accept_connections)
+            self._loop.add_reader(listener, self._accept_connections, listener)
 
-    def _accept_connections(self) -> None:
+    def _accept_connections(self, listener: socket.socket) -> None:
         for _ in range(MAX_ACCEPT_COUNT_PER_ITERATION):
             try:
-                connection, _ = self._socket.accept()
+                connection, _ = listener.accept()
             except (BlockingIOError, ConnectionAbortedError):
                 return
             except OSError as error:  # Out of descriptors or memory. The socket stays readable, so pause.
                 logger.warning("cannot accept a connection on port=%d: %s", self.port, error)
-                self._loop.remove_reader(self._socket)
-                self._loop.call_later(ACCEPT_RETRY_DELAY_S, self._resume_accepting)
+                self._loop.remove_reader(listener)
+                self._loop.call_later(ACCEPT_RETRY_DELAY_S, self._resume_accepting, listener)
                 return
             start_task(self._start_protocol(connection))
 

@@ -132,6 +132,13 @@ class LimitedListener(Listener):
         self._certificate = certificate
         self._limiter = limiter
 
+    def close(self) -> None:
+        """The kernel would reset the connections in its backlog, whose clients may have sent their requests."""
+        if not self._is_closed:
+            for listener in self._sockets:
+                self._accept_connections(listener)
+        super().close()
+
     async def _start_protocol(self, connection: socket.socket) -> None:
         try:
             host = connection.getpeername()[0]

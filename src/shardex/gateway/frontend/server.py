@@ -1,6 +1,5 @@
 """The HTTP server and its routing table."""
 
-import asyncio
 import contextlib
 import logging
 from collections.abc import AsyncIterator, Awaitable, Callable
@@ -26,6 +25,7 @@ from shardex.gateway.frontend.certificate import load_api_certificate
 from shardex.gateway.frontend.completions import CompletionRoutes
 from shardex.gateway.frontend.connections import ConnectionLimiter, LimitedListener
 from shardex.gateway.frontend.delivery_reports import DeliveryReceiver
+from shardex.gateway.frontend.draining import RequestDrain
 from shardex.gateway.frontend.errors import create_error_response
 from shardex.gateway.frontend.forwarding import Forwarder
 from shardex.gateway.frontend.large_bodies import PART_SIZE_BYTES, send_large_response
@@ -49,8 +49,7 @@ REFRESH_INTERVAL_S = 0.5
 REFRESHES_PER_HISTORY_POINT = 4
 KEEPALIVE_TIMEOUT_S = 120.0
 DRAIN_TIMEOUT_S = 9.0
-# aiohttp closes connections after twice this time, which leaves an aborted request 1 s to send its error.
-_SHUTDOWN_TIMEOUT_S = (DRAIN_TIMEOUT_S + 1) / 2
+_SHUTDOWN_TIMEOUT_S = 0.01  # Follows the drain. aiohttp takes 0 for no limit.
 MAX_HEADER_COUNT = 64
 
 _STATIC_FILES = {
@@ -82,6 +81,7 @@ class Api:
     def __init__(self, node: Node, engine: Engine, ledger_reader: LedgerReader) -> None:
         self.certificate = load_api_certificate(node)
         self.connections = connections = ConnectionLimiter(node.config)
+        self.drain = RequestDrain()
         self._node = node
         self._engine = engine
         self._metrics = metrics = ApiMetrics()
@@ -141,7 +141,7 @@ class Api:
         routes += [
             (method, path + "/", handler) for method, path, handler in routes if path.startswith(("/v1", "/health"))
         ]
-        application.on_response_prepare.append(_add_headers)
+        application.on_response_prepare.extend([_add_headers, self.drain.close_after_response])
         application.add_routes(
             web.route(method, path, self._report_errors(handler)) for method, path, handler in routes
         )
@@ -215,6 +215,7 @@ class Api:
         async def handle_request(request: web.Request) -> web.StreamResponse:
             request[REQUEST_ID_KEY] = self._engine.create_request_id()
             try:
+                self.drain.add_request(request)
                 return await handler(request)
             except Exception as error:
                 response = create_error_response(error, request[REQUEST_ID_KEY])
@@ -227,6 +228,8 @@ class Api:
         return web.Response(body=generate_latest(self._metrics.registry), headers={"Content-Type": CONTENT_TYPE_LATEST})
 
     async def _get_health(self, request: web.Request) -> web.Response:
+        if self.drain.is_draining:
+            raise UnavailableError("the gateway is stopping")
         has_lease, are_responsive = self._node.trust.has_lease, self.health.are_services_responsive
         return create_json_response({"status": "ok", "has_lease": has_lease, "are_services_responsive": are_responsive})
 
@@ -291,12 +294,10 @@ async def serve_api(node: Node, engine: Engine, ledger_reader: LedgerReader) -> 
 
 
 async def _drain_requests(runner: web.AppRunner, api: Api) -> None:
-    error = UnavailableError("the gateway is stopping")
-    timer = asyncio.get_running_loop().call_later(DRAIN_TIMEOUT_S, api.abort_requests, error)
     try:
-        await runner.cleanup()
+        await api.drain.drain_requests(cast(web.Server, runner.server), DRAIN_TIMEOUT_S, api.abort_requests)
     finally:
-        timer.cancel()
+        await run_cleanup(runner.cleanup())
 
 
 async def run_api(node: Node, engine: Engine, ledger_reader: LedgerReader) -> None:

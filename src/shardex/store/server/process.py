@@ -11,6 +11,7 @@ from shardex.errors import InvalidInputError, NotFoundError
 from shardex.store.interface import MAX_TRANSACTION_OPERATION_COUNT, MAX_TRANSACTION_SIZE_BYTES
 from shardex.store.server import config
 from shardex.store.server.config import StoreNodeConfig, join_host_port
+from shardex.transport.sockets import WILDCARD_HOSTS, list_listen_addresses
 
 # etcd must not outlive its guard. This program sets PR_SET_PDEATHSIG to SIGKILL, which persists across exec.
 _LAUNCHER = """
@@ -54,11 +55,14 @@ def create_flags(
 ) -> dict[str, object]:
     """Return the flags that do not depend on how the node starts."""
     address = node_config.address
+    hosts = list_listen_addresses(listen_host)  # etcd listens only on IP addresses.
+    if hosts[0] in WILDCARD_HOSTS:
+        del hosts[1:]  # In Go, either wildcard covers both families.
     graduated_prefix = "experimental-" if read_etcd_version() < (3, 6) else ""
     flags: dict[str, object] = {
         "name": get_member_name(node_config.index),
-        "listen-client-urls": f"https://{join_host_port(listen_host, address.client_port)}",
-        "listen-peer-urls": f"https://{join_host_port(listen_host, address.peer_port)}",
+        "listen-client-urls": ",".join(f"https://{join_host_port(host, address.client_port)}" for host in hosts),
+        "listen-peer-urls": ",".join(f"https://{join_host_port(host, address.peer_port)}" for host in hosts),
         "advertise-client-urls": f"https://{address.client_address}",
         "initial-advertise-peer-urls": address.peer_url,
         "peer-cert-allowed-cn": config.NODE_COMMON_NAME,
@@ -91,7 +95,12 @@ def start_etcd(flags: dict[str, object]) -> subprocess.Popen[bytes]:
 
 
 def _create_environment() -> dict[str, str]:
-    environment = {name: value for name, value in os.environ.items() if not name.startswith("ETCD_")}
+    """etcd would take its flags from ETCD_* variables, and reach its peers through a proxy."""
+    environment = {
+        name: value
+        for name, value in os.environ.items()
+        if not name.startswith("ETCD_") and not name.lower().endswith("_proxy")
+    }
     environment.setdefault("GOMAXPROCS", "4")  # On a large machine, Go's idle threads otherwise spin for work.
     if os.uname().machine == "aarch64":
         environment["ETCD_UNSUPPORTED_ARCH"] = "arm64"  # Required by etcd 3.4.

@@ -5,7 +5,6 @@ import contextlib
 import fcntl
 import logging
 import shutil
-import socket
 import subprocess
 import sys
 import time
@@ -61,8 +60,7 @@ class StoreNode:
         self._data_directory = data_directory
         self._etcd_directory = data_directory / "etcd"
         self._reset_marker_path = data_directory / "reset-in-progress"  # Exists until the store records the rollback.
-        # etcd listens only on IP addresses.
-        self._listen_host = str(socket.getaddrinfo(listen_host or self._config.address.host, None)[0][4][0])
+        self._listen_host = listen_host or self._config.address.host
         self._flags = create_flags(self._config, config_directory, self._listen_host, quota_bytes)
         certificate_path = config_directory / config.CERTIFICATE_FILE_NAME
         authority_pem = (config_directory / config.AUTHORITY_FILE_NAME).read_text()
