@@ -33,6 +33,15 @@ TOKEN_ID = 500
 TOKEN_COUNT = 1000  # Their events exceed the socket buffers.
 # With one prompt token, a job's credit is the number of paid output tokens.
 BODY = {"model": MODEL_NAME, "prompt": [5], "max_tokens": TOKEN_COUNT, "return_token_ids": True}
+CALL_TEXTS = ["Yes.", '<tool_call>{"name": "add",', ' "arguments": {}}', "</tool_call>"]
+
+
+def script_tool_call(monkeypatch, texts, is_strict=False):
+    """Give the tokens `texts`, and return the fields of a chat with one prompt token. A strict call is withheld."""
+    monkeypatch.setattr("shardex.model.text.detokenizer.Detokenizer.add_token", mock.Mock(side_effect=texts))
+    monkeypatch.setattr("shardex.gateway.frontend.completions.encode_prompts", mock.AsyncMock(return_value=[[5]]))
+    tool = {"function": {"name": "add", "strict": is_strict}}
+    return {"messages": [{"role": "user", "content": ""}], "tools": [tool]}
 
 
 class ManualAttempt:
@@ -105,9 +114,13 @@ class Exchange:
         if self.config.api_certificate_file:
             context = ssl.create_default_context(cafile=self.config.api_certificate_file)
             self.connection = await asyncio.to_thread(context.wrap_socket, self.connection, server_hostname="127.0.0.1")
-        body = json.dumps(BODY | fields)
+        path, fields = "/v1/completions", BODY | fields
+        if "messages" in fields:
+            path = "/v1/chat/completions"
+            del fields["prompt"]
+        body = json.dumps(fields)
         headers = f"{extra_headers}Authorization: Bearer {API_KEYS['alice']}\r\nContent-Length: {len(body)}"
-        self.connection.sendall(f"POST /v1/completions HTTP/1.0\r\n{headers}\r\n\r\n{body}".encode())
+        self.connection.sendall(f"POST {path} HTTP/1.0\r\n{headers}\r\n\r\n{body}".encode())
         return await self.wait_for_attempt(0)
 
     async def start_stream(self, **fields):
@@ -377,11 +390,8 @@ async def test_answer_is_not_sent_after_a_conviction_during_a_short_commit(monke
 
 async def test_tool_call_with_token_ids_does_not_wait_for_its_record(monkeypatch, exchange):
     """A conviction during that wait would otherwise precede the call."""
-    texts = ["Yes.", '<tool_call>{"name": "add",', ' "arguments": {}}', "</tool_call>"]
-    monkeypatch.setattr("shardex.model.text.detokenizer.Detokenizer.add_token", mock.Mock(side_effect=texts))
-    monkeypatch.setattr("shardex.gateway.frontend.parameters.Parameters.get_callable_tool_names", lambda _: ["add"])
-    attempt = await exchange.start_stream(max_tokens=4)
-    with mock.patch.object(OutputBuffer, "take_withheld_event", return_value=b"data: {}\n\n") as take_event:
+    attempt = await exchange.start_stream(max_tokens=4, **script_tool_call(monkeypatch, CALL_TEXTS))
+    with mock.patch.object(OutputBuffer, "take_last_events", return_value=b"data: {}\n\n") as take_event:
         async with exchange.engine.writer._append_lock:
             attempt.emit_tokens(3)
             await wait_until(lambda: take_event.called, 10)
@@ -718,11 +728,9 @@ async def test_stream_computes_nothing_while_its_record_awaits_credit(monkeypatc
     strict=True, raises=AssertionError, reason="transfer-after-fence: the records of a withheld tool call cost nothing"
 )
 async def test_tool_call_whose_credit_was_spent_elsewhere_ends_at_its_next_record(monkeypatch, exchange):
-    texts = ['<tool_call>{"name": "add",', ' "arguments": {}}', "</tool_call>"]
-    monkeypatch.setattr("shardex.model.text.detokenizer.Detokenizer.add_token", mock.Mock(side_effect=texts))
-    monkeypatch.setattr("shardex.gateway.frontend.parameters.Parameters.get_callable_tool_names", lambda _: ["add"])
+    fields = script_tool_call(monkeypatch, CALL_TEXTS[1:], is_strict=True)
     monkeypatch.setattr("shardex.gateway.scheduler.running.generation.MIN_INTERIM_RECORD_INTERVAL_S", 0.05)
-    attempt = await exchange.send_request(stream=True, max_tokens=3, return_token_ids=False)
+    attempt = await exchange.send_request(stream=True, max_tokens=3, return_token_ids=False, **fields)
     writer = exchange.engine.writer
     allowances, reserve = writer._allowances, writer._allowances.reserve
 
@@ -760,23 +768,20 @@ async def test_last_event_states_the_charge_of_a_failed_choice(exchange, has_suc
 
 
 @pytest.mark.parametrize("is_finished", [False, True])
-async def test_streamed_tool_call_is_charged_only_once_it_is_sent(monkeypatch, exchange, is_finished):
-    texts = ["Yes.", '<tool_call>{"name": "add",', ' "arguments": {}}', "</tool_call>"]
-    monkeypatch.setattr("shardex.model.text.detokenizer.Detokenizer.add_token", mock.Mock(side_effect=texts))
-    monkeypatch.setattr("shardex.gateway.frontend.parameters.Parameters.get_callable_tool_names", lambda _: ["add"])
-    attempt = await exchange.start_stream(max_tokens=4, return_token_ids=False)
+@pytest.mark.parametrize("is_strict", [False, True])
+async def test_streamed_tool_call_is_charged_only_once_it_is_sent(monkeypatch, exchange, is_finished, is_strict):
+    """The third token releases the call's name and the start of its arguments, unless the tool is strict."""
+    fields = script_tool_call(monkeypatch, CALL_TEXTS, is_strict)
+    attempt = await exchange.start_stream(max_tokens=4, return_token_ids=False, **fields)
     attempt.emit_tokens(2 + is_finished)
     attempt.end(RevokedError("revoked"))
-    await exchange.read_response()
-    assert await exchange.wait_for_paid_count() == (4 if is_finished else 1)
+    assert (b'"name":"add"' in await exchange.read_response()) == (is_finished or not is_strict)
+    assert await exchange.wait_for_paid_count() == (4 if is_finished else 1 if is_strict else 3)
 
 
 @pytest.mark.parametrize("is_complete", [False, True])
 async def test_tool_call_whose_token_ids_were_sent_fails_after_a_conviction(monkeypatch, exchange, is_complete):
-    texts = ["Yes.", '<tool_call>{"name": "add",', ' "arguments": {}}', "</tool_call>"]
-    monkeypatch.setattr("shardex.model.text.detokenizer.Detokenizer.add_token", mock.Mock(side_effect=texts))
-    monkeypatch.setattr("shardex.gateway.frontend.parameters.Parameters.get_callable_tool_names", lambda _: ["add"])
-    attempt = await exchange.start_stream(max_tokens=4)
+    attempt = await exchange.start_stream(max_tokens=4, **script_tool_call(monkeypatch, CALL_TEXTS))
     attempt.members.append(mock.Mock(is_convicted=True))
     attempt.emit_tokens(2 + is_complete)
     attempt.end(UnavailableError("lost"))

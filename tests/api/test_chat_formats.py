@@ -65,7 +65,7 @@ async def test_untagged_json_is_a_call_only_in_that_format(
 
 @pytest.mark.parametrize(
     ("start_text", "fields", "is_call"),
-    [("<tool_call>", {}, False), ("</think><tool_call>", {}, True), ("", {"tool_choice": "required"}, True)],
+    [("<tool_call>", {}, False), ("</think><tool_call>", {}, True), ("</think>", {"tool_choice": "required"}, True)],
 )
 async def test_prompt_may_open_the_reasoning(install_template, gateway, client, start_text, fields, is_call):
     native = await install_template("<tool_call>{{ call.function | tojson }}", "{{ '<think>\\n' }}")

@@ -70,7 +70,7 @@ async def test_stream_helper_reports_each_tool_call_as_done(gateway, sdk, model_
     options = {**CHAT, "n": 2, "tools": [{"type": "function", "function": {"name": "add"}}]}
     async with sdk.chat.completions.stream(**options) as stream:
         events = [event async for event in stream if event.type == "tool_calls.function.arguments.done"]
-    assert [event.arguments for event in events] == ['{"x": 1}', '{"x": 2}'] * 2
+    assert sorted((event.index, event.arguments) for event in events) == [(0, '{"x": 1}')] * 2 + [(1, '{"x": 2}')] * 2
     for completion in (stream.current_completion_snapshot, await sdk.chat.completions.create(**options)):
         results = [
             (each.message.content, len(each.message.tool_calls), each.finish_reason) for each in completion.choices

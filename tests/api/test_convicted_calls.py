@@ -1,12 +1,13 @@
-"""A streamed tool call whose member is convicted while its arguments are validated."""
+"""A streamed tool call whose member is convicted before the call is complete."""
 
+import re
 from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
 from shardex.gateway.frontend.output import OutputBuffer
-from tests.api.test_billing import exchange, is_forwarded, uses_tls  # noqa: F401
+from tests.api.test_billing import exchange, is_forwarded, script_tool_call, uses_tls  # noqa: F401
 from tests.support import wait_until
 
 
@@ -21,12 +22,11 @@ async def test_call_is_not_sent_after_a_conviction_during_its_validation(monkeyp
 
     async def convict_member(*_):
         member.is_convicted = True
-        return False  # The call becomes text, which is all that this route sends.
+        return False  # The call becomes content.
 
-    monkeypatch.setattr("shardex.model.text.detokenizer.Detokenizer.add_token", mock.Mock(side_effect=texts))
-    monkeypatch.setattr("shardex.gateway.frontend.parameters.Parameters.get_callable_tool_names", lambda _: ["add"])
+    fields = script_tool_call(monkeypatch, texts, is_strict=True)
     monkeypatch.setattr(OutputBuffer, "_follow_strict_schemas", convict_member)
-    attempt = await exchange.start_stream(max_tokens=4, return_token_ids=has_token_ids)
+    attempt = await exchange.start_stream(max_tokens=4, return_token_ids=has_token_ids, **fields)
     attempt.members.append(member)
     attempt.emit_tokens(3)
     await wait_until(lambda: exchange.final_records or exchange.attempts[1:])
@@ -40,3 +40,30 @@ async def test_call_is_not_sent_after_a_conviction_during_its_validation(monkeyp
     assert (b"a member was convicted" if has_token_ids else b"honest") in response
     (record,) = await wait_until(lambda: exchange.final_records)
     assert sum(job.credit for job in record.jobs) == 4
+
+
+@pytest.mark.parametrize("call_count", [1, 2])
+async def test_streamed_call_is_never_completed_after_a_conviction(monkeypatch, exchange, call_count):  # noqa: F811
+    texts = ['<tool_call>{"name": "add", "arguments": {"x": 1', "}}</tool_call>"] * call_count
+    fields, member = script_tool_call(monkeypatch, texts), mock.Mock(is_convicted=False)
+    attempt = await exchange.start_stream(max_tokens=len(texts), return_token_ids=False, **fields)
+    attempt.members.append(member)
+    member.is_convicted = True
+    attempt.emit_tokens(len(texts) - 1)
+    response = await exchange.read_response()
+    assert re.findall(rb'"arguments":"(.*?)"}}]', response) == [rb"{\"x\": 1"]
+    assert b"a member was convicted" in response.split(b"\n\n")[-2]
+    assert (len(exchange.attempts), await exchange.wait_for_paid_count()) == (1, 1)
+
+
+async def test_call_that_has_not_begun_is_computed_again_after_a_conviction(monkeypatch, exchange):  # noqa: F811
+    call = '<tool_call>{"name": "add", "arguments": {"%s": 1}}</tool_call>'
+    fields = script_tool_call(monkeypatch, ["Yes.", call % "cheater", "Yes.", call % "honest"])
+    attempt = await exchange.start_stream(max_tokens=2, return_token_ids=False, **fields)
+    attempt.members.append(mock.Mock(is_convicted=True))
+    attempt.emit_tokens(1)
+    retry = await exchange.wait_for_attempt(1)
+    retry.ticket, retry.committed_count = replace(retry.ticket, prompt_token_count=2), 1
+    retry.emit_tokens(1)
+    response = await exchange.read_response()
+    assert b"cheater" not in response and b"honest" in response and response.endswith(b"[DONE]\n\n")

@@ -35,7 +35,7 @@ def parse_completion(**fields):
         ("max_tokens", 1.5),
         ("seed", 1 << 64),
         ("tool_choice", "required"),
-        ("stop", list("abcde")),
+        ("stop", ["a"] * 17),
         ("verification", "none"),
         ("stream_options", {"unknown": True}),
     ],

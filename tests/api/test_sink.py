@@ -9,6 +9,7 @@ class FakeOutput:
     """A token of 100 or more is part of a tool call."""
 
     error = None
+    streams_calls = False
 
     def __init__(self):
         self.token_ids, self.taken_count, self.is_withholding = [], 0, False
@@ -17,6 +18,9 @@ class FakeOutput:
         self.token_ids.append(token_id)
         self.is_withholding = self.is_in_call = token_id >= 100
         return True
+
+    def skip_events(self):
+        self.taken_count = len(self.token_ids)
 
     def take_events(self):
         start, self.taken_count = self.taken_count, len(self.token_ids)

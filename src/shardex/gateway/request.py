@@ -43,7 +43,9 @@ class OutputSink(Protocol):
 
     is_buffered: bool  # The output is sent whole, after its record is durable, so `sent_count` stays 0.
     sent_count: int
-    released_count: int  # The tokens whose text is written or queued. A stream withholds those of a tool call.
+    released_count: int  # The tokens whose text is written or queued, before the first of a tool call.
+    # Set by the engine: whether a convicted member has computed a token after those. No call is then completed.
+    has_convicted_tokens: Callable[[], bool] | None
     is_ready: asyncio.Event | None  # While it is clear, output waits for the client or for other choices.
     is_sent: asyncio.Future[bool | None]  # Whether a buffered output reached the client's connection; None if unknown.
 
@@ -54,7 +56,7 @@ class OutputSink(Protocol):
         """Return a future that is done once `sent_count` covers the written tokens, or None if it does already."""
 
     def can_discard_tokens(self) -> bool:
-        """Return False if events have carried the IDs or log probabilities of the tokens after `released_count`."""
+        """Return False if events have carried the text, IDs or log probabilities of tokens after `released_count`."""
 
     def discard_tokens(self, kept_count: int = 0) -> None:
         """Forget the tokens after the first `kept_count`, which is at least `released_count`."""

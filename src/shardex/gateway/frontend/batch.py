@@ -5,7 +5,7 @@ from collections.abc import Awaitable, Callable
 
 from shardex.clock import get_monotonic_s
 from shardex.errors import NoRouteError, OverloadedError, ShardexError
-from shardex.gateway.frontend.responses import ResponseEncoder
+from shardex.gateway.frontend.formats.encoder import ResponseEncoder
 from shardex.gateway.frontend.streaming import EventStream
 
 MAX_RUNNING_CHOICE_COUNT = 16

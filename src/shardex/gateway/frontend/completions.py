@@ -20,6 +20,8 @@ from shardex.gateway.frontend.batch import Batch
 from shardex.gateway.frontend.delivery import Delivery
 from shardex.gateway.frontend.delivery_reports import FORWARDED_HEADER, MANIFEST_HEADER
 from shardex.gateway.frontend.errors import ChatContextLengthError
+from shardex.gateway.frontend.formats.completions_encoder import CompletionsEncoder
+from shardex.gateway.frontend.formats.encoder import ResponseEncoder
 from shardex.gateway.frontend.forwarding import Forwarder
 from shardex.gateway.frontend.metrics import ApiMetrics
 from shardex.gateway.frontend.model_routes import ModelRoutes
@@ -32,7 +34,7 @@ from shardex.gateway.frontend.parameters import (
     parse_body,
 )
 from shardex.gateway.frontend.prompts import check_token_ids, encode_prompts, resolve_max_tokens
-from shardex.gateway.frontend.responses import REQUEST_ID_KEY, ResponseEncoder
+from shardex.gateway.frontend.responses import REQUEST_ID_KEY
 from shardex.gateway.frontend.selectors import create_selector_factory, needs_selector
 from shardex.gateway.frontend.sink import ChoiceSink
 from shardex.gateway.frontend.streaming import EventStream
@@ -100,7 +102,7 @@ class CompletionRoutes:
         manifest = self._models.resolve_model(parameters.model)
         manifest_id = manifest.manifest_id
         forward_request = functools.partial(
-            self._forwarder.forward_request, request, body, manifest, _is_buffered(parameters)
+            self._forwarder.forward_request, request, body, manifest, parameters.is_buffered
         )
         was_servable = self._engine.is_servable(manifest_id)
         if not was_servable and (forwarded := await forward_request()) is not None:
@@ -143,7 +145,9 @@ class CompletionRoutes:
         prompts = await self._encode_prompts(parameters, caller, manifest, tokenizer)
         selectors = None
         if needs_selector(parameters, tokenizer):
-            selectors = await create_selector_factory(parameters, tokenizer, manifest.content, caller.account_id)
+            selectors = await create_selector_factory(
+                parameters, tokenizer, manifest.content, caller.account_id, prompts[0][0]
+            )
         echo_texts = [""] * len(prompts)
         if parameters.echo and isinstance(parameters, CompletionParameters):
             echo_texts = [
@@ -157,7 +161,7 @@ class CompletionRoutes:
 
         request_id, sample_count = request[REQUEST_ID_KEY], parameters.n or 1
         prompt_token_count = sum(len(token_ids) for token_ids, _ in prompts)
-        encoder = ResponseEncoder(parameters, request_id, prompt_token_count, len(prompts) * sample_count)
+        encoder = CompletionsEncoder(parameters, request_id, prompt_token_count, len(prompts) * sample_count)
         is_fully_verified = parameters.verification == "full"
         delivery = Delivery(request)
 
@@ -242,7 +246,7 @@ class CompletionRoutes:
     async def _generate_choice(self, completion: _Completion, stream: EventStream | None, batch: Batch | None) -> bytes:
         """Run one generation. Once its receipts are durable, return what is left to send."""
         request = completion.request
-        token_stream = None if _is_buffered(completion.parameters) else stream
+        token_stream = None if completion.parameters.is_buffered else stream
         has_share, is_refused = True, False
 
         def release_share() -> None:
@@ -286,7 +290,3 @@ class CompletionRoutes:
         if stream:
             completion.delivery.confirm_choices(stream.get_size_bytes())
         return last_bytes
-
-
-def _is_buffered(parameters: Parameters) -> bool:
-    return not parameters.stream or parameters.verification == "full" or parameters.max_tokens == 0

@@ -1,22 +1,44 @@
 """Turns the tokens of one generation into response bytes, and decides when it stops."""
 
+from collections.abc import Iterable
 from typing import Any
 
 import msgspec
 
 from shardex.errors import InvalidInputError
+from shardex.gateway.frontend.formats.encoder import Ending, Output, ResponseEncoder
 from shardex.gateway.frontend.logprobs import LogprobEncoder
 from shardex.gateway.frontend.parameters import ChatParameters, Parameters
-from shardex.gateway.frontend.responses import ResponseEncoder
-from shardex.gateway.frontend.tool_calls import ToolCallParser
 from shardex.gateway.request import GenerationRequest
 from shardex.ledger.records import RequestRecord
+from shardex.model.text.call_syntax import CallSyntax
 from shardex.model.text.detokenizer import Detokenizer
 from shardex.model.text.isolated_tokenizer import IsolatedTokenizer
+from shardex.model.text.reply_deltas import Delta, DeltaKind
+from shardex.model.text.reply_format import HarmonyTag
+from shardex.model.text.reply_parser import ReplyParser, ToolOptions
 from shardex.model.text.tool_arguments import matches_schema
 
 MAX_PART_TOKEN_COUNT = 32  # Whose log probabilities are encoded in one iteration of the event loop.
-_PROMPT_SUFFIX_TOKEN_COUNT = 16  # Enough for a tag and its whitespace in byte tokens.
+
+
+def _create_tool_options(parameters: Parameters, tokenizer: IsolatedTokenizer) -> ToolOptions:
+    schemas = parameters.get_tool_schemas()
+    return ToolOptions(
+        schemas,
+        streamed_names=() if parameters.is_buffered else schemas.keys() - parameters.get_strict_schemas().keys(),
+        allows_untagged_calls=parameters.is_constrained or tokenizer.call_syntax is not CallSyntax.TAGGED,
+        is_constrained=parameters.is_constrained,
+        is_required=parameters.is_tool_call_required,
+        max_call_count=1 if parameters.parallel_tool_calls is False else None,
+    )
+
+
+def _list_deltas(parts: Iterable[str | list[Delta]]) -> list[Delta]:
+    deltas = []
+    for part in filter(None, parts):
+        deltas += [Delta(DeltaKind.CONTENT, part)] if isinstance(part, str) else part
+    return deltas
 
 
 class OutputBuffer:
@@ -31,29 +53,31 @@ class OutputBuffer:
     ) -> None:
         self.token_ids: list[int] = []
         self.error: Exception | None = None  # Of the tokenizer; `end_output` raises it.
+        self.streams_calls = False
+        self.is_in_call = False  # A tool call may have begun, at or before the latest token.
+        self.is_withholding = False  # The latest token's event carries nothing of it, because it may be part of a call.
+        self.has_disclosed_call = False  # An event has carried a call's text, token IDs or log probabilities.
         self._parameters = parameters
         self._request = request
         self._tokenizer = tokenizer
         self._encoder = encoder
         self._choice_index = choice_index
-        eos_token_ids = (*request.manifest.content.eos_token_ids, tokenizer.eos_token_id)
+        eos_token_ids = [*request.manifest.content.eos_token_ids, tokenizer.eos_token_id]
+        self._parser: ReplyParser | None = None
+        if isinstance(parameters, ChatParameters):
+            reply_format = tokenizer.reply_format
+            state = reply_format.find_reasoning_state(tokenizer, request.prompt_token_ids)
+            tool_options = _create_tool_options(parameters, tokenizer)
+            self._parser = ReplyParser(reply_format, state, tool_options)
+            self.streams_calls = bool(tool_options.streamed_names)
+            self._detokenizer = Detokenizer(tokenizer, parameters.get_stop_strings(), (), tokenizer.marker_texts)
+            eos_token_ids.append(reply_format.special_ids.get(HarmonyTag.CALL))
+        else:
+            self._detokenizer = Detokenizer(tokenizer, parameters.get_stop_strings(), request.prompt_token_ids)
         self._stop_token_ids = {*(() if parameters.ignore_eos else eos_token_ids), *(parameters.stop_token_ids or ())}
-        context_token_ids = () if isinstance(parameters, ChatParameters) else request.prompt_token_ids
-        self._detokenizer = Detokenizer(tokenizer, parameters.get_stop_strings(), context_token_ids)
-        tool_names = parameters.get_callable_tool_names()
-        self._tool_call_parser: ToolCallParser | None = None
-        if tool_names and parameters.is_constrained:  # A grammar writes neither a tag nor reasoning.
-            self._tool_call_parser = ToolCallParser(tool_names)
-        elif tool_names:
-            suffix_ids: list[int] = []  # From the last special token, before which the text may be the user's.
-            for token_id in request.prompt_token_ids[-_PROMPT_SUFFIX_TOKEN_COUNT:]:
-                suffix_ids = [token_id] if token_id in tokenizer.special_texts else [*suffix_ids, token_id]
-            prompt_suffix = tokenizer.special_texts.get(suffix_ids[0], "") + tokenizer.decode_tokens(suffix_ids)
-            self._tool_call_parser = ToolCallParser(tool_names, tokenizer.has_tagged_tool_calls, prompt_suffix)
-        self._special_texts = tokenizer.special_texts
-        self._texts: list[str] = []  # One per token.
-        self._last_text = ""  # From `end_output`, as is the next.
-        self._calls: list[dict[str, Any]] = []
+        self._parts: list[str | list[Delta]] = []  # One per token. A string is content.
+        self._last_deltas: list[Delta] = []  # From `end_output`.
+        self._reasoning_token_count = 0
         self._taken_count = 0
         self._has_stop_token = False
         self._echo_text = echo_text
@@ -77,57 +101,69 @@ class OutputBuffer:
         except Exception as error:
             self.error = error
             return False
-        self._texts.append(self._tool_call_parser.filter_text(text) if self._tool_call_parser else text)
-        if self._tool_call_parser and (special_text := self._special_texts.get(token_id)):
-            self._tool_call_parser.add_special_token(special_text, len(self._detokenizer.withheld_text))
         self.token_ids.append(token_id)
+        parser = self._parser
+        if parser is None or (parser.is_transparent and text.isascii()):  # No marker is ASCII.
+            self._parts.append(text)
+        else:
+            self._parts.append(self._parse_text(parser, text))
         return not (self._has_stop_token or self._detokenizer.is_stopped)
 
-    @property
-    def is_in_call(self) -> bool:
-        """Whether the latest token's text is withheld, because it may be part of a tool call."""
-        return bool(self._tool_call_parser and self._tool_call_parser.is_in_call)
+    def _parse_text(self, parser: ReplyParser, text: str) -> list[Delta]:
+        deltas = parser.add_text(text)
+        if deltas and deltas[0].kind is DeltaKind.REASONING:
+            self._reasoning_token_count = len(self.token_ids)
+        has_token_details = bool(self._logprobs or self._parameters.return_token_ids)
+        self.is_in_call = parser.is_in_call
+        self.is_withholding = parser.is_in_call and not (deltas or has_token_details)
+        self.has_disclosed_call = parser.has_streamed_call or (parser.is_in_call and has_token_details)
+        return deltas
 
-    @property
-    def is_withholding(self) -> bool:
-        """Whether the latest token's event carries nothing of it: no text, token ID or log probability."""
-        return self.is_in_call and not (self._logprobs or self._parameters.return_token_ids)
+    def withhold_calls(self) -> None:
+        """Neither complete nor begin a call before `take_last_events`."""
+        assert self._parser
+        self._parser.withhold_calls()
 
-    def take_withheld_event(self) -> bytes:
-        """Return the event of the withheld calls or text, after `end_output`."""
-        event = self._encoder.encode_withheld_event(self._choice_index, self._last_text, self._calls)
-        self._last_text, self._calls = "", []
-        return event
+    def take_events(self) -> bytes:
+        """Return the events of the latest token."""
+        encoder, row, self._taken_count = self._encoder, self._taken_count, len(self.token_ids)
+        part = self._parts[row]
+        if isinstance(part, str) and not (encoder.needs_opening or self._logprobs or self._echo_text):
+            return encoder.encode_text_event(self._choice_index, part, self.token_ids[row])
+        return encoder.take_opening() + self._encode_events(row, row + 1)
+
+    def skip_events(self) -> None:
+        self._taken_count = len(self.token_ids)
+
+    def take_last_events(self) -> bytes:
+        """Return the events of the withheld calls or text, after `end_output`."""
+        deltas, self._last_deltas = self._last_deltas, []
+        return self._encoder.encode_events(self._choice_index, Output(deltas))
 
     def report_failure(self, token_count: int, record: RequestRecord | None) -> None:
         self._encoder.report_charge(self._choice_index, token_count, self._request, record)
-
-    def take_events(self) -> bytes:
-        """Return the events of the tokens added since the last call."""
-        start, self._taken_count = self._taken_count, len(self.token_ids)
-        return self._encoder.take_opening() + self._encode_events(start, self._taken_count)
 
     async def end_output(self) -> None:
         """Decode the rest of the output. A failure here precedes the record, and so costs nothing."""
         if self.error:
             raise self.error
-        text = self._detokenizer.flush_text()
-        reason = "stop" if self._has_stop_token or self._detokenizer.is_stopped else "length"
-        text, calls = self._tool_call_parser.finish_reply(text) if self._tool_call_parser else (text, [])
-        if self._tool_call_parser and not await self._follow_strict_schemas(calls):
-            text, calls = self._tool_call_parser.unparsed_text, []
-        if calls and reason == "stop":
-            reason = "tool_calls"
-        if self._parameters.parallel_tool_calls is False:
-            calls = calls[:1]
-        self._last_text, self._finish_reason, self._calls = text, reason, calls
+        text, call_count = self._detokenizer.flush_text(), 0
+        if self._parser:
+            are_calls_valid = await self._follow_strict_schemas(self._parser.end_text(text))
+            self._last_deltas, call_count = self._parser.finish_reply(are_calls_valid)
+            self.is_in_call |= call_count > 0
+        else:
+            self._last_deltas = _list_deltas([text])
+        is_stopped = self._has_stop_token or self._detokenizer.is_stopped
+        reason = "length" if not is_stopped else "tool_calls" if call_count else "stop"
+        self._ending = Ending(reason, self._detokenizer.matched_stop_string, self._reasoning_token_count)
 
-    async def _follow_strict_schemas(self, calls: list[dict[str, Any]]) -> bool:
+    async def _follow_strict_schemas(self, calls: list[tuple[str, str]]) -> bool:
         schemas, account_id = self._parameters.get_strict_schemas(), self._request.account_id
         try:
-            for function in (call["function"] for call in calls):
-                if (schema := schemas.get(function["name"])) and not await self._tokenizer.run_validation(
-                    account_id, matches_schema, function["arguments"], schema
+            for name, arguments in calls:
+                if (schema := schemas.get(name)) and not await self._tokenizer.run_validation(
+                    account_id, matches_schema, arguments, schema
                 ):
                     return False
         except InvalidInputError:  # The client chose the schema, so an error would give it the members' work for free.
@@ -136,23 +172,24 @@ class OutputBuffer:
 
     async def finish_output(self, record: RequestRecord) -> bytes:
         """Return what is left to send, after `end_output`."""
-        events, text, token_ids, logprobs = [], self._last_text, self.token_ids, None
+        encoder, token_ids = self._encoder, self.token_ids
+        events = []
         if self._parameters.stream and token_ids:
             for start in range(self._taken_count, len(token_ids), MAX_PART_TOKEN_COUNT):
                 if self._logprobs:
-                    await self._encoder.wait_for_turn()
+                    await encoder.wait_for_turn()
                 if not start and self._parameters.echo:  # The first event also holds the prompt.
                     events.append(self._encode_event(0, await self._encode_first_logprobs(1)))
                 stop = min(start + MAX_PART_TOKEN_COUNT, len(token_ids))
                 events.append(self._encode_events(max(start, bool(self._parameters.echo)), stop))
-            token_ids = []
+            output = Output(self._last_deltas)
         else:
-            text, logprobs = "".join(self._texts) + text, await self._encode_first_logprobs(len(token_ids))
-        choice = self._encoder.create_choice(
-            self._choice_index, self._take_echo_text() + text, token_ids, self._finish_reason, self._calls, logprobs
+            deltas = _list_deltas([self._take_echo_text(), *self._parts, self._last_deltas])
+            output = Output(deltas, token_ids, await self._encode_first_logprobs(len(token_ids)))
+        encoder.report_charge(self._choice_index, len(token_ids), self._request, record)
+        return b"".join(
+            [encoder.take_opening(), *events, encoder.finish_choice(self._choice_index, output, self._ending)]
         )
-        last_bytes = self._encoder.finish_choice(choice, len(self.token_ids), self._request, record)
-        return b"".join([self._encoder.take_opening(), *events, last_bytes])
 
     def _take_echo_text(self) -> str:
         text, self._echo_text = self._echo_text, ""
@@ -166,8 +203,8 @@ class OutputBuffer:
         )
 
     def _encode_event(self, row: int, logprobs: dict[str, Any] | None) -> bytes:
-        text = self._take_echo_text() + self._texts[row]
-        return self._encoder.encode_token_event(self._choice_index, text, self.token_ids[row], logprobs)
+        deltas = _list_deltas([self._take_echo_text(), self._parts[row]])
+        return self._encoder.encode_events(self._choice_index, Output(deltas, [self.token_ids[row]], logprobs))
 
     async def _encode_first_logprobs(self, token_count: int) -> dict[str, Any] | None:
         """Encode the first `token_count` output tokens, after an echoed prompt, in parts."""

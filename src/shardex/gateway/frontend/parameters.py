@@ -10,11 +10,11 @@ from shardex.errors import InvalidInputError
 from shardex.model.checkpoints.generation_config import SamplingDefaults
 from shardex.model.job import Sampling
 from shardex.model.selection import MAX_TOP_COUNT, Adjustments
-from shardex.model.text.grammar import create_json_grammar
+from shardex.model.text.chat_prompt import ReasoningEffort
 
 MAX_BODY_SIZE_BYTES = 1 << 20
 MAX_MESSAGE_COUNT = 1024
-MAX_STOP_STRING_COUNT = 4
+MAX_STOP_STRING_COUNT = 16
 MAX_STOP_STRING_LENGTH = 256
 MAX_STOP_TOKEN_COUNT = 256
 MAX_NAME_LENGTH = 256
@@ -32,7 +32,6 @@ _NEUTRAL_VALUES: dict[str, object] = {
     "min_tokens": 0,
     "skip_special_tokens": True,
     "modalities": ["text"],
-    "reasoning_effort": None,
 }
 
 _SCHEMA_KEYS = {"parameters", "input_schema", "inputSchema", "schema"}  # Where other APIs put a tool's schema.
@@ -124,6 +123,7 @@ class Parameters(Struct, forbid_unknown_fields=True, kw_only=True):
     prompt_cache_retention: str | None = None
     safety_identifier: str | None = None
     prediction: dict[str, Any] | None = None
+    cache_control: Any = None
 
     # These are accepted only with a value that has no effect.
     best_of: int | None = None
@@ -131,7 +131,6 @@ class Parameters(Struct, forbid_unknown_fields=True, kw_only=True):
     min_tokens: int | None = None
     skip_special_tokens: bool | None = None
     modalities: list[str] | None = None
-    reasoning_effort: str | None = None
 
     def __post_init__(self) -> None:
         for name, neutral_value in _NEUTRAL_VALUES.items():
@@ -141,12 +140,14 @@ class Parameters(Struct, forbid_unknown_fields=True, kw_only=True):
         for tool in self.tools or ():
             if not (isinstance(tool.get("function"), dict) and isinstance(tool["function"].get("name"), str)):
                 raise ValueError("each of `tools` needs a string `function.name`")
+            for fields in (tool, tool["function"]):
+                fields.pop("cache_control", None)  # A template would print it.
             if self.is_constrained and "parameters" not in tool["function"]:
                 for name in _SCHEMA_KEYS & {*tool, *tool["function"]}:
                     raise ValueError(f"a tool has its schema in `{name}`; expected it in `function.parameters`")
         if self.tools and not isinstance(self, ChatParameters):
             raise ValueError("`tools` requires /v1/chat/completions")
-        if self._is_tool_call_required and not self.get_callable_tool_names():
+        if self.is_tool_call_required and not self.get_callable_tool_names():
             raise ValueError("`tool_choice` requires a tool that `tools` does not declare")
         if self.is_constrained and self.ignore_eos:
             raise ValueError("`ignore_eos` cannot be combined with `response_format` or a required `tool_choice`")
@@ -168,11 +169,16 @@ class Parameters(Struct, forbid_unknown_fields=True, kw_only=True):
         return bool(self.echo) and self.get_top_logprob_count() is not None
 
     @property
-    def is_constrained(self) -> bool:
-        return self._is_tool_call_required or (self.response_format is not None and self.response_format.type != "text")
+    def is_buffered(self) -> bool:
+        """Whether the output is sent whole, after its record is durable."""
+        return not self.stream or self.verification == "full" or self.max_tokens == 0
 
     @property
-    def _is_tool_call_required(self) -> bool:
+    def is_constrained(self) -> bool:
+        return self.is_tool_call_required or (self.response_format is not None and self.response_format.type != "text")
+
+    @property
+    def is_tool_call_required(self) -> bool:
         return self.tool_choice not in (None, "none", "auto")
 
     def get_top_logprob_count(self) -> int | None:
@@ -195,18 +201,22 @@ class Parameters(Struct, forbid_unknown_fields=True, kw_only=True):
 
         The grammar of `response_format` does not: its content may read as a call.
         """
-        functions = [] if self._is_tool_call_required else [tool["function"] for tool in self.tools or ()]
+        functions = [] if self.is_tool_call_required else [tool["function"] for tool in self.tools or ()]
         no_arguments = {"additionalProperties": False}
         return {each["name"]: each.get("parameters") or no_arguments for each in functions if each.get("strict")}
 
-    def create_grammar(self) -> str:
-        """Return the grammar of a request that `is_constrained`."""
+    def get_tool_schemas(self) -> dict[str, Any]:
+        """Return the `parameters` of each tool that may be called, by name."""
         names, functions = self.get_callable_tool_names(), [tool["function"] for tool in self.tools or ()]
-        schemas = {each["name"]: each.get("parameters") or {} for each in functions if each["name"] in names}
+        return {each["name"]: each.get("parameters") or {} for each in functions if each["name"] in names}
+
+    def get_grammar_schemas(self) -> tuple[dict[str, Any] | None, dict[str, Any]]:
+        """Return the schemas of the content and of the tools, for a request that `is_constrained`."""
+        schemas = self.get_tool_schemas()
         if not all(isinstance(schema, dict) for schema in schemas.values()):
             raise InvalidInputError("`function.parameters` of a tool must be an object")
-        response_format = None if self._is_tool_call_required else self.response_format
-        return create_json_grammar(response_format.get_schema() if response_format else None, schemas)
+        response_format = None if self.is_tool_call_required else self.response_format
+        return response_format.get_schema() if response_format else None, schemas
 
     def create_adjustments(self, defaults: SamplingDefaults) -> Adjustments:
         return Adjustments(
@@ -232,6 +242,7 @@ class Parameters(Struct, forbid_unknown_fields=True, kw_only=True):
 
 class CompletionParameters(Parameters, kw_only=True):
     prompt: str | list[int | str | list[int]]
+    reasoning_effort: None = None
 
     def get_prompts(self) -> list[str | list[int]]:
         """Return the text or token IDs of each prompt."""
@@ -250,6 +261,7 @@ class CompletionParameters(Parameters, kw_only=True):
 class TextPart(Struct, forbid_unknown_fields=True):
     type: Literal["text"]
     text: str
+    cache_control: Any = None  # Ignored.
 
 
 class FunctionCall(Struct):
@@ -262,11 +274,11 @@ class ToolCall(Struct):
     function: FunctionCall
 
     def convert_for_template(self) -> dict[str, Any]:
-        """Templates take the arguments as an object."""
+        """Templates take the arguments as an object. An agent also sends back a call that the model left invalid."""
         try:
-            arguments = msgspec.json.decode(self.function.arguments or "{}")
+            arguments = msgspec.json.decode(self.function.arguments or "{}", type=dict[str, Any])
         except (msgspec.DecodeError, RecursionError):
-            raise InvalidInputError(f"`arguments` of the tool call with id={self.id!r} is not JSON") from None
+            arguments = {"invalid_json": self.function.arguments}
         return {"id": self.id, "type": "function", "function": {"name": self.function.name, "arguments": arguments}}
 
 
@@ -312,6 +324,7 @@ class ChatParameters(Parameters, kw_only=True):
     messages: Annotated[list[ChatMessage], Meta(min_length=1, max_length=MAX_MESSAGE_COUNT)]
     max_completion_tokens: _TokenCount | None = None
     chat_template_kwargs: dict[str, Any] | None = None
+    reasoning_effort: ReasoningEffort | None = None
 
     def __post_init__(self) -> None:
         if self.max_completion_tokens is not None:

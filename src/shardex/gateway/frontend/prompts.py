@@ -7,7 +7,6 @@ from shardex.gateway.frontend.parameters import (
     ChatParameters,
     CompletionParameters,
 )
-from shardex.gateway.frontend.tool_calls import START_TAGS
 from shardex.gateway.request import MAX_FULLY_VERIFIED_TOKEN_COUNT
 from shardex.manifest.schema import Architecture
 from shardex.model.text.isolated_tokenizer import IsolatedTokenizer
@@ -38,12 +37,12 @@ async def encode_prompts(
             if (parameters.chat_template_kwargs or {}).get(name):
                 raise InvalidInputError(f"`chat_template_kwargs.{name}` is not supported")
         if parameters.get_callable_tool_names() and not parameters.is_constrained:
-            await tokenizer.require_json_tool_calls(account_id, START_TAGS)
+            await tokenizer.require_known_call_syntax(account_id)
         if parameters.get_callable_tool_names() and (schemas := parameters.get_strict_schemas()):
             await tokenizer.run_validation(account_id, check_schemas, list(schemas.values()))
         messages = [message.convert_for_template() for message in parameters.messages]
         variables = {**(parameters.chat_template_kwargs or {}), "tools": parameters.tools or None}
-        text = await tokenizer.render_chat(account_id, messages, variables)
+        text = await tokenizer.render_chat(account_id, messages, variables, parameters.reasoning_effort)
         return await tokenizer.encode_texts(account_id, [text], False, context_length)
     prompts = parameters.get_prompts()
     texts = [prompt for prompt in prompts if isinstance(prompt, str)]

@@ -27,7 +27,8 @@ class ChoiceSink:
         self.is_ready = is_ready
         self.is_sent: asyncio.Future[bool | None] = asyncio.get_running_loop().create_future()
         self.sent_count = self.released_count = 0
-        self._event_count = 0  # The sent events of tokens. Those of an unfinished tool call are not in `sent_count`.
+        self.has_convicted_tokens: Callable[[], bool] | None = None
+        self._event_count = 0  # The sent events of tokens. Those of a withheld tool call are not in `sent_count`.
         self.output = create_output()
         self._create_output = create_output
         self._stream = stream
@@ -36,6 +37,8 @@ class ChoiceSink:
 
     def add_token(self, token_id: int) -> bool:
         output = self.output
+        if output.streams_calls and self.has_convicted_tokens and self.has_convicted_tokens():
+            output.withhold_calls()
         is_continued = output.add_token(token_id)
         if output.error:
             return False
@@ -60,14 +63,14 @@ class ChoiceSink:
             self.sent_count = token_count
 
     def can_discard_tokens(self) -> bool:
-        return self.is_buffered or self.output.is_withholding
+        return self.is_buffered or not self.output.has_disclosed_call
 
     def discard_tokens(self, kept_count: int = 0) -> None:
         token_ids, self.output = self.output.token_ids, self._create_output()
         for token_id in token_ids[:kept_count]:
             self.output.add_token(token_id)
         if self._stream and kept_count:
-            self.output.take_events()  # The client has them already.
+            self.output.skip_events()  # The client has them already.
 
     async def end_output(self, is_rejected: Callable[[], bool]) -> bool:
         output = self.output
@@ -76,7 +79,7 @@ class ChoiceSink:
             if is_rejected():
                 return False
             on_sent = functools.partial(self._count_sent_event, len(output.token_ids), False)
-            self._stream.send_event(output.take_withheld_event(), on_sent)
+            self._stream.send_event(output.take_last_events(), on_sent)
         self._on_end()
         return True
 

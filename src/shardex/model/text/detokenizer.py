@@ -1,6 +1,6 @@
 """Incremental decoding of output tokens, and stop strings."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 from shardex.model.text.vocabulary import Vocabulary
 
@@ -22,6 +22,7 @@ class _StopFilter:
 
     def __init__(self, stop_strings: Sequence[str]) -> None:
         self.withheld_text = ""
+        self.matched_string: str | None = None
         self._stop_strings = stop_strings
         self._raw_text = ""  # The suffix, with special tokens, that is a prefix of a stop string.
         self._output_mask: list[bool] = []  # Whether each character of `_raw_text` is output.
@@ -31,16 +32,21 @@ class _StopFilter:
         text = self.withheld_text + new_text if is_output else self.withheld_text
         raw_text, mask = self._raw_text + new_text, self._output_mask + [is_output] * len(new_text)
         stops = self._stop_strings
-        match_indexes = [index for stop in stops if (index := text.find(stop)) >= 0]
-        match_indexes += [len(text) - sum(mask[index:]) for stop in stops if (index := raw_text.find(stop)) >= 0]
-        if match_indexes:
-            self.withheld_text = ""
-            return text[: min(match_indexes)], True
+        matches = [(index, stop) for stop in stops if (index := text.find(stop)) >= 0]
+        matches += [(len(text) - sum(mask[index:]), stop) for stop in stops if (index := raw_text.find(stop)) >= 0]
+        if matches:
+            self.withheld_text, (index, self.matched_string) = "", min(matches)
+            return text[:index], True
         raw_index = find_partial_match(raw_text, stops)
         self._raw_text, self._output_mask = raw_text[raw_index:], mask[raw_index:]
         index = min(find_partial_match(text, stops), len(text) - sum(self._output_mask))
         self.withheld_text = text[index:]
         return text[:index], False
+
+    def release_text(self) -> str:
+        """Return the withheld text. A stop string that begins in it still matches if it names the special tokens."""
+        text, self.withheld_text, self._output_mask = self.withheld_text, "", [False] * len(self._output_mask)
+        return text
 
 
 class Detokenizer:
@@ -51,9 +57,17 @@ class Detokenizer:
     """
 
     def __init__(
-        self, tokenizer: Vocabulary, stop_strings: Sequence[str] = (), context_token_ids: Sequence[int] = ()
+        self,
+        tokenizer: Vocabulary,
+        stop_strings: Sequence[str] = (),
+        context_token_ids: Sequence[int] = (),
+        marker_texts: Mapping[int, str] | None = None,
     ) -> None:
-        """`context_token_ids` is the prompt that the output continues; it is empty for a chat reply."""
+        """`context_token_ids` is the prompt that the output continues; it is empty for a chat reply.
+
+        Special tokens add no text, except those in `marker_texts`.
+        """
+        self._marker_texts = marker_texts or {}
         self.is_stopped = False
         self._tokenizer = tokenizer
         self._stop_filter = _StopFilter(stop_strings) if stop_strings else None
@@ -67,15 +81,16 @@ class Detokenizer:
             self._set_context(min(suffixes, key=lambda ids: tokenizer.decode_tokens(ids).count(_REPLACEMENT_CHARACTER)))
 
     @property
-    def withheld_text(self) -> str:
-        """The decoded text that may begin a stop string."""
-        return self._stop_filter.withheld_text if self._stop_filter else ""
+    def matched_stop_string(self) -> str | None:
+        return self._stop_filter.matched_string if self._stop_filter else None
 
     def add_token(self, token_id: int) -> str:
         """Return the text that `token_id` releases. Sets `is_stopped` when a stop string is complete."""
         if special_text := self._tokenizer.special_texts.get(token_id):
-            text = self._flush_pending() if self._stop_filter else ""
-            return text + self._filter_text(special_text, is_output=False)
+            marker = self._marker_texts.get(token_id)
+            text = self._flush_pending() if self._stop_filter or marker else ""
+            text += self._filter_text(special_text, is_output=False)
+            return text + self.flush_text() + marker if marker and not self.is_stopped else text
         if self._tokenizer.is_concatenative and not self._pending_token_ids:
             text = self._tokenizer.decode_token(token_id)
             if text and _REPLACEMENT_CHARACTER not in text:  # Whole characters, which no context changes.
@@ -96,8 +111,8 @@ class Detokenizer:
         return self._filter_text(text[:-1], is_output=True)
 
     def flush_text(self) -> str:
-        """Return the withheld text, after the last token."""
-        return self._flush_pending() + self.withheld_text
+        """Return the withheld text, after the last token or before a marker."""
+        return self._flush_pending() + (self._stop_filter.release_text() if self._stop_filter else "")
 
     def _set_context(self, token_ids: list[int]) -> None:
         self._context_token_ids, self._context_text = token_ids, self._tokenizer.decode_tokens(token_ids)

@@ -8,6 +8,7 @@ from typing import Any, NamedTuple
 
 from shardex.errors import InvalidInputError
 from shardex.model.text.matchers import MatcherCache, create_matcher_cache
+from shardex.model.text.reply_format import ReasoningState, ReplyFormat
 from shardex.model.text.vocabulary import Vocabulary
 from shardex.model.text.worker import Limits
 from shardex.model.text.worker_pool import WorkerPool
@@ -22,10 +23,18 @@ _pools: weakref.WeakKeyDictionary[Vocabulary, dict[tuple[int, tuple[int, ...]], 
 )
 
 
-def create_json_grammar(content_schema: Mapping[str, Any] | None, tool_schemas: Mapping[str, Mapping[str, Any]]) -> str:
-    """Return a grammar for a value of `content_schema`, if that is set, or for one call of one of the tools."""
+def create_json_grammar(
+    content_schema: Mapping[str, Any] | None,
+    tool_schemas: Mapping[str, Mapping[str, Any]],
+    reply_format: ReplyFormat | None = None,
+    reasoning_state: ReasoningState = ReasoningState.CLOSED,
+) -> str:
+    """Return a grammar for a value of `content_schema`, if that is set, or for one call of one of the tools.
+
+    Any reasoning precedes that, and is not constrained.
+    """
     try:
-        return json.dumps([content_schema, tool_schemas])
+        return json.dumps([content_schema, tool_schemas, reply_format or ReplyFormat(), reasoning_state])
     except RecursionError:
         raise InvalidInputError("the JSON schema is nested too deeply") from None
 

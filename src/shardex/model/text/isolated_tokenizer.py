@@ -2,15 +2,15 @@
 
 import asyncio
 import functools
-import os
-import re
 from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 from shardex.errors import InvalidInputError
 from shardex.model.checkpoints.generation_config import SamplingDefaults
-from shardex.model.text.text_parts import join_unread_parts
+from shardex.model.text.call_syntax import CallSyntax, detect_call_syntax
+from shardex.model.text.chat_prompt import ReasoningEffort, render_chat_prompt
+from shardex.model.text.reply_format import ReplyFormat
 from shardex.model.text.tokenizer import ContextLengthError, ModelTokenizer, select_tokenizer_files
 from shardex.model.text.vocabulary import TokenTable, Vocabulary
 from shardex.model.text.worker import Limits
@@ -27,12 +27,15 @@ MAX_REQUEST_TOKEN_COUNT = 1 << 21  # Of all prompts of a request. It exceeds the
 class IsolatedTokenizer(Vocabulary):
     """Create it with `load_files`. Its processes end when it is collected."""
 
-    def __init__(self, pool: WorkerPool, table: TokenTable, sampling_defaults: SamplingDefaults) -> None:
+    def __init__(
+        self, pool: WorkerPool, table: TokenTable, sampling_defaults: SamplingDefaults, reply_format: ReplyFormat
+    ) -> None:
         super().__init__(table)
         self.sampling_defaults = sampling_defaults
+        self.reply_format = reply_format
+        self.marker_texts = reply_format.get_marker_texts()
+        self.call_syntax: CallSyntax | None = None  # Set by `require_known_call_syntax`.
         self._pool = pool
-        self._has_json_tool_calls: bool | None = None
-        self.has_tagged_tool_calls = False  # Set by `require_json_tool_calls`.
 
     @classmethod
     async def load_files(cls, files: Mapping[str, bytes]) -> "IsolatedTokenizer":
@@ -42,22 +45,25 @@ class IsolatedTokenizer(Vocabulary):
         return cls(pool, *await pool.start_server())
 
     async def render_chat(
-        self, account_id: str, messages: Sequence[Mapping[str, object]], variables: Mapping[str, object]
+        self,
+        account_id: str,
+        messages: Sequence[Mapping[str, object]],
+        variables: Mapping[str, object],
+        reasoning_effort: ReasoningEffort | None = None,
     ) -> str:
-        return await self._pool.run_function(account_id, RENDER_LIMITS, _render_chat, messages, variables)
+        arguments = messages, variables, reasoning_effort
+        return await self._pool.run_function(account_id, RENDER_LIMITS, render_chat_prompt, *arguments)
 
     async def check_chat_template(self) -> None:
         await self._pool.run_function("", RENDER_LIMITS, ModelTokenizer.check_chat_template)
 
-    async def require_json_tool_calls(self, account_id: str, start_tags: Sequence[str]) -> None:
-        """Raise InvalidInputError if the chat template teaches the model another format for its calls."""
-        if self._has_json_tool_calls is None:
-            self._has_json_tool_calls, self.has_tagged_tool_calls = await self._pool.run_function(
-                account_id, RENDER_LIMITS, _has_json_tool_calls, start_tags
-            )
-        if not self._has_json_tool_calls:
+    async def require_known_call_syntax(self, account_id: str) -> None:
+        """Raise InvalidInputError if the chat template teaches the model a syntax that `ReplyParser` does not read."""
+        if self.call_syntax is None:
+            self.call_syntax = await self._pool.run_function(account_id, RENDER_LIMITS, detect_call_syntax)
+        if self.call_syntax is CallSyntax.UNKNOWN:
             raise InvalidInputError(
-                "the model's chat template does not write tool calls as JSON, alone or after a known tag, so "
+                "the model's chat template writes tool calls in an unsupported format, so "
                 "`tool_choice` cannot be 'auto'; use 'required', a function's name or 'none'"
             )
 
@@ -89,40 +95,11 @@ def _check_file_items(items: tuple[tuple[str, bytes], ...]) -> SamplingDefaults:
         return executor.submit(asyncio.run, check_files()).result()
 
 
-def _create_tokenizer(files: Mapping[str, bytes]) -> tuple[ModelTokenizer, tuple[TokenTable, SamplingDefaults]]:
+def _create_tokenizer(
+    files: Mapping[str, bytes],
+) -> tuple[ModelTokenizer, tuple[TokenTable, SamplingDefaults, ReplyFormat]]:
     tokenizer = ModelTokenizer(files)
-    return tokenizer, (tokenizer.table, tokenizer.sampling_defaults)
-
-
-def _render_chat(
-    tokenizer: ModelTokenizer, messages: Sequence[Mapping[str, object]], variables: Mapping[str, object]
-) -> str:
-    return tokenizer.render_chat(join_unread_parts(tokenizer, messages, variables), **variables)
-
-
-def _has_json_tool_calls(tokenizer: ModelTokenizer, start_tags: Sequence[str]) -> tuple[bool, bool]:
-    """Return whether a rendered call is JSON, and follows a tag. A template that omits or refuses it counts as JSON."""
-    call = {"id": "a12345678", "type": "function", "function": {"name": "called_tool", "arguments": {"x": 1}}}
-    messages: list[dict[str, object]] = [
-        {"role": "user", "content": "Hello"},
-        {"role": "assistant", "content": "", "tool_calls": [call]},
-        {"role": "tool", "content": "1", "tool_call_id": call["id"]},
-    ]
-    function = {"name": "listed_tool", "description": "", "parameters": {"type": "object", "properties": {}}}
-    tools = [{"type": "function", "function": function}]
-    try:
-        text = tokenizer.render_chat(messages, tools=tools)
-        answered_text = tokenizer.render_chat([messages[0], {"role": "assistant", "content": "Answer"}], tools=tools)
-    except InvalidInputError:
-        return True, False
-    if not (name := re.search(r"""name["']:\s*["']called_tool""", text)):
-        return "called_tool" not in text, False
-    turn = text[: name.start()].rpartition("Hello")[2]
-    if re.search(rf"(?:{'|'.join(map(re.escape, start_tags))})\s*[{{\[]", turn):
-        return True, True
-    reply_index = len(os.path.commonprefix([text, answered_text]))  # noqa: RUF071
-    reply_ids = tokenizer.encode_text(text[reply_index:], add_special_tokens=False)
-    return re.match(r"[\s\[]*{", tokenizer.decode_tokens(reply_ids)) is not None, False
+    return tokenizer, (tokenizer.table, tokenizer.sampling_defaults, tokenizer.reply_format)
 
 
 def _encode_texts(

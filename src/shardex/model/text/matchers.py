@@ -8,13 +8,12 @@ from typing import Any, Generic, NamedTuple, TypeVar
 from llguidance import LLMatcher, LLParserLimits, LLTokenizer, TokenizerWrapper
 
 from shardex.errors import InvalidInputError
-from shardex.model.text.json_schema import JSON_OPTIONS, prepare_schema
+from shardex.model.text.lark_grammar import create_lark_grammar
+from shardex.model.text.reply_format import ReasoningState, ReplyFormat
 from shardex.model.text.vocabulary import TokenTable, Vocabulary
 
 MAX_CACHED_COUNT = 512  # Of grammars, and of outputs.
 CACHE_TIMEOUT_S = 10.0
-# Forced tokens need an encoder, which normalizes text and turns the spelling of a special token into that token.
-_LARK_OPTIONS = '%llguidance {"no_forcing": true}'
 # The default limits per step fail only once an output reaches a wide object. The worker's limits replace them.
 _PARSER_LIMITS = LLParserLimits(
     max_items_in_row=1 << 24, step_lexer_fuel=1 << 30, step_max_items=1 << 30, max_lexer_states=1 << 24
@@ -66,7 +65,9 @@ class MatcherCache:
 
     def _get_initial_matcher(self, grammar: str) -> LLMatcher:
         if (matcher := self._initial_matchers.take_value(grammar)) is None:
-            source = _create_lark_grammar(*json.loads(grammar))
+            content_schema, tool_schemas, format_fields, state = json.loads(grammar)
+            lark = create_lark_grammar(content_schema, tool_schemas, ReplyFormat(*format_fields), ReasoningState(state))
+            source = LLMatcher.grammar_from_lark(lark)
             matcher = LLMatcher(self._tokenizer, source, log_level=0, limits=_PARSER_LIMITS)
             _compute_mask(matcher)
         self._initial_matchers.store_value(grammar, matcher)
@@ -95,21 +96,6 @@ def create_matcher_cache(
         bos_token_id=None,
     )
     return MatcherCache(LLTokenizer(TokenizerWrapper(source), eos_token=stop_ids)), None
-
-
-def _create_lark_grammar(content_schema: dict[str, Any] | None, tool_schemas: dict[str, dict[str, Any]]) -> str:
-    def create_rule(schema: dict[str, Any]) -> str:
-        return f"%json {json.dumps({**prepare_schema(schema), 'x-guidance': JSON_OPTIONS})}"
-
-    rules = [] if content_schema is None else [create_rule(content_schema)]
-    for name, schema in tool_schemas.items():
-        if (types := schema.get("type", "object")) != "object" and not (isinstance(types, list) and "object" in types):
-            raise InvalidInputError(f"the JSON schema of the tool with name={name!r} must have type='object'")
-        arguments_schema = schema or {"additionalProperties": False}  # Without `parameters`, a tool takes none.
-        # The lexer is greedy, so one long lexeme would exclude a content value that starts in the same way.
-        prefix = " ".join(map(json.dumps, ("{", '"name"', ": ", json.dumps(name), ", ", '"arguments"', ": ")))
-        rules.append(f'{prefix} {create_rule({**arguments_schema, "type": "object"})} "}}"')
-    return LLMatcher.grammar_from_lark(f"{_LARK_OPTIONS}\nstart: " + " | ".join(rules))
 
 
 def _compute_mask(matcher: LLMatcher) -> bytes:

@@ -10,6 +10,7 @@ from tokenizers import Tokenizer, models
 from shardex.errors import InvalidInputError
 from shardex.model.checkpoints.generation_config import SamplingDefaults
 from shardex.model.text.chat_template import list_template_variables, render_template
+from shardex.model.text.reply_format import detect_reply_format
 from shardex.model.text.tokenizer_config import TEMPLATE_PATH_PREFIX, TokenizerConfig
 from shardex.model.text.vocabulary import Vocabulary, extract_token_table, raise_tokenizer_error
 
@@ -82,6 +83,7 @@ class ModelTokenizer(Vocabulary):
         self._tokenizer.no_padding()
         eos_token_id = self._tokenizer.token_to_id(self._config.template_variables.get("eos_token", ""))
         super().__init__(extract_token_table(self._tokenizer, eos_token_id))
+        self.reply_format = detect_reply_format("".join(self._config.chat_templates.values()), self.special_texts)
 
     def encode_text(self, text: str, add_special_tokens: bool = True) -> list[int]:
         self.require_vocabulary()

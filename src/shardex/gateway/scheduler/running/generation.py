@@ -90,6 +90,7 @@ class Generation:
     async def run(self, billing: Billing, release_capacity: Callable[[], Awaitable[None]]) -> RequestRecord:
         """Return or raise once the committed jobs are durable. Call `release_capacity` before waiting for a client."""
         sink = self._sink
+        sink.has_convicted_tokens = self._has_convicted_tokens
         self._schedule_record(billing, INTERIM_RECORD_INTERVAL_S)
         if not sink.is_buffered:
             self._on_token = functools.partial(self._schedule_stream_record, billing, MIN_INTERIM_RECORD_INTERVAL_S)
@@ -143,7 +144,7 @@ class Generation:
     async def _stop_interim_records(self) -> None:
         assert self._record_timer
         self._record_timer.cancel()
-        self._attempt = self._record_timer = self._on_token = None
+        self._attempt = self._record_timer = self._on_token = self._sink.has_convicted_tokens = None
         if self._record_task:
             await self._record_task
 
@@ -258,6 +259,12 @@ class Generation:
             if any(member.is_convicted for member in self._routes[start]) and self._sink.released_count < stop:
                 return max(start, self._sink.released_count)
         return None
+
+    def _has_convicted_tokens(self) -> bool:
+        """Unlike `_find_convicted_index`, this includes the running attempt."""
+        attempt = self._attempt
+        members = [*attempt.members, *self._chains.resumption.get_predecessors(attempt)] if attempt else []
+        return any(member.is_convicted for member in members) or self._find_convicted_index() is not None
 
     def _discard_convicted_tokens(self) -> UnavailableError:
         """Return the reason for the next attempt. Raise a ShardexError if the client has a part of those tokens."""

@@ -1,0 +1,1 @@
+"""The wire formats of the generation routes: completions and chat, Responses, and Messages."""

@@ -1,0 +1,101 @@
+"""Renders a client's conversation, after rewriting what the model's chat template would drop or refuse."""
+
+import functools
+import itertools
+import typing
+from collections.abc import Mapping, Sequence
+from typing import Any, Literal
+
+from shardex.errors import InvalidInputError
+from shardex.model.text.reply_format import THINK_TAGS, HarmonyTag
+from shardex.model.text.text_parts import join_unread_parts
+from shardex.model.text.tokenizer import ModelTokenizer
+
+ReasoningEffort = Literal["none", "minimal", "low", "medium", "high", "xhigh", "max"]
+_Message = Mapping[str, Any]
+_EFFORTS: tuple[str, ...] = typing.get_args(ReasoningEffort)
+_HARMONY_EFFORTS = ("low", "medium", "high")  # Its template prints any value.
+_EMPTY_ANALYSIS = f"{HarmonyTag.CHANNEL}analysis{HarmonyTag.MESSAGE}{HarmonyTag.END}{HarmonyTag.START}assistant"
+_GREETING = {"role": "user", "content": "Hello"}
+
+
+def render_chat_prompt(
+    tokenizer: ModelTokenizer,
+    messages: Sequence[_Message],
+    variables: Mapping[str, object],
+    reasoning_effort: ReasoningEffort | None = None,
+) -> str:
+    reply_format = tokenizer.reply_format
+    if reasoning_effort:
+        effort = _select_effort(tokenizer, reasoning_effort)
+        variables = {"enable_thinking": reasoning_effort != "none", "reasoning_effort": effort, **variables}
+    if any(message["role"] == "system" for message in messages[1:]) and not _renders_later_system_message(tokenizer):
+        messages = _rewrite_system_messages(messages)
+    if reply_format.is_harmony:
+        messages = _split_harmony_calls(messages)
+    text = tokenizer.render_chat(join_unread_parts(tokenizer, messages, variables), **variables)
+    if reasoning_effort != "none" or variables["enable_thinking"]:
+        return text
+    # The template has no switch, so the prompt holds an empty reasoning.
+    if reply_format.is_harmony:
+        return text + _EMPTY_ANALYSIS
+    if not text.rstrip().endswith(reply_format.reasoning_tags[0]):
+        return text
+    return text + (f"\n{THINK_TAGS[1]}\n\n" if text.endswith("\n") else reply_format.reasoning_tags[1])
+
+
+@functools.cache
+def _select_effort(tokenizer: ModelTokenizer, effort: str) -> str:
+    """Return the nearest level that the template accepts. Only "none" may become "none"."""
+    levels = _HARMONY_EFFORTS if tokenizer.reply_format.is_harmony else _EFFORTS[effort != "none" :]
+    for level in sorted(levels, key=lambda level: abs(_EFFORTS.index(level) - _EFFORTS.index(effort))):
+        try:
+            tokenizer.render_chat([_GREETING], reasoning_effort=level)
+        except InvalidInputError:
+            continue
+        return level
+    return effort
+
+
+@functools.cache
+def _renders_later_system_message(tokenizer: ModelTokenizer) -> bool:
+    first, later = ({"role": "system", "content": text} for text in ("first_instruction", "later_instruction"))
+    try:
+        text = tokenizer.render_chat([first, _GREETING, {"role": "assistant", "content": "Answer"}, later, _GREETING])
+    except InvalidInputError:
+        return False
+    return first["content"] in text and later["content"] in text
+
+
+def _rewrite_system_messages(messages: Sequence[_Message]) -> list[_Message]:
+    """Join the leading system messages, and give the others to the user, so that the prompt's prefix stays."""
+    leading = list(itertools.takewhile(lambda message: message["role"] == "system", messages))
+    first = [{**leading[0], "content": "\n\n".join(map(_get_text, leading))}] if leading else []
+    return [
+        *first,
+        *({**each, "role": "user"} if each["role"] == "system" else each for each in messages[len(leading) :]),
+    ]
+
+
+def _split_harmony_calls(messages: Sequence[_Message]) -> list[_Message]:
+    """Harmony's template renders only a message's first call, and refuses one with both reasoning and content."""
+    result: list[_Message] = []
+    unanswered_calls: dict[str, object] = {}  # By ID. Each moves to just before its result.
+    for message in messages:
+        if calls := message.get("tool_calls"):
+            thinking = "\n\n".join(filter(None, [message.get("thinking"), _get_text(message)]))
+            result.append({**message, "content": "", "thinking": thinking, "tool_calls": calls[:1]})
+            unanswered_calls = {call["id"]: call for call in calls}
+            continue
+        if call := unanswered_calls.pop(message.get("tool_call_id", ""), None):
+            if result[-1]["role"] == "assistant":  # Results may come in any order.
+                result[-1] = {**result[-1], "tool_calls": [call]}
+            else:
+                result.append({"role": "assistant", "content": "", "tool_calls": [call]})
+        result.append(message)
+    return result
+
+
+def _get_text(message: _Message) -> str:
+    content = message["content"]
+    return content if isinstance(content, str) else "\n".join(part["text"] for part in content)
