@@ -59,7 +59,8 @@ class Chain:
         step = self.sent_steps.pop()
         for index, job in enumerate(self.jobs):
             job.accept_step(step)
-            states = np.full((job.pending_steps[0].token_count, 128), index + 1)
+            job.cache = mock.Mock()
+            states = np.full((len(job.take_step().payload) // job.row_size_bytes, 128), index + 1)
             output = encode_states(states, "float32" if job.loaded.is_last else "int16")
             if job.loaded.is_last:
                 output = output[:512] + TOKEN_ID.to_bytes(4, "little")

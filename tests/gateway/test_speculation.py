@@ -91,12 +91,12 @@ class Chain:
     def start_pass(self, index):
         job = self.jobs[index]
         if job.pending_steps and index not in self.outputs:
-            (self.outputs[index],) = job.block.run_steps([job.create_block_step(job.cache)])
+            (self.outputs[index],) = job.block.run_steps([job.take_step()])
 
     def finish_pass(self, index):
         if index in self.outputs:
             job, output = self.jobs[index], self.outputs.pop(index)
-            step_input = job.pending_steps[0].step.payload
+            step_input = job.running_step.payload
             queues = self.to_gateway if self.ticket.relayed_edges[index + 1] else self.to_member
             queues[index + 1] += job.complete_step(output, step_input, output)
             self.spools[index].append_parts([(TICKET_ID, index, step_input), (TICKET_ID, index + 1, output)])

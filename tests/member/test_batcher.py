@@ -1,7 +1,6 @@
 """How a member orders and divides its waiting steps. Blocks take virtual time in proportion to their cost."""
 
 import asyncio
-import collections
 import random
 from types import SimpleNamespace
 from unittest import mock
@@ -11,8 +10,8 @@ import pytest
 from shardex.chain.layout import ROWS_PER_MEMORY_READ
 from shardex.chain.messages import Step
 from shardex.member.batcher import INITIAL_COST_PER_S, MAX_BURST_TOKEN_COUNT, MAX_INLINE_COST, Batcher
-from shardex.member.job import LoadedBlock, PendingStep
-from shardex.model.execution.block import BlockStep
+from shardex.member.hop_meter import HopMeter
+from shardex.member.job import Job, LoadedBlock
 from tests.virtual_time import run_in_virtual_time
 
 BLOCK_COUNT = 6
@@ -20,38 +19,39 @@ STEP_TOKEN_COUNT = 128
 SMALL_PARAMETER_COUNT, LARGE_PARAMETER_COUNT = 200_000, 25_000_000
 
 
-class FakeJob:
+class FakeJob(Job):
     """A row is one byte, and the block copies it."""
 
     def __init__(self, member, prompt, timeout_s, interval_s):
-        self.loaded, self.block, self.cache = member.loaded, member, object()
-        self.ticket = SimpleNamespace(
+        ticket = SimpleNamespace(
+            ticket_id=b"",
             prompt_token_count=len(prompt),
+            max_token_count=10**6,
+            cached_token_count=0,
+            sampling="sampling",
             first_token_timeout_s=timeout_s,
             batch_interval_s=interval_s,
             max_decode_wait_s=interval_s / BLOCK_COUNT,
         )
-        self.pending_steps = collections.deque()
-        self.received_count = self.computed_count = 0
+        super().__init__(ticket, b"", member.loaded, None, None)
+        self.cache = object()
         self.output = b""
-        self.is_restoring = False
         self.is_idle = asyncio.Event()
-
-    def create_block_step(self, cache):
-        return BlockStep(cache, self.pending_steps[0].step.payload, "sampling")
 
 
 class FakeMember:
     def __init__(self, parameter_count, block_index=1, batcher_type=Batcher):
         layout = SimpleNamespace(
             block_count=BLOCK_COUNT,
+            has_experts=False,
+            prefill_step_token_count=STEP_TOKEN_COUNT,
             parameter_counts=[parameter_count] * BLOCK_COUNT,
             row_sizes_bytes=[1] * BLOCK_COUNT,
             compute_step_cost=lambda _, __, token_count: token_count * parameter_count,
         )
         self.loaded = LoadedBlock(None, block_index, self, layout)
-        self.gateway = mock.Mock()
-        self.batcher = batcher_type(self.complete_steps, self.end_jobs, lambda: None, lambda: [self.gateway])
+        self.gateway, self.meter = mock.Mock(), HopMeter()
+        self.batcher = batcher_type(self.complete_steps, self.end_jobs, self.meter, lambda: [self.gateway])
         self.passes = []
         self.loop = asyncio.get_running_loop()
         self.started_at_s = self.loop.time()
@@ -65,9 +65,9 @@ class FakeMember:
         self.loop._selector.now_s += row_count * self.loaded.layout.parameter_counts[0] / INITIAL_COST_PER_S
         return [step.payload for step in steps]
 
-    def complete_steps(self, jobs, outputs):
+    def complete_steps(self, jobs, outputs, _is_prefill):
         for job, output in zip(jobs, outputs, strict=True):
-            job.computed_count += job.pending_steps.popleft().token_count
+            job.computed_count += len(output)
             job.output += output
             if not job.pending_steps:
                 job.finished_at_s = self.get_time_s()
@@ -87,10 +87,9 @@ class FakeMember:
         return job
 
     def send_step(self, job, payload=b"t"):
-        job.pending_steps.append(PendingStep(Step(b"", job.received_count, payload), len(payload)))
-        job.received_count += len(payload)
+        job.accept_step(Step(b"", job.received_count, payload), is_admissible=True)
         job.is_idle.clear()
-        self.batcher.add_job(job)
+        self.batcher.add_jobs([job])
 
 
 async def wait_for_jobs(jobs):

@@ -31,7 +31,8 @@ def compute_passes_in_parallel(monkeypatch):
         positions = [job.computed_count for job in current_pass.jobs]
         cost = sum(map(compute_step_cost, itertools.repeat(0), positions, row_counts))
         duration_s = (cost + max(0, ROWS_PER_MEMORY_READ - sum(row_counts)) * PARAMETER_COUNT) / COST_PER_S
-        return await asyncio.sleep(duration_s, ([step.payload for step in current_pass.steps], duration_s))
+        outputs, now_s = [step.payload for step in current_pass.steps], asyncio.get_running_loop().time()
+        return await asyncio.sleep(duration_s, batcher.PassResult(outputs, now_s, duration_s, duration_s))
 
     monkeypatch.setattr(batcher, "MAX_INLINE_COST", 1)
     monkeypatch.setattr(asyncio, "to_thread", compute_pass)
@@ -43,8 +44,8 @@ class ChainMember(FakeMember):
         self.gateway = None
         self.loaded.layout.block_count, self.loaded.layout.compute_step_cost = BLOCK_COUNT, compute_step_cost
 
-    def complete_steps(self, jobs, outputs):
-        super().complete_steps(jobs, outputs)
+    def complete_steps(self, jobs, outputs, is_prefill):
+        super().complete_steps(jobs, outputs, is_prefill)
         for job, output in zip(jobs, outputs, strict=True):
             if job.next_job:
                 job.next_job.block.send_step(job.next_job, output)

@@ -6,8 +6,9 @@ from unittest import mock
 
 import pytest
 
+from shardex.chain.frames import create_frame
 from shardex.chain.layout import ChainLayout
-from shardex.chain.messages import FailureCause, JobFailed, Step, Steps
+from shardex.chain.messages import FailureCause, JobFailed, Step
 from shardex.chain.spool import Spool
 from shardex.chain.ticket import Ticket, TicketVerifier, seal_ticket
 from shardex.errors import UnavailableError
@@ -37,7 +38,8 @@ class SecondMember:
 
     def __init__(self, model, spool):
         content, blocks = model
-        self.layout, self.gateway, self.spool = ChainLayout(content), mock.Mock(peer_id="gateway"), spool
+        self.layout, self.spool = ChainLayout(content), spool
+        self.gateway = mock.Mock(peer_id="gateway", received_at_s=0.0, read_min_round_trip_s=float)
         node = mock.Mock(config=NodeConfig(role=Role.MEMBER, coordinators=["host:1"]))
         node.identity.node_id = "member"
         loaded = LoadedBlock(mock.Mock(content=content), 1, blocks[1], self.layout)
@@ -58,7 +60,7 @@ class SecondMember:
             Step(ticket_id, start, self.row * min(step_count, prompt_token_count - start), ticket=sealed)
             for start in range(0, prompt_token_count, step_count)
         ]
-        self.runner._handle_steps(self.gateway, Steps(1, steps))
+        self.runner._handle_frame(self.gateway, create_frame(1, steps))
         return self.runner.jobs.get(ticket_id)
 
 
@@ -87,7 +89,7 @@ async def test_waiting_rows_and_cache_stay_within_the_reservation(create_member,
 
     def measure_step(*arguments):
         cache_bytes = len(job.cache._pages) * job.cache.pool._page_size_bytes
-        sizes_bytes.append(cache_bytes + sum(len(pending.step.payload) for pending in job.pending_steps))
+        sizes_bytes.append(cache_bytes + sum(len(step.payload) for step in [job.running_step, *job.pending_steps]))
         return complete_step(*arguments)
 
     job.complete_step = measure_step

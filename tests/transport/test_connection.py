@@ -271,7 +271,7 @@ async def test_message_flood_is_throttled_across_connections_and_loses_nothing(s
         connection.close()
 
 
-@pytest.mark.parametrize("protocol", ["shardex/1", "shardex/2"])
+@pytest.mark.parametrize("protocol", ["shardex/1", "shardex/2", "shardex/3"])
 async def test_node_of_the_previous_protocol_is_told_to_upgrade(server, create_credentials, protocol):
     context = create_context(create_credentials(Role.MEMBER), is_server=False)
     context.set_alpn_protocols([protocol])

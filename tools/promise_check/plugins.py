@@ -11,8 +11,9 @@ import numpy as np
 from msgspec.structs import replace
 
 from shardex.chain.checks import FetchEdge, RunScreen
+from shardex.chain.frames import Frame
 from shardex.chain.layout import JobSize
-from shardex.chain.messages import MemberStatus, Step, Steps
+from shardex.chain.messages import MemberStatus, Step
 from shardex.chain.ticket import Ticket
 from shardex.member.behavior import Behavior
 from shardex.member.job import Job, LoadedBlock
@@ -105,7 +106,7 @@ class SlowResponder(Attacker):
         if self.is_attacker and "send" not in vars(job.destination):
             send, call_later = job.destination.send, asyncio.get_running_loop().call_later
             job.destination.send = lambda each, *rest: (
-                call_later(1.5, send, each, *rest) if type(each) is Steps else send(each, *rest)
+                call_later(1.5, send, each, *rest) if type(each) is Frame else send(each, *rest)
             )
         return block
 

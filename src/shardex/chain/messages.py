@@ -12,37 +12,29 @@ from shardex.manifest.limits import MAX_BLOCK_COUNT
 from shardex.transport.messages import Message, NodeAddress, Request
 
 MAX_LINK_COUNT = 24
-MAX_MESSAGE_STEP_COUNT = 256
 MAX_LOADED_BLOCK_COUNT = 256
 
 Count = Annotated[int, Meta(ge=0, le=1 << 31)]
 HexId = Annotated[str, Meta(max_length=64)]
 
-_Digests = Annotated[bytes, Meta(max_length=MAX_BLOCK_COUNT * DIGEST_SIZE_BYTES)]
+Commitments = Annotated[bytes, Meta(max_length=MAX_BLOCK_COUNT * DIGEST_SIZE_BYTES)]
 
 
-class Step(Struct, array_like=True, omit_defaults=True, gc=False):
-    """Consecutive positions of one request on one edge. The step on the last edge holds one sampled row."""
+class Step(Struct, gc=False):
+    """Consecutive positions of one request on one edge; see chain.frames. On the last edge, it is one sampled row."""
 
     ticket_id: TicketId
     position: Count
     payload: bytes
     # The output digest and the tag of each earlier block, if the step leads to a token; see chain.commitments.
-    digests: _Digests = b""
-    tags: _Digests = b""
+    digests: Commitments = b""
+    tags: Commitments = b""
     ticket: SealedTicket | None = None  # With the job's first step.
     # Speculative jobs only; see chain.branches.
     branch: Count = 0
-    rollback_tags: _Digests = b""  # With the first step of a branch.
+    rollback_tags: Commitments = b""  # With the first step of a branch.
     job_count: Count = 0  # The most running jobs at any earlier block's member, as they report it.
     stops_drafts: bool = False  # An earlier block's member has no spool space for further drafts of this job.
-
-
-class Steps(Message, gc=False):
-    """A batch on one edge. Order is kept within a priority, so the steps of a prompt are all sent as PREFILL."""
-
-    edge_index: Count
-    steps: Annotated[list[Step], Meta(min_length=1, max_length=MAX_MESSAGE_STEP_COUNT)]
 
 
 class FailureCause(enum.IntEnum):

@@ -1,7 +1,10 @@
 """Schedules a member's steps: those that wait for one block run in one pass over its weights.
 
-A **turn** is one batch of decode steps, then prompts for as long as the running streams can wait, and then one write
-to each neighbour. Decode steps run in order of arrival, and prompts in order of deadline. See journal/scheduling.md.
+A **turn** is one pass of decode steps, then one pass of prompts for as long as the running streams can wait. Each pass
+is forwarded at once. Decode steps run in order of arrival, and prompts in order of deadline. See journal/scheduling.md.
+
+Every block size follows the same rule: work that is cheaper than a hop gets no pass of its own. So a cheap prompt runs
+with the decode steps, and a batch is divided only into parts that are worth their hops.
 
 On an unpaced chain, prompts run while the streams' tokens are at other members, and then wait for the next decode
 step. The slices of all members thus overlap in time, and a token is delayed by the longest one instead of their sum.
@@ -11,10 +14,16 @@ import asyncio
 import dataclasses
 import logging
 import math
+import time
 from collections.abc import Callable, Iterable
+from typing import NamedTuple
 
+from msgspec import Struct
+
+from shardex.chain.frames import MAX_FRAME_STEP_COUNT, MAX_MATRIX_SIZE_BYTES
 from shardex.chain.layout import ROWS_PER_MEMORY_READ, compute_prompt_rank_s
 from shardex.clock import get_monotonic_s
+from shardex.member.hop_meter import HopMeter
 from shardex.member.job import Job
 from shardex.model.execution.block import BlockStep
 from shardex.tasks import start_task
@@ -24,9 +33,8 @@ logger = logging.getLogger(__name__)
 
 # Costs are in multiplications; see `ChainLayout.compute_step_cost`.
 MAX_INLINE_COST = 500_000_000  # About 10 ms. A larger pass runs in a thread, so that pings and leases are answered.
-MAX_INLINE_TURN_COST = 2 * MAX_INLINE_COST
+HOP_COST = 32_000_000  # Waking a member, and receiving, committing and sending a frame, whatever its size.
 INITIAL_COST_PER_S = 2e10
-MAX_PASS_TOKEN_COUNT = 256
 # Prompts are divided so that a new request waits this long at most, unless the pieces would be inefficient.
 MAX_PREFILL_DURATION_S = 0.1
 MIN_EFFICIENT_TOKEN_COUNT = 64
@@ -35,11 +43,7 @@ MIN_PREFILL_DURATION_S = 0.001
 MAX_TOKEN_GAP_FACTOR = 1.5  # Of a stream's time per token without prompts.
 # Streams with fewer tokens and the short prompts beside them are one burst, whose first tokens are due together.
 MAX_BURST_TOKEN_COUNT = 8
-# A smaller block's pass costs little more than a hop, so dividing its batches would only add passes.
-MIN_PIPELINED_PARAMETER_COUNT = 1_000_000
-MAX_SMALL_DECODE_COST = 120_000_000  # Unless long contexts make it take several milliseconds.
 MIN_PIPELINED_JOB_COUNT = 3  # Fewer rows take as long even in Q4.
-MIN_PIPELINED_PREFILL_TOKEN_COUNT = 128
 MAX_SKIPPED_INTERVAL_S = 0.1  # Two such intervals still meet the default deadline of a token.
 _SPEED_WEIGHT = 0.25
 _TIMER_RESOLUTION_S = 0.001
@@ -47,40 +51,48 @@ _TIMER_RESOLUTION_S = 0.001
 
 @dataclasses.dataclass(slots=True)
 class _Prompt:
-    """A job whose prompt is not yet computed. Its oldest pending step may be computed in slices."""
+    """A job whose prompt is not yet computed."""
 
     started_at_s: float
-    outputs: list[bytes] = dataclasses.field(default_factory=list)  # Of the slices so far.
-    token_count: int = 0  # In those slices.
+    queued_at_s: float = math.inf  # Since when it has had rows to compute.
 
 
-@dataclasses.dataclass(slots=True)
-class _Pass:
+class Pass(Struct, gc=False):
     jobs: list[Job]
     steps: list[BlockStep]
     cost: int
-    slice_token_counts: list[int] | None = None  # None for decode steps.
+    queued_at_s: float  # Of its first step.
+    is_prefill: bool
+
+
+class PassResult(NamedTuple):
+    outputs: list[bytes] | None  # None after a failure, such as a lack of memory.
+    started_at_s: float
+    duration_s: float
+    cpu_time_s: float
 
 
 class Batcher:
+    """`handle_outputs` completes each job's running step, and is told whether the pass was one of prompts."""
+
     def __init__(
         self,
-        handle_outputs: Callable[[list[Job], list[bytes]], None],
+        handle_outputs: Callable[[list[Job], list[bytes], bool], None],
         handle_error: Callable[[list[Job]], None],
-        flush_outputs: Callable[[], None],
+        meter: HopMeter,
         list_gateways: Callable[[], Iterable[Connection]],
     ) -> None:
         self.activity_count = 0  # Received prefill steps, and passes.
         self._handle_outputs = handle_outputs
         self._handle_error = handle_error
-        self._flush_outputs = flush_outputs
+        self._meter = meter
         self._list_gateways = list_gateways
-        self._decoding_jobs: dict[Job, None] = {}  # Those with a pending step; an ordered set.
+        self._decoding_jobs: dict[Job, float] = {}  # Streams with a pending step, and since when; oldest first.
         self._prompts: dict[Job, _Prompt] = {}
         self._streams: dict[Job, float] = {}  # Jobs past their prompt, and when their last turn started.
         self._cost_per_s = INITIAL_COST_PER_S  # Of recent prefill passes.
         self._decode_duration_s = 0.0  # Of the last decode pass.
-        self._prefill_duration_s = 0.0  # Of the last pass; 0 if that was a decode pass.
+        self._prefill_duration_s = 0.0  # Of the last prefill pass.
         self._max_token_gap_s = 0.0  # 0 if no ticket has stated a time per token.
         self._prefill_timer: asyncio.TimerHandle | None = None
         self._interval_s = 0.0  # Between turns, as the latest jobs' tickets ask.
@@ -89,26 +101,42 @@ class Batcher:
         self._started_at_s = 0.0
         self._loop = asyncio.get_running_loop()
 
-    def add_job(self, job: Job) -> None:
-        """Run the job's pending steps, after the other steps that arrive in this event loop iteration."""
-        if job in self._streams:
-            self._decoding_jobs[job] = None
-        elif job in self._prompts:
-            self.activity_count += 1
-        else:
-            self._prompts[job] = _Prompt(get_monotonic_s())
-            interval_s = job.ticket.batch_interval_s
-            self._interval_s = min(self._interval_s, interval_s) if len(self._prompts) > 1 else interval_s
-            self._is_first_block = job.loaded.block_index == 0
-            # The time that a gateway measures includes this member's slices, so it must not lengthen them in turn.
-            gap_s = MAX_TOKEN_GAP_FACTOR * job.ticket.max_decode_wait_s * job.loaded.layout.block_count
-            self._max_token_gap_s = min(self._max_token_gap_s or gap_s, gap_s) if len(self._prompts) > 1 else gap_s
+    def add_jobs(self, jobs: Iterable[Job]) -> None:
+        """Run the jobs' pending steps, with the other steps that arrive in this event loop iteration."""
+        now_s, streams, decoding_jobs = get_monotonic_s(), self._streams, self._decoding_jobs
+        for job in jobs:
+            if job not in streams and job not in self._prompts:
+                self._register_job(job, now_s)
+            if job in streams:
+                decoding_jobs.setdefault(job, now_s)
+            else:
+                self._prompts[job].queued_at_s = min(self._prompts[job].queued_at_s, now_s)
+                self.activity_count += 1
         self._schedule_turn()
 
     def remove_job(self, job: Job) -> None:
         self._decoding_jobs.pop(job, None)
         self._prompts.pop(job, None)
         self._streams.pop(job, None)
+
+    def _register_job(self, job: Job, now_s: float) -> None:
+        ticket = job.ticket
+        self._interval_s = min(self._interval_s, ticket.batch_interval_s) if self._prompts else ticket.batch_interval_s
+        self._is_first_block = job.loaded.block_index == 0
+        # The time that a gateway measures includes this member's slices, so it must not lengthen them in turn.
+        gap_s = MAX_TOKEN_GAP_FACTOR * ticket.max_decode_wait_s * job.loaded.layout.block_count
+        self._max_token_gap_s = min(self._max_token_gap_s or gap_s, gap_s) if self._prompts else gap_s
+        is_whole = len(job.pending_steps) == 1 and job.received_count == ticket.prompt_token_count
+        if is_whole and not job.is_restoring and self._can_join_streams(job):
+            self._streams[job] = now_s
+        else:
+            self._prompts[job] = _Prompt(now_s)
+
+    def _can_join_streams(self, job: Job) -> bool:
+        """Return whether a prompt that arrived as one step runs with the decode steps."""
+        _, block_index, _, layout = job.loaded
+        token_count = job.received_count - job.computed_count
+        return layout.compute_step_cost(block_index, job.computed_count, token_count) <= HOP_COST
 
     def _schedule_turn(self) -> None:
         if not self._is_scheduled:
@@ -142,43 +170,32 @@ class Batcher:
             self._is_scheduled = False
             return
         self._started_at_s = get_monotonic_s()
-        self._continue_turn(self._take_decode_pass(), None)
+        self._run_remaining_steps()
 
-    def _continue_turn(self, next_pass: _Pass | None, prefill_budget: float | None) -> None:
-        """Run `next_pass`, then prompts of up to `prefill_budget`, which is None until it is computed."""
-        inline_cost = 0
-        while True:
-            if next_pass:
-                if next_pass.cost > MAX_INLINE_COST:
-                    self._flush_outputs()
-                    start_task(self._run_in_thread(next_pass, prefill_budget))
-                    return
-                self._complete_pass(next_pass, *_compute_pass(next_pass))
-                inline_cost += next_pass.cost
-            if not self._prompts or inline_cost >= MAX_INLINE_TURN_COST or self._compute_prefill_delay_s():
-                break
-            is_first_prefill = prefill_budget is None
-            if prefill_budget is None:
-                prefill_budget = self._compute_prefill_budget()
-                if inline_cost > MAX_SMALL_DECODE_COST / 4 or not self._interval_s:
-                    self._flush_outputs()
-            elif not self._interval_s:
-                break  # Each pass is forwarded at once, so that the next member works meanwhile.
-            next_pass = self._take_prefill_pass(prefill_budget, is_first_prefill)
-            if next_pass is None:
-                break
-            prefill_budget -= next_pass.cost
-        self._end_turn()
-
-    async def _run_in_thread(self, current_pass: _Pass, prefill_budget: float | None) -> None:
-        self._complete_pass(current_pass, *await asyncio.to_thread(_compute_pass, current_pass))
-        if prefill_budget is None:
-            self._continue_turn(None, None)
-        else:
+    def _run_remaining_steps(self) -> None:
+        if self._decoding_jobs:
+            self._run_pass(self._take_decode_pass(), self._run_prompts)
+        elif self._compute_prefill_delay_s():
             self._end_turn()
+        else:
+            self._run_prompts()
+
+    def _run_prompts(self) -> None:
+        self._run_pass(self._take_prefill_pass() if self._prompts else None, self._end_turn)
+
+    def _run_pass(self, next_pass: Pass | None, continue_turn: Callable[[], None]) -> None:
+        if next_pass and next_pass.cost > MAX_INLINE_COST:
+            start_task(self._run_in_thread(next_pass, continue_turn))
+            return
+        if next_pass:
+            self._complete_pass(next_pass, _compute_pass(next_pass))
+        continue_turn()
+
+    async def _run_in_thread(self, current_pass: Pass, continue_turn: Callable[[], None]) -> None:
+        self._complete_pass(current_pass, await asyncio.to_thread(_compute_pass, current_pass))
+        continue_turn()
 
     def _end_turn(self) -> None:
-        self._flush_outputs()
         self._is_scheduled = bool(self._decoding_jobs) or any(job.pending_steps for job in self._prompts)
         if self._is_scheduled and not self._decoding_jobs and (delay_s := self._compute_prefill_delay_s()):
             self._is_scheduled = False
@@ -190,36 +207,45 @@ class Batcher:
         elif self._is_first_block and self._interval_s:
             self._wait_for_turn()
 
-    def _run_remaining_steps(self) -> None:
-        self._continue_turn(self._take_decode_pass(), None)
-
-    def _take_decode_pass(self) -> _Pass | None:
-        """Take one step from each job of the oldest job's block.
-
-        A large block's batch is limited to one block's share of the streams. Otherwise they merge into one batch that
-        travels down the chain, and all its members but one are idle. See journal/peer-comparison.md.
-        """
+    def _take_decode_pass(self) -> Pass:
+        """Take the pending steps of the streams of the oldest one's block."""
         waiting_jobs = self._decoding_jobs
-        if not waiting_jobs:
-            return None
-        first_job = next(iter(waiting_jobs))
+        first_job, queued_at_s = next(iter(waiting_jobs.items()))
         block, (_, block_index, _, layout) = first_job.block, first_job.loaded
-        jobs = [job for job in waiting_jobs if job.block is block]
-        mean_position = sum([job.computed_count for job in jobs]) // len(jobs)
+        jobs, position_count = [], 0
+        for job in waiting_jobs:
+            if job.block is block:
+                jobs.append(job)
+                position_count += job.computed_count
+        mean_position, row_cost = position_count // len(jobs), layout.parameter_counts[block_index]
         step_cost = layout.compute_step_cost(block_index, mean_position, 1)
-        if layout.parameter_counts[block_index] < MIN_PIPELINED_PARAMETER_COUNT:
-            pass_count = math.ceil(len(jobs) * max(step_cost / MAX_SMALL_DECODE_COST, 1 / MAX_PASS_TOKEN_COUNT))
-            del jobs[math.ceil(len(jobs) / pass_count) :]
-        else:
-            del jobs[self._compute_max_job_count(layout.block_count) :]
+        if len(jobs) > MIN_PIPELINED_JOB_COUNT:
+            del jobs[min(MAX_FRAME_STEP_COUNT, self._compute_max_job_count(first_job, step_cost)) :]
+        steps, streams, size_bytes, prompt_row_count = [], self._streams, 0, 0
         for job in jobs:
             del waiting_jobs[job]
-            self._streams[job] = self._started_at_s
-        steps = [job.create_block_step(job.cache) for job in jobs if job.cache is not None]
-        return _Pass(jobs, steps, len(jobs) * step_cost + ROWS_PER_MEMORY_READ * layout.parameter_counts[block_index])
+            streams[job] = self._started_at_s
+            steps.append(step := job.take_step())
+            size_bytes += len(step.payload)
+            if job.computed_count < job.ticket.prompt_token_count:
+                prompt_row_count += job.ticket.prompt_token_count - job.computed_count
+        row_count, times = size_bytes // first_job.row_size_bytes, self._meter.current
+        times.decode_row_count += row_count - prompt_row_count
+        times.prompt_row_count += prompt_row_count
+        times.cached_position_count += len(jobs) * mean_position
+        cost = len(jobs) * step_cost + (row_count - len(jobs) + ROWS_PER_MEMORY_READ) * row_cost
+        return Pass(jobs, steps, cost, queued_at_s, False)
 
-    def _compute_max_job_count(self, block_count: int) -> int:
-        return max(MIN_PIPELINED_JOB_COUNT, math.ceil(len(self._streams) / block_count))
+    def _compute_max_job_count(self, job: Job, step_cost: int) -> int:
+        """Limit a batch to one block's share of the streams, unless that would be cheap or its round has time to spare.
+
+        Otherwise the streams merge into one batch that travels down the chain, and all its members but one are idle.
+        See journal/peer-comparison.md.
+        """
+        _, block_index, _, layout = job.loaded
+        undivided_cost = max(HOP_COST, self._cost_per_s * self._interval_s / layout.block_count)
+        undivided_count = (undivided_cost - ROWS_PER_MEMORY_READ * layout.parameter_counts[block_index]) // step_cost
+        return max(MIN_PIPELINED_JOB_COUNT, math.ceil(len(self._streams) / layout.block_count), int(undivided_count))
 
     def _has_priority_streams(self) -> bool:
         """Return whether prompts must yield to streams, as they do except within one burst on an unpaced chain."""
@@ -254,68 +280,77 @@ class Batcher:
             duration_s = max(MIN_PREFILL_DURATION_S, self._decode_duration_s, min(duration_s, wait_s))
         return duration_s * self._cost_per_s
 
-    def _take_prefill_pass(self, budget: float, is_first_prefill: bool) -> _Pass | None:
-        """Take one step from each prompt that fits `budget`. Only the first step of a turn is sliced to fit."""
+    def _take_prefill_pass(self) -> Pass | None:
+        """Take the rows of the most urgent prompts that fit the budget. Only the first one may stay incomplete."""
         now_s = get_monotonic_s()
         waiting_jobs = [job for job in self._prompts if job.pending_steps]
+        if not waiting_jobs:
+            return None
         waiting_jobs.sort(key=lambda job: self._compute_rank_s(job, now_s))
-        jobs: list[Job] = []
-        token_counts: list[int] = []
-        steps, total_cost = [], 0
+        budget, (first_job, *_) = self._compute_prefill_budget(), waiting_jobs
+        _, block_index, _, layout = first_job.loaded
+        next_pass = Pass([], [], 0, self._prompts[first_job].queued_at_s, True)
+        free_count, times = self._compute_max_prompt_row_count(first_job), self._meter.current
         for job in waiting_jobs:
-            (step, step_token_count), (_, block_index, _, layout) = job.pending_steps[0], job.loaded
-            start = self._prompts[job].token_count
-            token_count = step_token_count - start
-            cost = layout.compute_step_cost(block_index, step.position + start, token_count)
-            is_pipelined = layout.parameter_counts[block_index] >= MIN_PIPELINED_PARAMETER_COUNT
-            max_token_count = MIN_PIPELINED_PREFILL_TOKEN_COUNT if is_pipelined else MAX_PASS_TOKEN_COUNT
-            if jobs and (job.block is not jobs[0].block or sum(token_counts) + token_count > max_token_count):
-                break
-            if total_cost + cost > budget:
-                if jobs or not is_first_prefill:
+            pending_count = job.count_pending_prompt_rows()
+            token_count = min(pending_count, free_count)
+            cost = layout.compute_step_cost(block_index, job.computed_count, token_count)
+            if next_pass.jobs:
+                is_complete = job.computed_count + token_count == job.ticket.prompt_token_count
+                if job.block is not first_job.block or not is_complete or next_pass.cost + cost > budget:
                     break
+            elif cost > budget:
                 min_token_count = MIN_SLICE_TOKEN_COUNT if self._has_priority_streams() else MIN_EFFICIENT_TOKEN_COUNT
                 token_count = min(token_count, max(min_token_count, int(token_count * budget / cost)))
-                cost = layout.compute_step_cost(block_index, step.position + start, token_count)
-            assert job.cache is not None
-            block_step = job.create_block_step(job.cache)
-            if token_count < step_token_count:
-                stop, row_size_bytes = start + token_count, layout.row_sizes_bytes[block_index]
-                block_step.payload = block_step.payload[start * row_size_bytes : stop * row_size_bytes]
-                block_step.sampling = block_step.sampling if stop == step_token_count else None
-            jobs.append(job)
-            steps.append(block_step)
-            token_counts.append(token_count)
-            total_cost += cost
-            if step.position + start + token_count < job.received_count:
-                break  # Its next step has an earlier deadline than any other job's.
-        return _Pass(jobs, steps, total_cost, token_counts) if jobs else None
+                cost = layout.compute_step_cost(block_index, job.computed_count, token_count)
+            next_pass.jobs.append(job)
+            next_pass.steps.append(job.take_prompt_step(token_count))
+            next_pass.cost += cost
+            free_count -= token_count
+            times.prompt_row_count += token_count
+            times.cached_position_count += job.computed_count
+            if token_count < pending_count:
+                break  # Its next rows have an earlier deadline than any other job's.
+        return next_pass
+
+    def _compute_max_prompt_row_count(self, job: Job) -> int:
+        """Short passes let the next member work meanwhile. A paced chain saves hops instead."""
+        _, block_index, _, layout = job.loaded
+        if not self._interval_s:
+            return layout.prefill_step_token_count
+        token_count = job.count_pending_prompt_rows()
+        cost = layout.compute_step_cost(block_index, job.computed_count, token_count)
+        row_size_bytes = max(layout.row_sizes_bytes[block_index : min(block_index + 2, layout.block_count)])
+        max_count = min(MAX_INLINE_COST * token_count // cost, MAX_MATRIX_SIZE_BYTES // row_size_bytes)
+        return max(layout.prefill_step_token_count, max_count)
 
     def _compute_rank_s(self, job: Job, now_s: float) -> float:
         return compute_prompt_rank_s(job.ticket.first_token_timeout_s, now_s - self._prompts[job].started_at_s)
 
-    def _complete_pass(self, current_pass: _Pass, outputs: list[bytes] | None, duration_s: float) -> None:
-        """`outputs` is None if the computation failed."""
+    def _complete_pass(self, current_pass: Pass, result: PassResult) -> None:
         self.activity_count += 1
-        jobs = current_pass.jobs
+        jobs, times, (outputs, started_at_s, duration_s, cpu_time_s) = current_pass.jobs, self._meter.current, result
+        times.pass_count += 1
+        times.queued_s += max(0.0, started_at_s - current_pass.queued_at_s)
+        times.compute_s += cpu_time_s
+        times.core_wait_s += max(0.0, duration_s - cpu_time_s)
         try:
             if outputs is None:
                 self._handle_error(jobs)
-            elif current_pass.slice_token_counts is None:
-                self._decode_duration_s, self._prefill_duration_s = duration_s, 0.0
-                self._handle_outputs(jobs, outputs)
             else:
-                self._prefill_duration_s = duration_s
-                self._record_speed(current_pass.cost, duration_s)
-                self._complete_slices(jobs, outputs, current_pass.slice_token_counts)
+                self._handle_outputs(jobs, outputs, current_pass.is_prefill)
         except Exception:
             logger.exception("cannot forward a batch of %d steps", len(jobs))
             self._handle_error(jobs)
+        if current_pass.is_prefill:
+            self._prefill_duration_s = duration_s
+            self._record_speed(current_pass.cost, duration_s)
+            self._advance_prompts(jobs, started_at_s + duration_s, duration_s)
+        else:
+            self._decode_duration_s = duration_s
         for job in jobs:
             if job.pending_steps and job in self._streams:
-                self._decoding_jobs[job] = None
-            else:
-                self._decoding_jobs.pop(job, None)
+                self._decoding_jobs.setdefault(job, started_at_s)
 
     def _record_speed(self, cost: int, duration_s: float) -> None:
         if duration_s > 0:
@@ -323,30 +358,24 @@ class Batcher:
             weight = _SPEED_WEIGHT * min(1.0, cost / MAX_INLINE_COST)
             self._cost_per_s += weight * (cost / duration_s - self._cost_per_s)
 
-    def _complete_slices(self, jobs: list[Job], outputs: list[bytes], token_counts: list[int]) -> None:
-        completed_jobs, step_outputs = [], []
-        for job, output, token_count in zip(jobs, outputs, token_counts, strict=True):
-            if prompt := self._prompts.get(job):  # Otherwise it ended while a thread computed the pass.
-                prompt.outputs.append(output)
-                prompt.token_count += token_count
-                if prompt.token_count == job.pending_steps[0].token_count:
-                    completed_jobs.append(job)
-                    step_outputs.append(b"".join(prompt.outputs))
-                    prompt.outputs, prompt.token_count = [], 0
-        if completed_jobs:
-            self._handle_outputs(completed_jobs, step_outputs)
-        for job in completed_jobs:
-            if job.computed_count >= job.ticket.prompt_token_count and job in self._prompts:
-                del self._prompts[job]
-                self._streams[job] = self._started_at_s
+    def _advance_prompts(self, jobs: list[Job], now_s: float, duration_s: float) -> None:
+        for job in jobs:
+            if prompt := self._prompts.get(job):  # Otherwise it has ended.
+                prompt.queued_at_s = now_s if job.pending_steps else math.inf
+                if job.computed_count >= job.ticket.prompt_token_count:
+                    del self._prompts[job]
+                    # Its first decode step is due as much later as its prompt is slower at the remaining members.
+                    remaining_count = job.loaded.layout.block_count - job.loaded.block_index
+                    delay_s = remaining_count * max(0.0, duration_s - self._decode_duration_s)
+                    self._streams[job] = self._started_at_s + delay_s
 
 
-def _compute_pass(current_pass: _Pass) -> tuple[list[bytes] | None, float]:
-    """Return the outputs, or None after a failure such as a lack of memory, and the duration."""
-    started_at_s = get_monotonic_s()
+def _compute_pass(current_pass: Pass) -> PassResult:
+    started_at_s, cpu_started_at_s = get_monotonic_s(), time.thread_time()
     try:
         outputs = current_pass.jobs[0].block.run_steps(current_pass.steps)
     except Exception:
         logger.exception("a batch of %d steps failed", len(current_pass.steps))
-        return None, 0.0
-    return outputs, get_monotonic_s() - started_at_s
+        return PassResult(None, started_at_s, 0.0, 0.0)
+    cpu_time_s = time.thread_time() - cpu_started_at_s
+    return PassResult(outputs, started_at_s, get_monotonic_s() - started_at_s, cpu_time_s)

@@ -1,14 +1,22 @@
-"""A member's state for one running job."""
+"""A member's state for one running job.
+
+A step passes through three calls, and a job has at most one step between the last two:
+
+    accept_step    checks that it continues the job, and queues it in `pending_steps`
+    take_step      makes the oldest rows the `running_step`, dividing or joining the prompt's steps as asked
+    complete_step  adds that step to the digests, and turns it into the step for the next edge
+"""
 
 import asyncio
 import collections
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 from blake3 import blake3
+from msgspec.structs import replace
 
 from shardex.chain.branches import Hasher
-from shardex.chain.commitments import compute_tag
+from shardex.chain.commitments import DIGEST_SIZE_BYTES, TAG_SIZE_BYTES, compute_tag
 from shardex.chain.layout import ChainLayout
 from shardex.chain.messages import FailureCause, JobFailed, Step
 from shardex.chain.ticket import Ticket
@@ -16,6 +24,8 @@ from shardex.errors import InvalidInputError, VerificationError
 from shardex.manifest.schema import VerifiedManifest
 from shardex.model.execution.block import Block, BlockStep, KvCache
 from shardex.transport.connection import Connection
+
+_NO_STEP = Step(b"", 0, b"")
 
 
 class LoadedBlock(NamedTuple):
@@ -27,11 +37,6 @@ class LoadedBlock(NamedTuple):
     @property
     def is_last(self) -> bool:
         return self.block_index == self.layout.block_count - 1
-
-
-class PendingStep(NamedTuple):
-    step: Step
-    token_count: int
 
 
 class Job:
@@ -52,11 +57,13 @@ class Job:
         self.gateway = gateway
         self.source = self.destination = gateway  # The connections of the input and output edges.
         self.cache: KvCache | None = None  # None once the job has ended.
-        self.pending_steps: collections.deque[PendingStep] = collections.deque()
+        self.pending_steps: collections.deque[Step] = collections.deque()
+        self.running_step = _NO_STEP
+        self.row_size_bytes = loaded.layout.row_sizes_bytes[loaded.block_index]  # Of the input.
         self.branch = 0
         self.received_count = self.computed_count = ticket.cached_token_count
         self.is_restoring = ticket.cached_token_count > 0  # No step runs until the digests cover the cached positions.
-        self.progress: asyncio.Event | None = None  # Set when a cached step is rebuilt, and when the job ends.
+        self.progress: asyncio.Event | None = None  # Set when cached positions are rebuilt, and when the job ends.
         self._input_hasher: Hasher = blake3(ticket.ticket_id)
         self._output_hasher: Hasher = blake3(ticket.ticket_id)
         self._prefix_hasher: blake3 | None = None
@@ -68,24 +75,22 @@ class Job:
     def is_running(self) -> bool:
         return self.cache is not None
 
-    def accept_step(self, step: Step) -> None:
-        """Queue `step`. Raise InvalidInputError if it is not a valid continuation."""
-        _, block_index, block, layout = self.loaded
-        token_count = len(step.payload) // layout.row_sizes_bytes[block_index]
-        remaining_prompt_count = self.ticket.prompt_token_count - self.received_count
-        if remaining_prompt_count > 0:
-            limit = min(remaining_prompt_count, layout.prefill_step_token_count)
-        else:
-            limit = 0 if self.is_restoring else min(1, self.ticket.max_token_count - self.received_count)
-        if step.position != self.received_count or not 0 < token_count <= limit:
+    def accept_step(self, step: Step, is_admissible: bool = False) -> None:
+        """Queue `step`, or raise InvalidInputError. `is_admissible` says that its rows have passed that check."""
+        ticket, position = self.ticket, self.received_count
+        token_count = len(step.payload) // self.row_size_bytes
+        limit = ticket.prompt_token_count - position
+        if limit <= 0:
+            limit = position < ticket.max_token_count and not self.is_restoring
+        if step.position != position or not 0 < token_count <= limit:
             raise InvalidInputError(
                 f"step has position={step.position} and token_count={token_count}; "
-                f"expected position={self.received_count} and 1 to {limit} tokens"
+                f"expected position={position} and 1 to {limit:d} tokens"
             )
-        if not block.is_admissible(step.payload):
-            raise InvalidInputError(f"the input at position={step.position} is outside the manifest's range")
-        self.received_count += token_count
-        self.pending_steps.append(PendingStep(step, token_count))
+        if not (is_admissible or self.loaded.block.is_admissible(step.payload)):
+            raise InvalidInputError(f"the input at position={position} is outside the manifest's range")
+        self.received_count = position + token_count
+        self.pending_steps.append(step)
 
     def commit_prefix(self, edge_index: int, part: bytes, committed_part: bytes) -> None:
         """Add the next rows of the cached positions to an edge's digest."""
@@ -108,43 +113,63 @@ class Job:
         self.needs_trace = False
         return self.block.layout.create_trace(cache.routing_digests, self.ticket.prompt_token_count)
 
+    def count_pending_prompt_rows(self) -> int:
+        last = self.pending_steps[-1]
+        stop_position = last.position + len(last.payload) // self.row_size_bytes
+        return min(stop_position, self.ticket.prompt_token_count) - self.pending_steps[0].position
+
+    def take_step(self) -> BlockStep:
+        """Start the oldest pending step, which must reach the end of the prompt."""
+        assert self.cache is not None
+        self.running_step = step = self.pending_steps.popleft()
+        return BlockStep(self.cache, step.payload, self.ticket.sampling)
+
+    def take_prompt_step(self, token_count: int) -> BlockStep:
+        """Start the oldest `token_count` of `count_pending_prompt_rows`, as one step."""
+        assert self.cache is not None
+        pending_steps, missing_bytes = self.pending_steps, token_count * self.row_size_bytes
+        first_step, payloads = pending_steps[0], []
+        while missing_bytes:
+            last_step = pending_steps[0]
+            payloads.append(last_step.payload[:missing_bytes])
+            missing_bytes -= len(payloads[-1])
+            if remainder := last_step.payload[len(payloads[-1]) :]:
+                position = first_step.position + token_count
+                pending_steps[0] = replace(last_step, position=position, payload=remainder, ticket=None)
+            else:
+                pending_steps.popleft()
+        payload, position = b"".join(payloads), first_step.position
+        self.running_step = replace(last_step, position=position, payload=payload, ticket=first_step.ticket)
+        sampling = self.ticket.sampling if position + token_count == self.ticket.prompt_token_count else None
+        return BlockStep(self.cache, payload, sampling, 1, self.is_restoring)
+
     def complete_cached_step(self) -> None:
-        """Drop the oldest pending step, which only rebuilt the cache."""
-        self.computed_count += self.pending_steps.popleft().token_count
+        """Drop the running step, which only rebuilt the cache."""
+        self.computed_count += len(self.running_step.payload) // self.row_size_bytes
+        self.running_step = _NO_STEP
         if self.progress:
             self.progress.set()
 
-    def create_block_step(self, cache: KvCache) -> BlockStep:
-        """Describe the oldest pending step to the block."""
-        step, token_count = self.pending_steps[0]
-        is_sampled = step.position + token_count >= self.ticket.prompt_token_count
-        return BlockStep(cache, step.payload, self.ticket.sampling if is_sampled else None, 1, self.is_restoring)
-
-    def complete_step(self, output: bytes, committed_input: bytes, committed_output: bytes) -> list[Step]:
-        """Add the oldest pending step to the digests, and return the steps for the next edge."""
-        step, token_count = self.pending_steps.popleft()
-        return [self._commit_step(step, token_count, output, committed_input, committed_output)]
-
-    def _commit_step(
-        self, step: Step, token_count: int, output: bytes, committed_input: bytes, committed_output: bytes
-    ) -> Step:
-        self.computed_count += token_count
+    def complete_step(self, output: bytes, committed_input: bytes, committed_output: bytes) -> Sequence[Step]:
+        """Add the running step to the digests, and return the steps for the next edge."""
+        step, ticket, self.running_step = self.running_step, self.ticket, _NO_STEP
+        self.computed_count = token_count = self.computed_count + len(step.payload) // self.row_size_bytes
         self._input_hasher.update(committed_input)
         self._output_hasher.update(committed_output)
-        result = Step(step.ticket_id, step.position, output)
-        if self.computed_count >= self.ticket.prompt_token_count:
-            # The sizes are fixed here, so that an upstream member cannot make this member's message malformed.
+        step.payload = output
+        if token_count < ticket.prompt_token_count:
+            step.digests = step.tags = b""
+        else:
+            # The sizes are fixed here, so that an upstream member cannot make this member's frame malformed.
             block_index, output_digest = self.loaded.block_index, self._output_hasher.digest()
-            tag = compute_tag(
-                self.job_key, self.computed_count, self._input_hasher.digest() + output_digest, self.branch
-            )
-            result.digests = step.digests[: block_index * len(output_digest)] + output_digest
-            result.tags = step.tags[: block_index * len(tag)] + tag
-        if self.destination is not self.gateway:
-            result.ticket = step.ticket if step.position == self.ticket.cached_token_count else None
-        elif self.loaded.is_last:
-            result.position = self.computed_count - 1
-        return result
+            tag = compute_tag(self.job_key, token_count, self._input_hasher.digest() + output_digest, self.branch)
+            step.digests = step.digests[: block_index * DIGEST_SIZE_BYTES] + output_digest
+            step.tags = step.tags[: block_index * TAG_SIZE_BYTES] + tag
+        if step.ticket and (self.destination is self.gateway or step.position != ticket.cached_token_count):
+            step.ticket = None
+        if token_count == ticket.prompt_token_count and self.loaded.is_last:
+            step.position = token_count - 1
+        return (step,)
 
     def fail(self, cause: FailureCause, reason: str) -> None:
         self.end()

@@ -6,12 +6,12 @@ See journal/shared-machine-batches.md.
 
 import asyncio
 import math
-from collections.abc import Callable
+from collections.abc import Iterable
 from typing import Any
 
 from shardex.chain.layout import ROWS_PER_MEMORY_READ
 from shardex.clock import get_monotonic_s
-from shardex.member.batcher import MIN_EFFICIENT_TOKEN_COUNT, Batcher, _Pass
+from shardex.member.batcher import MIN_EFFICIENT_TOKEN_COUNT, Batcher, Pass, PassResult
 from shardex.member.job import Job
 from shardex.model.kernels.thread_limit import ThreadLimit
 
@@ -28,27 +28,30 @@ class LockstepBatcher(Batcher):
     neither applies, because its slices are timed to each stream's own next step.
     """
 
-    def __init__(self, *callbacks: Callable[..., Any]) -> None:
-        super().__init__(*callbacks)
+    def __init__(self, *arguments: Any) -> None:
+        super().__init__(*arguments)
         self._held_jobs: dict[Job, None] = {}  # An ordered set.
         self._deadlines_s: dict[Job, float] = {}  # Of the released streams that are expected to return.
         self._release_timer: asyncio.TimerHandle | None = None
         self._is_release_due = False
 
-    def add_job(self, job: Job) -> None:
-        can_join = job not in self._streams and not self._prompts and not job.is_restoring
-        if can_join and _count_prompt_tokens(job) <= MIN_EFFICIENT_TOKEN_COUNT:
-            self._streams[job] = get_monotonic_s()
-        if job.loaded.block_index == 0 and job in self._streams and not self._prompts:
-            self._held_jobs[job] = None
-        else:
-            super().add_job(job)
-        self._stop_awaiting_job(job)
+    def add_jobs(self, jobs: Iterable[Job]) -> None:
+        for job in jobs:
+            if job not in self._streams and job not in self._prompts:
+                self._register_job(job, get_monotonic_s())
+            if job.loaded.block_index == 0 and job in self._streams and not self._prompts:
+                self._held_jobs[job] = None
+            else:
+                super().add_jobs([job])
+            self._stop_awaiting_job(job)
 
     def remove_job(self, job: Job) -> None:
         super().remove_job(job)
         self._held_jobs.pop(job, None)
         self._stop_awaiting_job(job)
+
+    def _can_join_streams(self, job: Job) -> bool:
+        return not self._prompts and _count_prompt_tokens(job) <= MIN_EFFICIENT_TOKEN_COUNT
 
     def _count_batches(self) -> int:
         if len(self._streams) < _MIN_DIVIDED_STREAM_COUNT:
@@ -56,20 +59,17 @@ class LockstepBatcher(Batcher):
         layout = next(iter(self._streams)).loaded.layout
         return 2 if max(layout.parameter_counts) <= _MAX_DIVIDED_PARAMETER_COUNT else 1
 
-    def _compute_max_job_count(self, block_count: int) -> int:
+    def _compute_max_job_count(self, job: Job, step_cost: int) -> int:
         return math.ceil(len(self._streams) / self._count_batches())
 
-    def _take_decode_pass(self) -> _Pass | None:
+    def _take_decode_pass(self) -> Pass:
         ThreadLimit.core_share = 1 / self._count_batches()
-        if next_pass := super()._take_decode_pass():
-            _, block_index, _, layout = next_pass.jobs[0].loaded
-            next_pass.cost += sum(map(_count_prompt_tokens, next_pass.jobs)) * layout.parameter_counts[block_index]
-        return next_pass
+        return super()._take_decode_pass()
 
-    def _complete_pass(self, current_pass: _Pass, outputs: list[bytes] | None, duration_s: float) -> None:
-        timeout_s = _TIMEOUT_FACTOR * current_pass.jobs[0].loaded.layout.block_count * duration_s
+    def _complete_pass(self, current_pass: Pass, result: PassResult) -> None:
+        timeout_s = _TIMEOUT_FACTOR * current_pass.jobs[0].loaded.layout.block_count * result.duration_s
         self._deadlines_s |= dict.fromkeys(self._deadlines_s.keys() & current_pass.jobs, self._loop.time() + timeout_s)
-        super()._complete_pass(current_pass, outputs, duration_s)
+        super()._complete_pass(current_pass, result)
         self._schedule_release()
 
     def _stop_awaiting_job(self, job: Job) -> None:
@@ -100,7 +100,7 @@ class LockstepBatcher(Batcher):
                 del self._held_jobs[job]
                 if job.pending_steps:  # The end of a pass also schedules the steps that arrived during it.
                     self._deadlines_s[job] = math.inf
-                    super().add_job(job)
+                    super().add_jobs([job])
 
 
 def _count_prompt_tokens(job: Job) -> int:

@@ -10,7 +10,7 @@ from collections.abc import Callable
 
 from shardex.chain.messages import FetchPrefix, Step
 from shardex.errors import InvalidInputError, UnavailableError
-from shardex.member.job import Job, PendingStep
+from shardex.member.job import Job
 from shardex.member.prefixes import Prefixes
 from shardex.model.admissibility import is_admissible
 
@@ -18,7 +18,7 @@ _FETCH_TIMEOUT_S = 30.0
 _MAX_PENDING_STEP_COUNT = 3  # Fetches then overlap the computation, in bounded memory.
 
 
-async def rebuild_cache(job: Job, prefixes: Prefixes, schedule_job: Callable[[Job], None]) -> None:
+async def rebuild_cache(job: Job, prefixes: Prefixes, schedule_jobs: Callable[[list[Job]], None]) -> None:
     """Compute positions `job.computed_count` to `cached_token_count`, or raise a ShardexError."""
     manifest, block_index, _, layout = job.loaded
     stop_position, step_token_count = job.ticket.cached_token_count, layout.prefill_step_token_count
@@ -27,14 +27,14 @@ async def rebuild_cache(job: Job, prefixes: Prefixes, schedule_job: Callable[[Jo
     for position in range(job.computed_count, stop_position, step_token_count):
         token_count = min(step_token_count, stop_position - position)
         parts = await asyncio.gather(*(_fetch_rows(job, index, position, token_count) for index in edge_indices))
-        await _wait_for_steps(job, _MAX_PENDING_STEP_COUNT - 1)
+        await _wait_for_position(job, position - (_MAX_PENDING_STEP_COUNT - 1) * step_token_count)
         if not is_admissible(manifest.content, block_index, parts[0]):
             raise InvalidInputError(f"the prefix at position={position} is outside the manifest's range")
         for edge_index, part in zip(edge_indices, parts, strict=True):
             prefixes.commit_part(job, edge_index, part)
-        job.pending_steps.append(PendingStep(Step(job.ticket.ticket_id, position, parts[0]), token_count))
-        schedule_job(job)
-    await _wait_for_steps(job, 0)
+        job.pending_steps.append(Step(job.ticket.ticket_id, position, parts[0]))
+        schedule_jobs([job])
+    await _wait_for_position(job, stop_position)
     job.pending_steps = held_steps
 
 
@@ -44,8 +44,8 @@ async def _fetch_rows(job: Job, edge_index: int, position: int, token_count: int
     return await job.gateway.call(request, _FETCH_TIMEOUT_S)
 
 
-async def _wait_for_steps(job: Job, max_pending_count: int) -> None:
-    while len(job.pending_steps) > max_pending_count:
+async def _wait_for_position(job: Job, min_computed_count: int) -> None:
+    while job.is_running and job.computed_count < min_computed_count:
         job.progress = asyncio.Event()
         await job.progress.wait()
     if not job.is_running:

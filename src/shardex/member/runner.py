@@ -4,8 +4,12 @@ import asyncio
 import collections
 import contextlib
 import logging
+import math
+from collections.abc import Iterable
 from typing import NamedTuple
 
+from shardex.chain.frames import Frame, FrameOutbox, list_steps
+from shardex.chain.hop_times import export_hop_times
 from shardex.chain.layout import BlockKey, JobSize
 from shardex.chain.messages import (
     EndJob,
@@ -18,15 +22,14 @@ from shardex.chain.messages import (
     ReleaseJobs,
     StartJob,
     Step,
-    Steps,
 )
-from shardex.chain.outbox import StepOutbox
 from shardex.chain.spool import EdgePart, Spool
 from shardex.chain.ticket import SealedTicket, Ticket, TicketVerifier
 from shardex.clock import get_monotonic_s
 from shardex.errors import InvalidInputError, OverloadedError, ShardexError, UnavailableError, VerificationError
 from shardex.member.batcher import Batcher
 from shardex.member.behavior import Behavior
+from shardex.member.hop_meter import HopMeter
 from shardex.member.job import Job, LoadedBlock
 from shardex.member.links import Links
 from shardex.member.lockstep import LockstepBatcher
@@ -73,18 +76,20 @@ class JobRunner:
         self.write_failed_at_s = 0.0
         self.prefixes = Prefixes(spool, behavior)
         self._node = node
-        self._behavior = behavior
+        self._behavior = None if type(behavior) is Behavior else behavior  # An honest member calls no hook.
         self._blocks = blocks
         self._sessions = sessions
         self._links = links
         self._spool = spool
-        self._outbox = StepOutbox()
+        self._outbox = FrameOutbox()
+        self._meter = HopMeter()
+        export_hop_times(node.metrics.add, self._meter.get_totals)
         self._untrimmed_bytes = 0  # Of the input rows that left a queue since the heap was last trimmed.
         batcher_type = LockstepBatcher if node.config.lockstep_batches else Batcher
-        self._batcher = batcher_type(self._forward_outputs, self._fail_batch, self._outbox.flush, self._list_gateways)
+        self._batcher = batcher_type(self._forward_outputs, self._fail_batch, self._meter, self._list_gateways)
         # Jobs that were ended before their first step arrived; an ordered set.
         self._cancelled_ids = collections.OrderedDict[bytes, None]()
-        node.endpoint.on_message(Steps, self._handle_steps, Role.GATEWAY, Role.MEMBER)
+        node.endpoint.on_message(Frame, self._handle_frame, Role.GATEWAY, Role.MEMBER)
         node.endpoint.on_message(EndJob, self._handle_end, Role.GATEWAY)
         node.endpoint.on_message(ReleaseJobs, self._handle_release, Role.GATEWAY)
         node.endpoint.on_request(StartJob, self._handle_start, Role.GATEWAY)
@@ -124,32 +129,51 @@ class JobRunner:
             if isinstance(job, SpeculativeJob):
                 self._spool.reduce_reservation(ticket_id, job.stop_drafts())
 
-    def _handle_steps(self, connection: Connection, message: Steps) -> bool:
+    def _handle_frame(self, connection: Connection, frame: Frame) -> bool:
         """Return whether a running job expected any of the steps."""
-        is_expected = False
-        for step in message.steps:
-            job = self.jobs.get(step.ticket_id)
+        running_jobs, ready_jobs, loaded, is_admissible = self.jobs, [], None, False
+        for step in list_steps(frame):
+            job = running_jobs.get(step.ticket_id)
             if job is None and step.ticket is not None:
-                job = self._start_job(connection, message.edge_index, step.ticket_id, step.ticket)
-            if job is not None and connection is job.source:
-                is_expected = True
-                self._accept_step(job, step)
-        return is_expected
+                job = self._start_job(connection, frame.edge_index, step.ticket_id, step.ticket)
+            if job is None or job.source is not connection:
+                continue
+            if loaded is None:
+                loaded, is_admissible = job.loaded, self._is_matrix_admissible(job, frame)
+            if self._accept_step(job, step, is_admissible and job.loaded is loaded):
+                ready_jobs.append(job)
+        if loaded is None:
+            return False
+        self._meter.record_frame(connection, frame.sent_at_s)
+        self._batcher.add_jobs([job for job in ready_jobs if job.pending_steps])  # A later step may have failed one.
+        return True
 
-    def _accept_step(self, job: Job, step: Step) -> None:
-        reason = None
+    def _is_matrix_admissible(self, job: Job, frame: Frame) -> bool:
+        """Return whether the job's block may run every step of `frame`. Otherwise each is checked by itself."""
         try:
             self._node.trust.require(job.loaded.manifest)
-            job.accept_step(step)
+        except ShardexError:
+            return False
+        has_whole_rows = math.gcd(*frame.sizes_bytes) % job.row_size_bytes == 0
+        return has_whole_rows and job.loaded.block.is_admissible(frame.rows)
+
+    def _accept_step(self, job: Job, step: Step, is_admissible: bool) -> bool:
+        """Return whether the job may run."""
+        reason = None
+        try:
+            if not is_admissible:
+                self._node.trust.require(job.loaded.manifest)
+            job.accept_step(step, is_admissible)
         except InvalidInputError as error:
             reason = str(error)
         except ShardexError as error:
             job.fail(FailureCause.BUSY, str(error))
-            return
-        if reason := self._behavior.alter_refusal(job, reason):
+            return False
+        if self._behavior:
+            reason = self._behavior.alter_refusal(job, reason)
+        if reason:
             job.fail(FailureCause.INPUT, reason)
-        elif job.pending_steps and not job.is_restoring:
-            self._batcher.add_job(job)
+        return not (reason or job.is_restoring)
 
     async def _handle_start(self, gateway: Connection, request: StartJob) -> None:
         if request.ticket_id not in self.jobs:
@@ -194,7 +218,8 @@ class JobRunner:
             job.fail(FailureCause.FULL, str(error))
             return None
         self.jobs[ticket_id] = job
-        job.block = self._behavior.start_job(job)
+        if self._behavior:
+            job.block = self._behavior.start_job(job)
         job.cache = job.block.create_cache(ticket.max_token_count)
         if prefix_cache is not None:
             job.cache.share_prefix(prefix_cache, min(prefix_cache.token_count, ticket.cached_token_count))
@@ -207,7 +232,7 @@ class JobRunner:
         job.computed_count = job.cache.token_count if job.cache else 0
         try:
             await self.prefixes.copy_edges(job)
-            await rebuild_cache(job, self.prefixes, self._batcher.add_job)
+            await rebuild_cache(job, self.prefixes, self._batcher.add_jobs)
             job.verify_prefix()
         except ShardexError as error:
             if job.is_running:
@@ -215,7 +240,7 @@ class JobRunner:
         job.is_restoring = False
         self.prefixes.make_room(self._node.config.get_job_memory_limit_bytes() - self.reserved_bytes, 0)
         if job.pending_steps and job.is_running:
-            self._batcher.add_job(job)
+            self._batcher.add_jobs([job])
 
     async def _prepare_prefix(self, gateway: Connection, request: PreparePrefix) -> None:
         """Run a job that has only cached positions. It is retained like any other, and commits to nothing."""
@@ -229,7 +254,7 @@ class JobRunner:
         self.jobs[ticket.ticket_id] = job
         job.cache, job.computed_count = job.block.create_cache(ticket.max_token_count), 0
         try:
-            await rebuild_cache(job, self.prefixes, self._batcher.add_job)
+            await rebuild_cache(job, self.prefixes, self._batcher.add_jobs)
         finally:
             job.end()
             session.unreleased_ids.discard(ticket.ticket_id)
@@ -270,9 +295,9 @@ class JobRunner:
         if session := self._sessions.get(job.gateway.peer_id):
             session.unreleased_ids.add(ticket_id)
 
-    def _forward_outputs(self, jobs: list[Job], outputs: list[bytes]) -> None:
+    def _forward_outputs(self, jobs: list[Job], outputs: list[bytes], is_prefill: bool) -> None:
         """Store the batch, and only then send its commitments."""
-        behavior = self._behavior
+        started_at_s, behavior, outbox = get_monotonic_s(), self._behavior, self._outbox
         parts: list[EdgePart] = []
         results = []
         for job, computed_output in zip(jobs, outputs, strict=True):
@@ -281,14 +306,16 @@ class JobRunner:
             if job.is_restoring:
                 job.complete_cached_step()
                 continue
-            step_input = job.pending_steps[0].step.payload
-            if len(job.pending_steps) > 1:
-                self._count_dequeued_input(len(step_input))
-            output = behavior.alter_output(job, step_input, computed_output)
-            if output is None or not job.pending_steps:
-                job.end()
-                continue
-            committed_input, committed_output = behavior.alter_committed_tensors(job, step_input, output)
+            committed_input, output, committed_output = job.running_step.payload, computed_output, computed_output
+            if job.pending_steps:
+                self._count_dequeued_input(len(committed_input))
+            if behavior:
+                altered_output = behavior.alter_output(job, committed_input, output)
+                if altered_output is None or not job.is_running:
+                    job.end()
+                    continue
+                output = altered_output
+                committed_input, committed_output = behavior.alter_committed_tensors(job, committed_input, output)
             if job.needs_trace and output:
                 trace = job.take_trace(job.cache)
                 output, committed_output = trace + output, trace + committed_output
@@ -305,14 +332,22 @@ class JobRunner:
             return
         if parts:
             self.write_error = ""
-        self._outbox.begin_batch()  # The batcher flushes.
-        for job, steps in results:
-            is_prefill = job.computed_count <= job.ticket.prompt_token_count
-            for step in steps:
-                for altered in behavior.alter_steps(job, step) if step.payload else ():
-                    self._outbox.add_step(job.destination, job.loaded.block_index + 1, altered, is_prefill)
-            if job.computed_count == job.ticket.max_token_count and not job.ticket.max_rejected_count:
-                job.end()
+        now_s, meter, ended_jobs = get_monotonic_s(), self._meter, []
+        meter.current.spool_s += now_s - started_at_s
+        if now_s >= meter.report_at_s:
+            meter.send_report(jobs[0].gateway, now_s)
+        outbox.begin_batch()
+        try:
+            for job, steps in results:
+                for step in _alter_steps(behavior, job, steps) if behavior else steps:
+                    if step.payload:  # The last block has no output before the end of the prompt.
+                        outbox.add_step(job.destination, job.loaded.block_index + 1, step, is_prefill)
+                if job.computed_count == job.ticket.max_token_count and not job.ticket.max_rejected_count:
+                    ended_jobs.append(job)
+        finally:
+            outbox.flush()
+        for job in ended_jobs:
+            job.end()
 
     def _count_dequeued_input(self, size_bytes: int) -> None:
         """The cache takes over the reservation of computed rows, but is not on the heap, where they stay resident."""
@@ -351,6 +386,10 @@ class JobRunner:
             return JobProgress(*counts, False, self._batcher.activity_count) if is_current else JobProgress()
         has_ended = any(request.ticket_id in each.unreleased_ids for each in self._sessions.values())
         return JobProgress(has_ended=has_ended, activity_count=self._batcher.activity_count)
+
+
+def _alter_steps(behavior: Behavior, job: Job, steps: Iterable[Step]) -> list[Step]:
+    return [altered for step in steps if step.payload for altered in behavior.alter_steps(job, step)]
 
 
 def _compute_job_size(job: Job) -> JobSize:

@@ -1,14 +1,13 @@
 """A job whose gateway sends draft tokens ahead of the committed ones, and rolls the rejected ones back."""
 
-import collections
-from collections.abc import Callable, Sized
+from collections.abc import Callable, Sequence, Sized
 
 from shardex.chain.branches import MAX_UNCOMMITTED_COUNT, RollbackHasher, is_rollback_authentic
 from shardex.chain.messages import Step
 from shardex.chain.spool import Spool
 from shardex.chain.ticket import Ticket
 from shardex.errors import InvalidInputError
-from shardex.member.job import Job, LoadedBlock, PendingStep
+from shardex.member.job import Job, LoadedBlock
 from shardex.model.execution.block import BlockStep, KvCache
 from shardex.transport.connection import Connection
 
@@ -32,9 +31,8 @@ class SpeculativeJob(Job):
         super().__init__(ticket, job_key, loaded, gateway, handle_end)
         self._spool = spool
         self._running_jobs = running_jobs
-        self._rows: collections.deque[Step] = collections.deque()  # The decode steps behind `pending_steps`.
+        self._running_rows: list[Step] = []  # The decode steps that `running_step` joins.
         self._rollback_hashers: list[RollbackHasher] = []  # Once the prompt is computed.
-        self._is_computing = False  # A thread may be computing the oldest pending step.
         self._rejected_count = 0
         self._max_rejected_count = ticket.max_rejected_count
         self._stops_drafts = False
@@ -53,40 +51,33 @@ class SpeculativeJob(Job):
         block_index = self.loaded.block_index
         return row_count * sum(self.loaded.layout.row_sizes_bytes[block_index : block_index + 2])
 
-    def accept_step(self, step: Step) -> None:
+    def accept_step(self, step: Step, is_admissible: bool = False) -> None:
         if self.received_count < self.ticket.prompt_token_count:
-            super().accept_step(step)
-            return
-        if step.branch != self.branch:
+            step.branch = 0
+        elif step.branch != self.branch:
             self._start_branch(step)
-        stale_count = sum(row.branch != self.branch for row in self._rows)
-        if len(self._rows) - stale_count >= MAX_UNCOMMITTED_COUNT:
+        elif len(self.pending_steps) >= MAX_UNCOMMITTED_COUNT:
             raise InvalidInputError(f"more than {MAX_UNCOMMITTED_COUNT} decode steps are waiting")
-        super().accept_step(step)
-        self._rows.append(step)
-        pending = self.pending_steps
-        if len(pending) > 1 + self._is_computing and pending[-2].step.position >= self.ticket.prompt_token_count:
-            pending.pop()
-            previous, token_count = pending[-1]
-            merged = Step(step.ticket_id, previous.position, previous.payload + step.payload)
-            pending[-1] = PendingStep(merged, token_count + 1)
+        super().accept_step(step, is_admissible)
 
-    def create_block_step(self, cache: KvCache) -> BlockStep:
-        step, token_count = self.pending_steps[0]
-        self._is_computing = True
-        if step.position < self.ticket.prompt_token_count:
-            return super().create_block_step(cache)
-        if step.position < self.computed_count:
-            cache.truncate(step.position)
-            self._discarded_count, self.computed_count = self.computed_count - step.position, step.position
-        return BlockStep(cache, step.payload, self.ticket.sampling, token_count)
+    def take_step(self) -> BlockStep:
+        """Start all pending decode steps."""
+        position = self.pending_steps[0].position
+        if position < self.ticket.prompt_token_count:
+            return super().take_step()
+        assert self.cache is not None
+        if position < self.computed_count:
+            self.cache.truncate(position)
+            self._discarded_count, self.computed_count = self.computed_count - position, position
+        self._running_rows = rows = list(self.pending_steps)
+        self.pending_steps.clear()
+        self.running_step = Step(self.ticket.ticket_id, position, b"".join([row.payload for row in rows]))
+        return BlockStep(self.cache, self.running_step.payload, self.ticket.sampling, len(rows))
 
-    def complete_step(self, output: bytes, committed_input: bytes, committed_output: bytes) -> list[Step]:
+    def complete_step(self, output: bytes, committed_input: bytes, committed_output: bytes) -> Sequence[Step]:
         """Return no steps if a rollback has arrived meanwhile."""
-        self._is_computing = False
-        step, token_count = self.pending_steps.popleft()
-        if step.position < self.ticket.prompt_token_count:
-            rows, results = [step], [self._commit_step(step, token_count, output, committed_input, committed_output)]
+        if self.running_step.position < self.ticket.prompt_token_count:
+            steps = super().complete_step(output, committed_input, committed_output)
             if self.computed_count == self.ticket.prompt_token_count:
                 hashers = self._input_hasher, self._output_hasher
                 self._rollback_hashers = [RollbackHasher(hasher, self.computed_count) for hasher in hashers]
@@ -94,17 +85,17 @@ class SpeculativeJob(Job):
         else:
             if self._discarded_count:
                 self._discard_evidence()
-            rows = [self._rows.popleft() for _ in range(token_count)]
-            tensors = [_split_rows(tensor, token_count) for tensor in (output, committed_input, committed_output)]
-            results = [self._commit_step(row, 1, *parts) for row, *parts in zip(rows, *tensors, strict=True)]
-            if rows[0].branch != self.branch:
-                return []
-        for row, result in zip(rows, results, strict=True):
-            result.branch, result.job_count = self.branch, max(row.job_count, len(self._running_jobs))
-            result.stops_drafts = row.stops_drafts or self._stops_drafts
-            if self.destination is not self.gateway:
-                result.rollback_tags = row.rollback_tags
-        return results
+            steps, self._running_rows = self._running_rows, []
+            tensors = [_split_rows(tensor, len(steps)) for tensor in (output, committed_input, committed_output)]
+            for row, *parts in zip(steps, *tensors, strict=True):
+                self.running_step = row
+                super().complete_step(*parts)
+            if steps[0].branch != self.branch:
+                return ()
+        for step in steps:
+            step.job_count = max(step.job_count, len(self._running_jobs))
+            step.stops_drafts |= self._stops_drafts
+        return steps
 
     def _start_branch(self, step: Step) -> None:
         """Drop the waiting steps. The computed positions are discarded later, when no thread uses the cache."""
@@ -119,9 +110,7 @@ class SpeculativeJob(Job):
                 f"invalid rollback to position={position} and branch={step.branch}, "
                 f"after {self.received_count} positions of branch={self.branch}"
             )
-        while len(self.pending_steps) > self._is_computing:
-            for _ in range(self.pending_steps.pop().token_count):
-                self._rows.pop()
+        self.pending_steps.clear()
         self._rejected_count += rejected_count
         self.branch = self.received_count = position
 

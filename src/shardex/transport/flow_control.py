@@ -17,7 +17,7 @@ MAX_WINDOW_SIZE_BYTES = 8 << 20
 MAX_UNFILLED_WINDOW_SIZE_BYTES = 256 << 10  # A window grows beyond this only while it is full.
 TARGET_QUEUE_DELAY_S = 0.04
 _CLOCK_RESOLUTION_S = 0.001
-_MAX_CLOCK_DRIFT = 2e-4
+MAX_CLOCK_DRIFT = 2e-4
 _DELAY_SAMPLE_INTERVAL_S = 10.0  # The minimum delay needs checkpoints that do not queue behind half a window.
 MIN_CHUNK_SIZE_BYTES = 16 << 10
 MAX_CHUNK_SIZE_BYTES = 256 << 10
@@ -64,7 +64,7 @@ class SendWindow:
         )
         _, frame_size_bytes, sent_at_s = checkpoints[-1]
         # The drift term ages the minimum, so that a faster clock at the peer does not read as a growing queue.
-        delay_s = peer_time_s - sent_at_s * (1 + _MAX_CLOCK_DRIFT)
+        delay_s = peer_time_s - sent_at_s * (1 + MAX_CLOCK_DRIFT)
         self._min_delay_s = min(self._min_delay_s, delay_s)
         size_bytes = self.size_bytes
         queue_delay_s, round_trip_s = delay_s - self._min_delay_s, self._get_time_s() - sent_at_s

@@ -15,8 +15,8 @@ from shardex.trust.identity import Role
 
 HANDSHAKE_TIMEOUT_S = 20.0
 DEAD_PEER_TIMEOUT_S = 20
-APPLICATION_PROTOCOL = "shardex/3"
-PREVIOUS_PROTOCOLS = ("shardex/2", "shardex/1")  # Accepted only to tell the peer to upgrade.
+APPLICATION_PROTOCOL = "shardex/4"
+PREVIOUS_PROTOCOLS = ("shardex/3", "shardex/2", "shardex/1")  # Accepted only to tell the peer to upgrade.
 _RECORD_SIZE_BYTES = 16384
 # A memory BIO never shrinks, so large writes and reads pass through it in slices. See journal/memory.md.
 _SLICE_SIZE_BYTES = _RECORD_SIZE_BYTES

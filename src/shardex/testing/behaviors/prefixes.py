@@ -23,10 +23,10 @@ class StalePrefixUser(Cheater):
     def fake_output(self, job: Job, step_input: bytes, step_output: bytes) -> bytes:
         row_size_bytes = job.loaded.layout.row_sizes_bytes[job.loaded.block_index]
         cache = job.block.create_cache(job.ticket.max_token_count)
+        row_count = len(step_output) // job.block.layout.output_row_size_bytes
         other_conversation = step_input[:row_size_bytes] * job.computed_count
         job.block.run_steps([BlockStep(cache, other_conversation, None)])
-        step = job.create_block_step(cache)
-        return job.block.run_steps([step])[0]
+        return job.block.run_steps([BlockStep(cache, step_input, job.ticket.sampling, row_count)])[0]
 
 
 class PrefixForger(Behavior):

@@ -7,7 +7,8 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from shardex.chain.messages import Step, Steps
+from shardex.chain.frames import create_frame
+from shardex.chain.messages import Step
 from shardex.member.job import Job
 from shardex.testing.behaviors.cheater import Cheater, compute_row_rms, copy_output
 from shardex.testing.behaviors.concealment import EvidenceWithholder
@@ -89,4 +90,4 @@ class DraftPoisoner(DirectSpeculationCheater, Liar):
         """Send `step` at least `delay_s` after the previous scheduled one. Distinct times preserve the order."""
         loop = asyncio.get_running_loop()
         self._send_at_s = max(self._send_at_s, loop.time()) + delay_s + 1e-6
-        loop.call_at(self._send_at_s, job.destination.send, Steps(job.loaded.block_index + 1, [step]))
+        loop.call_at(self._send_at_s, job.destination.send, create_frame(job.loaded.block_index + 1, [step]))

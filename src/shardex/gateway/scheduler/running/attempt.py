@@ -13,8 +13,8 @@ from blake3 import blake3
 
 from shardex.chain.branches import Hasher
 from shardex.chain.commitments import DIGEST_SIZE_BYTES, find_invalid_tag, split_digests
+from shardex.chain.frames import FrameOutbox
 from shardex.chain.messages import FailureCause, JobFailed, StartJob, Step
-from shardex.chain.outbox import StepOutbox
 from shardex.chain.spool import Spool
 from shardex.chain.ticket import Ticket, seal_ticket
 from shardex.clock import get_monotonic_s
@@ -90,7 +90,7 @@ class Attempt:
         model: Model,
         ticket: Ticket,
         members: list[MemberState],
-        outbox: StepOutbox,
+        outbox: FrameOutbox,
         handle_token: TokenHandler,
     ) -> None:
         self.model = model
@@ -121,7 +121,7 @@ class Attempt:
                 self._timers[index] = StepTimer(members[index].step_times[ticket.manifest_id, index])
 
     def start(self, gateway_id: str, token_ids: list[int], spool: Spool) -> None:
-        """Send the prompt, in steps that follow one another through the chain."""
+        """Issue the prompt as one step. The members divide it."""
         members = self.members
         pairs = enumerate(itertools.pairwise(members), 1)
         witnessed_indices = [
@@ -135,14 +135,12 @@ class Attempt:
         self._sealed_ticket, self._job_keys = seal_ticket(
             self.ticket, gateway_id, [each.session_key for each in members]
         )
-        step_token_count = self.model.layout.prefill_step_token_count
         cached_payload = array.array("I", token_ids[: self.issued_count]).tobytes()
         for member in members:
             member.waiting_prompts[self.ticket.ticket_id] = len(token_ids) - self.issued_count
         self._hashers[0].update(cached_payload)
         self._copies.append_payload(0, cached_payload)
-        for start in range(self.issued_count, len(token_ids), step_token_count):
-            self._issue_tokens(array.array("I", token_ids[start : start + step_token_count]).tobytes())
+        self._issue_tokens(array.array("I", token_ids[self.issued_count :]).tobytes())
         self.on_ready(self)
 
     def send_steps(self) -> None:
@@ -269,7 +267,7 @@ class Attempt:
         layout, position = self.model.layout, self.relayed_counts[edge_index]
         token_count, remainder = divmod(len(step.payload), layout.row_sizes_bytes[edge_index])
         prompt_count = self.ticket.prompt_token_count
-        limit = min(self.issued_count - position, max(1, prompt_count - position), layout.prefill_step_token_count)
+        limit = min(self.issued_count - position, max(1, prompt_count - position))
         if remainder or step.position != position or not 0 < token_count <= limit:
             raise ProtocolError(f"unexpected step with position={step.position} and {len(step.payload)} bytes")
         if not is_admissible(self.model.manifest.content, edge_index, step.payload):

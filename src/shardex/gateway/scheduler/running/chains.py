@@ -5,9 +5,10 @@ import math
 import shutil
 from collections.abc import Callable, Sequence
 
+from shardex.chain.frames import Frame, FrameOutbox, list_steps
+from shardex.chain.hop_times import HopTimes, export_hop_times
 from shardex.chain.layout import JobSize
-from shardex.chain.messages import EndJob, JobFailed, Steps
-from shardex.chain.outbox import StepOutbox
+from shardex.chain.messages import EndJob, JobFailed
 from shardex.chain.spool import Spool
 from shardex.chain.ticket import Ticket
 from shardex.clock import get_monotonic_s
@@ -69,12 +70,14 @@ class Chains:
         self._route_queues = collections.defaultdict[tuple[str, bool], RouteQueue[Attempt]](RouteQueue)
         self._route_timed_out_at_s: dict[str, float] = {}  # By manifest ID.
         self.failover_count = 0
+        self.hop_times: dict[str, HopTimes] = {}  # The latest report, by member ID.
+        self._hop_totals = HopTimes()
         self.trust = node.trust
         self.speculation = Speculation(node)
         self.prefixes = PrefixSharing(node, directory)
         self.resumption = Resumption(node, router)
         self.recomputations = RecomputationQueue()
-        self._outbox = StepOutbox()
+        self._outbox = FrameOutbox()
         # Only the process that relayed an edge reads its copy.
         shutil.rmtree(node.data_directory / "spool", ignore_errors=True)
         self._spool = Spool(node.data_directory / "spool", node.config.max_spool_bytes)
@@ -84,7 +87,9 @@ class Chains:
         self.admission = admission
         directory.handle_loss = self._fail_member_attempts
         node.trust.add_listener(self._fail_untrusted_attempts)
-        node.endpoint.on_message(Steps, self._handle_steps, Role.MEMBER)
+        node.endpoint.on_message(Frame, self._handle_frame, Role.MEMBER)
+        node.endpoint.on_message(HopTimes, self._handle_hop_times, Role.MEMBER)
+        export_hop_times(node.metrics.add, lambda: self._hop_totals)
         node.endpoint.on_message(JobFailed, self._handle_failure, Role.MEMBER)
 
     async def start_attempt(
@@ -303,16 +308,20 @@ class Chains:
             return None
         return PACED_TURN_DURATION_S if self._compute_pacing_share(model) else TURN_DURATION_S
 
-    def _handle_steps(self, connection: Connection, message: Steps) -> bool:
+    def _handle_frame(self, connection: Connection, frame: Frame) -> bool:
         is_expected = False
         self._outbox.begin_batch()
         try:
-            for step in message.steps:
+            for step in list_steps(frame):
                 if attempt := self.attempts.get(step.ticket_id):
-                    is_expected |= attempt.handle_step(connection.peer_id, message.edge_index, step)
+                    is_expected |= attempt.handle_step(connection.peer_id, frame.edge_index, step)
         finally:
             self._outbox.flush()
         return is_expected
+
+    def _handle_hop_times(self, connection: Connection, times: HopTimes) -> None:
+        self.hop_times[connection.peer_id] = times
+        self._hop_totals += times
 
     def _handle_failure(self, connection: Connection, failure: JobFailed) -> bool:
         attempt = self.attempts.get(failure.ticket_id)

@@ -4,7 +4,7 @@ import asyncio
 import math
 from collections.abc import Awaitable, Callable
 
-from shardex.chain.outbox import StepOutbox
+from shardex.chain.frames import FrameOutbox
 from shardex.chain.ticket import Ticket
 from shardex.clock import get_monotonic_s
 from shardex.errors import ShardexError
@@ -24,7 +24,7 @@ class SelectingAttempt(Attempt):
         model: Model,
         ticket: Ticket,
         members: list[MemberState],
-        outbox: StepOutbox,
+        outbox: FrameOutbox,
         handle_token: TokenHandler,
         select_token: SelectToken,
     ) -> None:

@@ -3,8 +3,8 @@
 import collections
 
 from shardex.chain.branches import MAX_UNCOMMITTED_COUNT, RollbackHasher, compute_rollback_tags
+from shardex.chain.frames import FrameOutbox
 from shardex.chain.messages import Step
-from shardex.chain.outbox import StepOutbox
 from shardex.chain.ticket import Ticket
 from shardex.clock import get_monotonic_s
 from shardex.errors import ProtocolError
@@ -23,7 +23,7 @@ class SpeculativeAttempt(Attempt):
         model: Model,
         ticket: Ticket,
         members: list[MemberState],
-        outbox: StepOutbox,
+        outbox: FrameOutbox,
         handle_token: TokenHandler,
         drafter: Drafter,
     ) -> None:

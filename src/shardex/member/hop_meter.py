@@ -1,0 +1,62 @@
+"""Measures this member's hop; see `chain/hop_times.py`."""
+
+import contextlib
+import dataclasses
+import math
+import weakref
+
+from shardex.chain.hop_times import HopTimes
+from shardex.transport.connection import Connection
+from shardex.transport.flow_control import MAX_CLOCK_DRIFT
+
+REPORT_INTERVAL_S = 1.0
+_MAX_LINK_DELAY_S = 60.0  # A larger one is a step of the sender's clock.
+
+
+@dataclasses.dataclass(slots=True)
+class _Link:
+    min_one_way_s: float  # Half of the shortest round trip.
+    min_delay_s: float = math.inf  # Includes the offset between the two clocks.
+
+
+class HopMeter:
+    """The member adds to `current`, and calls `send_report` after a pass that ends at `report_at_s` or later."""
+
+    def __init__(self) -> None:
+        self.current = HopTimes()
+        self.report_at_s = 0.0
+        self._reported = HopTimes()
+        self._links = weakref.WeakKeyDictionary[Connection, _Link]()
+        self._excess_delay_s = 0.0  # The part of `current.link_s` above the links' minimum.
+        self._run_delay_s = _read_run_delay_s()
+
+    def get_totals(self) -> HopTimes:
+        """Return the sums as of the latest report. Any thread may call this."""
+        return self._reported
+
+    def record_frame(self, source: Connection, sent_at_s: float) -> None:
+        """The clocks are not synchronized, so a frame's delay is its excess over the link's fastest frame."""
+        link = self._links.get(source) or self._links.setdefault(source, _Link(source.read_min_round_trip_s() / 2))
+        delay_s = source.received_at_s - sent_at_s * (1 + MAX_CLOCK_DRIFT)
+        if not 0 <= delay_s - link.min_delay_s < _MAX_LINK_DELAY_S:
+            link.min_delay_s = delay_s
+        self._excess_delay_s += delay_s - link.min_delay_s
+        self.current.link_s += delay_s - link.min_delay_s + link.min_one_way_s
+        self.current.frame_count += 1
+
+    def send_report(self, gateway: Connection, now_s: float) -> None:
+        """A frame is read only once this process has a core, so that wait is moved out of the link's time."""
+        report, previous_delay_s, self._run_delay_s = self.current, self._run_delay_s, _read_run_delay_s()
+        wake_up_s = min(self._excess_delay_s, max(0.0, self._run_delay_s - previous_delay_s - report.core_wait_s))
+        report.link_s = max(0.0, report.link_s - wake_up_s)
+        report.core_wait_s += wake_up_s
+        gateway.send(report)
+        self._reported += report
+        self.current, self._excess_delay_s, self.report_at_s = HopTimes(), 0.0, now_s + REPORT_INTERVAL_S
+
+
+def _read_run_delay_s() -> float:
+    """Return the time that this thread has spent in Linux's run queues, or 0 on another system."""
+    with contextlib.suppress(OSError), open("/proc/thread-self/schedstat", "rb", buffering=0) as file:
+        return int(file.read(128).split()[1]) / 1e9
+    return 0.0
