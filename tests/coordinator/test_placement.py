@@ -323,6 +323,14 @@ def test_surge_takes_third_holders_of_blocks_that_have_backups(uses_screens):
         assert simulation.get_min_holder_count() == 2
 
 
+@pytest.mark.parametrize(("disk_bytes", "is_followed"), [(1 << 20, True), (4 << 30, False)])
+def test_new_co_op_follows_its_first_demand_at_once_if_downloads_are_short(disk_bytes, is_followed):
+    simulation = Simulation([4] * 3, 60)
+    simulation.block_costs = dict.fromkeys(simulation.block_costs, (COST._replace(disk_bytes=disk_bytes),) * 4)
+    simulation.run_for(4).demand = {"model-0": 50_000.0}
+    assert bool(simulation.run_for(10).move_count) == is_followed
+
+
 def test_moves_wait_for_earlier_downloads():
     simulation = Simulation([4] * 4, 100).run_for(70)
     simulation.failing_ids = set(simulation.records)

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from shardex.chain.layout import JobSize
 from shardex.chain.messages import MemberStatus
 from shardex.clock import get_monotonic_s
-from shardex.gateway.scheduler.routing.directory import ACQUISITION_TIMEOUT_S, Directory
+from shardex.gateway.scheduler.routing.directory import MOVE_TIMEOUT_S, Directory
 from shardex.gateway.scheduler.routing.member_state import MemberState
 from shardex.registry.records import BlockId, Capacity, MemberRecord, PartitionRecord
 from shardex.registry.registry import Registry
@@ -54,10 +54,19 @@ async def test_model_changes_owner_until_an_acquired_block_can_take_a_job(regist
     await registry.partitions.put("other", PartitionRecord(MANIFEST_ID, "own"))
     await registry.refresh()
     assert directory.is_changing_owner(MANIFEST_ID, 1)
-    with mock.patch(f"{Directory.__module__}.get_monotonic_s", return_value=get_monotonic_s() + ACQUISITION_TIMEOUT_S):
+    with mock.patch(f"{Directory.__module__}.get_monotonic_s", return_value=get_monotonic_s() + MOVE_TIMEOUT_S):
         assert not directory.is_changing_owner(MANIFEST_ID, 1)
     directory._apply_status(directory.get_member("member"), MemberStatus(None, [KEY], [], JobSize(1, 1)))
+    directory.get_member("member").lag = mock.Mock()
     assert not directory.is_changing_owner(MANIFEST_ID, 1)
+
+
+async def test_member_may_announce_its_move_before_the_registry_does(registry):
+    directory = await create_directory(registry, {"member": HOLDER})
+    for has_moved in (False, True):
+        directory._apply_status(directory.get_member("member"), MemberStatus(None, [KEY], [], JobSize(1, 1)))
+        directory._apply_status(directory.get_member("member"), MemberStatus(None, [], [], JobSize(1, 1), has_moved))
+        assert directory.is_changing_owner(MANIFEST_ID, 1) == has_moved
 
 
 def test_relayed_job_count_doubles_only_while_delays_recur(monkeypatch):

@@ -133,6 +133,7 @@ class MemberStatus(Message):
     loaded_blocks: Annotated[list[tuple[HexId, int]], Meta(max_length=MAX_LOADED_BLOCK_COUNT)]
     linked_member_ids: Annotated[list[HexId], Meta(max_length=MAX_LINK_COUNT)]
     max_job_size: JobSize
+    has_other_scheduler: bool = False  # It then offers no block. The gateway may not know of the move yet.
 
 
 class OpenLink(Message):

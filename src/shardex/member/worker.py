@@ -217,10 +217,10 @@ class Worker:
         self._runner.fail_broken_jobs()
 
     def _create_status(self, gateway_id: str) -> MemberStatus:
-        is_offering = gateway_id == self._runner.scheduler_id and not (self._is_draining or self._is_spool_full)
-        loaded_blocks = list(self._blocks) if is_offering else []
+        has_moved = gateway_id != self._runner.scheduler_id
+        loaded_blocks = [] if has_moved or self._is_draining or self._is_spool_full else list(self._blocks)
         max_job_size = JobSize(self._node.config.get_job_memory_limit_bytes(), self._node.config.max_spool_bytes)
-        return MemberStatus(self._node.address, loaded_blocks, list(self._links.connections), max_job_size)
+        return MemberStatus(self._node.address, loaded_blocks, list(self._links.connections), max_job_size, has_moved)
 
     def _send_status(self) -> None:
         for gateway_id, session in self._sessions.items():

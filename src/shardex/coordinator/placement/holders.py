@@ -186,7 +186,10 @@ def _move_spare_member(
     donors = [slot for slot, count in kept_counts.items() if len(slot.holders) > count]
     # A member that has already loaded the block needs no download.
     backup_blocks = {member.record.block for member in receiver.backups}
-    donors.sort(key=lambda slot: slot.compute_pressure(-1))
+    pressures = {slot: slot.compute_pressure(-1) for slot in donors}
+    donors = sorted(
+        (each for each in donors if max_pressure is None or pressures[each] < max_pressure), key=pressures.__getitem__
+    )
     searches = [(donor, True) for donor in donors if donor.block in backup_blocks] + [(each, False) for each in donors]
     for donor, needs_backup in searches:
         spare_members = _list_spare_members(donor, kept_counts[donor])

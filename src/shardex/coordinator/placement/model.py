@@ -67,11 +67,11 @@ class Member:
         return min(self.record.capacity.core_count, MAX_CREDITED_CORE_COUNT)
 
     def can_hold(self, *costs: BlockCost) -> bool:
-        capacity = self.record.capacity
-        return (
-            sum(cost.memory_bytes for cost in costs) <= capacity.memory_bytes
-            and sum(cost.disk_bytes for cost in costs) <= capacity.disk_bytes
-        )
+        memory_bytes = disk_bytes = 0
+        for cost in costs:
+            memory_bytes += cost.memory_bytes
+            disk_bytes += cost.disk_bytes
+        return memory_bytes <= self.record.capacity.memory_bytes and disk_bytes <= self.record.capacity.disk_bytes
 
     def set_blocks(self, block: BlockId | None, screen_blocks: tuple[BlockId, ...] = ()) -> None:
         admitted_blocks = tuple(held for held in self.record.admitted_blocks if held == block or held in screen_blocks)

@@ -115,7 +115,7 @@ class Planner:
     def _create_member(self, member_id: str, record: MemberRecord, now_s: float) -> Member:
         if record.is_online != self._presence.is_online(member_id, now_s):
             record = replace(record, is_online=not record.is_online)
-        return Member(member_id, record, self._presence.is_settled(member_id, now_s))
+        return Member(member_id, record)
 
     def _prepare_member(self, member: Member, state: PlacementInput, now_s: float) -> bool:
         """Return whether the member counts as a holder. A lost member keeps its block for its return."""
@@ -126,9 +126,12 @@ class Planner:
             member.set_blocks(block := None)
         if is_convicted or self._presence.is_lost(member.member_id, now_s):
             return False
-        if block is None or member.record.is_admitted:
-            return block is None or member.member_id not in state.failing_ids
+        if block is None:
+            return True
         size_bytes = state.block_costs[block.manifest_id][block.block_index].disk_bytes
+        member.is_settled = self._presence.is_settled(member.member_id, size_bytes, now_s)
+        if member.record.is_admitted:
+            return member.member_id not in state.failing_ids
         return not self._presence.is_stalled(member.member_id, size_bytes, now_s)
 
     def _place_members(

@@ -1,5 +1,6 @@
 """Which members count as holders. Absences shorter than a grace period change no assignment."""
 
+import math
 from collections import Counter
 from collections.abc import Callable, Iterable, Mapping
 
@@ -43,6 +44,7 @@ class PresenceTracker:
 
     def __init__(self) -> None:
         self.changed_at_s = 0.0  # When a member last appeared.
+        self._moved_ids: set[str] = set()  # Those that have had more than one block.
         self._seen_at_s: dict[str, float] = {}
         self._assigned_at_s: dict[str, tuple[BlockId | None, float]] = {}
 
@@ -51,7 +53,10 @@ class PresenceTracker:
             if member_id not in self._seen_at_s:
                 self._seen_at_s[member_id] = now_s if record.is_online else now_s - OFFLINE_AFTER_S
                 self.changed_at_s = now_s
-            if member_id not in self._assigned_at_s or self._assigned_at_s[member_id][0] != record.block:
+            assigned = self._assigned_at_s.get(member_id)
+            if assigned is None or assigned[0] != record.block:
+                if assigned and assigned[0]:
+                    self._moved_ids.add(member_id)
                 self._assigned_at_s[member_id] = (record.block, now_s)
         for member_id in present_ids:
             if member_id in records:
@@ -65,8 +70,10 @@ class PresenceTracker:
     def is_lost(self, member_id: str, now_s: float) -> bool:
         return now_s - self._seen_at_s[member_id] >= LOST_AFTER_S
 
-    def is_settled(self, member_id: str, now_s: float) -> bool:
-        return now_s - self._assigned_at_s[member_id][1] >= SETTLED_AFTER_S
+    def is_settled(self, member_id: str, block_size_bytes: int, now_s: float) -> bool:
+        """Whether demand may move a member. Its first block was assigned without demand, and binds it less."""
+        download_s = math.inf if member_id in self._moved_ids else block_size_bytes / MIN_DOWNLOAD_BYTES_PER_S
+        return now_s - self._assigned_at_s[member_id][1] >= min(SETTLED_AFTER_S, download_s)
 
     def is_stalled(self, member_id: str, block_size_bytes: int, now_s: float) -> bool:
         """Whether a member that is not yet admitted has had enough time."""

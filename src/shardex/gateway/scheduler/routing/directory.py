@@ -24,7 +24,7 @@ from shardex.transport.endpoint import Endpoint
 from shardex.trust.identity import Role
 from shardex.trust.state import TrustState
 
-ACQUISITION_TIMEOUT_S = 8.0  # To connect, and for the previous scheduler's open checks to be adopted and to end.
+MOVE_TIMEOUT_S = 8.0  # To connect, and for the previous scheduler's open checks to be adopted and to end.
 MAX_RESTART_S = 300.0  # A member that is absent for longer keeps its block, but may never return.
 
 
@@ -37,7 +37,7 @@ class Directory:
         self._registry = registry
         self._trust = trust
         self._node_id = node_id
-        self._acquired_at_s: dict[BlockKey, float] = {}  # When a holder of each block was last acquired.
+        self._moved_at_s: dict[BlockKey, float] = {}  # When a holder of each block last came or left.
         endpoint.on_message(MemberStatus, self._handle_status, Role.MEMBER)
         endpoint.on_message(RequestSession, self._open_session, Role.MEMBER)
         endpoint.on_request(Ping, self._answer_ping, Role.MEMBER)
@@ -60,12 +60,12 @@ class Directory:
         return self.members[member_id]
 
     def is_changing_owner(self, manifest_id: str, block_count: int) -> bool:
-        """Return whether the model has left this scheduler, or a block's members came too recently to take a job."""
+        """Return whether the model has left this scheduler, or some block's holders are moving and none has room."""
         if self._node_id not in self._registry.ownership.map_schedulers(manifest_id).values():
             return True
-        oldest_s = get_monotonic_s() - ACQUISITION_TIMEOUT_S
+        oldest_s = get_monotonic_s() - MOVE_TIMEOUT_S
         return any(
-            self._acquired_at_s.get(key, -math.inf) > oldest_s
+            self._moved_at_s.get(key, -math.inf) > oldest_s
             and not any(each.lag.has_room() for each in self.loaders[key])
             for key in ((manifest_id, index) for index in range(block_count))
         )
@@ -113,7 +113,7 @@ class Directory:
             member = self.get_member(member_id)
             member.failures = FailureHistory()  # Its absence so far was no fault.
             if (record := self._registry.members.rows.get(member_id)) and record.block and record.is_admitted:
-                self._acquired_at_s[record.block.manifest_id, record.block.block_index] = get_monotonic_s()
+                self._moved_at_s[record.block.manifest_id, record.block.block_index] = get_monotonic_s()
         self._apply_record(member_id, None)
 
     def _apply_suspension(self, member_id: str, suspension: SuspensionRecord | None) -> None:
@@ -167,6 +167,8 @@ class Directory:
         member.address = restrict_address(status.address, member.connection) if member.connection else None
         member.linked_ids = frozenset(status.linked_member_ids)
         member.max_job_size = status.max_job_size
+        if status.has_other_scheduler and member.chain_block:
+            self._moved_at_s[member.chain_block] = get_monotonic_s()
         if member.loaded_blocks != status.loaded_blocks:
             member.loaded_blocks = status.loaded_blocks
             self._index_member(member)
