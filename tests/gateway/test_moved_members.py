@@ -13,8 +13,10 @@ from shardex.gateway.scheduler.auditing import screens
 from shardex.gateway.scheduler.auditing.claims import RENEWAL_INTERVAL_S
 from shardex.gateway.scheduler.auditing.gateway_connections import IDLE_TIMEOUT_S
 from shardex.gateway.scheduler.auditing.relay import ONLINE_MEMBER_ARRIVAL_TIMEOUT_S
+from shardex.gateway.scheduler.routing.member_state import WITNESSED_JOB_COUNT
 from shardex.ledger.records import Disposition
 from shardex.registry.records import BlockId, Capacity, MemberRecord, OutageRecord, PartitionRecord
+from shardex.registry.suspensions import start_witness_period
 from tests.gateway.audit_harness import MEMBER_IDS, simulate
 from tests.gateway.test_adopted_checks import crash_before_verdict, get_excuse_counts
 from tests.gateway.test_checks import ADOPTION_DELAY_S, RELEASE_TIMEOUT_S, enter_screen_mode
@@ -128,6 +130,23 @@ async def test_check_that_a_woken_scheduler_records_after_its_takeover_fills_the
     await request.commit_record(10, "b")
     await asyncio.sleep(HANDOVER_DELAY_S)
     assert successor.list_paused_ids() == ["b"]
+
+
+@simulate
+async def test_moved_member_keeps_its_stake_and_its_unfinished_witnessing(harness, gateway):
+    other = await harness.start_gateway("other")
+    await gateway.run_request("")
+    for member_id in "ab":
+        await start_witness_period(harness.registry, member_id)
+    await asyncio.sleep(1)
+    for _ in range(WITNESSED_JOB_COUNT):
+        gateway.members[0].start_job()
+        gateway.members[0].lag.end_job(None)
+    await asyncio.sleep(5)
+    await harness.move_members(other)
+    await asyncio.sleep(HANDOVER_DELAY_S)
+    assert [member.witnessed_job_count for member in other.members] == [0, WITNESSED_JOB_COUNT, 0, 0]
+    assert (await other.run_request("")).min_rates == [0.5] * 4
 
 
 async def move_pair_slowly(harness, gateway):

@@ -102,7 +102,7 @@ class Check:
                 for member in members[span.start : span.stop]:
                     if period := compute_witness_period(member.witness_period, world.now_s):
                         member.witness_period = period
-                        member.witnessed_job_counts = [WITNESSED_JOB_COUNT] * len(member.windows)
+                        member.witnessed_job_count = WITNESSED_JOB_COUNT
             case policy.SetSuspension(block_indices, is_suspended):
                 for index in sorted(block_indices):
                     checks = members[index].suspending_checks

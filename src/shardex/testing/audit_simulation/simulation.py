@@ -245,9 +245,9 @@ class _Simulation(World):
         for index, member in enumerate(members):
             member.windows[gateway_index].update_limits(member.stake_credit, 0)
             member.windows[gateway_index].start_job()
-            member.witnessed_job_counts[gateway_index] = max(0, member.witnessed_job_counts[gateway_index] - 1)
+            member.witnessed_job_count = max(0, member.witnessed_job_count - 1)
             is_in_period = member.witness_period and self.now_s < member.witness_period.ends_at_s
-            if is_in_period or member.is_suspect(gateway_index):
+            if is_in_period or member.is_suspect:
                 relayed_indices |= {index, index + 1}
         skipped_index = None
         if (strategy := scenario.strategy) and self.cheater is members[strategy.block_index]:
@@ -277,9 +277,7 @@ class _Simulation(World):
             if token_count:
                 draw = compute_draw(self.seeds[attempt.gateway_index], draw_id, index, member.member_id)
                 min_rate = compute_probation_rate(token_count, member.stake_credit, rates)
-                disposition = select_check(
-                    draw, rates, max(min_rate, DISPUTED_MEMBER_RATE * member.is_suspect(attempt.gateway_index))
-                )
+                disposition = select_check(draw, rates, max(min_rate, DISPUTED_MEMBER_RATE * member.is_suspect))
                 attempt.dispositions.append(disposition)
                 if disposition.opens_check:
                     check = Check(self, attempt, index, disposition)

@@ -40,7 +40,7 @@ class Member:
         self.suspending_checks: set[object] = set()
         self.disputing_checks: set[object] = set()  # Those of `suspending_checks` that have readmitted the member.
         self.witness_period: WitnessRecord | None = None
-        self.witnessed_job_counts = [0] * gateway_count
+        self.witnessed_job_count = 0
         self.job_count = 0
         self.stake_credit = 0
         self.pending_jobs: collections.deque[tuple[float, int, bool]] = collections.deque()  # Time, credit, is_skipped.
@@ -49,9 +49,10 @@ class Member:
     def is_routable(self) -> bool:
         return not (self.outage_count or self.is_convicted or self.suspending_checks - self.disputing_checks)
 
-    def is_suspect(self, gateway_index: int) -> bool:
-        """Return whether that gateway draws the member's jobs at DISPUTED_MEMBER_RATE."""
-        return bool(self.disputing_checks or self.witnessed_job_counts[gateway_index])
+    @property
+    def is_suspect(self) -> bool:
+        """Whether its jobs are drawn at DISPUTED_MEMBER_RATE."""
+        return bool(self.disputing_checks or self.witnessed_job_count)
 
     def add_pending_job(self, now_s: float, credit: int, is_skipped: bool) -> None:
         self.pending_jobs.append((now_s, credit, is_skipped))

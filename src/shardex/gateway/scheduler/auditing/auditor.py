@@ -9,6 +9,7 @@ import math
 from collections.abc import Coroutine, Iterator, Sequence
 from typing import Any, NamedTuple
 
+from shardex.accounting.standings import IDLE_TIMEOUT_S as STANDING_IDLE_TIMEOUT_S
 from shardex.accounting.writer import LedgerWriter
 from shardex.audit.draw import AuditEpoch, compute_draw, select_check
 from shardex.audit.policy import ExcuseCause
@@ -132,6 +133,7 @@ class Auditor:
             self.judges.status.run(self._directory),
             self._relay.run(),
             self._claims.run(),
+            run_periodically(self._load_standings, STANDING_IDLE_TIMEOUT_S / 2),
             run_periodically(self._epochs.update, UPDATE_INTERVAL_S),
             run_periodically(self._record_witnessed_jobs, UPDATE_INTERVAL_S),
             run_periodically(self._releases.send_due, UPDATE_INTERVAL_S),
@@ -312,9 +314,16 @@ class Auditor:
         for check in self._checks.values():
             yield from check.driver.members
 
-    def _handle_move(self, _: str, previous_scheduler_id: str) -> None:
+    def _handle_move(self, member_id: str, previous_scheduler_id: str) -> None:
         if previous_scheduler_id == self._node.node_id:  # The member's next scheduler waits for its checks.
             self._batches.start_all()
+        elif self._node.registry.ownership.get_scheduler_id(member_id) == self._node.node_id:
+            self._writer.get_standing(member_id)  # This starts reading it.
+
+    async def _load_standings(self) -> None:
+        """The writer forgets an idle member's standing, without which its next job would be drawn as a first one."""
+        for member_id in self._node.registry.ownership.list_owned_ids(self._node.node_id):
+            self._writer.get_standing(member_id)
 
     async def _judge_rejected_job(self, block_index: int, attempt: CommittedAttempt) -> None:
         try:

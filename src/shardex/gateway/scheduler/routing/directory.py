@@ -129,6 +129,8 @@ class Directory:
         member = self.get_member(member_id)
         if period and period.needs_jobs and period.ends_at_s != member.witnessed_until_s:
             member.witnessed_job_count = WITNESSED_JOB_COUNT  # The period may hold too few jobs for P4.
+        elif period and not period.needs_jobs and not member.partition_id:
+            member.witnessed_job_count = 0  # Its scheduler has witnessed them.
         member.witnessed_until_s = period.ends_at_s if period else 0.0
 
     async def _answer_ping(self, _: Connection, __: Ping) -> None:
