@@ -10,6 +10,6 @@ the part of a resolved check that owns its suspensions.
 
 **Cost.** None.
 
-**Remainder.** If the adopter also crashes in the moment between a suspension and its next batch, there is no remainder yet. `lift-suspension` then ends it.
+**Remainder.** If the adopter also crashes in the moment between a suspension and its next batch, there is no remainder yet. [The gateway then writes it](superseded-remainder-orphans-suspension.md).
 
 **Test.** `test_suspension_that_returns_to_the_gateway_of_its_running_job_keeps_an_owner` in `tests/gateway/test_adopted_checks.py`.

@@ -10,10 +10,10 @@ Restarting it was tried first, but that lost an edge which a cheater had supplie
 
 **Cost.** One more round of that check.
 
-**Remainder.** A suspension still loses its owner if a provisional check returns to its running ticket before its resolution is durable, because
-the ticket's next record closes it. This was shown on the virtual clock only, by the expected failure
-`test_suspension_ends_if_its_provisional_check_returns_without_a_resolution`. Starting such a check at once was considered and not built: that
-record would still close it, and its dispute would then have no payer.
+**A second cause.** A suspension also lost its owner if a provisional check returned to its running ticket before its resolution was durable, because
+the ticket's next record closed it. A gateway that adopts such a check back now looks for its suspensions, and writes the resolution that was lost. That leaves a remainder,
+which a later record spares. Starting the check at once was considered and not built: that record would still close it, and its dispute would then have no payer.
+This was shown on the virtual clock only, by `test_suspension_ends_if_its_provisional_check_returns_without_a_resolution`.
 
 **Test.** The two tests with `supersedes` in their names in `tests/gateway/test_late_commits.py`. The script on real processes passes in
 both forms.

@@ -19,6 +19,7 @@ from shardex.ledger.batch import OpenCheck
 from shardex.ledger.receipt import SignedReceipt, compute_digest
 from shardex.ledger.records import Disposition, Outcome
 from shardex.node.metrics import NodeMetrics
+from shardex.registry.records import LiftRecord
 from shardex.registry.suspensions import SUSPENSION_DURATION_S, lift_suspension
 from tests.gateway.audit_harness import MEMBER_IDS, simulate
 from tests.gateway.test_checks import ADOPTION_DELAY_S, RELEASE_TIMEOUT_S, suspend_pair
@@ -235,13 +236,19 @@ async def test_adopter_replays_the_span_of_a_member_whose_suspension_was_lifted(
     assert await harness.list_unresolved_ids() == []
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="adopted-dispute-forgets-lifted-member: a mismatched span is not stored"
-)
 @simulate
 async def test_conviction_of_a_lifted_member_clears_the_others_at_an_adopter_of_a_revoked_model(harness, gateway):
     await convict_lifted_member_after_adoption(harness, gateway, is_revoked=True)
     assert await harness.list_unresolved_ids() == []
+
+
+@simulate
+async def test_conviction_of_a_member_that_was_lifted_in_another_check_clears_nobody(harness, gateway):
+    await suspend_pair(harness, gateway)
+    await harness.registry.lifts.put("a", LiftRecord(frozenset({f"{bytes(16).hex()}/2/final"})))
+    await harness.registry.convict("a", "another job", b"")
+    await asyncio.sleep(3)
+    assert await harness.list_unresolved_ids() == ["b", "c"]
 
 
 async def resume_after_cheater(harness, gateway):

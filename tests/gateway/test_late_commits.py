@@ -265,11 +265,6 @@ async def test_check_is_not_started_while_the_claim_of_its_log_is_unconfirmed(ha
     assert [each.auditor.count_unresolved_checks() for each in (gateway, adopter)] == [0, 1]
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="superseded-remainder-orphans-suspension: a later record closes a returned check that has suspensions",
-)
 @simulate
 async def test_suspension_ends_if_its_provisional_check_returns_without_a_resolution(harness, gateway):
     adopter = await harness.start_gateway("adopter")
@@ -285,4 +280,7 @@ async def test_suspension_ends_if_its_provisional_check_returns_without_a_resolu
     await asyncio.sleep(2 * ADOPTION_DELAY_S)
     await request.commit_record(30, "")
     await asyncio.sleep(4 * SUSPENSION_DURATION_S)
-    assert await harness.list_ids("suspensions") == []
+    assert (await harness.list_ids("suspensions"), await harness.list_ids("disputes")) == ([], ["b", "c"])
+    harness.members[2].withheld_indices, gateway.members[2].session_key = set(), b"reconnected"
+    await asyncio.sleep(3)
+    assert (await harness.list_unresolved_ids(), await harness.list_ids("convictions")) == ([], ["b"])

@@ -121,6 +121,7 @@ class RouteStatus(NamedTuple):
     connected_indices: Set[int]  # To their schedulers, and not paused.
     has_absent_gateway: bool = False  # It may have saved an edge.
     inherited_indices: Set[int] = frozenset()  # Blocks whose output begins with rows of a convicted predecessor.
+    lifted_indices: Set[int] = frozenset()  # This check had suspended them, until an operator lifted that.
 
     def can_explain(self, block_indices: Collection[int]) -> bool:
         """Return whether a conviction explains a span's mismatch. Its last block's inherited rows are not judged."""
@@ -248,7 +249,8 @@ class CheckPolicy:
         status: RouteStatus = yield ReadStatus()
         yield from self._excuse_jobs(self._suspended_indices & status.convicted_indices, ExcuseCause.CONVICTED_MEMBER)
         # A member whose suspension an operator lifted is still a suspect.
-        suspect_indices = self._suspended_indices.union(*self._mismatched_spans) - self._list_cleared_indices()
+        suspect_indices = self._suspended_indices.union(status.lifted_indices, *self._mismatched_spans)
+        suspect_indices -= self._list_cleared_indices()
         if status.can_explain(suspect_indices):
             yield from self._excuse_jobs(self._suspended_indices, ExcuseCause.EXPLAINED_SPAN)
         yield from self._excuse_jobs(self._suspended_indices - status.suspended_indices, ExcuseCause.LIFTED_SUSPENSION)

@@ -137,6 +137,12 @@ class DisputeRecord(Struct, frozen=True):
         return {check_key.partition("/")[0]: job for check_key, job in self.jobs.items()}
 
 
+class LiftRecord(Struct, frozen=True):
+    """The checks in which an operator has lifted a member. Its conviction still clears their other members."""
+
+    check_keys: frozenset[str]  # As in `SuspensionRecord`.
+
+
 class WitnessRecord(Struct, frozen=True):
     """Gateways relay the member's edges until `ends_at_s`."""
 

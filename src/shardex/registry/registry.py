@@ -20,6 +20,7 @@ from shardex.registry.records import (
     DemandRecord,
     DisputeRecord,
     InvitationRecord,
+    LiftRecord,
     MemberRecord,
     ModelRecord,
     OutageRecord,
@@ -70,6 +71,7 @@ class Registry:
         self.disputes = create_dispute_table(store)
         # By member ID. A conviction or dispute is written before the suspension that it replaces is deleted.
         self.suspensions = Table(store, "suspensions", SuspensionRecord, dependencies=[self.convictions, self.disputes])
+        self.lifts = Table(store, "lifts", LiftRecord)  # By member ID. Only a check with suspensions refreshes it.
         self.witness_periods = Table(store, "witness_periods", WitnessRecord)  # By member ID.
         self.settings = Table(store, "settings", Settings)  # One row; see `get_settings`.
         self.demand = Table(store, "demand", DemandRecord)  # By gateway ID. Only placement refreshes it.

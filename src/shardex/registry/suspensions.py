@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from shardex.errors import NotFoundError
 from shardex.ledger.accounts import DisputedJob
-from shardex.registry.records import DisputeRecord, SuspensionRecord, WitnessRecord
+from shardex.registry.records import DisputeRecord, LiftRecord, SuspensionRecord, WitnessRecord
 from shardex.registry.registry import Registry
 from shardex.store.table import RowT, Table
 
@@ -36,6 +36,11 @@ def list_check_keys(registry: Registry, member_id: str) -> set[str]:
     return {*(suspension.check_keys if suspension else ()), *(dispute.jobs if dispute else ())}
 
 
+def list_lifted_check_keys(registry: Registry, member_id: str) -> frozenset[str]:
+    lift = registry.lifts.rows.get(member_id)
+    return lift.check_keys if lift else frozenset()
+
+
 def list_suspending_ticket_ids(registry: Registry) -> list[bytes]:
     member_ids = registry.suspensions.rows.keys() | registry.disputes.rows.keys()
     check_keys = (key for member_id in member_ids for key in list_check_keys(registry, member_id))
@@ -45,6 +50,7 @@ def list_suspending_ticket_ids(registry: Registry) -> list[bytes]:
 async def refresh_suspensions(registry: Registry) -> None:
     await registry.suspensions.refresh()
     await registry.disputes.refresh()
+    await registry.lifts.refresh()  # Last, because a lift is written first.
 
 
 async def set_suspension(
@@ -93,8 +99,10 @@ async def readmit_member(
 
 async def lift_suspension(registry: Registry, member_id: str) -> None:
     """Remove every cause of the member's suspension and dispute. Each check that caused one then excuses the member."""
-    if await registry.suspensions.get(member_id) is None and await registry.disputes.get(member_id) is None:
+    await refresh_suspensions(registry)
+    if not (check_keys := frozenset(list_check_keys(registry, member_id))):
         raise NotFoundError(f"member_id={member_id} is not suspended, and has no disputed job")
+    await registry.lifts.update(member_id, lambda row: LiftRecord(check_keys | row.check_keys if row else check_keys))
     await start_witness_period(registry, member_id)
     await registry.suspensions.delete(member_id)
     await registry.disputes.delete(member_id)

@@ -36,9 +36,9 @@ from shardex.gateway.scheduler.routing.member_state import MemberState
 from shardex.gateway.scheduler.running.pricing import compute_screen_credit
 from shardex.ledger.batch import CheckId, OpenCheck, get_check_id, get_job_check_id
 from shardex.ledger.receipt import Receipt
-from shardex.ledger.records import Disposition, JobRecord, Outcome
+from shardex.ledger.records import Disposition, JobRecord, Outcome, Resolution
 from shardex.node.runtime import Node
-from shardex.registry.suspensions import record_witnessed_jobs
+from shardex.registry.suspensions import create_check_keys, list_check_keys, record_witnessed_jobs, refresh_suspensions
 from shardex.tasks import retry_until_available, run_periodically, run_together, start_task
 
 logger = logging.getLogger(__name__)
@@ -88,7 +88,7 @@ class Auditor:
         self._saved_edges = SavedEdges(node.data_directory, node.config.max_spool_bytes)
         self._relay = Relay(node.endpoint, node.registry, directory, node.node_id, self._saved_edges.spool)
         self._claims = Claims(node.registry, directory, writer, node.node_id, self._iterate_checked_members)
-        writer.prepare_adoption = self._claims.claim_checks
+        writer.prepare_adoption = self._prepare_adoption
         screeners = Screeners(node.registry, directory, node.node_id)
         self._epochs = Epochs(node.registry, screeners.list_screened_blocks, node.node_id)
         self.judges = Judges(node.endpoint, node.registry, node.trust, node.data_directory)
@@ -276,6 +276,10 @@ class Auditor:
             ticket_id = check.job.signed_receipt.receipt.ticket_id
             if ticket_id not in self._attempts or not check.job.disposition.opens_check:  # Or it is a remainder.
                 checks_by_ticket[ticket_id].append(check)
+            elif check.job.is_running and self._has_suspensions(check):
+                # Its last owner was lost just before this resolution. The ticket's next record spares a remainder.
+                self._writer.resolve(Resolution(*get_job_check_id(check.job), Outcome.SUSPENDED), has_remainder=True)
+                checks_by_ticket[ticket_id].append(check.create_remainder())
             else:
                 self._attempts[ticket_id].returned_check_ids.append(get_job_check_id(check.job))
         for ticket_checks in checks_by_ticket.values():
@@ -330,6 +334,18 @@ class Auditor:
             await self._checker.judge_rejected_job(block_index, attempt)
         finally:
             self._rejected_member_ids.remove(attempt.ticket.member_ids[block_index])
+
+    async def _prepare_adoption(self, checks: list[OpenCheck]) -> None:
+        await self._claims.claim_checks(checks)
+        if any(check.job.signed_receipt.receipt.ticket_id in self._attempts for check in checks):
+            await refresh_suspensions(self._node.registry)  # For `_has_suspensions`.
+
+    def _has_suspensions(self, check: OpenCheck) -> bool:
+        ticket_id, block_index, _ = get_job_check_id(check.job)
+        check_keys = create_check_keys(ticket_id, block_index, check.job.is_running)
+        return any(
+            list_check_keys(self._node.registry, each.member_id).intersection(check_keys) for each in check.route
+        )
 
     def _get_unresolved_check(self, check_id: CheckId) -> OpenCheck | None:
         """Return the check if this gateway's writer owns it, and it is not a remainder."""

@@ -23,6 +23,7 @@ from shardex.registry.suspensions import (
     SUSPENSION_DURATION_S,
     create_check_keys,
     list_check_keys,
+    list_lifted_check_keys,
     readmit_member,
     refresh_suspensions,
     set_suspension,
@@ -269,6 +270,11 @@ class CheckDriver:
             {index for index, member in members if relay.get_session_id(member) is not None},
             relay.has_absent_gateway(),
             self._checker.list_inherited_indices(self._job),
+            {
+                index
+                for index, member in members
+                if list_lifted_check_keys(self._registry, member.member_id).intersection(self._check_keys)
+            },
         )
 
     def _get_snapshot(self) -> tuple[policy.RouteStatus, list[bytes | None], bool]:
