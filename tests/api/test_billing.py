@@ -26,7 +26,7 @@ from shardex.gateway.scheduler.running.generation import Generation
 from shardex.gateway.scheduler.running.policy import INTERIM_RECORD_INTERVAL_S
 from shardex.ledger.records import Disposition
 from shardex.trust.identity import Identity
-from tests.api.harness import API_KEYS, MEMBER_ID, MODEL_NAME, register_cell, register_gateway, start_gateway
+from tests.api.harness import API_KEYS, MEMBER_ID, MODEL_NAME, register_gateway, register_scheduler, start_gateway
 from tests.support import wait_until
 
 TOKEN_ID = 500
@@ -163,9 +163,8 @@ async def exchange(registry, packed_model, certificate_file, uses_tls, is_forwar
             start_gateway(registry, packed_model, exchange.create_engine, **settings)
         )
         if is_forwarded:
-            await register_cell(registry, packed_model.manifest, 0, [])
-            await register_gateway(gateway)
-            forwarder = await resources.enter_async_context(start_gateway(registry, packed_model, cell=1, **settings))
+            await register_scheduler(gateway, packed_model.manifest)
+            forwarder = await resources.enter_async_context(start_gateway(registry, packed_model, **settings))
             await register_gateway(forwarder)
             await wait_until(
                 lambda: gateway.node.endpoint.connections and forwarder.api._forwarder._reporter._gateways.connections
@@ -426,6 +425,7 @@ async def test_sent_answer_is_confirmed(exchange, registry, fields):
 @pytest.mark.parametrize("is_forwarded", [True])
 @pytest.mark.parametrize("fields", [{}, {"stream": True, "verification": "full"}])
 async def test_answer_that_is_lost_between_the_gateways_costs_nothing(monkeypatch, exchange, registry, fields):
+    monkeypatch.setattr("shardex.gateway.frontend.dispatch.TAKEOVER_TIMEOUT_S", 0)
     monkeypatch.setattr("aiohttp.ClientResponse.read", mock.AsyncMock(side_effect=TimeoutError))
     monkeypatch.setattr("shardex.gateway.frontend.forwarding._iterate_events", mock.Mock(side_effect=TimeoutError))
     (await exchange.send_request(max_tokens=5, **fields)).emit_tokens(5)
@@ -545,8 +545,8 @@ async def test_forwarder_checks_the_manifest_that_the_serving_gateway_selected(e
     forwarder, manifest_id = exchange.forwarder, packed_model.manifest.manifest_id
     forward_request = forwarder.api._forwarder.forward_request
     other_manifest = copy.copy(packed_model.manifest)
-    forwarder.api._forwarder.forward_request = lambda request, body, _, is_buffered: forward_request(
-        request, body, other_manifest, is_buffered
+    forwarder.api._forwarder.forward_request = lambda request, body, gateway_id: forward_request(
+        request, body._replace(manifest=other_manifest), gateway_id
     )
     with mock.patch.object(forwarder.node.trust, "require") as require:
         await exchange.start_stream()
