@@ -8,6 +8,7 @@ import collections
 import dataclasses
 import functools
 import math
+import os
 import statistics
 import sys
 from concurrent.futures import ProcessPoolExecutor
@@ -31,7 +32,7 @@ LOADS = {
 
 
 def run_scenario(scenario, run_count):
-    with ProcessPoolExecutor() as pool:
+    with ProcessPoolExecutor(len(os.sched_getaffinity(0))) as pool:
         return list(pool.map(functools.partial(simulate_cooperative, scenario), range(run_count)))
 
 
@@ -62,6 +63,10 @@ def run_cheaters(arguments):
                 continue
             scenario = Scenario(strategy, workload_name=arguments.workload, requests_per_s=arguments.rate, **fields)
             scenario = dataclasses.replace(scenario, has_self_paid_stake=arguments.self_paid_stake)
+            if arguments.moves:
+                scenario = dataclasses.replace(
+                    scenario, gateway_count=3, holder_count=1, move_interval_s=3, crash_interval_s=20
+                )
             if arguments.faults:
                 scenario = dataclasses.replace(
                     scenario,
@@ -89,6 +94,8 @@ def run_cheaters(arguments):
             )
             all_results += results
     print(f"member-years: {sum(result.member_years for result in all_results):.0f}")
+    print(f"most jobs past an open check of a skip: {max(result.max_lag_job_count for result in all_results)}")
+    print({name: sum_counts(all_results)[name] for name in ("moves", "takeovers")})
     print({name: count for name, count in sum_counts(all_results).items() if "honest" in name or "credit" in name})
     return all_results
 
@@ -127,6 +134,9 @@ def main():
     cheaters.add_argument("--workload", choices=WORKLOADS, default="full")
     cheaters.add_argument("--rate", type=float, default=4.0, help="Requests per second; one chain gets them all.")
     cheaters.add_argument("--faults", action="store_true", help="One fault per 24 requests, and slow members.")
+    cheaters.add_argument(
+        "--moves", action="store_true", help="One chain, with a move every 3 s and a takeover every 20 s."
+    )
     cheaters.add_argument("--self-paid-stake", action="store_true", help="The cheater starts with a refundable stake.")
     arguments = parser.parse_args()
     violations = sum_counts(arguments.function(arguments), "violations")

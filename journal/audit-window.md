@@ -30,7 +30,7 @@ The guess that W decides the coalition's gain was wrong for `full`. About 17 str
 no W reaches 100 jobs: a leader that does not even withhold gains 145 at W = 8. So W is the smallest that leaves honest
 members alone, and the larger bound is documented.
 
-**The window was per gateway.** A pair that skipped 5% and stalled its check ran 696 jobs past it, through the other gateway.
+**The window was per gateway** (superseded by [claims.md](claims.md)). A pair that skipped 5% and stalled its check ran 696 jobs past it, through the other gateway.
 Gateways now report checks older than 0.5 s to each other, which cut the maximum to 137. It costs nothing while verdicts are
 prompt. With verdicts that take 0.5 s at 100 requests/s, diverted routes rose from 14% to 25%, and none was refused.
 Blocking the member at every gateway instead would let one gateway's network fault stop honest chains.

@@ -10,11 +10,13 @@ it, so a member that had sent noise stayed active and paid, and its request was 
 member's cell, whichever gateway owns it, so the member's window still applies. A check that raises an unexpected error is repeated, and one whose
 manifest is not mirrored yet refreshes the mirror first. Every remaining excuse is counted by its cause.
 
+**Superseded** in part by [claims](../claims.md): a gateway now asks only the member's scheduler.
+
 **Rejected.** Leaving a foreign cell's checks unadopted: their batches could not be archived, and the archive is one sequence for all gateways.
 
 **Cost.** Two new messages, and one connection between every two gateways. A check that needs an absent gateway holds its member's credit until that
 gateway returns or is removed.
 
-**Tests.** In `tests/gateway/test_adopted_checks.py`: `test_check_that_another_cell_adopts_waits_for_the_members_cell_and_limits_its_window`,
+**Tests.** In `tests/gateway/test_adopted_checks.py`: `test_adopted_check_waits_for_the_members_scheduler_and_fills_its_window`,
 `test_removal_of_the_absent_gateway_ends_the_wait_and_the_excuse_is_counted` and `test_check_that_fails_unexpectedly_is_repeated`. The script on real
 processes passes.

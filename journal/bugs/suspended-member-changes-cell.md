@@ -8,5 +8,5 @@
 
 **Cost.** None beyond that fix.
 
-**Tests.** `test_suspended_member_that_moves_to_another_cell_is_judged` in `tests/gateway/test_adopted_checks.py`. The script on real processes passes, in a
+**Tests.** `test_suspended_member_that_moves_to_another_scheduler_is_judged` in `tests/gateway/test_adopted_checks.py`. The script on real processes passes, in a
 form that requires the cheater's conviction.

@@ -9,5 +9,5 @@ a member that moves to another cell.
 
 **Cost.** None beyond that fix.
 
-**Tests.** In `tests/gateway/test_adopted_checks.py`: `test_suspension_that_another_cell_adopts_ends_when_the_edge_arrives`. The script on real processes passes. Since a
+**Tests.** In `tests/gateway/test_adopted_checks.py`: `test_suspension_that_another_gateway_adopts_ends_when_the_edge_arrives`. The script on real processes passes. Since a
 suspension now ends by itself, it was also run in a form that requires the cheater's conviction.

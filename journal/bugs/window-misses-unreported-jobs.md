@@ -10,4 +10,7 @@ after its drawn skip, in 1 of 40 runs. The simulation of e11171c gives 411 for t
 **Cost.** A gateway keeps the last 400 end times of each member. In `python -m benchmarks.audit_policy load --count 4`, diverted routes changed only with
 slow verdicts, from 22.88% to 22.91%.
 
-**Tests.** `test_jobs_that_another_gateway_ends_before_a_check_is_reported_count_toward_the_limit` in `tests/gateway/test_checks.py`.
+**Superseded** by [claims](../claims.md): one scheduler now counts all of a member's jobs.
+
+**Tests.** `test_old_scheduler_that_stops_renewing_its_running_jobs_limits_the_new_one` in `tests/gateway/test_moved_members.py`, and
+`test_window_holds_through_moves_and_takeovers` in `tests/audit/test_simulation.py`.

@@ -125,7 +125,6 @@ async def test_chain_of_cheaters_loses_a_member(start_cluster, name, expected_st
     assert list_violations(result) == []
 
 
-@pytest.mark.slow
 async def test_colluder_that_continues_after_its_dispute_is_convicted(start_cluster):
     cluster = await start_cluster(member_count=4, behaviors=((4, "collude-persist=0.5"),))
     result = await run_trial(

@@ -1,0 +1,55 @@
+# Audits with one scheduler per member
+
+## The problem
+
+With cells, 16 gateways shared each member. Each had a seventeenth of the 400-job window, so a popular model's member ran 23 streams per
+gateway. The gateways told one another of slow checks and new credit four times per second, and each kept two pools of connections to the others for
+audits alone. A check that waited for an edge made its gateway poll all 127 others twice per second.
+
+With one scheduler per member, the window is a local count, and all of that can go. Two things get harder. A member's scheduler changes, and a fresh window
+must not let it outrun an open check. And a check's owner, which may be any adopter, is usually not connected to the member.
+
+This supersedes the overdue reports of [audit-window.md](audit-window.md), and the polls of [check-adopted-by-other-cell](bugs/check-adopted-by-other-cell.md).
+
+## Carrying the window
+
+Only the last option was built. The others were rejected by counterexample.
+
+| Option | Why not |
+|---|---|
+| The old scheduler hands its open checks to the new one | A crashed one cannot, and two moves in a row need a chain of handovers. |
+| A check's owner reports it to the member's scheduler, as before | A successor cannot tell "no open check" from "no report yet". A report also lapsed 3 s after its sender died, a second before the adoption. |
+| Ledger heads list the members of their open checks | Adoption would move them atomically. But a fenced gateway can record a draw minutes later, so every scheduler would have to watch every head, at 1,280 writes/s. |
+| Keep 64 of the 400 jobs in reserve for a successor | A second takeover cannot know whether the reserve is spent. It also doubles the 64 jobs that bound a coalition's gain. |
+| Each gateway stores a rising ceiling on each member's lag | A successor could then work during a long check. It needs a write before each burst, and each gateway in a chain of moves must keep its count until the first one's check ends. |
+| **Claims** (chosen) | One row per gateway names the members that it owns, or still has jobs or checks of. It changes only after a move. |
+
+A claim with an open check fills the new window. That is what an adopted check already did at its adopter. The first design also let the old scheduler's
+running jobs fill it, which would stop a model with one partition for a whole stream. They now only count. A running job may end with a draw just before its
+gateway dies, so such a claim is renewed twice per second, and the new window counts its own jobs since the previous renewal.
+
+An adopter claims a check's member before it adopts the check. So the row of a log without duties is void, and whichever scheduler it hinders may empty it.
+That needs no transaction across the ledger and the claims. Keys are 8-byte hashes, and rows are emptied instead of deleted: by estimate, whole IDs and deletions would have sent over 1 GB to the mirrors when a third of 128 gateways fail.
+
+## Members between schedulers
+
+An edge that cannot be fetched starts timeouts: 3 s to a span check, which witnesses or suspends, and later an excuse. A takeover alone lasts longer than that.
+So a fetch now has three results, and "a holder could not be asked" ends the round without advancing any timeout. The cause is decided per fetch. Reading the
+members' status afterwards has a race: a member that connects in between looks as if it had withheld the edge.
+
+Only trusted facts make a member "between schedulers": its scheduler does not answer, or got it less than 30 s ago (6 s if it is offline). A member's own error
+cannot. Both ends of the missing edge get no jobs meanwhile, so staying away gains nothing.
+
+## Measurements
+
+MEASUREMENTS
+
+## What is left
+
+- **A long check delays its member's takeover.** A check of the 30 GiB model takes minutes, and a lost site makes thousands of provisional checks due at once. Members
+  without an open check serve meanwhile, but a block whose every holder has one does not. Serving within 10 s there conflicts with the 400-job bound, unless the lag is
+  durable. The stored ceiling above would resolve that.
+- **A planned move pauses a member at each draw** of a job that still runs at its old scheduler, until the verdict. Moving idle chains first avoids that.
+- **A relayed screen passes through its scheduler's memory whole.** Edges are fetched in parts.
+- **A saved edge is sought at every gateway,** because a ticket does not name its own. That happens only for an adopted screen, or after both ends of an adopted check's edge have denied it.
+- **In screen mode, a busy model's gateways still connect to one another,** because screeners are uniform over the co-op.
