@@ -9,6 +9,7 @@ import math
 from collections.abc import Coroutine, Iterator, Sequence
 from typing import Any, NamedTuple
 
+from shardex.accounting.standings import IDLE_TIMEOUT_S as STANDING_IDLE_TIMEOUT_S
 from shardex.accounting.writer import LedgerWriter
 from shardex.audit.draw import AuditEpoch, compute_draw, select_check
 from shardex.audit.policy import ExcuseCause
@@ -35,9 +36,9 @@ from shardex.gateway.scheduler.routing.member_state import MemberState
 from shardex.gateway.scheduler.running.pricing import compute_screen_credit
 from shardex.ledger.batch import CheckId, OpenCheck, get_check_id, get_job_check_id
 from shardex.ledger.receipt import Receipt
-from shardex.ledger.records import Disposition, JobRecord, Outcome
+from shardex.ledger.records import Disposition, JobRecord, Outcome, Resolution
 from shardex.node.runtime import Node
-from shardex.registry.suspensions import record_witnessed_jobs
+from shardex.registry.suspensions import create_check_keys, list_check_keys, record_witnessed_jobs, refresh_suspensions
 from shardex.tasks import retry_until_available, run_periodically, run_together, start_task
 
 logger = logging.getLogger(__name__)
@@ -87,7 +88,7 @@ class Auditor:
         self._saved_edges = SavedEdges(node.data_directory, node.config.max_spool_bytes)
         self._relay = Relay(node.endpoint, node.registry, directory, node.node_id, self._saved_edges.spool)
         self._claims = Claims(node.registry, directory, writer, node.node_id, self._iterate_checked_members)
-        writer.prepare_adoption = self._claims.claim_checks
+        writer.prepare_adoption = self._prepare_adoption
         screeners = Screeners(node.registry, directory, node.node_id)
         self._epochs = Epochs(node.registry, screeners.list_screened_blocks, node.node_id)
         self.judges = Judges(node.endpoint, node.registry, node.trust, node.data_directory)
@@ -132,6 +133,7 @@ class Auditor:
             self.judges.status.run(self._directory),
             self._relay.run(),
             self._claims.run(),
+            run_periodically(self._load_standings, STANDING_IDLE_TIMEOUT_S / 2),
             run_periodically(self._epochs.update, UPDATE_INTERVAL_S),
             run_periodically(self._record_witnessed_jobs, UPDATE_INTERVAL_S),
             run_periodically(self._releases.send_due, UPDATE_INTERVAL_S),
@@ -274,6 +276,10 @@ class Auditor:
             ticket_id = check.job.signed_receipt.receipt.ticket_id
             if ticket_id not in self._attempts or not check.job.disposition.opens_check:  # Or it is a remainder.
                 checks_by_ticket[ticket_id].append(check)
+            elif check.job.is_running and self._has_suspensions(check):
+                # Its last owner was lost just before this resolution. The ticket's next record spares a remainder.
+                self._writer.resolve(Resolution(*get_job_check_id(check.job), Outcome.SUSPENDED), has_remainder=True)
+                checks_by_ticket[ticket_id].append(check.create_remainder())
             else:
                 self._attempts[ticket_id].returned_check_ids.append(get_job_check_id(check.job))
         for ticket_checks in checks_by_ticket.values():
@@ -312,15 +318,34 @@ class Auditor:
         for check in self._checks.values():
             yield from check.driver.members
 
-    def _handle_move(self, _: str, previous_scheduler_id: str) -> None:
+    def _handle_move(self, member_id: str, previous_scheduler_id: str) -> None:
         if previous_scheduler_id == self._node.node_id:  # The member's next scheduler waits for its checks.
             self._batches.start_all()
+        elif self._node.registry.ownership.get_scheduler_id(member_id) == self._node.node_id:
+            self._writer.get_standing(member_id)  # This starts reading it.
+
+    async def _load_standings(self) -> None:
+        """The writer forgets an idle member's standing, without which its next job would be drawn as a first one."""
+        for member_id in self._node.registry.ownership.list_owned_ids(self._node.node_id):
+            self._writer.get_standing(member_id)
 
     async def _judge_rejected_job(self, block_index: int, attempt: CommittedAttempt) -> None:
         try:
             await self._checker.judge_rejected_job(block_index, attempt)
         finally:
             self._rejected_member_ids.remove(attempt.ticket.member_ids[block_index])
+
+    async def _prepare_adoption(self, checks: list[OpenCheck]) -> None:
+        await self._claims.claim_checks(checks)
+        if any(check.job.signed_receipt.receipt.ticket_id in self._attempts for check in checks):
+            await refresh_suspensions(self._node.registry)  # For `_has_suspensions`.
+
+    def _has_suspensions(self, check: OpenCheck) -> bool:
+        ticket_id, block_index, _ = get_job_check_id(check.job)
+        check_keys = create_check_keys(ticket_id, block_index, check.job.is_running)
+        return any(
+            list_check_keys(self._node.registry, each.member_id).intersection(check_keys) for each in check.route
+        )
 
     def _get_unresolved_check(self, check_id: CheckId) -> OpenCheck | None:
         """Return the check if this gateway's writer owns it, and it is not a remainder."""
