@@ -39,7 +39,7 @@ IDLE_ROUND_INTERVAL_S = 1.05  # While the registry is unchanged. Just over the p
 # Planning blocks the event loop that grants leases, so it is given at most this share of the time.
 MAX_PLANNING_SHARE = 0.05
 HEARTBEAT_INTERVAL_S = 2.0
-TAKEOVER_AFTER_S = 8.0
+TAKEOVER_AFTER_S = 6.0  # A gateway that fails with the leader must be replaced within 10 s.
 PRESENCE_TIMEOUT_S = 2.0
 MAX_DEMAND_AGE_S = 60.0
 MAX_CHANGE_COUNT_PER_ROUND = 2000
@@ -127,7 +127,7 @@ class PlacementService:
         registry = self._registry
         faults = await self._collect_present_members()
         await refresh_tables(registry.store, [*registry.mirrored_tables, registry.demand, self._manifest_use])
-        started_at_s = get_monotonic_s()
+        self.takeover.store_used_at_s = started_at_s = get_monotonic_s()
         present_ids, unreachable_ids = assess_members(faults, registry.ownership.get_scheduler_id)
         state = self._create_input(present_ids)
         self.takeover.leadership = Leadership(self._fence, state.demand, unreachable_ids)
