@@ -12,7 +12,7 @@ from shardex.trust.certificates import Authority
 from shardex.trust.identity import Identity
 from tests.support import run_up_command
 
-SLOW_DIRECTORY_NAMES = ("faults", "e2e", "store")
+SLOW_DIRECTORY_NAMES = ("faults", "e2e", "networks", "store")
 
 
 def pytest_sessionstart():

@@ -142,7 +142,8 @@ async def test_probe_leaves_a_paused_replica_but_not_a_slow_one(monkeypatch, sil
 
 
 async def test_failed_probe_delays_only_the_admission_to_its_manifest():
-    service = AdmissionService(mock.Mock(), mock.Mock(), mock.Mock())
+    registry = mock.Mock(starting_credits=mock.Mock(get=mock.AsyncMock(return_value=None)))
+    service = AdmissionService(registry, mock.Mock(), mock.Mock())
     service._writer.submit_update().wait = mock.AsyncMock()
     service._judge_probe = mock.AsyncMock(side_effect=lambda probe: Verdict(probe.manifest_id == "bad", False, 0.0, ""))
     connection = mock.AsyncMock(peer_id="member", is_closed=False)

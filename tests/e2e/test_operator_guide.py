@@ -4,12 +4,15 @@ import contextlib
 import json
 import os
 import pty
+import re
 import select
 import signal
 import ssl
 import subprocess
+import sys
 import time
 import urllib.request
+from pathlib import Path
 
 import pytest
 
@@ -20,6 +23,8 @@ from shardex.node.config import load_config
 from shardex.node.directory import NodeDirectory
 from tests.store.etcd_cluster import find_free_ports, require_etcd
 from tests.support import COMMAND, run_shardex, start_shardex
+
+VOLUNTEER_GUIDE = Path(__file__).parents[2] / "docs" / "volunteer-guide.md"
 
 
 def read_url(url, api_key=""):
@@ -103,8 +108,10 @@ def test_cooperative_is_built_by_commands_alone(tmp_path, monkeypatch):
         api_key = run_shardex("api-key", "create", "alice", "--save", *cluster).strip()
         run_shardex("grant", "alice", "1000000", *cluster)
 
-        volunteer_invitation, *invitations = run_shardex("invite", "--count", "4", *cluster).split()
-        volunteer = ("--data-dir", tmp_path / "volunteer")
+        volunteer_invitation, *invitations = run_shardex(
+            "invite", "--count", "4", "--credit", "50000", *cluster
+        ).split()
+        volunteer = ("--data-dir", tmp_path / ".shardex")
         metrics_port = allocator.allocate_port()
         metrics_urls.append(f"http://127.0.0.1:{metrics_port}/metrics")
         join = ("join", volunteer_invitation, "--memory", "1GiB", "--set", f"metrics_port={metrics_port}")
@@ -127,12 +134,17 @@ def test_cooperative_is_built_by_commands_alone(tmp_path, monkeypatch):
 
         member_key = json.loads(run_shardex("api-key", "claim", *volunteer, "--json"))["api_key"]
         poll_until(lambda: json.loads(read_url(f"{api_url}/v1/balance", member_key))["pending_credit"] > 0)
-        member_cluster = ("--cluster", tmp_path / "volunteer" / "cluster.json")
+        member_cluster = ("--cluster", tmp_path / ".shardex" / "cluster.json")
         assert json.loads(run_shardex("balance", *member_cluster, "--json"))["pending_credit"] > 0
         run_shardex("fetch", "example", "--output-dir", tmp_path / "fetched", *member_cluster)
         assert (tmp_path / "fetched" / "config.json").exists()
         status = json.loads(run_shardex("status", *volunteer, "--json"))
         assert (status["state"], status["job_count"], status["warning"]) == ("active", 1, "")
+        assert status["network"].startswith("links directly with most peers")
+        assert json.loads(run_shardex("balance", *member_cluster, "--json"))["balance"] == 50000
+        (example,) = re.findall(r"```python\n(.*?)```", VOLUNTEER_GUIDE.read_text(), re.DOTALL)
+        subprocess.run([sys.executable, "-c", example], env={**os.environ, "HOME": str(tmp_path)}, check=True)
+        poll_until(lambda: json.loads(read_url(f"{api_url}/v1/balance", member_key))["spent_credit"] > 0)
         assert "of example" in status["block"]
         run_shardex("api-key", "delete", api_key, *cluster)
         assert "alice" not in run_shardex("api-key", "list", *cluster)

@@ -30,6 +30,7 @@ GATEWAYS = (NodeAddress("first", "host", 1), NodeAddress("second", "host", 2))
 @pytest.fixture
 async def member(tmp_path):
     node = mock.Mock(data_directory=tmp_path, config=NodeConfig(role=Role.MEMBER, coordinators=["host:1"]))
+    node.reachability.routes = {}
     node.trust.is_convicted.return_value = False
     worker = Worker(node, Behavior())
     follower = AssignmentFollower(node, worker)
@@ -38,7 +39,7 @@ async def member(tmp_path):
     write_standin(tmp_path / "model", "tiny", 0)
     content, _ = open_model(tmp_path / "model", 4)
     worker.set_block(mock.Mock(manifest_id=BLOCK.manifest_id, content=content), BLOCK.block_index, mock.Mock())
-    return Member(node, worker, follower, asyncio.Event())
+    return Member(node, worker, follower, asyncio.Event(), mock.Mock())
 
 
 def open_session(member, gateway):

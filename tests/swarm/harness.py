@@ -1,11 +1,13 @@
 """An in-process co-op of swarm nodes on real sockets and disks."""
 
+import asyncio
 import random
 from pathlib import Path
 
 from shardex.cache.shard_cache import ShardCache
 from shardex.clock import get_monotonic_s
 from shardex.node.directory import NodeDirectory
+from shardex.node.reachability import Reachability
 from shardex.swarm.limits import TransferLimits
 from shardex.swarm.messages import FileId
 from shardex.swarm.service import Swarm
@@ -17,6 +19,7 @@ from shardex.trust.certificates import Authority
 from shardex.trust.identity import Identity, Role
 from shardex.trust.revocation import Revocation, sign_revocation
 from shardex.trust.state import TrustState
+from tests.support import wait_until
 
 HOST = "127.0.0.1"
 CHUNK_SIZE_BYTES = 4096
@@ -49,7 +52,7 @@ class Peer:
         self.trust = TrustState(lambda: get_monotonic_s() + self.clock_offset_s)
         self.renew_lease()
         self.address = None
-        self.cache = self.swarm = self.tracker_connection = None
+        self.cache = self.swarm = self.tracker_connection = self._survey_task = None
         self._authority = authority
 
     def renew_lease(self):
@@ -71,7 +74,14 @@ class Peer:
         assert self.cache.read_file(sample.manifest, sample.file) == sample.content
         return reports[-1]
 
+    async def start_traversal(self):
+        reachability = Reachability(self.endpoint)
+        self._survey_task = asyncio.create_task(reachability.run())
+        await wait_until(reachability.has_surveyed.is_set)
+
     def close(self):
+        if self._survey_task:
+            self._survey_task.cancel()
         if self.swarm:
             self.swarm.close()
         self.endpoint.close()

@@ -137,7 +137,14 @@ async def test_outbound_only_member_downloads_and_uploads(network, sample):
     assert (await (await network.add_peer()).fetch(sample)).source_ids == {outbound.node_id}
 
 
-async def test_two_outbound_only_members_fall_back_on_the_origin(network, sample):
+async def test_two_outbound_only_members_link_by_a_rendezvous(network, sample):
+    source = await network.add_source(sample, is_listening=False)
+    member = await network.add_peer(is_listening=False)
+    await asyncio.gather(source.start_traversal(), member.start_traversal())
+    assert (await member.fetch(sample)).source_ids == {source.node_id}
+
+
+async def test_two_outbound_only_members_without_traversal_fall_back_on_the_origin(network, sample):
     origin = await network.add_source(sample, Role.REPLICA)
     members = [await network.add_peer(is_listening=False) for _ in range(2)]
     for progress in await asyncio.gather(*(member.fetch(sample) for member in members)):

@@ -18,6 +18,7 @@ from shardex.trust.invitation import decode_invitation
 
 MAX_INVITATION_COUNT = 100_000
 MAX_LABEL_LENGTH = 100
+MAX_CREDIT = 10**15
 
 app = typer.Typer(no_args_is_help=True, help="List and cancel invitations.")
 
@@ -33,12 +34,17 @@ def create_invitations(
     role: InvitedRole = InvitedRole.MEMBER,
     valid_days: Annotated[float, typer.Option(min=0, max=3650, help="Until an unused invitation expires.")] = 7,
     label: Annotated[str, typer.Option(help="Whom it is for. Shown to admins and to the member.")] = "",
+    credit: Annotated[
+        int, typer.Option(min=0, max=MAX_CREDIT, help="Granted once to each member, when it is first admitted.")
+    ] = 0,
     force: Annotated[bool, typer.Option("--force", help="Invite a label that has a convicted member.")] = False,
 ) -> None:
     """Print single-use invitations, one per line. Each is a secret."""
     label = label.strip()
     if len(label) > MAX_LABEL_LENGTH or not label.isprintable():
         raise InvalidInputError(f"--label must have at most {MAX_LABEL_LENGTH} printable characters")
+    if credit and role != InvitedRole.MEMBER:
+        raise InvalidInputError(f"--credit applies to a member, not to role={role}")
     operator = Operator.from_cluster_file(cluster_path)
 
     async def write_invitations(registry: Registry) -> list[str]:
@@ -49,7 +55,7 @@ def create_invitations(
                         f"label={label!r} belongs to the convicted member {member_id[:SHORT_ID_LENGTH]}; "
                         "--force invites it regardless"
                     )
-        return await operator.create_invitations(registry, Role(role), count, valid_days * DAY_S, label)
+        return await operator.create_invitations(registry, Role(role), count, valid_days * DAY_S, label, credit)
 
     print("\n".join(run_with_registry(cluster_path, write_invitations)))
 
@@ -68,6 +74,7 @@ def list_invitations(cluster_path: ClusterOption, is_json: JsonOption = False) -
                 "state": _get_state(registry, record),
                 "expires_at": format_time(record.expires_at_s),
                 "node_id": record.node_id,
+                "credit": record.credit,
             }
             for digest, record in sorted(registry.invitations.rows.items(), key=lambda item: item[1].expires_at_s)
         ]

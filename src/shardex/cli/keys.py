@@ -23,6 +23,7 @@ from shardex.cli.options import (
 )
 from shardex.cli.registry_access import run_with_registry
 from shardex.cluster.description import (
+    API_AUTHORITY_FILE_NAME,
     CLUSTER_FILE_NAME,
     ClusterDescription,
     locate_cluster_file,
@@ -30,6 +31,7 @@ from shardex.cluster.description import (
     write_cluster_file,
 )
 from shardex.errors import InsufficientCreditError, InvalidInputError
+from shardex.files import write_atomically
 from shardex.ledger.records import TREASURY_ACCOUNT_ID
 from shardex.node.config import load_config
 from shardex.node.directory import NodeDirectory
@@ -148,10 +150,15 @@ def claim_member_api_key(
     api = run_async(call_coordinator_once(directory, config, credentials, request))
     cluster_path = directory.path / CLUSTER_FILE_NAME
     write_cluster_file(cluster_path, ClusterDescription(api.urls, api_key, api_authority_pem=api.authority_pem))
+    authority_path = directory.path / API_AUTHORITY_FILE_NAME
+    if api.authority_pem:
+        write_atomically(authority_path, api.authority_pem.encode())
     if is_json:
         print_json({"api_urls": api.urls, "api_key": api_key, "api_authority_pem": api.authority_pem})
     else:
         print(f"API key: {api_key}\nAPI: {' '.join(api.urls)}\nTry: shardex balance --cluster {cluster_path}")
+        if api.authority_pem:
+            print(f"Other clients must trust {authority_path}; the volunteer guide shows how")
 
 
 @publisher_key_app.command("enrol")

@@ -40,6 +40,9 @@ def join_cooperative(
     port: Annotated[
         int | None, typer.Option(min=1, max=65534, help="With --public-host: uses PORT and PORT+1. Default: 8410.")
     ] = None,
+    port_mapping: Annotated[
+        bool | None, typer.Option(help="Ask the router, by UPnP, to forward two ports while it runs. Default: on.")
+    ] = None,
     assignments: SetOption = None,
 ) -> None:
     """Enrol with an invitation and serve as a member. The options are saved; run it without any to resume."""
@@ -47,6 +50,7 @@ def join_cooperative(
     limits = {
         "max_memory_bytes": _parse_limit("--memory", memory, f"{(RUNTIME_MEMORY_BYTES >> 20) + 1}MiB", "8GiB"),
         "max_cores": cores,
+        "port_mapping": port_mapping,
         "max_disk_bytes": _parse_limit("--disk", disk, "1MB", "50GB"),
         "max_upload_bytes_per_s": _parse_limit("--upload", upload, "10KB", "2MB"),
         "max_download_bytes_per_s": _parse_limit("--download", download, "10KB", "10MB"),

@@ -8,6 +8,7 @@ import typer
 
 from shardex.cli.options import ClusterOption, DataDirectoryOption, SetOption
 from shardex.cluster.description import (
+    API_AUTHORITY_FILE_NAME,
     CLUSTER_FILE_NAME,
     PUBLISHER_DIRECTORY_NAME,
     ClusterDescription,
@@ -29,8 +30,6 @@ from shardex.node.config import (
 )
 from shardex.store.server.provisioning import load_store_cluster
 from shardex.trust.identity import Role
-
-API_AUTHORITY_FILE_NAME = "api-authority.pem"
 
 
 class ServiceRole(enum.StrEnum):

@@ -10,6 +10,7 @@ from shardex.files import read_text_file, write_atomically
 from shardex.trust.identity import Role
 
 CLUSTER_FILE_NAME = "cluster.json"
+API_AUTHORITY_FILE_NAME = "api-authority.pem"
 PUBLISHER_DIRECTORY_NAME = "publisher"
 
 

@@ -42,6 +42,7 @@ def list_member_settings(
         {
             "behavior": specification,
             "outbound_only": (index + 1) * outbound_only_count % member_count < outbound_only_count,
+            "nat_traversal": False,  # The launcher knows who listens, and --outbound-only stands for relayed members.
             **common_settings,
         }
         for index, specification in enumerate([""] * (member_count - len(specifications)) + specifications)

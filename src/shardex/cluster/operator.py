@@ -95,10 +95,10 @@ class Operator:
         self._directory.save_authority(self._authority)
 
     async def create_invitations(
-        self, registry: Registry, role: Role, count: int, validity_s: float, label: str = ""
+        self, registry: Registry, role: Role, count: int, validity_s: float, label: str = "", credit: int = 0
     ) -> list[str]:
         authority_der = ssl.PEM_cert_to_DER_cert(self._directory.authority_path.read_text())
         return [
             encode_invitation(Invitation(role, secret, self.config.coordinators, authority_der))
-            for secret in await create_invitation_secrets(registry, role, count, validity_s, label)
+            for secret in await create_invitation_secrets(registry, role, count, validity_s, label, credit)
         ]

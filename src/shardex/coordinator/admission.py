@@ -11,6 +11,7 @@ from shardex.audit.verdict import Verdict
 from shardex.chain.checks import JudgeProbe, RunProbe
 from shardex.clock import get_monotonic_s
 from shardex.coordinator.member_rows import MemberRowWriter
+from shardex.coordinator.starting_credit import grant_starting_credit
 from shardex.errors import ShardexError, UnavailableError
 from shardex.registry.records import BlockId, MemberRecord
 from shardex.registry.registry import Registry
@@ -97,6 +98,7 @@ class AdmissionService:
             self._notices[member_id, block.manifest_id] = notice
             self._next_probe_at_s[member_id, block.manifest_id] = get_monotonic_s() + MISMATCH_RETRY_DELAY_S
             return False
+        await grant_starting_credit(self._registry, member_id)  # First, so that a crash repeats it with the probe.
         await self._writer.submit_update(member_id, "admission", lambda row: _add_admitted_block(row, block)).wait()
         self.admitted_count += 1
         self._notices.pop((member_id, block.manifest_id), None)

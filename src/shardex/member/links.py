@@ -1,14 +1,17 @@
 """A member's connections to its chain neighbours."""
 
+import functools
 import logging
-from collections.abc import Callable
+import socket
+from collections.abc import Awaitable, Callable
 
 from shardex.chain.messages import MAX_LINK_COUNT, AcceptLink, OpenLink
 from shardex.errors import OverloadedError, ShardexError
 from shardex.tasks import start_task
 from shardex.transport.connection import Connection
 from shardex.transport.endpoint import Endpoint
-from shardex.transport.messages import NodeAddress
+from shardex.transport.traversal import Traversal
+from shardex.transport.traversal_messages import Introduction, OpenIntroducedLink, Rendezvous
 from shardex.trust.identity import Role
 
 logger = logging.getLogger(__name__)
@@ -19,14 +22,19 @@ _ACCEPT_TIMEOUT_S = 5.0
 class Links:
     """A gateway asks for a link and relays the edge until both ends report it, so no step waits for a handshake."""
 
-    def __init__(self, endpoint: Endpoint, node_id: str, handle_change: Callable[[], None]) -> None:
+    def __init__(
+        self, endpoint: Endpoint, traversal: Traversal, node_id: str, handle_change: Callable[[], None]
+    ) -> None:
         self.connections: dict[str, Connection] = {}
         self._endpoint = endpoint
+        self._traversal = traversal
         self._node_id = node_id
         self._handle_change = handle_change
         self._dialling_ids: set[str] = set()
         self._frame_counts: dict[Connection, int] = {}
         endpoint.on_message(OpenLink, self._handle_open_link, Role.GATEWAY)
+        endpoint.on_message(OpenIntroducedLink, self._handle_introduction, Role.GATEWAY)
+        traversal.on_socket(Role.GATEWAY, self._accept_socket)
         endpoint.on_request(AcceptLink, self._accept_link, Role.MEMBER)
 
     def close_unused(self, used: set[Connection]) -> None:
@@ -37,24 +45,38 @@ class Links:
         self._frame_counts = {connection: connection.frame_count for connection in self.connections.values()}
 
     def _handle_open_link(self, _: Connection, message: OpenLink) -> None:
-        member_id = message.address.node_id
+        member_id, host, port = message.address.node_id, message.address.host, message.address.port
+        self._start_dial(member_id, functools.partial(self._endpoint.connect, host, port, Role.MEMBER, member_id))
+
+    def _handle_introduction(self, gateway: Connection, message: OpenIntroducedLink) -> None:
+        introduction = message.introduction
+        self._start_dial(introduction.node_id, functools.partial(self._meet_neighbour, gateway, introduction))
+
+    async def _meet_neighbour(self, gateway: Connection, introduction: Introduction) -> Connection:
+        peer_socket, _ = await self._traversal.dial_peer(gateway, introduction)
+        return await self._endpoint.open_connection(peer_socket, False, Role.MEMBER, introduction.node_id)
+
+    async def _accept_socket(self, peer_socket: socket.socket, rendezvous: Rendezvous) -> None:
+        await self._endpoint.open_connection(peer_socket, True, Role.MEMBER, rendezvous.node_id)
+
+    def _start_dial(self, member_id: str, dial: Callable[[], Awaitable[Connection]]) -> None:
         is_known = member_id in self.connections or member_id in self._dialling_ids
         if not is_known and len(self.connections) + len(self._dialling_ids) < MAX_LINK_COUNT:
             self._dialling_ids.add(member_id)
-            start_task(self._dial_neighbour(message.address))
+            start_task(self._dial_neighbour(member_id, dial))
 
-    async def _dial_neighbour(self, address: NodeAddress) -> None:
+    async def _dial_neighbour(self, member_id: str, dial: Callable[[], Awaitable[Connection]]) -> None:
         connection = None
         try:
-            connection = await self._endpoint.connect(address.host, address.port, Role.MEMBER, address.node_id)
+            connection = await dial()
             await connection.call(AcceptLink(), _ACCEPT_TIMEOUT_S)
             self._add_link(connection)
         except ShardexError as error:
-            logger.debug("no link to member_id=%s: %s", address.node_id, error)
+            logger.debug("no link to member_id=%s: %s", member_id, error)
             if connection:
                 connection.close()
         finally:
-            self._dialling_ids.remove(address.node_id)
+            self._dialling_ids.remove(member_id)
 
     async def _accept_link(self, connection: Connection, _: AcceptLink) -> None:
         if connection.peer_id in self._dialling_ids and self._node_id < connection.peer_id:

@@ -8,6 +8,7 @@ from typing import Any, NamedTuple
 
 from shardex.member.assignment import EVICTION_INTERVAL_S, FAULT_POLL_INTERVAL_S, AssignmentFollower
 from shardex.member.behavior import Behavior
+from shardex.member.port_mapping import PortMapper
 from shardex.member.status import keep_status_saved
 from shardex.member.worker import Worker
 from shardex.node.config import MEMBER_DRAIN_TIMEOUT_S
@@ -26,6 +27,7 @@ class Member(NamedTuple):
     worker: Worker
     follower: AssignmentFollower
     is_stopping: asyncio.Event
+    port_mapper: PortMapper
 
 
 MemberObserver = Callable[[Member], Coroutine[Any, Any, object]]
@@ -40,8 +42,8 @@ async def run_member(node: Node, behavior: Behavior | None = None, observer: Mem
     node.metrics.add("jobs_total", "Jobs started by this process.", lambda: worker.job_count)
     node.metrics.add("loaded_blocks", "Blocks in memory.", lambda: len(follower.loaded_blocks))
     node.metrics.add("admitted_blocks", "Blocks whose probe passed.", lambda: len(follower.assignment.admitted_blocks))
-    member = Member(node, worker, follower, asyncio.Event())
-    observers = [observer(member)] if observer else []
+    member = Member(node, worker, follower, asyncio.Event(), PortMapper(node))
+    observers = [member.port_mapper.run(), *([observer(member)] if observer else [])]
     trimming = run_periodically(worker.release_spare_memory, TRIM_INTERVAL_S)
     polling = run_periodically(follower.poll_faults, FAULT_POLL_INTERVAL_S)
     evicting = run_periodically(follower.evict_idle_shards, EVICTION_INTERVAL_S)

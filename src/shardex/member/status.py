@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING, NoReturn
 
 import msgspec
 
+from shardex.node.config import format_address
 from shardex.node.directory import MemberStatus
 
 if TYPE_CHECKING:  # Importing the member would import NumPy before its thread count is set.
@@ -16,7 +17,7 @@ SAVE_INTERVAL_S = 2.0
 
 def describe_member(member: "Member") -> MemberStatus:
     assignment = member.follower.assignment
-    status = MemberStatus(*_describe_state(member), warning=assignment.warning)
+    status = MemberStatus(*_describe_state(member), warning=assignment.warning, network=_describe_network(member))
     if status.state == "active" and not status.warning:
         status.warning = _describe_unreachable_gateways(member)
     if assignment.block and (manifest := member.follower.manifests.get(assignment.block)):
@@ -66,6 +67,28 @@ def _describe_state(member: "Member") -> tuple[str, str]:
     if assignment.gateways and len(follower.list_unreachable_gateways()) == len(assignment.gateways):
         return "idle", _describe_unreachable_gateways(member)
     return "active", ""
+
+
+def _describe_network(member: "Member") -> str:
+    config, reachability, mapper = member.node.config, member.node.reachability, member.port_mapper
+    routes = sorted(reachability.routes.items())
+    if not config.nat_traversal or not routes:
+        return ""
+    if addresses := [format_address(each.host, each.verified_ports[0]) for _, each in routes if each.verified_ports]:
+        return f"every peer can connect, at {' and '.join(addresses)}" + ", which UPnP has mapped" * mapper.is_mapped
+    if versions := [f"IPv{version}" for version, route in routes if route.is_traversable]:
+        state = f"links directly with most peers, over {' and '.join(versions)}"
+    else:
+        state = "the router changes ports, so tensors are relayed unless a peer accepts connections"
+    if ports := reachability.ports:
+        advice = f"allow TCP ports {ports.listen_port} and {ports.swarm_port}, which no coordinator could dial"
+    elif all(route.host == route.local_host for _, route in routes):
+        advice = f"add `--public-host {routes[0][1].host}`"
+    else:
+        cause = f" ({mapper.error})" if mapper.error else ""
+        mapping = f"enable UPnP on the router{cause}" if config.port_mapping else "add `--port-mapping`"
+        advice = f"{mapping}, or forward two ports and add `--public-host`"
+    return f"{state}; to link with all, {advice}"
 
 
 def _describe_unreachable_gateways(member: "Member") -> str:

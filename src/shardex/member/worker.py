@@ -55,7 +55,7 @@ class Worker:
         self._is_draining = False
         self._is_spool_full = False
         self._gateways = ConnectionPool(node.endpoint, Role.GATEWAY, lambda gateway: gateway.send(RequestSession()))
-        self._links = Links(node.endpoint, node.identity.node_id, self._handle_connection_change)
+        self._links = Links(node.endpoint, node.traversal, node.identity.node_id, self._handle_connection_change)
         self._spool = Spool(node.data_directory / "spool", node.config.max_spool_bytes)
         self._runner = JobRunner(node, behavior, self._blocks, self._sessions, self._links, self._spool)
         EvidenceServer(node, behavior, self._spool)

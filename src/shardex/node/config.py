@@ -50,6 +50,8 @@ class NodeConfig(Struct, frozen=True, kw_only=True, omit_defaults=True):
     swarm_port: Port = 0  # Shard transfers use a second port.
     advertised_host: str = ""  # The host that peers dial; defaults to `listen_host`.
     outbound_only: bool = False
+    nat_traversal: bool = True  # Members and publishers only; see docs/networks.md.
+    port_mapping: bool = True  # An `outbound_only` member behind NAT asks its router to forward two ports.
     log_level: Literal["debug", "info", "warning", "error"] = "info"
     metrics_host: str = "127.0.0.1"
     metrics_port: Port | None = None

@@ -44,10 +44,11 @@ class MemberStatus(Struct):
     reason: str = ""  # Why the member earns nothing, and what would help.
     block: str = ""
     warning: str = ""
+    network: str = ""  # How peers reach the member, and what would improve that.
 
     def list_lines(self) -> dict[str, str]:
         state = f"{self.state}: {self.reason}" if self.reason else self.state
-        lines = {"State": state, "Block": self.block, "Warning": self.warning}
+        lines = {"State": state, "Block": self.block, "Network": self.network, "Warning": self.warning}
         return {label: text for label, text in lines.items() if text}
 
 

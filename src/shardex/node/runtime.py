@@ -19,6 +19,7 @@ from shardex.node.enrolment import enrol_node, ensure_certificate
 from shardex.node.link import CALL_TIMEOUT_S, CoordinatorLink
 from shardex.node.messages import GetManifest, IssueAuditCertificate, RenewCertificate, ResolveModel
 from shardex.node.metrics import NodeMetrics
+from shardex.node.reachability import Ports, Reachability
 from shardex.node.resources import measure_peak_memory_bytes
 from shardex.registry.records import ServiceRecord
 from shardex.swarm.limits import TransferLimits
@@ -74,6 +75,8 @@ class Node:
         limits = TransferLimits(config.max_upload_bytes_per_s, config.max_download_bytes_per_s)
         is_origin = config.role in ORIGIN_ROLES
         self.swarm = Swarm(self.node_id, self.endpoint, self.trust, self.cache, limits, is_origin)
+        self.traversal = self.swarm.traversal
+        self.reachability = Reachability(self.endpoint)
         seeds = [parse_address(coordinator) for coordinator in config.coordinators]
         self.link = CoordinatorLink(self.endpoint, self.trust, directory, seeds, self.node_id)
         self.metrics = NodeMetrics()
@@ -106,6 +109,10 @@ class Node:
         directory.create()
         directory.save_certificate(identity, issued.certificate_pem, issued.expires_at_s)
         return identity.node_id, Credentials(self.directory.authority_path.read_text(), directory.certificate_path)
+
+    async def listen_unadvertised(self, host: str) -> Ports:
+        """Make an outbound-only node listen on free ports. Peers learn of them only through `reachability`."""
+        return Ports(await self.endpoint.listen(host, 0), await self.swarm.listen(host, None))
 
     async def wait_for_failure(self) -> None:
         """Raise the exception of the first background task that fails."""
@@ -172,6 +179,8 @@ class Node:
         add("revocations", "Known revocations and convictions.", lambda: len(self.trust.revocations))
         add("connections", "Open TLS connections.", lambda: len(self.endpoint.connections))
         add("certificate_expiry_seconds", "Unix time of expiry.", self.directory.read_certificate_expiry_s)
+        add("traversals_total", "Simultaneous opens begun.", lambda: self.traversal.attempt_count)
+        add("traversal_successes_total", "Simultaneous opens that connected.", lambda: self.traversal.success_count)
         add("uploaded_bytes_total", "Shard bytes sent.", lambda: self.swarm.counters.uploaded_bytes)
         add("downloaded_bytes_total", "Shard bytes received.", lambda: self.swarm.counters.downloaded_bytes)
 
@@ -196,6 +205,8 @@ class Node:
             await run_together(self.link.wait_for_lease(), self.wait_for_failure())
         if not config.outbound_only:
             await self._listen()
+        if config.nat_traversal and config.role not in SERVICE_ROLES:
+            self._start_task(self.reachability.run())
 
     async def _open_registry(self, resources: contextlib.AsyncExitStack) -> None:
         from shardex.node.store_access import open_node_store  # Members never load a store client.
@@ -220,7 +231,8 @@ class Node:
         port = await self.endpoint.listen(config.listen_host, config.listen_port, allow_anonymous=is_coordinator)
         self.address = NodeAddress(self.node_id, host, port)
         if not is_coordinator:
-            await self.swarm.listen(config.listen_host, self.address, config.swarm_port)
+            swarm_port = await self.swarm.listen(config.listen_host, self.address, config.swarm_port)
+            self.reachability.set_ports(Ports(port, swarm_port))
         service = create_service_record(config, self.address)
         if config.role in SERVICE_ROLES:
             self._start_task(self.registry.keep_service_registered(service))

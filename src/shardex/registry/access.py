@@ -8,7 +8,7 @@ from blake3 import blake3
 from msgspec.structs import replace
 
 from shardex.errors import UnauthorizedError
-from shardex.registry.records import ApiKeyRecord, InvitationRecord
+from shardex.registry.records import ApiKeyRecord, InvitationRecord, StartingCreditRecord
 from shardex.registry.registry import Registry
 from shardex.store.table import Table
 from shardex.trust.identity import Role
@@ -52,10 +52,10 @@ async def list_account_ids(registry: Registry) -> set[str]:
 
 
 async def create_invitation_secrets(
-    registry: Registry, role: Role, count: int, validity_s: float, label: str = ""
+    registry: Registry, role: Role, count: int, validity_s: float, label: str = "", credit: int = 0
 ) -> list[str]:
     invitation_secrets = [secrets.token_hex(_SECRET_SIZE_BYTES) for _ in range(count)]
-    record = InvitationRecord(role, time.time() + validity_s, label=label)
+    record = InvitationRecord(role, time.time() + validity_s, label=label, credit=credit)
     await registry.invitations.write({compute_secret_digest(secret): record for secret in invitation_secrets})
     return invitation_secrets
 
@@ -77,7 +77,9 @@ async def redeem_invitation(registry: Registry, secret: str, node_id: str) -> Ro
             raise UnauthorizedError("the invitation has expired; ask for a new one")
         return replace(record, node_id=node_id)
 
-    await registry.invitations.update(compute_secret_digest(secret), bind_invitation)
+    digest = compute_secret_digest(secret)
+    if (record := await registry.invitations.update(digest, bind_invitation)) and record.credit:
+        await registry.starting_credits.put(node_id, StartingCreditRecord(digest, record.credit))
     return role
 
 

@@ -87,6 +87,12 @@ class InvitationRecord(Struct, frozen=True):
     expires_at_s: float
     node_id: str | None = None  # The identity that used the invitation.
     label: str = ""
+    credit: int = 0
+
+
+class StartingCreditRecord(Struct, frozen=True):
+    invitation_digest: str
+    credit: int
 
 
 class RevocationRecord(Struct, frozen=True):

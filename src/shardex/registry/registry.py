@@ -25,6 +25,7 @@ from shardex.registry.records import (
     RevocationRecord,
     ServiceRecord,
     Settings,
+    StartingCreditRecord,
     SuspensionRecord,
     WitnessRecord,
 )
@@ -68,6 +69,7 @@ class Registry:
         self.settings = Table(store, "settings", Settings)  # One row; see `get_settings`.
         self.demand = Table(store, "demand", DemandRecord)  # By gateway ID. Only placement refreshes it.
         self.invitations = Table(store, "invitations", InvitationRecord)  # By digest. Not mirrored.
+        self.starting_credits = Table(store, "starting_credits", StartingCreditRecord)  # By member ID. Not mirrored.
         self.model_commands = CommandOrder(store, "model_commands")  # By name.
         self.api_key_commands = CommandOrder(store, "api_key_commands")  # By member ID.
         self.mirrored_tables: list[Table[Any]] = [

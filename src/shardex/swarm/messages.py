@@ -5,6 +5,7 @@ from typing import Annotated
 from msgspec import Meta, Struct
 
 from shardex.transport.messages import Message, NodeAddress, Request
+from shardex.transport.traversal_messages import Introduction
 from shardex.trust.identity import NodeId
 
 PROTOCOL_VERSION = 1
@@ -40,7 +41,8 @@ class WithdrawFile(Message):
 
 class PeerList(Struct, array_like=True):
     addresses: list[NodeAddress]
-    introduction_count: int  # Outbound-only holders that were asked to dial the caller.
+    introductions: list[Introduction]
+    dialler_count: int  # Holders that were asked to dial the caller.
 
 
 class FindPeers(Request[PeerList]):

@@ -2,10 +2,11 @@
 
 import asyncio
 import collections
+import functools
 import itertools
 import logging
 import random
-from collections.abc import Callable, Mapping
+from collections.abc import Awaitable, Callable, Mapping
 
 from shardex.clock import get_monotonic_s
 from shardex.errors import NotFoundError, OverloadedError, ShardexError, UnauthorizedError
@@ -19,7 +20,8 @@ from shardex.swarm.transfer import Link, Transfer
 from shardex.tasks import start_task
 from shardex.transport.connection import Connection
 from shardex.transport.endpoint import Endpoint
-from shardex.transport.messages import NodeAddress
+from shardex.transport.traversal import Traversal
+from shardex.transport.traversal_messages import Introduction
 from shardex.trust.identity import Role
 from shardex.trust.revocation import Revocation, RevocationKind
 from shardex.trust.state import TrustState
@@ -52,6 +54,8 @@ class PeerManager:
         on_link: Callable[[Link, Bitmap | None], None],
     ) -> None:
         self.connector = Connector(node_id, endpoint, buffers, self._accept_stream)
+        self.traversal = Traversal(endpoint)
+        self.traversal.on_socket(Role.COORDINATOR, self.connector.accept_socket)
         self.tracker = TrackerClient(endpoint)
         self.links: set[Link] = set()
         self.banned_ids: set[str] = set()
@@ -105,14 +109,19 @@ class PeerManager:
         try:
             self._trust.require(transfer.manifest)
             request = FindPeers(transfer.file_id, peer_count, self._get_excluded_ids(transfer), needs_origin)
-            peers = await self.tracker.find_peers(request)
+            tracker, peers = await self.tracker.find_peers(request)
         except ShardexError as error:
             logger.debug("cannot find peers for path=%s: %s", transfer.file_id.path, error)
             return
-        if not (link_count or peers.addresses or peers.introduction_count):
+        if not (link_count or peers.addresses or peers.introductions or peers.dialler_count):
             self._suspended_until_s.clear()  # A suspended source is better than none.
         for address in peers.addresses:
-            self._start_dial(transfer, address)
+            self._start_dial(transfer, address.node_id, functools.partial(self.connector.dial, address))
+        for introduction in peers.introductions:
+            self._start_dial(transfer, introduction.node_id, functools.partial(self._meet_peer, tracker, introduction))
+
+    async def _meet_peer(self, tracker: Connection, introduction: Introduction) -> FrameStream:
+        return await self.connector.dial_socket(*await self.traversal.dial_peer(tracker, introduction))
 
     def _close_idlest_link(self, transfer: Transfer) -> bool:
         now_s = get_monotonic_s()
@@ -159,25 +168,25 @@ class PeerManager:
     def _handle_introduction(self, _: Connection, message: IntroducePeer) -> None:
         transfer, peer_id = self._transfers.get(message.file_id), message.address.node_id
         if transfer and not self._is_linked(transfer, peer_id) and self._make_room(peer_id):
-            self._start_dial(transfer, message.address)
+            self._start_dial(transfer, peer_id, functools.partial(self.connector.dial, message.address))
 
     def _is_linked(self, transfer: Transfer, peer_id: str) -> bool:
         return any(link.peer_id == peer_id for link in transfer.links) or peer_id in self._dialled_ids.get(transfer, ())
 
-    def _start_dial(self, transfer: Transfer, address: NodeAddress) -> None:
-        if not self._is_linked(transfer, address.node_id):
-            self._dialled_ids[transfer].add(address.node_id)
-            start_task(self._dial_peer(transfer, address))
+    def _start_dial(self, transfer: Transfer, peer_id: str, dial: Callable[[], Awaitable[FrameStream]]) -> None:
+        if not self._is_linked(transfer, peer_id):
+            self._dialled_ids[transfer].add(peer_id)
+            start_task(self._dial_peer(transfer, peer_id, dial))
 
-    async def _dial_peer(self, transfer: Transfer, address: NodeAddress) -> None:
+    async def _dial_peer(self, transfer: Transfer, peer_id: str, dial: Callable[[], Awaitable[FrameStream]]) -> None:
         try:
-            stream = await self.connector.dial(address)
+            stream = await dial()
         except ShardexError as error:
             logger.debug("%s", error)
-            self.suspend_peer(address.node_id)
+            self.suspend_peer(peer_id)
             return
         finally:
-            self._dialled_ids[transfer].remove(address.node_id)
+            self._dialled_ids[transfer].remove(peer_id)
             if not self._dialled_ids[transfer]:
                 del self._dialled_ids[transfer]
         try:

@@ -45,6 +45,7 @@ class Swarm:
         self._cache = cache
         self._resources = Resources()
         self.exchange = Exchange(node_id, endpoint, trust, self._resources, limits, is_origin, self._wake_fetches)
+        self.traversal = self.exchange.peers.traversal
         self.counters = self._resources.counters
         self.banned_ids = self.exchange.peers.banned_ids
         self._fetch_counts: collections.Counter[FileId] = collections.Counter()
@@ -62,10 +63,12 @@ class Swarm:
     def alter_chunk(self, function: Callable[[bytes], bytes] | None) -> None:
         self.exchange.uploader.alter_chunk = function
 
-    async def listen(self, bind_host: str, address: NodeAddress, port: int = 0) -> None:
-        """Accept links on `port`. `address` is where peers reach this node's endpoint."""
-        await self.exchange.peers.connector.listen(bind_host, port)
-        self.exchange.peers.tracker.set_address(address)
+    async def listen(self, bind_host: str, address: NodeAddress | None, port: int = 0) -> int:
+        """Accept links on `port`, and return it. Announce that peers reach this node's endpoint at `address`."""
+        port = await self.exchange.peers.connector.listen(bind_host, port)
+        if address:
+            self.exchange.peers.tracker.set_address(address)
+        return port
 
     async def fetch(
         self,

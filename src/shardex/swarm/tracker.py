@@ -6,6 +6,7 @@ All state is in memory and tied to connections. A request costs a constant time,
 import asyncio
 import collections
 import dataclasses
+import itertools
 import logging
 import random
 
@@ -27,7 +28,9 @@ from shardex.tasks import start_task
 from shardex.transport.addresses import restrict_address
 from shardex.transport.connection import Connection
 from shardex.transport.endpoint import Endpoint
+from shardex.transport.introducer import Introducer
 from shardex.transport.messages import NodeAddress
+from shardex.transport.traversal_messages import Introduction
 from shardex.trust.identity import ENROLLED_ROLES, ORIGIN_ROLES, Role
 from shardex.trust.state import TrustState
 
@@ -106,6 +109,7 @@ class _FileHolders:
 class Tracker:
     def __init__(self, endpoint: Endpoint, trust: TrustState) -> None:
         self._trust = trust
+        self._introducer = Introducer(endpoint)
         self._files: dict[FileId, _FileHolders] = {}
         self._clients: dict[Connection, _Client] = {}
         self._member_clients: dict[str, list[_Client]] = {}  # `shardex fetch` shares its member's identity.
@@ -176,12 +180,21 @@ class Tracker:
         if client.search_limiter.get_delay_s():
             raise OverloadedError(f"more than {MEMBER_SEARCHES_PER_S} peer searches per second")
         client.search_limiter.charge(1)
-        holders = self._select_holders(caller, request)
-        for holder in holders:
-            if caller.address and not holder.address:
-                holder.connection.send(IntroducePeer(request.file_id, caller.address))
-        addresses = [holder.address for holder in holders if holder.address]
-        return PeerList(addresses, len(holders) - len(addresses))
+        peers = PeerList([], [], 0)
+        for holder in self._select_holders(caller, request):
+            way = self._find_way(caller, holder)
+            if isinstance(way, Introduction):
+                peers.introductions.append(way)
+            elif way and way.node_id == connection.peer_id:
+                holder.connection.send(IntroducePeer(request.file_id, way))
+                peers.dialler_count += 1
+            elif way:
+                peers.addresses.append(way)
+        return peers
+
+    def _find_way(self, caller: _Holder, holder: _Holder) -> NodeAddress | Introduction | None:
+        """Return the address of either, which the other can dial, or an introduction of `holder`."""
+        return self._introducer.find_way(caller.connection, caller.address, holder.connection, holder.address)
 
     def _select_holders(self, caller: _Holder, request: FindPeers) -> list[_Holder]:
         """Select members uniformly, which makes the swarm an expander graph, and an origin as a last resort."""
@@ -189,10 +202,10 @@ class Tracker:
         def is_usable(holder: _Holder) -> bool:
             node_id = holder.connection.peer_id
             is_excluded = node_id == caller.connection.peer_id or node_id in request.excluded_ids
-            return bool(holder.address or caller.address) and not is_excluded and not self._trust.is_convicted(node_id)
+            return not is_excluded and not self._trust.is_convicted(node_id) and bool(self._find_way(caller, holder))
 
         file = self._files[request.file_id]
-        members = list(filter(is_usable, file.members.sample()))[: request.peer_count]
+        members = list(itertools.islice(filter(is_usable, file.members.sample()), request.peer_count))
         is_origin_useful = request.needs_origin or not any(holder.is_complete for holder in members)
         if not is_origin_useful or not file.may_refer(caller.connection.peer_id):
             return members
@@ -240,6 +253,9 @@ class Tracker:
         """Ask each replica in turn, and return whether one reached a conclusion."""
         async with self._audit_slots:
             for connection in random.sample(self._replica_connections, len(self._replica_connections)):
+                source = self._get_member_holder(request.report.source_id, request.report.file_id)
+                if source:  # One that has withdrawn the file since is dialled at its advertised port.
+                    request.address = self._introducer.find_address(connection, source.connection, source.address)
                 try:
                     await connection.call(request, AUDIT_TIMEOUT_S)
                     return True

@@ -44,10 +44,12 @@ class TrackerClient:
         for connection in self._connections:
             connection.send(message)
 
-    async def find_peers(self, request: FindPeers) -> PeerList:
+    async def find_peers(self, request: FindPeers) -> tuple[Connection, PeerList]:
+        """Also return the tracker that answered, which arranges the introductions."""
         if not self._connections:
             raise UnavailableError("no coordinator is connected")
-        return await random.choice(self._connections).call(request, TRACKER_TIMEOUT_S)
+        tracker = random.choice(self._connections)
+        return tracker, await tracker.call(request, TRACKER_TIMEOUT_S)
 
     def _add_connection(self, connection: Connection) -> None:
         # A coordinator that dials may be its settler process, which has no tracker.

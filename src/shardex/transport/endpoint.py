@@ -10,6 +10,7 @@ from shardex.errors import OverloadedError, UnavailableError
 from shardex.transport.allowance import MessageAllowance
 from shardex.transport.connection import Connection
 from shardex.transport.dispatcher import Dispatcher
+from shardex.transport.observation import Observer
 from shardex.transport.paced_listener import PacedListener
 from shardex.transport.sockets import connect_socket
 from shardex.transport.tls import Credentials, create_context
@@ -26,6 +27,7 @@ class Endpoint(Dispatcher):
     def __init__(self, credentials: Credentials) -> None:
         super().__init__()
         self.connections: set[Connection] = set()
+        self.observer = Observer()
         self._credentials = credentials
         self._contexts: dict[tuple[bool, bool], ssl.SSLContext] = {}
         self._servers: list[PacedListener] = []
@@ -39,9 +41,15 @@ class Endpoint(Dispatcher):
         self._credentials = credentials
         self._contexts.clear()
 
+    def create_sibling(self) -> "Endpoint":
+        """Return an endpoint with the current credentials, whose connections no handler of this one sees."""
+        sibling = Endpoint(self._credentials)
+        sibling._contexts = self._contexts
+        return sibling
+
     async def listen(self, host: str, port: int, allow_anonymous: bool = False) -> int:
         """Accept connections, and return the port; `port` 0 selects a free one."""
-        factory = functools.partial(self._create_connection, True, allow_anonymous)
+        factory = functools.partial(self._accept_connection, allow_anonymous)
         try:
             server = PacedListener(host, port, factory)
         except OSError as error:
@@ -55,13 +63,19 @@ class Endpoint(Dispatcher):
             peer_socket = await connect_socket(host, port)
         except (OSError, ValueError, OverflowError) as error:
             raise UnavailableError(f"cannot connect to {host}:{port}: {str(error) or 'timed out'}") from None
-        return await self.open_connection(peer_socket, False, role, node_id)
+        connection = self._create_connection(False, False)
+        connection.dialled_address = host, port
+        return await self._authenticate_peer(connection, peer_socket, role, node_id)
 
     async def open_connection(
-        self, peer_socket: socket.socket, is_server: bool, role: Role | None, node_id: str | None
+        self, peer_socket: socket.socket, is_server: bool, role: Role, node_id: str
     ) -> Connection:
         """Take over a connected socket, and authenticate its peer as `connect` does."""
-        connection = self._create_connection(is_server, False)
+        return await self._authenticate_peer(self._create_connection(is_server, False), peer_socket, role, node_id)
+
+    async def _authenticate_peer(
+        self, connection: Connection, peer_socket: socket.socket, role: Role | None, node_id: str | None
+    ) -> Connection:
         try:
             await asyncio.get_running_loop().create_connection(lambda: connection, sock=peer_socket)
         except BaseException as error:
@@ -87,6 +101,11 @@ class Endpoint(Dispatcher):
         for connection in list(self.connections):
             connection.flush()
             connection.close()
+
+    def _accept_connection(self, allow_anonymous: bool) -> Connection:
+        connection = self._create_connection(True, allow_anonymous)
+        connection.observer = self.observer
+        return connection
 
     def _create_connection(self, is_server: bool, allow_anonymous: bool) -> Connection:
         key = (is_server, allow_anonymous)

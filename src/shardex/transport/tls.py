@@ -11,6 +11,7 @@ from pathlib import Path
 from typing import NamedTuple, cast
 
 from shardex.errors import ShardexError, UnavailableError
+from shardex.transport.observation import OBSERVATION_REQUEST, Observer
 from shardex.trust.identity import Role
 
 HANDSHAKE_TIMEOUT_S = 20.0
@@ -61,6 +62,8 @@ class TlsStream(asyncio.Protocol):
         self.peer_id = ""
         self.peer_role = Role.ANONYMOUS
         self.peer_host = ""
+        self.dialled_address = "", 0  # The host, which may be a name, and the port; only if this node dialled them.
+        self.observer: Observer | None = None  # Only until the first bytes arrive at a listener.
         self.is_closed = False
         self._is_peer_outdated = False
         self._peer_issuer: object = None  # `getpeercert` raises ValueError once the peer has sent an alert.
@@ -120,6 +123,12 @@ class TlsStream(asyncio.Protocol):
             self.close(str(error))
 
     def _decrypt(self, ciphertext: bytes | memoryview) -> None:
+        if self.observer and ciphertext:
+            observer, self.observer = self.observer, None
+            if ciphertext == OBSERVATION_REQUEST:  # The stream never opens, and the handshake's timer closes it.
+                if address := self._transport.get_extra_info("peername"):
+                    self._transport.write(observer.create_answer(*address[:2]))
+                return
         self._incoming.write(ciphertext)
         try:
             if self._handshake_timer:
