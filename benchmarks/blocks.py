@@ -11,7 +11,15 @@ import itertools
 import numpy as np
 
 from benchmarks.kernels import measure_ms
-from shardex.manifest.schema import Architecture, BlockEntry, FileEntry, Manifest, NumericContract
+from shardex.manifest.schema import (
+    DEFAULT_KV_DTYPE,
+    Architecture,
+    BlockEntry,
+    FileEntry,
+    KvDtype,
+    Manifest,
+    NumericContract,
+)
 from shardex.model.arrays import BFLOAT16_DTYPE, VALUE_DTYPE, Array
 from shardex.model.execution.block import Block, BlockStep
 from shardex.model.layout import get_tensor_shapes
@@ -37,14 +45,18 @@ def create_tensor(shape: tuple[int, ...], dtype: np.dtype) -> Array:
     return np.broadcast_to(row, (shape[0], row.shape[1]))
 
 
-def create_block(shape_name: str, format_name: str, thread_count: int) -> tuple[Block, int]:
+def create_block(
+    shape_name: str, format_name: str, thread_count: int, kv_dtype: KvDtype = DEFAULT_KV_DTYPE, layer_count: int = 0
+) -> tuple[Block, int]:
     """Return an inner block and the size of its weights in bytes."""
-    hidden_size, mlp_size, layer_count, head_count, kv_head_count = SHAPES[shape_name]
+    hidden_size, mlp_size, default_layer_count, head_count, kv_head_count = SHAPES[shape_name]
+    layer_count = layer_count or default_layer_count
     sizes = hidden_size, mlp_size, layer_count + 2, head_count, kv_head_count, hidden_size // head_count
     architecture = Architecture(*sizes, 64, 8192, 1e-5, 1e4)
     bounds = itertools.pairwise([0, 1, layer_count + 1, layer_count + 2])
     entries = tuple(BlockEntry(*pair, FileEntry("", ())) for pair in bounds)
     manifest = Manifest(1, shape_name, "", architecture, NumericContract(wire_dtype="int16"), entries, (), (), 1)
+    manifest = manifest.replace_kv_dtype(kv_dtype)
     shapes = get_tensor_shapes(architecture, range(1, layer_count + 1))
     tensors = {name: create_tensor(shape, FORMATS[format_name]) for name, shape in shapes.items()}
     return Block(manifest, 1, tensors, thread_count=thread_count), sum(tensor.nbytes for tensor in tensors.values())

@@ -97,7 +97,9 @@ def main() -> None:
     parser.add_argument("--stream-counts", type=int, nargs="+", default=[1, 4, 8, 16])
     parser.add_argument("--prompt-lengths", type=int, nargs="+", default=[8, 24, 128, 1024])
     arguments = parser.parse_args()
-    manifest, tensors = open_model(arguments.model_directory, arguments.block_count, "int16", arguments.quantize)
+    manifest, tensors = open_model(
+        arguments.model_directory, arguments.block_count, "int16", arguments.quantize, "int16"
+    )
     for thread_count in arguments.thread_counts:
         blocks = [Block(manifest, index, tensors, 0, thread_count) for index in range(arguments.block_count)]
         if arguments.checks:

@@ -19,12 +19,14 @@ from msgspec.structs import replace
 
 from benchmarks.tolerance.cheats import CHEATS, MLP_MATRICES, alter_matrices, quantize_matrix
 from benchmarks.tolerance.inputs import Model
+from benchmarks.tolerance.members import ATTENTION_NAMES, TransformersBlock
 from shardex.audit.judge import judge_jobs
 from shardex.model.execution.block import Block
 from shardex.model.job import JobInput
 
-FLOORS = (1e-3, 1e-4, 1e-5)
-RELATIVE_ERRORS = (3e-3, 1e-3, 3e-4, 1e-4, 3e-5)
+FLOORS = (1e-3, 5e-4, 1e-4)
+CACHE_DTYPES = ("int8", "bfloat16", "float16")
+RELATIVE_ERRORS = (1e-2, 3e-3, 1e-3, 3e-4, 1e-4)
 WEIGHT_CHEATS = CHEATS | {
     "int16_mlp": functools.partial(alter_matrices, functools.partial(quantize_matrix, 16), MLP_MATRICES)
 }
@@ -35,6 +37,8 @@ def iterate_cheats(model: Model, block: Block, jobs: list[JobInput]) -> Iterator
     for name, cheat in WEIGHT_CHEATS.items():
         tensors = cheat(model.tensors, (entry.start_layer + entry.stop_layer) // 2)
         yield name, Block(model.manifest, block.block_index, tensors).replay(jobs)
+    for dtype in CACHE_DTYPES:
+        yield f"{dtype}_cache", TransformersBlock(block, model.tensors, ATTENTION_NAMES[dtype]).run_jobs(jobs)
     for relative_error in RELATIVE_ERRORS:
         outputs = []
         for job, states in zip(jobs, block.compute_states(jobs), strict=True):
@@ -57,8 +61,9 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("model_directory", type=Path)
     parser.add_argument("--job-count", type=int, default=16, help="per block and family")
+    parser.add_argument("--kv-dtype", choices=["int16", "float32"], default="int16")
     arguments = parser.parse_args()
-    model, generator = Model(arguments.model_directory), np.random.default_rng(0)
+    model, generator = Model(arguments.model_directory, kv_dtype=arguments.kv_dtype), np.random.default_rng(0)
     detection_counts: dict[tuple[str, str], Counter[float]] = {}
     for family, block in itertools.product(("natural", "one_token"), model.blocks):
         jobs = model.create_job_source(block.block_index, family, generator)(arguments.job_count)

@@ -19,6 +19,7 @@ from benchmarks.tolerance.ties import create_tied_states
 from shardex.audit.judge import judge_jobs, replay_job
 from shardex.audit.routing import MAX_SWAP_COUNT
 from shardex.audit.span import judge_span_states
+from shardex.manifest.schema import KvDtype
 from shardex.model.execution.block import Block
 from shardex.model.job import JobInput, Sampling
 from shardex.model.reference import encode_tokens, open_model
@@ -43,9 +44,9 @@ def judge_tied_job(judges: list[Block], previous_job: JobInput, job: JobInput) -
 
 
 def measure_verdicts(
-    directory: Path, request_count: int, tied_request_count: int, prompt_length: int, drift: float
+    directory: Path, request_count: int, tied_request_count: int, prompt_length: int, drift: float, kv_dtype: KvDtype
 ) -> dict[str, float]:
-    manifest, tensors = open_model(directory, BLOCK_COUNT)
+    manifest, tensors = open_model(directory, BLOCK_COUNT, kv_dtype=kv_dtype)
     manifest = replace(manifest, contract=replace(manifest.contract, drift_bound=drift))
     experts = replace(manifest.architecture.experts, active_count=manifest.architecture.experts.active_count - 1)
     reduced = replace(manifest, architecture=replace(manifest.architecture, experts=experts))
@@ -93,12 +94,18 @@ def main() -> None:
     parser.add_argument("--tied-request-count", type=int, default=0, help="Requests that `judge_tied_job` repeats.")
     parser.add_argument("--prompt-length", type=int, default=1155)
     parser.add_argument("--drift", type=float, default=1e-6)
+    parser.add_argument("--kv-dtype", choices=["int16", "float32"], default="int16")
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory() as name:
         config = create_config(arguments.family, initializer_range=1 / 16, **SIZES, **ROUTING[arguments.family])
         write_checkpoint(Path(name), config)
         results = measure_verdicts(
-            Path(name), arguments.request_count, arguments.tied_request_count, arguments.prompt_length, arguments.drift
+            Path(name),
+            arguments.request_count,
+            arguments.tied_request_count,
+            arguments.prompt_length,
+            arguments.drift,
+            arguments.kv_dtype,
         )
     print(json.dumps(results))
 

@@ -30,7 +30,7 @@ from shardex.model.arrays import REFERENCE_DTYPE, VALUE_DTYPE
 from shardex.model.execution.block import Block
 from shardex.model.job import JobInput
 
-SCORE_THRESHOLDS = (1e-6, 1e-5, 3e-5, 1e-4, 1e-3, 1e-2, 0.1)
+SCORE_THRESHOLDS = (1e-6, 1e-5, 3e-5, 1e-4, 5e-4, 1e-3, 1e-2, 0.1)
 # The share of the comparisons of each family. Long jobs and escalations cost the most.
 FAMILY_SHARES = dict.fromkeys(FAMILIES, 0.12) | {"natural": 0.2, "one_token": 0.3, "long": 0.001}
 FAMILY_SHARES |= dict.fromkeys(SEARCHED_FAMILIES, 0.01)
@@ -112,8 +112,10 @@ def plan_tasks(comparison_count: int, seed_count: int) -> Iterator[tuple[int, st
 load_model = functools.cache(Model)
 
 
-def run_task(directory: Path, wire_dtype: str, cpu_names: Sequence[str], task: tuple[int, str, int, int]) -> Tally:
-    return measure_family(load_model(directory, wire_dtype), *task, cpu_names)
+def run_task(
+    directory: Path, dtypes: tuple[str, str], cpu_names: Sequence[str], task: tuple[int, str, int, int]
+) -> Tally:
+    return measure_family(load_model(directory, *dtypes), *task, cpu_names)
 
 
 def main() -> None:
@@ -123,10 +125,12 @@ def main() -> None:
     parser.add_argument("--seed-count", type=int, default=1, help="searches per block and searched family")
     parser.add_argument("--cpu-names", nargs="*", choices=CPU_FEATURES, default=[], help="more compilation targets")
     parser.add_argument("--wire-dtype", choices=["int16", "float32"], default="int16")
+    parser.add_argument("--kv-dtype", choices=["int16", "float32"], default="int16")
     parser.add_argument("--process-count", type=int, default=len(os.sched_getaffinity(0)))
     arguments = parser.parse_args()
     tasks = list(plan_tasks(arguments.comparison_count, arguments.seed_count))
-    run = functools.partial(run_task, arguments.model_directory, arguments.wire_dtype, arguments.cpu_names)
+    dtypes = arguments.wire_dtype, arguments.kv_dtype
+    run = functools.partial(run_task, arguments.model_directory, dtypes, arguments.cpu_names)
     tallies: dict[str, Tally] = defaultdict(Tally)
     with ProcessPoolExecutor(arguments.process_count, multiprocessing.get_context("spawn")) as executor:
         for (_, family, _, _), tally in zip(tasks, executor.map(run, tasks), strict=True):

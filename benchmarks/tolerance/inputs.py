@@ -1,5 +1,6 @@
 """Natural and hostile inputs of a block."""
 
+import copy
 import functools
 from collections.abc import Callable
 from pathlib import Path
@@ -10,7 +11,7 @@ import torch
 from tokenizers import Tokenizer
 
 from benchmarks.tolerance.members import TransformersBlock
-from shardex.manifest.schema import WireDtype
+from shardex.manifest.schema import KvDtype, WireDtype
 from shardex.model.arrays import Array
 from shardex.model.execution.block import Block
 from shardex.model.job import JobInput, Sampling
@@ -25,10 +26,16 @@ FAMILIES = ("natural", "one_token", "long", "scaled", "repeated", "one_hot", "ma
 class Model:
     """A model's blocks without drift, and a source of its jobs."""
 
-    def __init__(self, directory: Path, wire_dtype: WireDtype = "int16", search_step_count: int = 200) -> None:
+    def __init__(
+        self,
+        directory: Path,
+        wire_dtype: WireDtype = "int16",
+        kv_dtype: KvDtype = "int16",
+        search_step_count: int = 200,
+    ) -> None:
         torch.set_num_threads(1)  # On shared cores, its spinning threads make a search 100 times slower.
         self.directory = directory
-        self.manifest, self.tensors = open_model(directory, BLOCK_COUNT, wire_dtype)
+        self.manifest, self.tensors = open_model(directory, BLOCK_COUNT, wire_dtype, kv_dtype=kv_dtype)
         self.blocks = [Block(self.manifest, index, self.tensors) for index in range(BLOCK_COUNT)]
         self._search_step_count = search_step_count
         tokenizer = Tokenizer.from_file(str(directory / "tokenizer.json"))
@@ -47,7 +54,9 @@ class Model:
         if family == "zero_update":
             rows = search_zero_update(block, rows[-2:], self._search_step_count // 10)
         elif family == "amplification":
-            rows = search_amplification(TransformersBlock(block, self.tensors), rows[:4], self._search_step_count)
+            rows = search_amplification(
+                TransformersBlock(block, self.tensors, "sdpa"), rows[:4], self._search_step_count
+            )
         vary = functools.partial(_vary_rows, family, rows, generator)
         return lambda count: [
             _create_job(*_encode_rows(vary(), block.layout.input_dtype), generator) for _ in range(count)
@@ -132,6 +141,8 @@ def search_zero_update(block: Block, initial_rows: Array, iteration_count: int =
 
     The score is relative to the update, so this makes the score of honest rounding as large as possible.
     """
+    block = copy.copy(block)  # Rounding has no useful derivative.
+    block.manifest = block.manifest.replace_kv_dtype("float32")
     norms = np.linalg.norm(initial_rows.astype(np.float64), axis=-1, keepdims=True)
 
     def project_rows(parameters: Array) -> Array:

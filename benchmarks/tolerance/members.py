@@ -6,13 +6,15 @@ from collections.abc import Callable, Mapping, Sequence
 
 import numpy as np
 import torch
-from transformers import LlamaConfig
+from transformers import AttentionInterface, LlamaConfig
+from transformers.integrations.sdpa_attention import sdpa_attention_forward
 from transformers.models.llama.modeling_llama import LlamaDecoderLayer
 
 from shardex.model.arrays import Array
 from shardex.model.execution.block import Block, BlockStep
 from shardex.model.execution.rope import compute_frequencies
 from shardex.model.job import JobInput
+from shardex.model.kernels.program import MIN_SCALE
 
 Member = Callable[[Sequence[JobInput]], list[bytes]]
 
@@ -60,10 +62,35 @@ def create_drifting_matmul(drift: float, draw_signs: Callable[[Array], Array | i
     return multiply
 
 
+def round_to_integers(bit_count: int, heads: torch.Tensor) -> torch.Tensor:
+    steps = (heads.abs().amax(-1, keepdim=True) / (2 ** (bit_count - 1) - 1)).clamp_min(MIN_SCALE)
+    return (heads / steps).round() * steps
+
+
+def register_attention(name: str, alter_heads: Callable[[torch.Tensor], torch.Tensor]) -> str:
+    """Register causal attention whose keys and values pass through `alter_heads`, and return `name`."""
+
+    def attend(module, queries, keys, values, *arguments, **options):
+        return sdpa_attention_forward(module, queries, alter_heads(keys), alter_heads(values), *arguments, **options)
+
+    AttentionInterface.register(name, attend)
+    return name
+
+
+ATTENTION_NAMES = {
+    "float32": "sdpa",
+    "int16": register_attention("int16_cache", functools.partial(round_to_integers, 16)),
+    "int8": register_attention("int8_cache", functools.partial(round_to_integers, 8)),
+    "float16": register_attention("float16_cache", lambda heads: heads.half().float()),
+    "bfloat16": register_attention("bfloat16_cache", lambda heads: heads.bfloat16().float()),
+}
+
+
 class TransformersBlock:
     """The block's layers as transformers computes them, with PyTorch's kernels and none of this project's."""
 
-    def __init__(self, block: Block, tensors: Mapping[str, Array]) -> None:
+    def __init__(self, block: Block, tensors: Mapping[str, Array], attention: str = "") -> None:
+        """`attention` is a name in `AttentionInterface`. The default keeps the block's contract."""
         self._block = block
         architecture, entry = block.manifest.architecture, block.manifest.blocks[block.block_index]
         config = LlamaConfig(
@@ -72,7 +99,7 @@ class TransformersBlock:
             num_attention_heads=architecture.head_count,
             num_key_value_heads=architecture.kv_head_count,
             rms_norm_eps=architecture.rms_norm_epsilon,
-            attn_implementation="sdpa",
+            attn_implementation=attention or ATTENTION_NAMES[block.manifest.contract.get_kv_dtype()],
         )
         self.layers = torch.nn.ModuleList()
         for index in range(entry.start_layer, entry.stop_layer):

@@ -23,7 +23,7 @@ def start_remote_member(
     directory: Path, block: Block, cpu_name: str
 ) -> Iterator[Callable[[Sequence[JobInput]], list[bytes]]]:
     command = [sys.executable, __file__, directory, str(len(block.manifest.blocks)), str(block.block_index)]
-    command.append(block.manifest.contract.wire_dtype)
+    command += [block.manifest.contract.wire_dtype, block.manifest.contract.get_kv_dtype()]
     environment = os.environ | {"NUMBA_CPU_NAME": cpu_name, "NUMBA_CPU_FEATURES": CPU_FEATURES[cpu_name]}
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, env=environment) as process:
 
@@ -36,8 +36,8 @@ def start_remote_member(
 
 
 def main() -> None:
-    directory, block_count, block_index, wire_dtype = sys.argv[1:]
-    manifest, tensors = open_model(Path(directory), int(block_count), wire_dtype)
+    directory, block_count, block_index, wire_dtype, kv_dtype = sys.argv[1:]
+    manifest, tensors = open_model(Path(directory), int(block_count), wire_dtype, kv_dtype=kv_dtype)
     block = Block(manifest, int(block_index), tensors)
     while sys.stdin.buffer.peek(1):
         pickle.dump(block.replay(pickle.load(sys.stdin.buffer)), sys.stdout.buffer)

@@ -35,11 +35,17 @@ from tests.model.checkpoints import VOCABULARY_SIZE, create_config, write_checkp
 PROMPT_LENGTH, POSITION_COUNT = 270, 290
 
 
-@pytest.fixture(scope="module", params=["mixtral", "qwen3_moe"])
+FLOAT32_MODELS = [("mixtral", "float32"), ("qwen3_moe", "float32")]
+# The smallest gap, and the effect of one swap in a last block's prompt, are within the noise of an int16 cache.
+with_float32_cache = pytest.mark.parametrize("model", FLOAT32_MODELS, ids="-".join, indirect=True)
+
+
+@pytest.fixture(scope="module", params=[*FLOAT32_MODELS, ("qwen3_moe", "int16")], ids="-".join)
 def model(request, tmp_path_factory):
-    directory = tmp_path_factory.mktemp(request.param)
-    write_checkpoint(directory, create_config(request.param, num_hidden_layers=12, initializer_range=0.08))
-    return open_model(directory, block_count=4)
+    family, kv_dtype = request.param
+    directory = tmp_path_factory.mktemp(family)
+    write_checkpoint(directory, create_config(family, num_hidden_layers=12, initializer_range=0.08))
+    return open_model(directory, block_count=4, kv_dtype=kv_dtype)
 
 
 def create_job(model, block_index, seed=0):
@@ -77,10 +83,12 @@ def test_flipped_near_ties_pass_only_with_their_digests(model, block_index):
     undeclared = block.encode_output(job, states, bytes(POSITION_COUNT * block.layout.routing_size_bytes))
     verdict, undeclared_verdict = judge_jobs(block, [(job, output), (job, undeclared)])
     assert (verdict.is_mismatch, verdict.has_unverified_token) == (False, False)
-    assert verdict.score < 1e-5
-    assert undeclared_verdict.is_mismatch
+    if not (block.layout.is_last and model[0].contract.is_kv_int16):  # There, the floor covers the flips.
+        assert verdict.score < model[0].contract.tolerance_floor / 10
+        assert undeclared_verdict.is_mismatch
 
 
+@with_float32_cache
 @pytest.mark.parametrize("block_index", [1, 3])
 def test_swap_of_distant_experts_convicts(model, block_index):
     block, job = Block(model[0], block_index, model[1]), create_job(model, block_index)
@@ -97,6 +105,7 @@ def test_running_one_expert_fewer_convicts(model, block_index):
     assert judge_jobs(Block(manifest, block_index, tensors), [(job, *outputs)])[0].is_mismatch
 
 
+@with_float32_cache
 def test_flip_within_noise_that_the_search_misses_does_not_convict(model, monkeypatch):
     manifest, tensors = model
     job = create_job(model, 1)

@@ -11,11 +11,11 @@ from shardex.audit import judge
 from shardex.model.standin import write_standin
 
 
-@pytest.fixture(scope="module", params=["float32", "int16"])
+@pytest.fixture(scope="module", params=[("float32", "float32"), ("int16", "float32"), ("int16", "int16")], ids="-".join)
 def standin(tmp_path_factory, request):
     directory = tmp_path_factory.mktemp("standin")
     write_standin(directory, "tiny", 0)
-    return Model(directory, request.param)
+    return Model(directory, *request.param)
 
 
 @pytest.mark.parametrize("block_index", [1, 3])

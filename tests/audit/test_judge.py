@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from benchmarks.tolerance.cheats import CHEATS
 from benchmarks.tolerance.inputs import search_zero_update
+from benchmarks.tolerance.members import ATTENTION_NAMES, TransformersBlock
 from shardex.audit.judge import estimate_working_memory_bytes, judge_jobs, replay_job
 from shardex.audit.probe import create_probe_input
 from shardex.audit.score import do_outputs_agree
@@ -26,11 +27,12 @@ FIRST, MIDDLE, LAST = 0, 1, 3
 for_each_block = pytest.mark.parametrize("block_index", [FIRST, MIDDLE, LAST])
 
 
-@pytest.fixture(scope="module", params=["float32", "int16"])
+@pytest.fixture(scope="module", params=[("float32", "float32"), ("int16", "float32"), ("int16", "int16")], ids="-".join)
 def model(tmp_path_factory, request):
     directory = tmp_path_factory.mktemp("standin")
     write_standin(directory, "tiny", 0)
-    return open_model(directory, 4, request.param)
+    wire_dtype, kv_dtype = request.param
+    return open_model(directory, 4, wire_dtype, kv_dtype=kv_dtype)
 
 
 def encode_rows(model, rows):
@@ -68,23 +70,33 @@ def test_drifting_member_passes(model, block_index):
     case = Case(model, block_index)
     verdict = case.judge(case.output)
     assert (verdict.is_mismatch, verdict.has_unverified_token, verdict.reason) == (False, False, "")
-    assert 0 < verdict.score < 1e-5
+    assert 0 < verdict.score < (3e-5 if case.manifest.contract.is_kv_int16 else 1e-5)
     assert case.is_passed_by_screen(case.output)
 
 
 @for_each_block
 @pytest.mark.parametrize("name", CHEATS)
 def test_altered_weights(model, block_index, name):
+    if name == "int12_mlp" and model[0].contract.is_kv_int16:
+        pytest.skip("12-bit weights are within the tolerance of an int16 cache")
     case = Case(model, block_index)
     tensors = CHEATS[name](case.tensors, case.manifest.blocks[block_index].start_layer)
     case.assert_detected(Block(case.manifest, block_index, tensors).replay([case.job])[0])
 
 
 @for_each_block
+@pytest.mark.parametrize("dtype", ["int8", "bfloat16"])
+def test_coarser_kv_cache(model, block_index, dtype):
+    case = Case(model, block_index)
+    case.assert_detected(*TransformersBlock(case.block, case.tensors, ATTENTION_NAMES[dtype]).run_jobs([case.job]))
+
+
+@for_each_block
 @pytest.mark.parametrize("row", [0, 4, -1])
 def test_small_error_in_one_token(model, block_index, row):
     case = Case(model, block_index)
-    case.assert_detected(case.alter_state(row, lambda state: state * 1.001))
+    factor = 1.003 if case.manifest.contract.is_kv_int16 else 1.001
+    case.assert_detected(case.alter_state(row, lambda state: state * factor))
 
 
 @for_each_block

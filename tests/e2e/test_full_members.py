@@ -23,7 +23,7 @@ async def test_full_last_member_refuses_a_prompt_that_has_not_reached_it(start_c
         members = (await client.get_json("/v1/members"))["data"]
         (last_id,) = (member["id"] for member in members if member["block_index"] == 3)
         (node,) = (node for node in cluster.description.nodes if node.id == last_id)
-        update_config(Path(node.data_dir), node.role, {"max_job_memory_bytes": 12 << 20})  # For one of the two jobs.
+        update_config(Path(node.data_dir), node.role, {"max_job_memory_bytes": 6 << 20})  # For one of the two jobs.
         await cluster.restart_node(node)
         await cluster.wait_until_ready()
         stream_body = {"model": "standin-0", "prompt": [5], "max_tokens": 8000, "ignore_eos": True}

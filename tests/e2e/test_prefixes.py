@@ -61,7 +61,7 @@ async def test_turns_reuse_their_prefix_through_any_gateway(start_cluster, draft
 
 
 async def test_evicted_prefix_is_computed_again(start_cluster):
-    settings = {**SETTINGS, "max_job_memory_bytes": 2 << 20}
+    settings = {**SETTINGS, "max_job_memory_bytes": 1088 << 10}
     cluster = await start_cluster(member_count=4, drift=0.0, node_settings=settings)
     generator = random.Random(0)
     async with ApiClient(cluster.description.api_urls, cluster.description.admin_key) as client:

@@ -71,6 +71,21 @@ def test_fetched_model_equals_the_published_one_in_transformers(
     assert json.loads(run_shardex("publish", tmp_path / "copy", "--name", dtype, "--blocks", 5, *options)) == published
 
 
+async def test_kv_dtype_is_part_of_the_manifest(shared_cluster, model_directory):
+    description = shared_cluster.description
+    for name, options in (("default-kv", []), ("float32-kv", ["--kv-dtype", "float32"])):
+        arguments = ("publish", model_directory, "--name", name, "--cluster", shared_cluster.cluster_path, *options)
+        await asyncio.to_thread(run_shardex, *arguments)
+    async with ApiClient(description.api_urls, description.api_key) as client:
+
+        async def get_kv_dtypes():
+            kv_dtypes = {model["id"]: model["kv_dtype"] for model in (await client.get_json("/v1/models"))["data"]}
+            return kv_dtypes if "float32-kv" in kv_dtypes else None
+
+        kv_dtypes = await wait_until(get_kv_dtypes)
+    assert [kv_dtypes[name] for name in ("standin-0", "default-kv", "float32-kv")] == ["int16", "int16", "float32"]
+
+
 async def test_quantized_model_answers_as_its_fetched_copy_does(start_cluster, model_directory, tmp_path):
     cluster = await start_cluster(member_count=12)
     options = ["--cluster", cluster.cluster_path, "--json"]

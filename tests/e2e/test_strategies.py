@@ -180,7 +180,7 @@ async def test_full_verification_undoes_the_choice_of_a_near_tie(start_cluster, 
         member_count=8, behaviors=((8, "first_cheater:FirstCheater=1"),), node_settings=settings
     )
     directory = Path(cluster.description.models[0].directory)
-    reference, (manifest, tensors) = ReferenceModel(directory), open_model(directory, 4, "int16")
+    reference, (manifest, tensors) = ReferenceModel(directory), open_model(directory, 4, "int16", kv_dtype="int16")
     blocks = [Block(manifest, index, tensors) for index in range(4)]
     body = {"model": "standin-0", "max_tokens": 100, "temperature": 0, "ignore_eos": True, "return_token_ids": True}
     paths = [Path(node.data_dir, ALTERED_TOKENS_FILE_NAME) for node in cluster.list_nodes(Role.MEMBER)]

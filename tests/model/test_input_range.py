@@ -103,7 +103,7 @@ def test_model_whose_states_no_range_admits_is_refused(tmp_path, factor):
 
 def test_large_states_inside_the_last_block_keep_the_default_range(tmp_path):
     write_model(tmp_path, "llama", lambda model: scale_mlp_output(model, layer_index=-1))
-    assert pack_manifest(tmp_path).content.contract == NumericContract(wire_dtype="int16")
+    assert pack_manifest(tmp_path, kv_dtype="float32").content.contract == NumericContract(wire_dtype="int16")
 
 
 @pytest.mark.parametrize("wire_dtype", ["int16", "float32"])
@@ -127,7 +127,7 @@ def test_honest_member_passes_and_a_skip_fails_across_the_widest_range(tmp_path,
 @pytest.mark.parametrize("model_type", ["llama", "gemma3_text"])
 def test_other_models_keep_the_default_range(tmp_path, model_type):
     write_model(tmp_path, model_type, lambda model: model.model.embed_tokens.weight.data[0].zero_())
-    assert pack_manifest(tmp_path).content.contract == NumericContract(wire_dtype="int16")
+    assert pack_manifest(tmp_path, kv_dtype="float32").content.contract == NumericContract(wire_dtype="int16")
 
 
 def test_yarn_extends_the_context_and_the_reach_of_a_window(tmp_path):

@@ -10,14 +10,15 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 from llvmlite import binding
+from msgspec.structs import replace
 
 from shardex.errors import InvalidInputError
-from shardex.manifest.schema import Architecture, BlockEntry, FileEntry, Manifest, NumericContract
+from shardex.manifest.schema import Architecture, BlockEntry, FileEntry, Manifest, NumericContract, SlidingWindow
 from shardex.model.arrays import BFLOAT16_DTYPE, REFERENCE_DTYPE
 from shardex.model.execution.block import Block, BlockStep
 from shardex.model.job import JobInput, Sampling
 from shardex.model.kernels import launch, program
-from shardex.model.layout import OUTPUT_HEAD_NAME, get_tensor_shapes
+from shardex.model.layout import OUTPUT_HEAD_NAME, compute_kv_size_bytes, get_tensor_shapes
 from shardex.model.quantization import Q4_DTYPE, Q8_DTYPE, quantize_values, widen_values
 from shardex.model.reference import encode_tokens
 from shardex.model.sampling import sample_token
@@ -73,6 +74,34 @@ def test_kernels_equal_the_reference(dtype, head_size, thread_count):
 
 
 @pytest.mark.usefixtures("use_all_threads")
+@pytest.mark.parametrize("window_length", [0, 1, 70])
+@pytest.mark.parametrize(("head_size", "thread_count"), [(2, 1), (32, 3), (42, 1), (64, 2), (100, 8), (1024, 1)])
+def test_int16_cache_equals_the_reference(head_size, thread_count, window_length):
+    """Most rows differ by flips, so their median error shows that the kernels and the reference round alike."""
+    generator = np.random.default_rng(head_size)
+    manifest, tensors = create_model(generator, head_size)
+    window = SlidingWindow(window_length, (0,)) if window_length else None
+    manifest = replace(manifest, architecture=replace(manifest.architecture, window=window))
+    rounding_manifest = manifest.replace_kv_dtype("int16")
+    block = Block(rounding_manifest, 0, tensors, thread_count=thread_count)
+    token_ids = generator.integers(301, size=200)
+    job, cache = JobInput(encode_tokens(token_ids), 1, Sampling()), block.create_cache(200)
+    steps = np.split(token_ids, [1, 2, 63, 64, 65, 66, 130, 131, 199])
+    states = np.concatenate([block.extend_cache(cache, encode_tokens(step), len(step)) for step in steps])
+    errors, unrounded_errors = (
+        np.abs(states - each.compute_states([job], REFERENCE_DTYPE)[0]) for each in (block, Block(manifest, 0, tensors))
+    )
+    assert errors.max() < 5e-4
+    assert np.median(errors) < np.median(unrounded_errors) / 2
+
+
+def test_int16_pages_are_half_as_large():
+    manifest, _ = create_model(np.random.default_rng(0))
+    rounding_manifest = manifest.replace_kv_dtype("int16")
+    assert compute_kv_size_bytes(rounding_manifest, 2, 100) / compute_kv_size_bytes(manifest, 2, 100) == 17 / 32
+
+
+@pytest.mark.usefixtures("use_all_threads")
 def test_tasks_of_threads_that_never_resume_are_taken_over(monkeypatch):
     manifest, tensors = create_model(np.random.default_rng(0))
     block, jobs = Block(manifest, 0, tensors, thread_count=8), [JobInput(encode_tokens([1, 2]), 2, Sampling())]
@@ -118,8 +147,8 @@ def test_kernels_are_correct_on_other_targets(cpu_name, features):
     if features and not binding.get_host_cpu_features().get("avx2"):
         pytest.skip("this processor has no AVX2")
     environment = os.environ | {"NUMBA_CPU_NAME": cpu_name, "NUMBA_CPU_FEATURES": features}
-    command = [sys.executable, "-m", "pytest", "-q", f"{__file__}::test_kernels_equal_the_reference"]
-    command += ["-k", "32-3 or 42-1"]  # Narrow and wide value pages, in every format.
+    command = [sys.executable, "-m", "pytest", "-q", __file__]
+    command += ["-k", "the_reference and (32-3 or 42-1)"]  # Narrow and wide value pages, in every format.
     subprocess.run(command, env=environment, check=True)
 
 

@@ -13,13 +13,14 @@ from shardex.replica.prefix_cache import PrefixCache
 
 OUTPUT_COUNT = 20
 HISTORY = np.random.default_rng(0).integers(1000, size=400).tolist()
+POSITION_SIZE_BYTES = 2 * 4 * (2 * 32 + 4)
 
 
 @pytest.fixture(scope="module")
 def blocks(tmp_path_factory):
     directory = tmp_path_factory.mktemp("standin")
     write_standin(directory, "tiny", 0)
-    manifest, tensors = open_model(directory, 4, "int16")
+    manifest, tensors = open_model(directory, 4, "int16", kv_dtype="int16")
     return [Block(manifest, index, tensors) for index in range(4)]
 
 
@@ -53,7 +54,7 @@ def checker(blocks, request):
 def test_later_turns_replay_only_their_new_positions(checker, monkeypatch):
     monkeypatch.delattr(Block, "compute_reference")  # The adaptive judge would hide a wrong cache.
     assert [checker.pass_turn(HISTORY[:count]) for count in (100, 250, 384)] == [0, 96, 240]
-    assert checker.cache.size_bytes == 384 * 2 * 128 * 4
+    assert checker.cache.size_bytes == 384 * POSITION_SIZE_BYTES
     assert checker.pass_turn(HISTORY[:384]) == (383 - OUTPUT_COUNT if checker.layout.is_last else 383)
     assert checker.pass_turn(HISTORY[:70] + HISTORY[:100]) == 64
 
@@ -78,9 +79,9 @@ def test_passed_output_convicts_with_another_input(checker):
 def test_entries_are_evicted_by_size_and_by_age(checker, monkeypatch):
     for start in range(10):
         checker.pass_turn(HISTORY[start : start + 256])
-    assert checker.cache.size_bytes == 1 << 20
-    checker.cache.limit_size(300_000)
+    assert checker.cache.size_bytes == 7 * 256 * POSITION_SIZE_BYTES  # Of 1 MiB.
+    checker.cache.limit_size(200_000)
     assert [checker.pass_turn(HISTORY[start : start + 256]) > 0 for start in (9, 8)] == [True, False]
     monkeypatch.setattr(prefix_cache, "get_monotonic_s", lambda: float("inf"))
-    checker.cache.limit_size(300_000)
+    checker.cache.limit_size(200_000)
     assert checker.cache.size_bytes == 0

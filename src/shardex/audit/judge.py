@@ -122,7 +122,7 @@ def estimate_working_memory_bytes(manifest: Manifest, block_index: int, position
     if block_index == len(manifest.blocks) - 1:
         kernel_size += (2 * min(position_count, MAX_BATCH_ROW_COUNT) + 24) * architecture.vocabulary_size
         reference_size += 3 * min(MAX_SLICE_WEIGHT_COUNT, architecture.vocabulary_size * state_size)
-    kv_size_bytes = compute_kv_size_bytes(architecture, entry.stop_layer - entry.start_layer, position_count)
+    kv_size_bytes = compute_kv_size_bytes(manifest, entry.stop_layer - entry.start_layer, position_count)
     return REFERENCE_DTYPE.itemsize * reference_size + VALUE_SIZE_BYTES * kernel_size + kv_size_bytes
 
 

@@ -39,7 +39,7 @@ class ChainLayout:
             1, min(MAX_PREFILL_STEP_TOKEN_COUNT, _MAX_STEP_SIZE_BYTES // hidden_size_bytes)
         )
         layer_counts = [block.stop_layer - block.start_layer for block in manifest.blocks]
-        kv_size_bytes = compute_kv_size_bytes(architecture, 1, PAGE_LENGTH) // PAGE_LENGTH
+        kv_size_bytes = compute_kv_size_bytes(manifest, 1, PAGE_LENGTH) // PAGE_LENGTH
         self._kv_sizes_bytes = [count * kv_size_bytes for count in layer_counts]
         # The memory that one position takes in each block's KV cache and as evidence.
         self.position_sizes_bytes = [count * kv_size_bytes + 2 * hidden_size_bytes for count in layer_counts]

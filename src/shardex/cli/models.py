@@ -10,7 +10,7 @@ from rich.console import Console
 from shardex.cli.options import ClusterOption, JsonOption, print_json, run_async
 from shardex.cluster.client import open_client_node, open_publisher_node
 from shardex.cluster.description import read_cluster_file
-from shardex.manifest.schema import Quantization, VerifiedManifest, WireDtype
+from shardex.manifest.schema import DEFAULT_KV_DTYPE, KvDtype, Quantization, VerifiedManifest, WireDtype
 from shardex.model.checkpoints.hub import resolve_model_directory
 from shardex.model.checkpoints.packing import PackingOptions
 from shardex.node.export import export_model
@@ -35,6 +35,9 @@ def run_publish(
     wire_dtype: Annotated[
         WireDtype | None, typer.Option(help="Of activations between members. Default: int16; with experts, float32.")
     ] = None,
+    kv_dtype: Annotated[
+        KvDtype, typer.Option(help="Of members' KV caches. float32 needs twice the memory, and is audited more finely.")
+    ] = DEFAULT_KV_DTYPE,
     is_immediate: Annotated[
         bool, typer.Option("--immediate", help="Retire the name's previous manifest before this one is servable.")
     ] = False,
@@ -57,6 +60,7 @@ def run_publish(
                         block_count,
                         credit_per_token,
                         wire_dtype=wire_dtype,
+                        kv_dtype=kv_dtype,
                         quantization=quantization,
                         draft_directory=draft_directory,
                     ),

@@ -11,6 +11,7 @@ import typer
 from shardex.cli.options import JsonOption, print_json, run_async
 from shardex.cluster.client import open_client_node
 from shardex.errors import VerificationError
+from shardex.manifest.schema import DEFAULT_KV_DTYPE
 from shardex.member.selftest import SelftestResult, check_block
 from shardex.model.checkpoints.hub import resolve_model_directory
 from shardex.model.execution.block import Block
@@ -58,7 +59,7 @@ def run_selftest(
 
 
 def _check_directory(directory: Path, drift: float, seed: int) -> list[SelftestResult]:
-    manifest, tensors = open_model(directory, LOCAL_BLOCK_COUNT)
+    manifest, tensors = open_model(directory, LOCAL_BLOCK_COUNT, kv_dtype=DEFAULT_KV_DTYPE)
     return [
         check_block(Block(manifest, index, tensors, drift), Block(manifest, index, tensors), seed)
         for index in range(len(manifest.blocks))

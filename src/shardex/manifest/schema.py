@@ -8,9 +8,13 @@ from msgspec.structs import replace
 MANIFEST_FORMAT_VERSION = 1
 CHUNK_SIZE_BYTES = 1 << 20
 MAX_SHARD_SIZE_BYTES = 1 << 30
+DEFAULT_TOLERANCE_FLOOR = 1e-4
+_MAX_FLOOR_FACTOR = 5
 
 WireDtype = Literal["float32", "int16"]
+KvDtype = Literal["float32", "int16"]
 Quantization = Literal["q8", "q4"]
+DEFAULT_KV_DTYPE: KvDtype = "int16"  # Of a newly published model.
 
 
 class Record(Struct, frozen=True, forbid_unknown_fields=True):
@@ -87,10 +91,19 @@ class NumericContract(Record, frozen=True):
     compute_dtype: Literal["float32"] = "float32"
     wire_dtype: WireDtype = "float32"  # Of inner edges; see `model/wire.py`.
     drift_bound: float = 1e-6
-    tolerance_floor: float = 1e-4
+    tolerance_floor: float = DEFAULT_TOLERANCE_FLOOR
     min_input_rms: float = 1e-6
     max_input_rms: float = 1e4
     quantization: Quantization | UnsetType = UNSET  # Applied by the publisher; see `model/quantization.py`.
+    # Of the KV cache; see `model/execution/kv_rounding.py`. Unset is float32, so that those manifests keep their IDs.
+    kv_dtype: Literal["int16"] | UnsetType = UNSET
+
+    @property
+    def is_kv_int16(self) -> bool:
+        return self.kv_dtype == "int16"
+
+    def get_kv_dtype(self) -> KvDtype:
+        return self.kv_dtype or "float32"
 
 
 class Shard(Record, frozen=True):
@@ -149,6 +162,17 @@ class Manifest(Record, frozen=True):
     def gateway_files(self) -> tuple[FileEntry, ...]:
         """The metadata files, then the draft model's file."""
         return (*self.metadata_files, self.draft_model.file) if self.draft_model else self.metadata_files
+
+    def replace_kv_dtype(self, kv_dtype: KvDtype) -> "Manifest":
+        """Return this manifest with `kv_dtype`, and with the `tolerance_floor` that suits it.
+
+        Honest machines round some int16 keys and values differently, and each further layer amplifies that.
+        """
+        contract = replace(self.contract, kv_dtype=UNSET, tolerance_floor=DEFAULT_TOLERANCE_FLOOR)
+        if kv_dtype == "int16":
+            factor = min(max(block.stop_layer - block.start_layer for block in self.blocks), _MAX_FLOOR_FACTOR)
+            contract = replace(contract, kv_dtype=kv_dtype, tolerance_floor=round(factor * DEFAULT_TOLERANCE_FLOOR, 9))
+        return replace(self, contract=contract)
 
     def create_draft_manifest(self) -> "Manifest":
         """Describe the draft model as a model of one block."""

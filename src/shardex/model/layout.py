@@ -3,10 +3,10 @@
 import itertools
 
 from shardex.errors import InvalidInputError
-from shardex.manifest.schema import Architecture, BlockEntry
+from shardex.manifest.schema import Architecture, BlockEntry, Manifest
 from shardex.model.families import FAMILIES
 from shardex.model.job import VALUE_SIZE_BYTES
-from shardex.model.kernels.program import PANEL_WIDTH, pad_to_panels, pad_value_size
+from shardex.model.kernels.program import KV_SCALE_SIZE_BYTES, PANEL_WIDTH, pad_to_panels, pad_value_size
 
 EMBEDDING_NAME = "model.embed_tokens.weight"
 OUTPUT_HEAD_NAME = "lm_head.weight"
@@ -118,7 +118,11 @@ def partition_layers(architecture: Architecture, block_count: int) -> list[range
     return [range(*bounds) for bounds in itertools.pairwise(itertools.accumulate(layer_counts, initial=0))]
 
 
-def compute_kv_size_bytes(architecture: Architecture, layer_count: int, position_count: int) -> int:
+def compute_kv_size_bytes(manifest: Manifest, layer_count: int, position_count: int) -> int:
     """Return the size of the pages that hold the keys and values of `position_count` positions."""
-    channel_count = architecture.kv_head_count * (architecture.head_size + pad_value_size(architecture.head_size))
-    return VALUE_SIZE_BYTES * layer_count * channel_count * pad_to_panels(position_count)
+    architecture = manifest.architecture
+    channel_count = architecture.head_size + pad_value_size(architecture.head_size)
+    head_size_bytes = VALUE_SIZE_BYTES * channel_count
+    if manifest.contract.is_kv_int16:
+        head_size_bytes = 2 * (channel_count + KV_SCALE_SIZE_BYTES)
+    return layer_count * architecture.kv_head_count * head_size_bytes * pad_to_panels(position_count)

@@ -9,6 +9,7 @@ from shardex.manifest.schema import (
     MANIFEST_FORMAT_VERSION,
     BlockEntry,
     FileEntry,
+    KvDtype,
     Manifest,
     NumericContract,
     Quantization,
@@ -28,7 +29,11 @@ DEFAULT_LOGIT_MARGIN = 2e-3
 
 
 def open_model(
-    directory: Path, block_count: int, wire_dtype: WireDtype = "float32", quantization: Quantization | None = None
+    directory: Path,
+    block_count: int,
+    wire_dtype: WireDtype = "float32",
+    quantization: Quantization | None = None,
+    kv_dtype: KvDtype = "float32",
 ) -> tuple[Manifest, Mapping[str, Array]]:
     """Return an unsigned manifest without files, and the memory-mapped tensors: what `Block` needs."""
     checkpoint = open_checkpoint(directory)
@@ -51,7 +56,7 @@ def open_model(
     for name, values in tensors.items():
         if quantization and (group_dtype := select_group_dtype(quantization, name, values.shape)) is not None:
             tensors[name] = quantize_values(values, group_dtype)
-    return manifest, tensors
+    return manifest.replace_kv_dtype(kv_dtype), tensors
 
 
 def encode_tokens(token_ids: Sequence[int]) -> bytes:

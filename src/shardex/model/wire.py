@@ -8,7 +8,7 @@ import numpy as np
 
 from shardex.manifest.schema import WireDtype
 from shardex.model.arrays import VALUE_DTYPE, Array
-from shardex.model.kernels.program import GROUP_SIZE, MAX_CODE, MIN_WIRE_SCALE
+from shardex.model.kernels.program import GROUP_SIZE, MAX_CODE, MIN_SCALE
 
 _GROUP_DTYPE = np.dtype([("scale", VALUE_DTYPE), ("codes", "<i2", GROUP_SIZE)])
 _MAX_ERROR_IN_SCALES = 0.51  # Half a step, and the float32 rounding of one division and one product.
@@ -58,5 +58,5 @@ def _compute_scales(groups: Array) -> Array:
     maxima = np.abs(groups).ravel()
     while len(maxima) * GROUP_SIZE > groups.size:  # Faster than `max` over short rows.
         maxima = np.maximum(maxima[::2], maxima[1::2])
-    scales: Array = np.maximum(maxima.reshape(groups.shape[:2]) / MAX_CODE, MIN_WIRE_SCALE)
+    scales: Array = np.maximum(maxima.reshape(groups.shape[:2]) / MAX_CODE, MIN_SCALE)
     return scales

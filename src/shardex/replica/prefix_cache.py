@@ -68,7 +68,7 @@ class PrefixCache:
         verdict = judge_extension(block, job, edge, cache, on_suspicion)
         if not (verdict.is_mismatch or verdict.has_unverified_token):
             layer_count = block.manifest.blocks[block.block_index].stop_layer - layout.start_layer
-            size_bytes = compute_kv_size_bytes(architecture, layer_count, cache.token_count)
+            size_bytes = compute_kv_size_bytes(block.manifest, layer_count, cache.token_count)
             entry = _Entry(cache, job.prompt_token_count, size_bytes, get_monotonic_s() + RETENTION_S)
             self._add_entry(hashes, entry, key, common_count)
         return verdict

@@ -115,6 +115,7 @@ class ModelRoutes:
             "manifest_id": manifest.manifest_id,
             "is_servable": self._is_servable(manifest) and not self._is_blocked(manifest),
             "context_length": content.architecture.context_length,
+            "kv_dtype": content.contract.get_kv_dtype(),
             "vocabulary_size": content.architecture.vocabulary_size,
             "credit_per_token": content.credit_per_token * len(content.blocks),
             "holder_counts": self._coverage.count_holders(manifest),

@@ -88,7 +88,7 @@ def _apply_stored_layer(checkpoint: Checkpoint, layer_index: int, states: Array)
     architecture, layers = checkpoint.config.architecture, range(layer_index, layer_index + 1)
     tensors = map_tensors(checkpoint, get_tensor_shapes(architecture, layers))
     loader = WeightLoader(architecture, layers, tensors, 0.0, lambda _: None, os.cpu_count() or 1)
-    apply_layer(architecture, loader.load_layer(layer_index), states, np.matmul, Router())
+    apply_layer(architecture, loader.load_layer(layer_index), states, np.matmul, Router(), is_kv_int16=False)
 
 
 def _compute_rms(rows: Array) -> Array:

@@ -15,12 +15,14 @@ from shardex.manifest import limits
 from shardex.manifest.merkle import compute_root, hash_leaf
 from shardex.manifest.schema import (
     CHUNK_SIZE_BYTES,
+    DEFAULT_KV_DTYPE,
     MANIFEST_FORMAT_VERSION,
     MAX_SHARD_SIZE_BYTES,
     Architecture,
     BlockEntry,
     DraftModel,
     FileEntry,
+    KvDtype,
     Manifest,
     NumericContract,
     Quantization,
@@ -64,6 +66,7 @@ class PackingOptions(NamedTuple):
     wire_dtype: WireDtype | None = None  # See `_select_contract`.
     # If the weights and config.json are those of this manifest, its architecture and contract are kept, and so its ID.
     previous: Manifest | None = None
+    kv_dtype: KvDtype = DEFAULT_KV_DTYPE
 
 
 class _TokenizerModel(msgspec.Struct):
@@ -126,7 +129,7 @@ def pack_model(
         eos_token_ids=checkpoint.config.eos_token_ids,
         credit_per_token=options.credit_per_token,
         draft_model=DraftModel(draft_architecture, entries[-1]) if options.draft_directory else msgspec.UNSET,
-    )
+    ).replace_kv_dtype(options.kv_dtype)
     if (previous := options.previous) and _list_defining_files(previous) == _list_defining_files(manifest):
         manifest = msgspec.structs.replace(manifest, architecture=previous.architecture, contract=previous.contract)
     else:  # After hashing, which names a tensor that is not finite.

@@ -5,6 +5,7 @@ import functools
 import numpy as np
 
 from shardex.model.arrays import Array, Matmul
+from shardex.model.execution.kv_rounding import FlipNoise
 
 # Queries are taken this many at a time, so that memory is linear in the sequence length.
 _QUERY_TILE_SIZE = 64
@@ -13,7 +14,15 @@ _CAUSAL_MASK = np.triu(np.full((_QUERY_TILE_SIZE, _QUERY_TILE_SIZE), -np.inf, np
 _MIN_WEIGHT_SUM, _MAX_WEIGHT_SUM = 2.0**-60, 2.0**80
 
 
-def attend(queries: Array, keys: Array, values: Array, context: Array, matmul: Matmul, window_length: int = 0) -> None:
+def attend(
+    queries: Array,
+    keys: Array,
+    values: Array,
+    context: Array,
+    matmul: Matmul,
+    window_length: int = 0,
+    flips: FlipNoise | None = None,
+) -> None:
     """Write the attention of `queries`, which belong to the last positions of `keys`, to `context`.
 
     The axes are (KV head, query head of the group, position, channel); those of `keys` end in (channel, position).
@@ -24,10 +33,10 @@ def attend(queries: Array, keys: Array, values: Array, context: Array, matmul: M
         for start in range(0, query_count, _QUERY_TILE_SIZE):
             tile = np.s_[:, :, start : start + _QUERY_TILE_SIZE]
             stop = key_count - query_count + start + _QUERY_TILE_SIZE
-            attend(queries[tile], keys[..., :stop], values[:, :, :stop], context[tile], matmul, window_length)
+            attend(queries[tile], keys[..., :stop], values[:, :, :stop], context[tile], matmul, window_length, flips)
         return
-    if window_length and (start := key_count - query_count + 1 - window_length) > 0:
-        keys, values, key_count = keys[..., start:], values[:, :, start:], key_count - start
+    positions = slice(max(key_count - query_count + 1 - window_length, 0) if window_length else 0, key_count)
+    keys, values, key_count = keys[..., positions], values[:, :, positions], key_count - positions.start
     scores = matmul(queries, keys)
     if 0 < window_length < key_count:
         scores[..., np.tri(query_count, key_count, key_count - query_count - window_length, bool)] = -np.inf
@@ -41,6 +50,9 @@ def attend(queries: Array, keys: Array, values: Array, context: Array, matmul: M
     if not _MIN_WEIGHT_SUM <= sums.item(sums.argmin()) <= sums.item(sums.argmax()) <= _MAX_WEIGHT_SUM:
         scores -= scores.max(-1, keepdims=True)
         sums = np.matmul(np.exp(scores, weights), ones)
+    if flips:
+        flips.perturb_weights(queries, weights, sums, positions)
+        sums = np.matmul(weights, ones)
     np.divide(matmul(weights, values), sums, context)
 
 

@@ -70,7 +70,7 @@ class Block:
         self._embedding = loader.load_embedding() if self.layout.is_first and not is_head_embedding else None
         self._has_scaled_embedding = FAMILIES[architecture.family].has_scaled_embedding
         self._layers = [loader.load_layer(index) for index in layers]
-        self._executor = Executor(architecture, self.layout, self._layers, thread_count)
+        self._executor = Executor(manifest, self.layout, self._layers, thread_count)
         self._head = Head(manifest, loader, drift, thread_count) if self.layout.is_last else None
         layout, contract = self.layout, manifest.contract
         is_int16, rms_limits = layout.input_dtype == "int16", (contract.min_input_rms, contract.max_input_rms)
@@ -182,9 +182,9 @@ class Block:
 
     def compute_reference(self, states: Array, matmul: Matmul, router: Router | None = None) -> Array:
         """Return the reference implementation's output for the input states of one whole sequence."""
-        states = states.copy()
+        states, architecture, contract = states.copy(), self.manifest.architecture, self.manifest.contract
         for weights in self._layers:
-            run_unchecked(apply_layer, self.manifest.architecture, weights, states, matmul, router or Router())
+            run_unchecked(apply_layer, architecture, weights, states, matmul, router or Router(), contract.is_kv_int16)
         return states
 
     def get_head(self) -> Head:

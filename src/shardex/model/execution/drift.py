@@ -20,20 +20,32 @@ class Drift:
 
     def fork_stream(self) -> "Drift":
         """Return an independent source, which is determined by this one's state."""
-        self._offset_bytes += _SEED_SIZE_BYTES
-        return Drift(
-            self.relative_error, self._stream.digest(_SEED_SIZE_BYTES, seek=self._offset_bytes - _SEED_SIZE_BYTES)
-        )
+        return Drift(self.relative_error, self._draw_bytes(_SEED_SIZE_BYTES))
 
     def draw_factors(self, shape: tuple[int, ...]) -> Array:
         """Return float32 values that are `1 + relative_error` or `1 - relative_error`, independently."""
-        factor_count = math.prod(shape)
-        random_bytes = self._stream.digest(-(-factor_count // 8), seek=self._offset_bytes)
-        self._offset_bytes += len(random_bytes)
-        bits = np.unpackbits(np.frombuffer(random_bytes, np.uint8), count=factor_count).reshape(shape)
-        factors: Array = bits * np.float32(2 * self.relative_error)
+        factors: Array = self._draw_bits(shape) * np.float32(2 * self.relative_error)
         factors += np.float32(1 - self.relative_error)
         return factors
+
+    def draw_signs(self, shape: tuple[int, ...]) -> Array:
+        signs: Array = self._draw_bits(shape).view(np.int8) * 2 - 1
+        return signs
+
+    def draw_uniform(self, shape: tuple[int, ...]) -> Array:
+        """Return float32 values in (-1, 1)."""
+        integers = np.frombuffer(self._draw_bytes(2 * math.prod(shape)), "<i2").reshape(shape)
+        values: Array = (integers + np.float32(0.5)) * np.float32(2**-15)
+        return values
+
+    def _draw_bits(self, shape: tuple[int, ...]) -> Array:
+        bit_count = math.prod(shape)
+        random_bytes = np.frombuffer(self._draw_bytes(-(-bit_count // 8)), np.uint8)
+        return np.unpackbits(random_bytes, count=bit_count).reshape(shape)
+
+    def _draw_bytes(self, size_bytes: int) -> bytes:
+        self._offset_bytes += size_bytes
+        return self._stream.digest(size_bytes, seek=self._offset_bytes - size_bytes)
 
 
 class NoisyMatmul:
@@ -45,18 +57,18 @@ class NoisyMatmul:
     """
 
     def __init__(self, drift: Drift, bias_sign: int) -> None:
-        self._drift = drift
+        self.drift = drift
         self._bias_sign = bias_sign
 
     def fork_stream(self) -> "NoisyMatmul":
         """Return a copy with independent errors, for another thread."""
-        return NoisyMatmul(self._drift.fork_stream(), self._bias_sign)
+        return NoisyMatmul(self.drift.fork_stream(), self._bias_sign)
 
     def __call__(self, left: Array, right: Array, out: Array | None = None) -> Array:
-        product: Array = np.matmul(left * self._drift.draw_factors(left.shape), right, out)
-        product *= self._drift.draw_factors(product.shape)
+        product: Array = np.matmul(left * self.drift.draw_factors(left.shape), right, out)
+        product *= self.drift.draw_factors(product.shape)
         if self._bias_sign:
-            product *= 1 + self._bias_sign * self._drift.relative_error
+            product *= 1 + self._bias_sign * self.drift.relative_error
         else:
-            product *= self._drift.draw_factors((product.shape[-2], 1))
+            product *= self.drift.draw_factors((product.shape[-2], 1))
         return product

@@ -6,7 +6,7 @@ from collections.abc import Iterator, Sequence
 import numpy as np
 
 from shardex.errors import InvalidInputError
-from shardex.manifest.schema import Architecture, Experts
+from shardex.manifest.schema import Experts, Manifest
 from shardex.model.arrays import VALUE_DTYPE, Array
 from shardex.model.execution.kv_cache import KvCache
 from shardex.model.execution.matrix import Matrix
@@ -56,9 +56,9 @@ class Executor:
     """Its input is int16 rows if the layout's is, and otherwise float32 states."""
 
     def __init__(
-        self, architecture: Architecture, layout: BlockLayout, layers: Sequence[LayerWeights], thread_count: int
+        self, manifest: Manifest, layout: BlockLayout, layers: Sequence[LayerWeights], thread_count: int
     ) -> None:
-        self._architecture = architecture
+        self._architecture = architecture = manifest.architecture
         self._layers = tuple(layers)  # The operations hold their addresses, and those of the next list.
         self._expert_tables: list[Array] = []
         is_decoded = layout.input_dtype == "int16"
@@ -69,7 +69,7 @@ class Executor:
             pad_to_panels(count * head_size) for count in (architecture.head_count, kv_head_count)
         )
         self._qkv_offsets = [VALUE_SIZE_BYTES * (query_width + index * key_width) for index in range(3)]
-        layer_page_size_bytes = compute_kv_size_bytes(architecture, 1, PAGE_LENGTH)
+        layer_page_size_bytes = compute_kv_size_bytes(manifest, 1, PAGE_LENGTH)
         self.pool = PagePool(len(layers) * layer_page_size_bytes)
 
         experts = architecture.experts or Experts(0, 0, False)
@@ -97,7 +97,7 @@ class Executor:
         )
         self._batch_fields = (
             *(architecture.head_count, kv_head_count, head_size, program.pad_value_size(head_size)),
-            architecture.rotary_size,
+            *(architecture.rotary_size, manifest.contract.is_kv_int16),
             *self._qkv_offsets,
             *(experts.count, experts.active_count, experts.is_normalized, table),
         )
@@ -163,9 +163,7 @@ class Executor:
         rotations = self._rotations  # This reference keeps the tables alive during the pass.
         if max_key_count > rotations[0]:
             rotations = self._rotations = self._extend_rotations(max_key_count)
-        output = self._program.run_pass(
-            states, total_row_count, total_output_count, rotations[1], fields, max_key_count
-        )
+        output = self._program.run_pass(states, total_row_count, total_output_count, rotations[1], fields)
         if input_digests is not None:
             self._record_choices(output, segments, input_digests)
         for cache, row_count, _ in segments:

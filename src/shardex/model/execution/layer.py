@@ -11,6 +11,8 @@ import numpy as np
 from shardex.manifest.schema import Architecture
 from shardex.model.arrays import Array, Matmul
 from shardex.model.execution.attention import attend
+from shardex.model.execution.drift import NoisyMatmul
+from shardex.model.execution.kv_rounding import FlipNoise, round_heads
 from shardex.model.execution.rope import get_rotation_table
 from shardex.model.execution.routing import Router
 from shardex.model.execution.weights import LayerWeights, MlpWeights
@@ -20,7 +22,7 @@ MAX_TILE_ROW_COUNT = 512  # Bounds the temporary arrays.
 
 
 def apply_layer(
-    architecture: Architecture, weights: LayerWeights, states: Array, matmul: Matmul, router: Router
+    architecture: Architecture, weights: LayerWeights, states: Array, matmul: Matmul, router: Router, is_kv_int16: bool
 ) -> None:
     """Replace the states of one whole sequence with the layer's output."""
     epsilon = architecture.rms_norm_epsilon
@@ -29,9 +31,13 @@ def apply_layer(
         rows += _normalize_rows(update, weights.output_gains[gains_index], epsilon) if weights.output_gains else update
 
     keys_and_values = np.empty((2, architecture.kv_head_count, 1, len(states), architecture.head_size), states.dtype)
+    flips = None
+    if is_kv_int16 and isinstance(matmul, NoisyMatmul):
+        flips = FlipNoise(matmul.drift, architecture.kv_head_count, len(states), architecture.head_size)
     for tile in _iterate_tiles(states):
         normalized = _normalize_rows(states[tile], weights.attention_gains, epsilon)
-        context = _compute_context(architecture, weights, normalized, keys_and_values[..., : tile.stop, :], matmul)
+        cache = keys_and_values[..., : tile.stop, :]
+        context = _compute_context(architecture, weights, normalized, cache, matmul, is_kv_int16, flips)
         add_update(states[tile], weights.output.multiply_rows(context, matmul), 0)
     if weights.router and (experts := architecture.experts):
         normalized = _normalize_rows(states, weights.mlp_gains, epsilon)
@@ -70,7 +76,13 @@ def _compute_mlp(architecture: Architecture, weights: MlpWeights, rows: Array, m
 
 
 def _compute_context(
-    architecture: Architecture, weights: LayerWeights, rows: Array, keys_and_values: Array, matmul: Matmul
+    architecture: Architecture,
+    weights: LayerWeights,
+    rows: Array,
+    keys_and_values: Array,
+    matmul: Matmul,
+    is_kv_int16: bool,
+    flips: FlipNoise | None,
 ) -> Array:
     """`rows` are the last positions of `keys_and_values`, which this call fills."""
     keys, values = keys_and_values
@@ -96,6 +108,10 @@ def _compute_context(
         heads[index][:] = _normalize_rows(heads[index], gains, architecture.rms_norm_epsilon)
     queries = rotate_heads(heads[0]) * architecture.head_size**-0.5
     keys[:, :, positions], values[:, :, positions] = rotate_heads(heads[1]), heads[2]
+    if is_kv_int16:
+        steps = round_heads(keys_and_values[..., positions, :])
+        if flips:
+            flips.perturb_heads(keys[:, :, positions], values[:, :, positions], steps[0], steps[1], positions)
     context = np.empty((len(rows), weights.output.input_size), rows.dtype)
-    attend(queries, keys.swapaxes(2, 3), values, split_heads(context), matmul, window.length if window else 0)
+    attend(queries, keys.swapaxes(2, 3), values, split_heads(context), matmul, window.length if window else 0, flips)
     return context

@@ -3,7 +3,7 @@
 import numpy as np
 
 from shardex.model.kernels import simd
-from shardex.model.kernels.program import GROUP_SIZE, MAX_CODE, MIN_WIRE_SCALE, WIRE_GROUP_SIZE_BYTES, Operation
+from shardex.model.kernels.program import GROUP_SIZE, MAX_CODE, MIN_SCALE, WIRE_GROUP_SIZE_BYTES, Operation
 from shardex.model.kernels.simd import broadcast_float, load_vector, mask_lanes, register_kernel
 
 _MIN_MARGIN = 1e-30  # Covers subnormal products, whose error is not relative.
@@ -52,16 +52,26 @@ def decode_row(operation: Operation, workspace: int, row: int) -> None:
 
 
 @register_kernel
+def compute_scale(maxima: simd.Vector, differences: simd.Vector) -> np.float32:
+    """Return the int16 scale for the magnitudes `maxima`, which may have ignored a NaN.
+
+    `differences` is the sum of each value minus itself. The scale is NaN unless that is 0.
+    """
+    if simd.reduce_sum(differences) != 0:
+        return np.float32(np.nan)
+    scale: np.float32 = max(simd.reduce_max(maxima) / np.float32(MAX_CODE), np.float32(MIN_SCALE))
+    return scale
+
+
+@register_kernel
 def encode_row(operation: Operation, workspace: int, row: int) -> None:
     size, group = operation.input_size, workspace + operation.target + row * operation.output_stride
     for channel in range(0, size, GROUP_SIZE):
         source = workspace + operation.source + 4 * (row * size + channel)
         low = mask_lanes(load_vector(source), size - channel, 0.0)
         high = mask_lanes(load_vector(source + 64), size - channel - 16, 0.0)
-        maximum = simd.reduce_max(simd.compute_max(simd.compute_abs(low), simd.compute_abs(high)))
-        scale = max(maximum / np.float32(MAX_CODE), np.float32(MIN_WIRE_SCALE))
-        if simd.reduce_sum((low - low) + (high - high)) != 0:  # The maximum may ignore a NaN.
-            scale = np.float32(np.nan)
+        maxima = simd.compute_max(simd.compute_abs(low), simd.compute_abs(high))
+        scale = compute_scale(maxima, (low - low) + (high - high))
         simd.store_float(group, scale)
         simd.store_codes(group + 4, low / broadcast_float(scale))
         simd.store_codes(group + 36, high / broadcast_float(scale))

@@ -15,7 +15,7 @@ import numba
 
 from shardex.model.kernels import edges, experts, program, simd
 from shardex.model.kernels.compilation import SOURCE_DIGEST, compile_entry_point
-from shardex.model.kernels.paged_attention import append_position, attend_tile
+from shardex.model.kernels.paged_attention import append_position, attend_tile, count_tile_heads
 from shardex.model.kernels.program import BATCH_LENGTH, OPERATION_LENGTH, PAGE_LENGTH, TILE_ROW_COUNT, Batch, Operation
 from shardex.model.kernels.rows import activate_row, copy_rows, finish_product, multiply_panels, normalize_row
 from shardex.model.kernels.simd import load_integer, register_kernel
@@ -56,7 +56,7 @@ def _select_outputs(batch: Batch, operation: Operation, segments: int) -> None:
 
 
 @register_kernel
-def _append_heads(batch: Batch, operation: Operation, segments: int, start: int, stop: int) -> None:
+def _append_heads(batch: Batch, operation: Operation, segments: int, start: int, stop: int, scratch: int) -> None:
     """Run the (segment, KV head) pairs numbered `start` to `stop`. In this order, threads fault in different pages."""
     rows = batch.workspace + operation.source
     for index in range(batch.segment_count):
@@ -65,7 +65,7 @@ def _append_heads(batch: Batch, operation: Operation, segments: int, start: int,
         for kv_head in range(max(start - first_item, 0), min(stop - first_item, batch.kv_head_count)):
             for row in range(row_count):
                 page = load_integer(page_table + 8 * ((position + row) // PAGE_LENGTH))
-                append_position(batch, operation, rows + row * batch.qkv_stride, kv_head, position + row, page)
+                append_position(batch, operation, rows + row * batch.qkv_stride, kv_head, position + row, page, scratch)
         rows += row_count * batch.qkv_stride
 
 
@@ -84,7 +84,7 @@ def _run_head(batch: Batch, operation: Operation, segments: int, item: int, scra
     rows, context = batch.workspace + operation.source, batch.workspace + operation.target
     stop_head = (kv_head + 1) * group_size
     # One thread decodes adjacent KV heads in one tile, which the item of the first of them runs.
-    merged_count = max(TILE_ROW_COUNT // group_size, 1) if batch.thread_count == 1 else 1
+    merged_count = count_tile_heads(batch) if batch.thread_count == 1 else 1
     for index in range(batch.segment_count):
         page_table, position, row_count, output_count = _read_segment(segments, index)
         first_row = row_count - output_count if operation.is_output_only else 0
@@ -176,7 +176,7 @@ def _run_items(
     elif program.ROUTE <= operation.kind <= program.COMBINE:
         experts.run_routing_operation(batch, operation, row_count, start, stop)
     elif operation.kind == program.APPEND:
-        _append_heads(batch, operation, segments, start, stop)
+        _append_heads(batch, operation, segments, start, stop, scratch)
     elif operation.kind == program.ATTEND:
         for item in range(start, stop):
             _run_head(batch, operation, segments, item, scratch)
@@ -192,7 +192,7 @@ def _run_product(
     """Return whether this thread has completed the task."""
     workspace, row_size_bytes = batch.workspace, 256 * (stop - start)
     is_private = batch.thread_count > 1 and row_count * row_size_bytes <= program.MAX_PRIVATE_PRODUCT_SIZE_BYTES
-    target, stride, private_rows = operation.target, operation.output_stride, scratch + program.SCORES_OFFSET
+    target, stride, private_rows = operation.target, operation.output_stride, scratch + program.CHUNK_SIZE_BYTES
     if is_private:
         target, stride = private_rows - workspace - 256 * start, row_size_bytes
     elif not simd.compare_exchange(slot, task + 1, 0):

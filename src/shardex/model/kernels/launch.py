@@ -120,7 +120,6 @@ class Program:
         output_row_count: int,
         attention_fields: Sequence[int] = _NO_ATTENTION,
         segment_fields: Sequence[int] = (),
-        max_key_count: int = 0,
     ) -> memoryview:
         """Return the workspace, valid until this thread's next pass. The caller has checked all bounds."""
         thread_count = self._max_thread_count
@@ -128,14 +127,12 @@ class Program:
             multiplication_count = self._weight_count * max(row_count, program.MEMORY_BOUND_ROW_COUNT)
             thread_count = min(thread_count, multiplication_count // _MIN_THREAD_MULTIPLICATION_COUNT or 1)
             thread_count = min(thread_count, int(ThreadLimit.core_share * self._core_count) or 1)
-        # Whole pages of scores, two vectors of zeros, and the reciprocal of their sum.
-        score_stride = 4 * (max_key_count + -max_key_count % program.PAGE_LENGTH) + 192
         private_size_bytes = program.MAX_PRIVATE_PRODUCT_SIZE_BYTES if thread_count > 1 else 0
-        scratch_size_bytes = program.SCORES_OFFSET + max(program.TILE_ROW_COUNT * score_stride, private_size_bytes)
+        scratch_size_bytes = program.CHUNK_SIZE_BYTES + private_size_bytes
         memory, address = _workspace.reserve_memory(self._scratch_offset + scratch_size_bytes)
         memory[self._input_offset : self._input_offset + len(rows)] = rows
         scratch, segment_count = address + self._scratch_offset, len(segment_fields) // program.SEGMENT_LENGTH
-        fields = [0, 0, thread_count, address, score_stride, row_count, output_row_count, segment_count]
+        fields = [0, 0, thread_count, address, row_count, output_row_count, segment_count]
         fields += attention_fields
         fields += segment_fields
         fields[1] = len(fields) + program.SLOT_LENGTH

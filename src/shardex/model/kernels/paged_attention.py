@@ -1,33 +1,68 @@
-"""Kernels for RoPE and causal grouped-query attention over pages of keys and values."""
+"""Kernels for RoPE and causal grouped-query attention over pages of keys and values.
+
+A page holds one KV head after another: its keys as (channel, position), then its values as (panel, position, channel).
+In an int16 cache, one float32 scale per position precedes the keys, and another the values. Attention reads each page
+once, in address order, with a running softmax, and prefetches the next head meanwhile.
+"""
 
 import numpy as np
 
-from shardex.model.kernels import simd
-from shardex.model.kernels.program import FLOAT32, NARROW_FLOAT32, PAGE_LENGTH, SCORES_OFFSET, Batch, Operation
+from shardex.model.kernels import program, simd
+from shardex.model.kernels.edges import compute_scale
+from shardex.model.kernels.program import PAGE_LENGTH, Batch, Operation
 from shardex.model.kernels.simd import (
     broadcast_float,
     load_integer,
     load_vector,
+    mask_lanes,
     register_kernel,
     store_lanes,
     store_vector,
 )
 from shardex.model.kernels.tiles import multiply_tile
 
-
-@register_kernel
-def _locate_head(batch: Batch, operation: Operation, kv_head: int) -> tuple[int, int]:
-    """Return the offsets in a page of a head's keys, as (channel, position), and values, as (panel, position, channel).
-
-    A layer's keys precede all its values, so that decoding adjacent heads reads long runs of memory.
-    """
-    channel_count = batch.kv_head_count * batch.head_size + kv_head * batch.value_size
-    offset = operation.page_offset
-    return offset + 4 * PAGE_LENGTH * kv_head * batch.head_size, offset + 4 * PAGE_LENGTH * channel_count
+# Scratch memory holds one page of weights per query of a tile. One state per query follows: a vector of the largest
+# score so far, a vector of partial sums of the weights, and the weighted sum of the values.
+_WEIGHTS_STRIDE = 4 * PAGE_LENGTH
+_STATES_OFFSET = program.TILE_ROW_COUNT * _WEIGHTS_STRIDE
+_TOTALS_OFFSET, _SUMS_OFFSET = 64, 128
+_MAX_SCORE_EXCESS = 2.0  # A state is rescaled only for a score this far above its maximum, which is rare.
 
 
 @register_kernel
-def append_position(batch: Batch, operation: Operation, heads: int, kv_head: int, position: int, page: int) -> None:
+def _get_head_sizes(batch: Batch) -> tuple[int, int, int]:
+    """Return the bytes that a page has for one row of scales, for one head's keys, and for its keys and values."""
+    scales_size = program.KV_SCALE_SIZE_BYTES * PAGE_LENGTH if batch.is_kv_int16 else 0
+    channel_size = PAGE_LENGTH * (2 if batch.is_kv_int16 else 4)
+    keys_size = scales_size + channel_size * batch.head_size
+    return scales_size, keys_size, keys_size + scales_size + channel_size * batch.value_size
+
+
+@register_kernel
+def count_tile_heads(batch: Batch) -> int:
+    """Return the most KV heads for one call of `attend_tile`."""
+    state_count = (program.CHUNK_SIZE_BYTES - _STATES_OFFSET) // (_SUMS_OFFSET + 4 * batch.value_size)
+    return state_count // min(batch.head_count // batch.kv_head_count, program.TILE_ROW_COUNT)
+
+
+@register_kernel
+def _round_head(head: int, size: int, scale_address: int, codes: int, panel_stride: int) -> None:
+    """Write the scale and the int16 codes of `size` floats, with `panel_stride` bytes per 64 channels."""
+    maxima = differences = broadcast_float(0.0)
+    for channel in range(0, size, 16):
+        values = mask_lanes(load_vector(head + 4 * channel), size - channel, 0.0)
+        maxima, differences = simd.compute_max(maxima, simd.compute_abs(values)), differences + (values - values)
+    scale = compute_scale(maxima, differences)
+    simd.store_float(scale_address, scale)
+    for channel in range(0, size, 16):
+        values = mask_lanes(load_vector(head + 4 * channel), size - channel, 0.0)
+        simd.store_codes(codes + (channel >> 6) * panel_stride + 2 * (channel & 63), values / broadcast_float(scale))
+
+
+@register_kernel
+def append_position(
+    batch: Batch, operation: Operation, heads: int, kv_head: int, position: int, page: int, scratch: int
+) -> None:
     """Rotate the queries and the key of `kv_head` in the row at `heads`, and store its key and value in `page`."""
     size, group_size = batch.head_size, batch.head_count // batch.kv_head_count
     key, value = heads + batch.key_offset + 4 * kv_head * size, heads + batch.value_offset + 4 * kv_head * size
@@ -44,31 +79,85 @@ def append_position(batch: Batch, operation: Operation, heads: int, kv_head: int
             store_lanes(head + high, imaginary * cosine + real * sine, (rotary_size >> 1) - channel)
         for channel in range(rotary_size, size, 16):
             store_lanes(head + 4 * channel, load_vector(head + 4 * channel) * scale, size - channel)
-    slot, (key_offset, value_offset) = position % PAGE_LENGTH, _locate_head(batch, operation, kv_head)
+    scales_size, keys_size, head_stride = _get_head_sizes(batch)
+    slot, panel_width = position % PAGE_LENGTH, min(batch.value_size, 64)
+    keys = page + operation.page_offset + kv_head * head_stride
+    values = keys + keys_size
+    if batch.is_kv_int16:
+        _round_head(key, size, keys + 4 * slot, scratch, 128)
+        for channel in range(size):
+            address = keys + scales_size + 2 * (channel * PAGE_LENGTH + slot)
+            simd.store_int16(address, simd.load_int16(scratch + 2 * channel))
+        _round_head(value, size, values + 4 * slot, values + scales_size + 2 * slot * panel_width, 128 * PAGE_LENGTH)
+        return
     for channel in range(size):
-        simd.store_float(page + key_offset + 4 * (channel * PAGE_LENGTH + slot), simd.load_float(key + 4 * channel))
-    values = page + value_offset + 4 * slot * min(batch.value_size, 64)
+        simd.store_float(keys + 4 * (channel * PAGE_LENGTH + slot), simd.load_float(key + 4 * channel))
     for channel in range(0, size, 16):
-        address = values + 4 * ((channel & -64) * PAGE_LENGTH + (channel & 63))
+        address = values + 4 * (slot * panel_width + (channel & -64) * PAGE_LENGTH + (channel & 63))
         store_lanes(address, load_vector(value + 4 * channel), size - channel)
 
 
 @register_kernel
-def _exponentiate_scores(scores: int, key_count: int) -> float:
-    """Replace `key_count` scores by exp(score - maximum), zero at least the next 16, and return the sum."""
-    tail, tail_count = scores + 64 * (key_count >> 4), key_count & 15
-    maxima = simd.mask_lanes(load_vector(tail), tail_count, -np.inf)
-    for address in range(scores, tail, 64):
-        maxima = simd.compute_max(maxima, load_vector(address))
-    maxima = broadcast_float(simd.reduce_max(maxima))
-    sums = simd.mask_lanes(simd.compute_exp(load_vector(tail) - maxima), tail_count, 0.0)
-    store_vector(tail, sums)
-    store_vector(tail + 64, broadcast_float(0.0))
-    for address in range(scores, tail, 64):
-        weights = simd.compute_exp(load_vector(address) - maxima)
-        store_vector(address, weights)
-        sums = sums + weights
-    return float(simd.reduce_sum(sums))
+def _load_page_row(address: int) -> tuple[simd.Vector, simd.Vector, simd.Vector, simd.Vector]:
+    return load_vector(address), load_vector(address + 64), load_vector(address + 128), load_vector(address + 192)
+
+
+@register_kernel
+def _mask_page_row(
+    row: tuple[simd.Vector, simd.Vector, simd.Vector, simd.Vector], start: int, stop: int, fill: float
+) -> tuple[simd.Vector, simd.Vector, simd.Vector, simd.Vector]:
+    """Replace the positions outside [`start`, `stop`) by `fill`."""
+    return (
+        simd.mask_range(row[0], (start, stop), fill),
+        simd.mask_range(row[1], (start - 16, stop - 16), fill),
+        simd.mask_range(row[2], (start - 32, stop - 32), fill),
+        simd.mask_range(row[3], (start - 48, stop - 48), fill),
+    )
+
+
+@register_kernel
+def _rescale_state(state: int, value_size: int, maximum: float) -> None:
+    factor = simd.compute_exp(load_vector(state) - broadcast_float(maximum))
+    store_vector(state, broadcast_float(maximum))
+    for address in range(state + _TOTALS_OFFSET, state + _SUMS_OFFSET + 4 * value_size, 64):
+        store_vector(address, load_vector(address) * factor)
+
+
+@register_kernel
+def _compute_weights(
+    scores: int, state: int, value_size: int, key_scales: int, value_scales: int, start: int, stop: int
+) -> None:
+    """Replace one query's products with a page of keys by the factors of the page's values, and update its `state`.
+
+    The query attends to the positions from `start` to `stop`. The addresses of the scales are 0 for float32.
+    """
+    row, is_partial = _load_page_row(scores), start > 0 or stop < PAGE_LENGTH
+    if key_scales:
+        scales = _load_page_row(key_scales)
+        row = row[0] * scales[0], row[1] * scales[1], row[2] * scales[2], row[3] * scales[3]
+    if is_partial:
+        row = _mask_page_row(row, start, stop, -np.inf)
+    largest = simd.compute_max(simd.compute_max(row[0], row[1]), simd.compute_max(row[2], row[3]))
+    if simd.is_any_greater(largest, load_vector(state) + broadcast_float(_MAX_SCORE_EXCESS)):
+        _rescale_state(state, value_size, simd.reduce_max(largest))
+    maxima = load_vector(state)
+    row = (
+        simd.compute_exp(row[0] - maxima),
+        simd.compute_exp(row[1] - maxima),
+        simd.compute_exp(row[2] - maxima),
+        simd.compute_exp(row[3] - maxima),
+    )
+    if is_partial:
+        row = _mask_page_row(row, start, stop, 0.0)
+    totals = state + _TOTALS_OFFSET
+    store_vector(totals, load_vector(totals) + ((row[0] + row[1]) + (row[2] + row[3])))
+    if value_scales:
+        scales = _load_page_row(value_scales)
+        row = row[0] * scales[0], row[1] * scales[1], row[2] * scales[2], row[3] * scales[3]
+    store_vector(scores, row[0])
+    store_vector(scores + 64, row[1])
+    store_vector(scores + 128, row[2])
+    store_vector(scores + 192, row[3])
 
 
 @register_kernel
@@ -85,52 +174,54 @@ def attend_tile(
     position_step: int,
     scratch: int,
 ) -> None:
-    """Attend with `query_count` queries for each of `kv_head_count` KV heads, and at most 6 in all.
+    """Attend with `query_count` queries, at most 6, for each of `kv_head_count` KV heads.
 
     They are consecutive positions if `position_step` is 1, or consecutive heads if it is 0.
     """
-    size, scores, score_stride = batch.head_size, scratch + SCORES_OFFSET, batch.score_stride
-    query_stride, window_length = batch.qkv_stride if position_step else 4 * size, operation.window_length
-    key_count = position + 1 + (query_count - 1) * position_step
-    if window_length:  # Skip the pages before the first query's window.
-        skipped_count = max(position + 1 - window_length, 0) // PAGE_LENGTH * PAGE_LENGTH
-        page_table += 8 * (skipped_count // PAGE_LENGTH)
-        position, key_count = position - skipped_count, key_count - skipped_count
-    page_count, (key_offset, value_offset) = -(-key_count // PAGE_LENGTH), _locate_head(batch, operation, kv_head)
-    first_values = load_integer(page_table) + value_offset
-    panel, stride = load_integer(page_table) + key_offset, 0 if position_step else 256  # A prefill's pages are cached.
-    for page in range(page_count):
-        next_page = first_values if page + 1 == page_count else load_integer(page_table + 8 * page + 8) + key_offset
-        for head in range(kv_head_count):
-            next_panel = next_page if head + 1 == kv_head_count else panel + 4 * PAGE_LENGTH * size
-            inputs, outputs = queries + head * query_count * query_stride, scores + head * query_count * score_stride
-            arguments = (inputs, query_stride, panel, size, outputs + 256 * page, score_stride, 0, next_panel, stride)
-            multiply_tile(FLOAT32, query_count, *arguments)
-            panel = next_panel
-    for index in range(kv_head_count * query_count):
-        row_scores, stop = scores + index * score_stride, position + 1 + index * position_step
-        start = max(stop - window_length, 0) if window_length else 0
-        total = _exponentiate_scores(row_scores + 4 * start, stop - start)
-        for key in range(start):
-            simd.store_float(row_scores + 4 * key, 0.0)
-        simd.store_float(scores + (index + 1) * score_stride - 4, 1 / total)
-    sum_stride = 4 * batch.value_size
-    stride = min(stride, sum_stride)
-    for page in range(page_count):
-        next_page = panel if page + 1 == page_count else load_integer(page_table + 8 * page + 8) + value_offset
+    size, value_size, window_length = batch.head_size, batch.value_size, operation.window_length
+    group_stride = 4 * size * (batch.head_count // batch.kv_head_count)
+    query_stride = batch.qkv_stride if position_step else 4 * size
+    states, state_stride = scratch + _STATES_OFFSET, _SUMS_OFFSET + 4 * value_size
+    for state in range(states, states + kv_head_count * query_count * state_stride, state_stride):
+        store_vector(state, broadcast_float(-np.inf))
+        for address in range(state + _TOTALS_OFFSET, state + state_stride, 64):
+            store_vector(address, broadcast_float(0.0))
+    scales_size, keys_size, head_stride = _get_head_sizes(batch)
+    key_format = value_format = program.INT16 if scales_size else program.FLOAT32
+    key_stride = value_stride = program.CHANNEL_SIZES_BYTES[key_format]
+    if value_size == 32:
+        value_format, value_stride = program.NARROW_INT16 if scales_size else program.NARROW_FLOAT32, key_stride >> 1
+    key_count, offset = position + 1 + (query_count - 1) * position_step, operation.page_offset + kv_head * head_stride
+    first_page = max(position + 1 - window_length, 0) // PAGE_LENGTH if window_length else 0
+    page_count = -(-key_count // PAGE_LENGTH)
+    keys = load_integer(page_table + 8 * first_page) + offset
+    for page in range(first_page, page_count):
+        next_page = load_integer(page_table + 8 * min(page + 1, page_count - 1)) + offset
         depth = min(PAGE_LENGTH, key_count - page * PAGE_LENGTH)
         for head in range(kv_head_count):
-            next_panel = next_page if head + 1 == kv_head_count else panel + PAGE_LENGTH * sum_stride
-            weights = scores + head * query_count * score_stride + 256 * page
-            sums = scratch + head * query_count * sum_stride
-            for offset in range(0, sum_stride, 256):
-                values, prefetch = panel + offset * PAGE_LENGTH, next_panel + offset * PAGE_LENGTH
-                operands = (weights, score_stride, values, depth, sums + offset, sum_stride, page, prefetch, stride)
-                multiply_tile(NARROW_FLOAT32 if batch.value_size == 32 else FLOAT32, query_count, *operands)
-            panel = next_panel
-    for index in range(kv_head_count * query_count):
-        factor = broadcast_float(simd.load_float(scores + (index + 1) * score_stride - 4))
-        target = context + 4 * index * size * (batch.head_count if position_step else 1)
-        for channel in range(0, size, 16):
-            value = load_vector(scratch + index * sum_stride + 4 * channel) * factor
-            store_lanes(target + 4 * channel, value, size - channel)
+            next_keys = next_page if head + 1 == kv_head_count else keys + head_stride
+            for line in range(next_keys, next_keys + scales_size, 64):
+                simd.prefetch_line(line)
+                simd.prefetch_line(line + keys_size)
+            arguments = (queries + head * group_stride, query_stride, keys + scales_size, size, scratch)
+            multiply_tile(key_format, query_count, *arguments, _WEIGHTS_STRIDE, 0, next_keys + scales_size, key_stride)
+            state = states + head * query_count * state_stride
+            key_scales, value_scales = (keys, keys + keys_size) if scales_size else (0, 0)
+            for index in range(query_count):
+                stop = position + 1 + index * position_step - page * PAGE_LENGTH
+                buffers = (scratch + index * _WEIGHTS_STRIDE, state + index * state_stride, value_size)
+                start = stop - window_length if window_length else 0
+                _compute_weights(*buffers, key_scales, value_scales, start, stop)
+            for panel in range(-(-value_size // 64)):
+                values = keys_size + scales_size + panel * PAGE_LENGTH * value_stride
+                operands = (scratch, _WEIGHTS_STRIDE, keys + values, depth, state + _SUMS_OFFSET + 256 * panel)
+                multiply_tile(value_format, query_count, *operands, state_stride, 1, next_keys + values, value_stride)
+            keys = next_keys
+    for head in range(kv_head_count):
+        for index in range(query_count):
+            state = states + (head * query_count + index) * state_stride
+            factor = broadcast_float(1 / simd.reduce_sum(load_vector(state + _TOTALS_OFFSET)))
+            target = context + head * group_stride + 4 * index * size * (batch.head_count if position_step else 1)
+            for channel in range(0, size, 16):
+                value = load_vector(state + _SUMS_OFFSET + 4 * channel) * factor
+                store_lanes(target + 4 * channel, value, size - channel)

@@ -7,23 +7,24 @@ PAGE_LENGTH = PANEL_WIDTH  # Positions. The keys of one head in one page are a p
 TILE_ROW_COUNT = 6
 MEMORY_BOUND_ROW_COUNT = 8  # Fewer rows take as long, since reading the weights dominates.
 MAX_CHUNK_DEPTH = 256  # Channels per partial sum, which also bounds the accumulation error.
-# A thread's scratch memory starts with one widened chunk, or one tile of attention output. Its scores follow.
-SCORES_OFFSET = 4 * PANEL_WIDTH * MAX_CHUNK_DEPTH
-MAX_PRIVATE_PRODUCT_SIZE_BYTES = 1 << 20  # With several threads, a task's product is first written over the scores.
+# A thread's scratch memory starts with one widened chunk, or with the states of one tile of attention.
+CHUNK_SIZE_BYTES = 4 * PANEL_WIDTH * MAX_CHUNK_DEPTH
+MAX_PRIVATE_PRODUCT_SIZE_BYTES = 1 << 20  # With several threads, a task's product is first written after those.
 SLOT_LENGTH = 16  # Keeps the count of finished tasks, and each thread's slot after it, on cache lines of their own.
 
-# Panel formats. NARROW_FLOAT32 has 32 columns, for the values of a small head.
-FLOAT32, FLOAT16, BFLOAT16, NARROW_FLOAT32, Q8, Q4 = range(6)
-CHANNEL_SIZES_BYTES = (256, 128, 128, 128, 68, 36)  # With the scales.
+# Panel formats. INT16 is the codes of a KV cache. A narrow panel has 32 columns, for the values of a small head.
+FLOAT32, FLOAT16, BFLOAT16, NARROW_FLOAT32, Q8, Q4, INT16, NARROW_INT16 = range(8)
+CHANNEL_SIZES_BYTES = (256, 128, 128, 128, 68, 36, 128, 64)  # With the scales.
 GROUP_SIZE = 32  # Channels of a Q8 or Q4 panel whose codes follow one row of float16 scales.
 
 NORMALIZE, MULTIPLY, APPEND, ATTEND, SELECT_OUTPUTS, ACTIVATE, ROUTE, DISPATCH, COMBINE = range(9)
 DECODE, ENCODE, SELECT_TOKEN = range(9, 12)
 
-# The int16 encoding of `wire.py`.
+# The int16 encodings of `wire.py` and of the KV cache.
 MAX_CODE = 32767
-MIN_WIRE_SCALE = 2.0**-100  # So that no scale is subnormal or 0.
+MIN_SCALE = 2.0**-100  # So that no scale is subnormal or 0.
 WIRE_GROUP_SIZE_BYTES = 4 + 2 * GROUP_SIZE
+KV_SCALE_SIZE_BYTES = 4  # Per position and head, for the key and again for the value.
 
 
 class Operation(NamedTuple):
@@ -58,7 +59,6 @@ class Batch(NamedTuple):
     finished_index: int  # Of the header's count of finished tasks, which waiting threads poll.
     thread_count: int
     workspace: int
-    score_stride: int
     row_count: int
     output_row_count: int
     segment_count: int
@@ -69,6 +69,7 @@ class Batch(NamedTuple):
     head_size: int
     value_size: int  # `head_size`, padded to whole panels.
     rotary_size: int
+    is_kv_int16: int
     key_offset: int  # In bytes, in a row of queries, keys and values.
     value_offset: int
     qkv_stride: int

@@ -99,6 +99,17 @@ def emit_mask(builder: ir.IRBuilder, value: ir.Value, valid_count: ir.Value, fil
     return builder.select(emit_lane_flags(builder, valid_count), value, emit_broadcast(builder, fill))
 
 
+def emit_range_mask(builder: ir.IRBuilder, value: ir.Value, bounds: ir.Value, fill: ir.Value) -> ir.Value:
+    """Keep the lanes in the half-open range `bounds`."""
+    is_before_start, is_before_stop = (emit_lane_flags(builder, each) for each in cgutils.unpack_tuple(builder, bounds))
+    flags = builder.and_(is_before_stop, builder.not_(is_before_start))
+    return builder.select(flags, value, emit_broadcast(builder, fill))
+
+
+def emit_any_greater(builder: ir.IRBuilder, left: ir.Value, right: ir.Value) -> ir.Value:
+    return builder.icmp_unsigned("!=", builder.bitcast(builder.fcmp_ordered(">", left, right), I16), I16(0))
+
+
 def emit_partial_store(builder: ir.IRBuilder, address: ir.Value, value: ir.Value, valid_count: ir.Value) -> None:
     """Store the first `valid_count` lanes, or all of them if it is larger."""
     with builder.if_else(builder.icmp_signed(">=", valid_count, I64(LANE_COUNT)), likely=True) as (whole, partial):
@@ -215,6 +226,11 @@ compute_fma = define_intrinsic(vector(vector, vector, vector), emit_fma)
 compute_max = define_intrinsic(vector(vector, vector), emit_max)
 compute_exp = define_intrinsic(vector(vector), emit_exp)
 mask_lanes = define_intrinsic(vector(vector, int64, float32), emit_mask)
+mask_range = define_intrinsic(vector(vector, types.UniTuple(int64, 2), float32), emit_range_mask)
+is_any_greater = define_intrinsic(types.boolean(vector, vector), emit_any_greater)
+prefetch_line = define_intrinsic(void(int64), emit_prefetch)
+load_int16 = define_intrinsic(types.int16(int64), lambda builder, address: emit_load(builder, I16, address))
+store_int16 = define_intrinsic(void(int64, types.int16), emit_store)
 reduce_sum = define_intrinsic(float32(vector), emit_lane_sum)
 reduce_max = define_intrinsic(float32(vector), emit_lane_max)
 store_lanes = define_intrinsic(void(int64, vector, int64), emit_partial_store)

@@ -15,7 +15,9 @@ from shardex.model.kernels.program import (
     CHANNEL_SIZES_BYTES,
     FLOAT16,
     GROUP_SIZE,
+    INT16,
     NARROW_FLOAT32,
+    NARROW_INT16,
     Q4,
     Q8,
     TILE_ROW_COUNT,
@@ -34,6 +36,8 @@ def _emit_weight_load(builder: ir.IRBuilder, format_id: int, address: ir.Value, 
         bits = emit_load(builder, I32_VECTOR, address, 64 * (index // 2))
         bits = builder.and_(bits, create_constant(-65536)) if index % 2 else builder.shl(bits, create_constant(16))
         return builder.bitcast(bits, F32_VECTOR)
+    if format_id in (INT16, NARROW_INT16):
+        return simd.emit_code_load(builder, builder.add(address, I64(32 * index)))
     if format_id != FLOAT16:
         return emit_load(builder, F32_VECTOR, address, 64 * index)
     if _HAS_HALF_CONVERSION:
@@ -165,7 +169,7 @@ def _define_tile(module: ir.Module, format_id: int, row_count: int) -> ir.Functi
         function.linkage = "internal"
         function.attributes.add("noinline")
         builder = ir.IRBuilder(function.append_basic_block())
-        vector_count = 2 if format_id == NARROW_FLOAT32 else 4
+        vector_count = 2 if format_id in (NARROW_FLOAT32, NARROW_INT16) else 4
         step = vector_count if HAS_AVX512 or row_count == 1 else 2 if row_count == 2 else 1  # Limited by the registers.
         for start in range(0, vector_count, step):
             _emit_tile(builder, format_id, row_count, range(start, start + step), vector_count // step)

@@ -52,7 +52,9 @@ class DraftModelPool:
         self._entries.move_to_end(manifest.manifest_id)
         entry.used_at_s = get_monotonic_s()
         capacity = min(request.max_position_count, draft.architecture.context_length)
-        size_bytes = compute_kv_size_bytes(draft.architecture, draft.architecture.layer_count, capacity)
+        size_bytes = compute_kv_size_bytes(
+            manifest.content.create_draft_manifest(), draft.architecture.layer_count, capacity
+        )
         if len(request.prompt_token_ids) >= capacity or not self._make_room(size_bytes):
             return None
         stream = DraftStream(entry.model, capacity, request.sampling, self._remove_stream)
