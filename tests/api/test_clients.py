@@ -87,7 +87,7 @@ async def test_huge_prompt_is_refused_before_it_is_encoded_whole(gateway):
     ) as response:
         body = await response.json()
     assert (body["error"]["code"], body["error"]["param"]) == ("context_length_exceeded", "prompt")
-    assert body["error"]["message"].startswith("the prompt's tokens exceed")
+    assert body["error"]["message"].startswith("prompt is too long: the prompt's tokens exceed")
     assert body["request_id"] == response.headers["X-Request-Id"]
 
 

@@ -25,15 +25,19 @@ KEY_CONFIRMATION_INTERVAL_S = 2.0
 KEY_CONFIRMATION_TIMEOUT_S = 3.0
 
 
-def authenticate_request(registry: Registry, request: web.Request) -> ApiKeyRecord:
+def get_api_key(request: web.Request) -> str | None:
     scheme, _, api_key = request.headers.get("Authorization", "").partition(" ")
-    if scheme.lower() != "bearer":
-        raise UnauthorizedError("the request needs the header `Authorization: Bearer KEY`")
-    if (caller := find_api_key(registry, api_key.strip())) is None:
+    return api_key.strip() if scheme.lower() == "bearer" else request.headers.get("X-Api-Key")
+
+
+def authenticate_request(registry: Registry, request: web.Request) -> ApiKeyRecord:
+    if (api_key := get_api_key(request)) is None:
+        raise UnauthorizedError("the request needs the header `Authorization: Bearer KEY` or `X-Api-Key: KEY`")
+    if (caller := find_api_key(registry, api_key)) is None:
         raise UnauthorizedError("the API key is unknown to this co-op")
     if caller.expires_at_s is not None and time.time() >= caller.expires_at_s:
         raise UnauthorizedError("the API key has expired")
-    if is_api_key_uncertain(registry, api_key.strip()):  # No coordinator may be running to expire it.
+    if is_api_key_uncertain(registry, api_key):  # No coordinator may be running to expire it.
         raise UnauthorizedError("the API key has expired, because the store lost writes")
     return caller
 
@@ -52,7 +56,7 @@ class KeyMirrorAge:
 
     async def authenticate_new_key(self, request: web.Request) -> ApiKeyRecord:
         """For a key that the mirror lacks, because it may have been created a moment ago."""
-        if "Authorization" in request.headers:
+        if get_api_key(request) is not None:
             await self._shared_confirmation.get_result()
         return authenticate_request(self._registry, request)
 

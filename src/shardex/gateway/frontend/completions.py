@@ -1,9 +1,10 @@
-"""POST /v1/completions and POST /v1/chat/completions."""
+"""The generation routes. Responses and Messages are translated to chat parameters, and have their own encoders."""
 
 import asyncio
 import contextlib
 import dataclasses
 import functools
+from collections.abc import Callable
 
 from aiohttp import web
 
@@ -22,6 +23,14 @@ from shardex.gateway.frontend.delivery_reports import FORWARDED_HEADER, MANIFEST
 from shardex.gateway.frontend.errors import ChatContextLengthError
 from shardex.gateway.frontend.formats.completions_encoder import CompletionsEncoder
 from shardex.gateway.frontend.formats.encoder import ResponseEncoder
+from shardex.gateway.frontend.formats.messages_encoder import MessagesEncoder
+from shardex.gateway.frontend.formats.messages_request import (
+    MessagesParameters,
+    parse_count_request,
+    parse_messages_request,
+)
+from shardex.gateway.frontend.formats.responses_encoder import ResponsesEncoder
+from shardex.gateway.frontend.formats.responses_request import ResponsesParameters, parse_responses_request
 from shardex.gateway.frontend.forwarding import Forwarder
 from shardex.gateway.frontend.metrics import ApiMetrics
 from shardex.gateway.frontend.model_routes import ModelRoutes
@@ -34,7 +43,7 @@ from shardex.gateway.frontend.parameters import (
     parse_body,
 )
 from shardex.gateway.frontend.prompts import check_token_ids, encode_prompts, resolve_max_tokens
-from shardex.gateway.frontend.responses import REQUEST_ID_KEY
+from shardex.gateway.frontend.responses import REQUEST_ID_KEY, create_json_response
 from shardex.gateway.frontend.selectors import create_selector_factory, needs_selector
 from shardex.gateway.frontend.sink import ChoiceSink
 from shardex.gateway.frontend.streaming import EventStream
@@ -43,10 +52,18 @@ from shardex.gateway.request import GenerationRequest
 from shardex.gateway.scheduler.admission.slots import NoSlotError
 from shardex.gateway.scheduler.engine import Engine, OversizedRequestError
 from shardex.manifest.schema import VerifiedManifest
-from shardex.model.text.isolated_tokenizer import IsolatedTokenizer
+from shardex.model.text.isolated_tokenizer import MAX_REQUEST_TOKEN_COUNT, IsolatedTokenizer
 from shardex.model.text.tokenizer import ContextLengthError
 from shardex.registry.records import ApiKeyRecord
 from shardex.trust.state import TrustState
+
+_ParseParameters = Callable[[bytes], ChatParameters | CompletionParameters]
+_ENCODER_TYPES: dict[type[Parameters], Callable[..., ResponseEncoder]] = {
+    CompletionParameters: CompletionsEncoder,
+    ChatParameters: CompletionsEncoder,
+    ResponsesParameters: ResponsesEncoder,
+    MessagesParameters: MessagesEncoder,
+}
 
 
 @dataclasses.dataclass(slots=True)
@@ -87,17 +104,30 @@ class CompletionRoutes:
         self._fair_share = FairShare()
 
     async def create_completion(self, request: web.Request, caller: ApiKeyRecord) -> web.StreamResponse:
-        return await self._serve_request(request, caller, CompletionParameters)
+        return await self._serve_request(request, caller, lambda body: parse_body(body, CompletionParameters))
 
     async def create_chat_completion(self, request: web.Request, caller: ApiKeyRecord) -> web.StreamResponse:
-        return await self._serve_request(request, caller, ChatParameters)
+        return await self._serve_request(request, caller, lambda body: parse_body(body, ChatParameters))
+
+    async def create_response(self, request: web.Request, caller: ApiKeyRecord) -> web.StreamResponse:
+        return await self._serve_request(request, caller, parse_responses_request)
+
+    async def create_message(self, request: web.Request, caller: ApiKeyRecord) -> web.StreamResponse:
+        return await self._serve_request(request, caller, parse_messages_request)
+
+    async def count_message_tokens(self, request: web.Request, caller: ApiKeyRecord) -> web.Response:
+        """It needs no member, and counts beyond the context length, where a client decides what to cut."""
+        parameters = parse_count_request(await read_body(request))
+        tokenizer = await self._tokenizers.get_tokenizer(self._models.resolve_model(parameters.model))
+        (token_ids,) = await encode_prompts(parameters, tokenizer, caller.account_id, MAX_REQUEST_TOKEN_COUNT)
+        return create_json_response({"input_tokens": len(token_ids)})
 
     async def _serve_request(
-        self, request: web.Request, caller: ApiKeyRecord, parameters_type: type[ChatParameters | CompletionParameters]
+        self, request: web.Request, caller: ApiKeyRecord, parse_parameters: _ParseParameters
     ) -> web.StreamResponse:
         received_at_s = get_monotonic_s()
         body = await read_body(request)
-        parameters = parse_body(body, parameters_type)
+        parameters = parse_parameters(body)
         await self._models.wait_for_renewal()
         manifest = self._models.resolve_model(parameters.model)
         manifest_id = manifest.manifest_id
@@ -161,7 +191,9 @@ class CompletionRoutes:
 
         request_id, sample_count = request[REQUEST_ID_KEY], parameters.n or 1
         prompt_token_count = sum(len(token_ids) for token_ids, _ in prompts)
-        encoder = CompletionsEncoder(parameters, request_id, prompt_token_count, len(prompts) * sample_count)
+        encoder = _ENCODER_TYPES[type(parameters)](
+            parameters, request_id, prompt_token_count, len(prompts) * sample_count
+        )
         is_fully_verified = parameters.verification == "full"
         delivery = Delivery(request)
 

@@ -1,4 +1,4 @@
-"""Errors in OpenAI's shape."""
+"""Errors in OpenAI's shape, or in Anthropic's for /v1/messages. The path decides, also at a forwarding gateway."""
 
 import logging
 from typing import NamedTuple
@@ -7,10 +7,23 @@ import msgspec
 from aiohttp import web
 
 from shardex import errors
+from shardex.gateway.frontend.responses import REQUEST_ID_KEY, frame_event
 from shardex.model.text.tokenizer import ContextLengthError
 
 logger = logging.getLogger(__name__)
 RETRY_AFTER_S = 1
+RESPONSES_PATH = "/v1/responses"
+MESSAGES_PATH = "/v1/messages"
+_MESSAGES_ERROR_TYPES = {
+    401: "authentication_error",
+    402: "billing_error",
+    403: "permission_error",
+    404: "not_found_error",
+    413: "request_too_large",
+    429: "rate_limit_error",
+    500: "api_error",
+    503: "overloaded_error",
+}
 
 
 class ForbiddenError(errors.UnauthorizedError):
@@ -23,6 +36,10 @@ class BodyTimeoutError(errors.InvalidInputError):
 
 class ChatContextLengthError(ContextLengthError):
     """The prompt was given as `messages`."""
+
+
+class ThreadUnsupportedError(errors.InvalidInputError):
+    """A request of the Messages API asks the gateway to store its conversation."""
 
 
 class ErrorKind(NamedTuple):
@@ -63,6 +80,8 @@ def describe_error(error: Exception) -> dict[str, str | None]:
     if kind is _INTERNAL_ERROR:
         logger.error("request failed", exc_info=error)
         message = "internal error; see the gateway's log"
+    elif isinstance(error, ContextLengthError):  # LiteLLM and several agents recognize it by these words.
+        message = f"prompt is too long: {message}"
     # The frames refer back to the error, so the whole request would otherwise wait for a garbage collection.
     error.__traceback__ = error.__context__ = None
     return {"message": message, "type": kind.type, "param": kind.param, "code": kind.code}
@@ -72,9 +91,32 @@ def encode_error(error: Exception, request_id: str) -> bytes:
     return msgspec.json.encode({"error": describe_error(error), "request_id": request_id})
 
 
-def create_error_response(error: Exception, request_id: str) -> web.Response:
+def encode_messages_error(error: Exception, request_id: str) -> bytes:
+    description = describe_error(error)
+    error_type = _MESSAGES_ERROR_TYPES.get(classify_error(error).status, "invalid_request_error")
+    fields: dict[str, object] = {"type": error_type, "message": description["message"], "code": description["code"]}
+    if isinstance(error, ThreadUnsupportedError):  # The SDK's tool runner then sends the whole history instead.
+        fields["details"] = {"error_code": "thread_unsupported_request"}
+    return msgspec.json.encode({"type": "error", "error": fields, "request_id": request_id})
+
+
+def encode_error_event(error: Exception, request: web.Request) -> bytes:
+    """Return the last event of a stream that failed."""
+    request_id = request[REQUEST_ID_KEY]
+    if request.path.startswith(MESSAGES_PATH):
+        return frame_event(encode_messages_error(error, request_id), "error")
+    if not request.path.startswith(RESPONSES_PATH):
+        return frame_event(encode_error(error, request_id))
+    # OpenAI's SDKs raise for the outer `error`, and Codex reads the inner one.
+    description = describe_error(error)
+    response = {"id": request_id, "object": "response", "status": "failed", "error": description, "output": []}
+    event = {"type": "response.failed", "response": response, "error": description, "request_id": request_id}
+    return frame_event(msgspec.json.encode(event), "response.failed")
+
+
+def create_error_response(error: Exception, request: web.Request) -> web.Response:
     status = classify_error(error).status
     headers = {"Retry-After": str(RETRY_AFTER_S)} if status in (429, 503) else None
-    return web.Response(
-        status=status, body=encode_error(error, request_id), content_type="application/json", headers=headers
-    )
+    encode_body = encode_messages_error if request.path.startswith(MESSAGES_PATH) else encode_error
+    body = encode_body(error, request[REQUEST_ID_KEY])
+    return web.Response(status=status, body=body, content_type="application/json", headers=headers)

@@ -13,6 +13,7 @@ from aiohttp import web
 
 from shardex.clock import get_monotonic_s
 from shardex.errors import ShardexError, UnavailableError
+from shardex.gateway.frontend.access import get_api_key
 from shardex.gateway.frontend.delivery import is_connection_open
 from shardex.gateway.frontend.delivery_reports import (
     FORWARDED_HEADER,
@@ -78,7 +79,7 @@ class Forwarder:
             target = random.sample(connected_targets, 1)[0]
             url = target.api_url
             with self._reporter.open_delivery(target.address.node_id) as delivery:
-                headers = {"Authorization": request.headers["Authorization"], FORWARDED_HEADER: delivery.header}
+                headers = {"Authorization": f"Bearer {get_api_key(request)}", FORWARDED_HEADER: delivery.header}
                 async with self._guard_request(url):
                     try:
                         upstream = await self._session.post(url + request.path, data=body, headers=headers)

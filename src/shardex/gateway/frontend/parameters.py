@@ -1,7 +1,7 @@
 """The bodies of completion requests. A parameter that could change the answer is honoured or refused."""
 
 import secrets
-from typing import Annotated, Any, Literal, TypeVar
+from typing import Annotated, Any, ClassVar, Literal, TypeVar
 
 import msgspec
 from msgspec import Meta, Struct
@@ -22,8 +22,6 @@ MAX_TOOL_COUNT = 128
 MAX_LOGIT_BIAS_COUNT = 1024
 MAX_CHOICE_COUNT = 128
 MAX_BATCH_OUTPUT_TOKEN_COUNT = 1 << 17
-DEFAULT_COMPLETION_MAX_TOKENS = 16
-DEFAULT_CHAT_MAX_TOKENS = 2048
 
 # Clients commonly send these parameters with a value that has no effect. That value and null are accepted.
 _NEUTRAL_VALUES: dict[str, object] = {
@@ -38,6 +36,7 @@ _SCHEMA_KEYS = {"parameters", "input_schema", "inputSchema", "schema"}  # Where 
 _NO_DEFAULTS = SamplingDefaults()
 _Name = Annotated[str, Meta(max_length=MAX_NAME_LENGTH)]
 _StopString = Annotated[str, Meta(max_length=MAX_STOP_STRING_LENGTH)]
+StopStrings = Annotated[list[_StopString], Meta(max_length=MAX_STOP_STRING_COUNT)]
 _TokenCount = Annotated[int, Meta(ge=0, lt=1 << 31)]
 _Penalty = Annotated[float, Meta(ge=-2, le=2)]
 _TopCount = Annotated[int, Meta(ge=0, le=MAX_TOP_COUNT)]
@@ -84,6 +83,8 @@ class NamedToolChoice(Struct):
 class Parameters(Struct, forbid_unknown_fields=True, kw_only=True):
     """The parameters that both completion routes accept."""
 
+    default_max_tokens: ClassVar[int] = 16
+
     model: _Name
     max_tokens: _TokenCount | None = None
     temperature: Annotated[float, Meta(ge=0, le=2)] | None = None
@@ -101,7 +102,7 @@ class Parameters(Struct, forbid_unknown_fields=True, kw_only=True):
     echo: bool | None = None
     response_format: ResponseFormat | None = None
     seed: int | None = None
-    stop: _StopString | Annotated[list[_StopString], Meta(max_length=MAX_STOP_STRING_COUNT)] | None = None
+    stop: _StopString | StopStrings | None = None
     stream: bool | None = None
     stream_options: StreamOptions | None = None
     stop_token_ids: Annotated[list[int], Meta(max_length=MAX_STOP_TOKEN_COUNT)] | None = None
@@ -321,6 +322,8 @@ class ChatMessage(Struct):
 
 
 class ChatParameters(Parameters, kw_only=True):
+    default_max_tokens: ClassVar[int] = 2048
+
     messages: Annotated[list[ChatMessage], Meta(min_length=1, max_length=MAX_MESSAGE_COUNT)]
     max_completion_tokens: _TokenCount | None = None
     chat_template_kwargs: dict[str, Any] | None = None
@@ -341,4 +344,12 @@ def parse_body(body: bytes, body_type: type[BodyT]) -> BodyT:
     try:
         return msgspec.json.decode(body, type=body_type)
     except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+        raise InvalidInputError(f"invalid request body: {str(error)[:500]}") from None
+
+
+def convert_body(fields: dict[str, Any], body_type: type[BodyT]) -> BodyT:
+    """Like `parse_body`, for a body that is already decoded."""
+    try:
+        return msgspec.convert(fields, body_type)
+    except (msgspec.ValidationError, RecursionError) as error:
         raise InvalidInputError(f"invalid request body: {str(error)[:500]}") from None

@@ -2,8 +2,6 @@
 
 from shardex.errors import InvalidInputError
 from shardex.gateway.frontend.parameters import (
-    DEFAULT_CHAT_MAX_TOKENS,
-    DEFAULT_COMPLETION_MAX_TOKENS,
     ChatParameters,
     CompletionParameters,
 )
@@ -68,7 +66,7 @@ def resolve_max_tokens(
     limit, limit_name = architecture.context_length, "the model's context length"
     if parameters.verification == "full" and limit > MAX_FULLY_VERIFIED_TOKEN_COUNT:
         limit, limit_name = MAX_FULLY_VERIFIED_TOKEN_COUNT, "the limit of full verification"
-    default = DEFAULT_CHAT_MAX_TOKENS if isinstance(parameters, ChatParameters) else DEFAULT_COMPLETION_MAX_TOKENS
+    default = parameters.default_max_tokens
     if parameters.max_tokens == 0:  # One token is generated, and dropped.
         default = 1
     elif model_default:

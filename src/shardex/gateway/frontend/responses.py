@@ -21,5 +21,5 @@ def create_json_response(value: object) -> web.Response:
     return web.Response(body=encode_json(value), content_type="application/json")
 
 
-def frame_event(payload: bytes) -> bytes:
-    return b"data: %b\n\n" % payload
+def frame_event(payload: bytes, name: str = "") -> bytes:
+    return b"event: %b\ndata: %b\n\n" % (name.encode(), payload) if name else b"data: %b\n\n" % payload

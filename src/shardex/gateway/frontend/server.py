@@ -26,7 +26,7 @@ from shardex.gateway.frontend.completions import CompletionRoutes
 from shardex.gateway.frontend.connections import ConnectionLimiter, LimitedListener
 from shardex.gateway.frontend.delivery_reports import DeliveryReceiver
 from shardex.gateway.frontend.draining import RequestDrain
-from shardex.gateway.frontend.errors import create_error_response
+from shardex.gateway.frontend.errors import MESSAGES_PATH, RESPONSES_PATH, create_error_response
 from shardex.gateway.frontend.forwarding import Forwarder
 from shardex.gateway.frontend.large_bodies import PART_SIZE_BYTES, send_large_response
 from shardex.gateway.frontend.ledger_routes import LedgerRoutes
@@ -109,6 +109,9 @@ class Api:
         keyed_routes: list[tuple[str, str, _KeyedHandler]] = [
             ("POST", "/v1/completions", self._completions.create_completion),
             ("POST", "/v1/chat/completions", self._completions.create_chat_completion),
+            ("POST", RESPONSES_PATH, self._completions.create_response),
+            ("POST", MESSAGES_PATH, self._completions.create_message),
+            ("POST", MESSAGES_PATH + "/count_tokens", self._completions.count_message_tokens),
             ("GET", "/v1/models", self._models.list_models),
             ("GET", "/v1/models/{name:.*[^/]}", self._models.get_model),
             ("GET", "/v1/requests/{id}", ledger.get_request),
@@ -218,7 +221,7 @@ class Api:
                 self.drain.add_request(request)
                 return await handler(request)
             except Exception as error:
-                response = create_error_response(error, request[REQUEST_ID_KEY])
+                response = create_error_response(error, request)
                 self._metrics.record_error(response.status)
                 return response
 

@@ -15,9 +15,9 @@ from aiohttp.http import StreamWriter
 from shardex.errors import ShardexError, UnavailableError
 from shardex.gateway.frontend.connections import get_descriptor
 from shardex.gateway.frontend.delivery_reports import MANIFEST_HEADER, REMOTE_DELIVERY_KEY, REPORT_INTERVAL_S
-from shardex.gateway.frontend.errors import encode_error
+from shardex.gateway.frontend.errors import encode_error_event
 from shardex.gateway.frontend.large_bodies import SEND_TIMEOUT_S, write_last_bytes
-from shardex.gateway.frontend.responses import REQUEST_ID_KEY, EventStreamResponse, frame_event
+from shardex.gateway.frontend.responses import EventStreamResponse
 
 # A writable socket accepts more than this, so no event stays in a transport's buffer, which TLS would hide.
 POLL_INTERVAL_BYTES = 8192
@@ -223,5 +223,5 @@ class EventStream:
             if self._error:
                 raise self._error
         except Exception as error:
-            return frame_event(encode_error(error, self._request[REQUEST_ID_KEY]))
+            return encode_error_event(error, self._request)
         return last_events
