@@ -36,7 +36,7 @@ async def test_cancelled_gateway_waits_for_its_records_and_closes_its_log(monkey
     monkeypatch.setattr(service, "run_api", lambda *_: asyncio.Event().wait())
     monkeypatch.setattr(service, "create_reader", mock.Mock())
     node = mock.Mock()
-    node.registry.members.rows, node.registry.has_revocation.return_value = {}, False
+    node.registry.ownership.list_owned_ids.return_value, node.registry.has_revocation.return_value = [], False
     gateway = asyncio.create_task(service.run_gateway(node))
     await asyncio.sleep(1)
     gateway.cancel()
