@@ -28,14 +28,20 @@ def wait_until(condition: Callable[[], Any], timeout_s: float = 180) -> Any:
     return result
 
 
+def mount_hosts_file(directory: Path) -> Path:
+    """Return the file that every site now has as /etc/hosts. Only the isolated mount namespace sees it."""
+    (directory / "hosts").touch()
+    (directory / "host.conf").write_text("multi on\n")
+    run_script([], f"for name in hosts host.conf; do mount --bind {directory}/$name /etc/$name; done")
+    return directory / "hosts"
+
+
 class Cooperative:
     def __init__(self, directory: Path) -> None:
         self._directory = directory
-        (directory / "hosts").write_text(
+        mount_hosts_file(directory).write_text(
             f"{get_public_address(0)} {SERVICE_HOST}\n{get_ipv6_address(0)} {SERVICE_HOST}\n"
         )
-        (directory / "host.conf").write_text("multi on\n")
-        run_script([], f"for name in hosts host.conf; do mount --bind {directory}/$name /etc/$name; done")
         self._run_command("init", "--data-dir=operator", f"--coordinator={SERVICE_HOST}:8401")
         for role, port in (("coordinator", 8401), ("gateway", 8402), ("replica", 8404)):
             # Random weights repeat themselves, so drafts would hide the chain's round trips.

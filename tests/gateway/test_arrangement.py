@@ -44,3 +44,11 @@ def test_order_of_arrival_does_not_decide_the_neighbours():
         arrangement.set_holders(["abc", "def"])
         neighbour_ids.add(dict(arrangement.list_chains("abcdef"))["a"])
     assert neighbour_ids == set("def")
+
+
+def test_two_unlinkable_edges_become_one():
+    """Only members of the same kind, which is their first letter, and not of kind r, can link."""
+    for seed in range(10):
+        arrangement = Arrangement(lambda first, second: first[0] == second[0] != "r", random.Random(seed))
+        arrangement.set_holders(holders := [["p1", "r1"], ["p2", "r2"]])
+        assert ["p1", "p2"] in arrangement.list_chains(set(itertools.chain(*holders)))

@@ -31,7 +31,8 @@ class LinkingMember(MemberState):
 
 def create_router(holder_count, outbound_share=0.0):
     random.seed(0)
-    directory = types.SimpleNamespace(members={}, holders={}, loaders={})
+    directory = types.SimpleNamespace(members={}, holders={}, loaders={}, introducer=types.SimpleNamespace(revision=0))
+    directory.find_way = lambda first, second: second.address or first.address
     for block_index in range(BLOCK_COUNT):
         key = ("model", block_index)
         holders = [LinkingMember(f"{block_index}-{index}", directory.members) for index in range(holder_count)]
@@ -209,3 +210,14 @@ def test_retries_reach_every_member_in_backoff():
         tried_members.append(router.select_route("model", LAYOUT, (), False, None, is_retry=True).members[0])
         tried_members[-1].back_off()
     assert set(tried_members) == set(holders)
+
+
+def test_chains_are_arranged_again_when_a_member_becomes_reachable():
+    router, directory = create_router(2, outbound_share=1)
+    router.maintain_chains({"model": BLOCK_COUNT})
+    chain = select_route(router).members
+    for member in chain[:2]:  # With both in one chain, the other chain's first edge would stay relayed.
+        member.address = NodeAddress(member.member_id, "host", 1)
+    directory.introducer.revision += 1
+    router.maintain_chains({"model": BLOCK_COUNT})
+    assert not any(select_route(router).relayed_edges[1] for _ in range(20))

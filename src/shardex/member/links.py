@@ -8,6 +8,7 @@ from collections.abc import Awaitable, Callable
 from shardex.chain.messages import MAX_LINK_COUNT, AcceptLink, OpenLink
 from shardex.errors import OverloadedError, ShardexError
 from shardex.tasks import start_task
+from shardex.transport.addresses import get_ip_version
 from shardex.transport.connection import Connection
 from shardex.transport.endpoint import Endpoint
 from shardex.transport.traversal import Traversal
@@ -20,10 +21,18 @@ _ACCEPT_TIMEOUT_S = 5.0
 
 
 class Links:
-    """A gateway asks for a link and relays the edge until both ends report it, so no step waits for a handshake."""
+    """A gateway asks for a link and relays the edge until both ends report it, so no step waits for a handshake.
+
+    A link stays open while it is idle. At MAX_LINK_COUNT, a new one replaces the oldest that no job uses.
+    """
 
     def __init__(
-        self, endpoint: Endpoint, traversal: Traversal, node_id: str, handle_change: Callable[[], None]
+        self,
+        endpoint: Endpoint,
+        traversal: Traversal,
+        node_id: str,
+        handle_change: Callable[[], None],
+        is_used: Callable[[Connection], bool],
     ) -> None:
         self.connections: dict[str, Connection] = {}
         self._endpoint = endpoint
@@ -31,18 +40,17 @@ class Links:
         self._node_id = node_id
         self._handle_change = handle_change
         self._dialling_ids: set[str] = set()
-        self._frame_counts: dict[Connection, int] = {}
+        self._is_used = is_used
         endpoint.on_message(OpenLink, self._handle_open_link, Role.GATEWAY)
         endpoint.on_message(OpenIntroducedLink, self._handle_introduction, Role.GATEWAY)
         traversal.on_socket(Role.GATEWAY, self._accept_socket)
         endpoint.on_request(AcceptLink, self._accept_link, Role.MEMBER)
 
-    def close_unused(self, used: set[Connection]) -> None:
-        """Close the links that are not in `used` and have carried no message since the previous call."""
-        for connection in self.connections.values():
-            if connection not in used and self._frame_counts.get(connection) == connection.frame_count:
-                connection.close("the link is unused")
-        self._frame_counts = {connection: connection.frame_count for connection in self.connections.values()}
+    def close_stale_links(self, previous_host: str) -> None:
+        """After this member's public address has changed, its peers' routers drop the packets without a reset."""
+        for connection in list(self.connections.values()):
+            if get_ip_version(connection.peer_host) == get_ip_version(previous_host):
+                connection.close("the public address has changed")
 
     def _handle_open_link(self, _: Connection, message: OpenLink) -> None:
         member_id, host, port = message.address.node_id, message.address.host, message.address.port
@@ -61,7 +69,7 @@ class Links:
 
     def _start_dial(self, member_id: str, dial: Callable[[], Awaitable[Connection]]) -> None:
         is_known = member_id in self.connections or member_id in self._dialling_ids
-        if not is_known and len(self.connections) + len(self._dialling_ids) < MAX_LINK_COUNT:
+        if not is_known and len(self._dialling_ids) < MAX_LINK_COUNT:
             self._dialling_ids.add(member_id)
             start_task(self._dial_neighbour(member_id, dial))
 
@@ -87,10 +95,13 @@ class Links:
         previous = self.connections.get(connection.peer_id)
         if previous is connection:
             return
+        if not previous and len(self.connections) >= MAX_LINK_COUNT:
+            previous = next((each for each in self.connections.values() if not self._is_used(each)), None)
+            if not previous:
+                raise OverloadedError(f"jobs use all {MAX_LINK_COUNT} links of the member")
         if previous:
+            del self.connections[previous.peer_id]
             previous.close("the link was replaced")
-        elif len(self.connections) >= MAX_LINK_COUNT:
-            raise OverloadedError(f"the member has {MAX_LINK_COUNT} links")
         self.connections[connection.peer_id] = connection
         connection.on_close(self._remove_link)
         self._handle_change()

@@ -55,7 +55,10 @@ class Worker:
         self._is_draining = False
         self._is_spool_full = False
         self._gateways = ConnectionPool(node.endpoint, Role.GATEWAY, lambda gateway: gateway.send(RequestSession()))
-        self._links = Links(node.endpoint, node.traversal, node.identity.node_id, self._handle_connection_change)
+        self._links = Links(
+            node.endpoint, node.traversal, node.identity.node_id, self._handle_connection_change, self._is_link_used
+        )
+        node.reachability.handle_address_change = self._links.close_stale_links
         self._spool = Spool(node.data_directory / "spool", node.config.max_spool_bytes)
         self._runner = JobRunner(node, behavior, self._blocks, self._sessions, self._links, self._spool)
         EvidenceServer(node, behavior, self._spool)
@@ -193,8 +196,9 @@ class Worker:
         while True:
             await asyncio.sleep(_CLEANUP_INTERVAL_S)
             self._spool.close_segment()  # It may hold only released bytes.
-            jobs = self._runner.jobs.values()
-            self._links.close_unused({edge for job in jobs for edge in (job.source, job.destination)})
+
+    def _is_link_used(self, link: Connection) -> bool:
+        return any(link in (job.source, job.destination) for job in self._runner.jobs.values())
 
     def _expire_jobs(self, _: Connection, message: ExpireJobs) -> None:
         expired_ids = self._runner.prefixes.expire_tickets(message.max_age_s, message.retained_ids)

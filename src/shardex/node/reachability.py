@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import logging
 import random
+from collections.abc import Callable
 from typing import NamedTuple, NoReturn
 
 from shardex.errors import NotFoundError, ShardexError
@@ -48,6 +49,7 @@ class Reachability:
         self.routes: dict[int, Route] = {}  # By IP version.
         self.ports: Ports | None = None  # None while the node does not listen.
         self.has_surveyed = asyncio.Event()  # Set after each survey of IPv4; the waiter clears it.
+        self.handle_address_change: Callable[[str], None] = lambda _: None  # Gets the previous public host.
         self._endpoint = endpoint
         self._is_stale = {4: asyncio.Event(), 6: asyncio.Event()}
         endpoint.on_connect(self._handle_connect)
@@ -101,7 +103,10 @@ class Reachability:
         is_traversable = public_ports == {port.local_port} or len(public_ports) == 1 < len(observations)
         route = Route(observations[service].host, port.local_host, is_traversable)
         previous, ports = self.routes.get(ip_version), self.ports
-        if previous and previous.host == route.host and previous.verified_ports == ports:
+        # Services on different networks may see different hosts at once.
+        if previous and all(previous.host != observation.host for observation in observations.values()):
+            self.handle_address_change(previous.host)
+        elif previous and previous.host == route.host and previous.verified_ports == ports:
             route = route._replace(verified_ports=ports)
         is_complete &= await self._report_route(ip_version, route, observations)
         if ports and service.peer_role == Role.COORDINATOR:

@@ -58,6 +58,8 @@ REQUIRE_LEADER = (("hasleader", "true"),)
 ResultT = TypeVar("ResultT")
 # A node that joins fails every TLS handshake on purpose, and gRPC would print each failure to stderr.
 os.environ.setdefault("GRPC_VERBOSITY", "ERROR")
+# gRPC's own resolver asks the name server for IPv6 even if /etc/hosts has the name, and waits for it.
+os.environ.setdefault("GRPC_DNS_RESOLVER", "native")
 
 
 def open_channel(address: str, credentials: StoreCredentials) -> Any:

@@ -56,6 +56,7 @@ class _Client:
 
 class Introducer:
     def __init__(self, endpoint: Endpoint) -> None:
+        self.revision = 0  # Increases whenever a node reports a different route.
         self._endpoint = endpoint
         self._clients: dict[Connection, _Client] = {}
         self._connections: dict[bytes, Connection] = {}  # By token.
@@ -120,12 +121,14 @@ class Introducer:
         del self._connections[self._clients.pop(connection).token]
 
     async def _withdraw_route(self, connection: Connection, request: WithdrawRoute) -> None:
-        self._get_routes(connection).pop(request.ip_version, None)
+        self.revision += self._get_routes(connection).pop(request.ip_version, None) is not None
 
     async def _record_route(self, connection: Connection, report: ReportRoute) -> None:
         self._endpoint.observer.verify_observation(report.observation)
         route = _Route(report.observation.host, report.is_traversable, report.listen_port)
-        self._get_client(connection).routes[get_ip_version(route.host)] = route
+        routes, ip_version = self._get_client(connection).routes, get_ip_version(route.host)
+        self.revision += routes.get(ip_version) != route
+        routes[ip_version] = route
 
     async def _verify_ports(self, connection: Connection, request: VerifyPorts) -> None:
         self._endpoint.observer.verify_observation(request.observation)

@@ -51,7 +51,7 @@ class Arrangement(Generic[MemberT]):
         return kept
 
     def _separate_unlinkable(self, edge_index: int) -> None:
-        """Exchange the tails of two chains wherever that makes both edges direct. Their other edges are unchanged."""
+        """Exchange the tails of two chains wherever that makes more edges direct. Their other edges are unchanged."""
         senders, receivers = self._columns[edge_index - 1 : edge_index + 1]
 
         def is_direct(sender_index: int, receiver_index: int) -> bool:
@@ -60,7 +60,8 @@ class Arrangement(Generic[MemberT]):
 
         indices = range(len(senders))
         for index in (index for index in indices if not is_direct(index, index)):
-            if other_indices := [other for other in indices if is_direct(index, other) and is_direct(other, index)]:
-                other = self._generator.choice(other_indices)
+            gains = [is_direct(index, other) + is_direct(other, index) - is_direct(other, other) for other in indices]
+            if (max_gain := max(gains)) > 0:
+                other = self._generator.choice([other for other in indices if gains[other] == max_gain])
                 for column in self._columns[edge_index:]:
                     column[index], column[other] = column[other], column[index]

@@ -21,6 +21,9 @@ from shardex.registry.registry import Registry
 from shardex.transport.addresses import restrict_address
 from shardex.transport.connection import Connection
 from shardex.transport.endpoint import Endpoint
+from shardex.transport.introducer import Introducer
+from shardex.transport.messages import NodeAddress
+from shardex.transport.traversal_messages import Introduction
 from shardex.trust.identity import Role
 from shardex.trust.state import TrustState
 
@@ -34,6 +37,7 @@ class Directory:
         self.holders: dict[BlockKey, list[MemberState]] = collections.defaultdict(list)  # By `chain_block`.
         self.loaders: dict[BlockKey, list[MemberState]] = collections.defaultdict(list)  # By `usable_blocks`.
         self.handle_loss: Callable[[MemberState], None] = lambda _: None  # On disconnection, suspension, conviction.
+        self.introducer = Introducer(endpoint)
         self._registry = registry
         self._trust = trust
         self._node_id = node_id
@@ -58,6 +62,11 @@ class Directory:
             member.is_disputed = member_id in self._registry.disputes.rows
             self._apply_witness_period(member_id, self._registry.witness_periods.rows.get(member_id))
         return self.members[member_id]
+
+    def find_way(self, first: MemberState, second: MemberState) -> NodeAddress | Introduction | None:
+        if not (first.connection and second.connection):
+            return None
+        return self.introducer.find_way(first.connection, first.address, second.connection, second.address)
 
     def is_changing_owner(self, manifest_id: str, block_count: int) -> bool:
         """Return whether the model has left this scheduler, or some block's holders are moving and none has room."""

@@ -6,6 +6,7 @@
 - For a large block, a faster member gains more than a larger batch, so each member is drawn by its speed.
 """
 
+import collections
 import functools
 import itertools
 import random
@@ -18,7 +19,7 @@ from shardex.clock import compute_phase, get_monotonic_s
 from shardex.errors import NoRouteError, OverloadedError
 from shardex.gateway.scheduler.routing.arrangement import Arrangement
 from shardex.gateway.scheduler.routing.directory import Directory
-from shardex.gateway.scheduler.routing.links import LinkRequests, can_link, is_linked
+from shardex.gateway.scheduler.routing.links import LinkRequests, is_linked
 from shardex.gateway.scheduler.routing.member_state import MemberState
 from shardex.gateway.scheduler.routing.speed import CANDIDATE_COUNT, MIN_TIMED_PARAMETER_COUNT, draw_candidate_index
 
@@ -43,8 +44,8 @@ class Route(NamedTuple):
 
 
 class _ModelChains:
-    def __init__(self, generator: random.Random) -> None:
-        self.arrangement = Arrangement(can_link, generator)
+    def __init__(self, links: LinkRequests, generator: random.Random) -> None:
+        self.arrangement = Arrangement(links.can_link, generator)
         self.holders: list[list[MemberState]] = []  # By block index, as they were arranged.
         self.healthy_holders: set[MemberState] = set()
         self.chains: list[_Chain] = []
@@ -57,7 +58,9 @@ class Router:
         self._now_s = 0.0
         self._is_retry = False
         self._models: dict[str, _ModelChains] = {}  # By manifest ID.
-        self._links = LinkRequests()
+        self._links = LinkRequests(directory.find_way)
+        self._route_revision = 0  # The introducer's, as of the last maintenance.
+        self.inner_edge_counts = collections.Counter[bool]()  # Of all routes so far, by whether they were relayed.
 
     def is_servable(self, manifest_id: str, block_count: int) -> bool:
         return all(self._directory.loaders.get((manifest_id, index)) for index in range(block_count))
@@ -80,6 +83,10 @@ class Router:
         self._now_s = get_monotonic_s()
         self._links.remove_ended(self._now_s)
         self._models = {key: model for key, model in self._models.items() if key in block_counts}
+        if self._route_revision != (revision := self._directory.introducer.revision):
+            self._route_revision = revision
+            for model in self._models.values():
+                model.holders = []  # Arrange them again, since other pairs may now be able to link.
         for manifest_id, block_count in block_counts.items():
             for chain in self._update_chains(manifest_id, block_count):
                 for sender, receiver in itertools.pairwise(chain):
@@ -137,12 +144,13 @@ class Router:
         for index, member in enumerate(members if is_timed and has_decode_steps else ()):
             if member.step_times[manifest_id, index].needs_sample():
                 relayed_edges[index : index + 2] = True, True
+        self.inner_edge_counts.update(relayed_edges[1:-1])
         return Route(members, relayed_edges, linked_by_s)
 
     def _update_chains(self, manifest_id: str, block_count: int) -> list[_Chain]:
         """Return the model's chains, rearranged if a holder has come, gone, failed or recovered."""
         if manifest_id not in self._models:
-            self._models[manifest_id] = _ModelChains(self._generator)
+            self._models[manifest_id] = _ModelChains(self._links, self._generator)
         model = self._models[manifest_id]
         holders = [self._directory.holders[manifest_id, index] for index in range(block_count)]
         healthy_holders = set(filter(self._is_healthy, itertools.chain(*holders)))

@@ -1,4 +1,4 @@
-"""Members behind nftables routers, with 40 ms round trips. Each test has namespaces from which no packet leaves."""
+"""Nodes behind nftables routers, and nodes that move. Each test has namespaces from which no packet leaves."""
 
 import json
 import shutil
@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from benchmarks.home_networks.topology import ISOLATION_COMMAND
+from tests.store.etcd_cluster import require_etcd
 from tests.support import skip_missing_dependency
 
 
@@ -37,3 +38,21 @@ def test_joiners_behind_routers_pass_shards_on():
 
 def test_ports_are_mapped_verified_reported_and_removed(tmp_path):
     run_module("tests.networks.scenarios", "check_port_mapping", tmp_path)
+
+
+def test_edges_are_direct_and_return_after_a_router_changes_its_address():
+    arguments = "preserving=6", "rejecting=2", "--requests=12", "--restart=changed"
+    report = json.loads(run_module("benchmarks.home_networks.inference", *arguments))
+    assert report["direct_share"] > 0.5  # Without links it is 0. A busy machine makes a scheduler relay some.
+    assert report["restart_changed"]["are_answers_equal"]
+    assert report["restart_changed"]["linked_after_s"] < 30
+
+
+def test_ipv6_links_members_whose_routers_change_ports():
+    report = json.loads(run_module("benchmarks.home_networks.inference", "random=4", "--ipv6", "--requests=12"))
+    assert report["direct_share"] > 0.5
+
+
+def test_store_client_follows_a_node_whose_name_moves(tmp_path):
+    require_etcd()
+    run_module("tests.networks.scenarios", "check_moved_store_node", tmp_path)
