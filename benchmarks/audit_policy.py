@@ -65,7 +65,7 @@ def run_cheaters(arguments):
             scenario = dataclasses.replace(scenario, has_self_paid_stake=arguments.self_paid_stake)
             if arguments.moves:
                 scenario = dataclasses.replace(
-                    scenario, gateway_count=3, holder_count=1, move_interval_s=3, crash_interval_s=20
+                    scenario, gateway_count=3, holder_count=1, move_interval_s=10, crash_interval_s=60
                 )
             if arguments.faults:
                 scenario = dataclasses.replace(
@@ -135,7 +135,7 @@ def main():
     cheaters.add_argument("--rate", type=float, default=4.0, help="Requests per second; one chain gets them all.")
     cheaters.add_argument("--faults", action="store_true", help="One fault per 24 requests, and slow members.")
     cheaters.add_argument(
-        "--moves", action="store_true", help="One chain, with a move every 3 s and a takeover every 20 s."
+        "--moves", action="store_true", help="One chain, with a move every 10 s and a takeover every 60 s."
     )
     cheaters.add_argument("--self-paid-stake", action="store_true", help="The cheater starts with a refundable stake.")
     arguments = parser.parse_args()

@@ -38,8 +38,9 @@ class Check:
     def stop(self) -> None:
         self._world.stop_process(self._process)
 
-    def restart_at_adopter(self, gateway_index: int) -> None:
-        self.attempt.relayed_indices.clear()
+    def restart_at_adopter(self, gateway_index: int, has_saved_edges: bool) -> None:
+        if not has_saved_edges:
+            self.attempt.relayed_indices.clear()
         self._set_gateway(gateway_index)
         self._is_blocking = not self.is_resolved
         if self._is_blocking:

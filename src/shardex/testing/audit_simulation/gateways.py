@@ -44,7 +44,7 @@ class Gateways:
         indices = sorted(set(range(len(self._rows))) - self.down_indices - {default_index})
         return self._world.gateway_random.choice(indices) if indices else default_index
 
-    def crash_gateway(self, gateway_index: int) -> Process:
+    def crash_gateway(self, gateway_index: int, has_saved_edges: bool) -> Process:
         """The caller ends the gateway's requests, which opens their provisional checks."""
         world = self._world
         self.down_indices.add(gateway_index)
@@ -67,7 +67,7 @@ class Gateways:
                 if member.scheduler_index == gateway_index != index:
                     window.apply_claim(index, row.get(member))
         for check in checks:
-            check.restart_at_adopter(adopter_index)
+            check.restart_at_adopter(adopter_index, has_saved_edges)
         for index in (adopter_index, gateway_index):
             self._write_row(index, self._create_row(index))
             self.update_claims(index)

@@ -67,7 +67,7 @@ class Scenario:
     has_faults: bool = False
     # Mean times during a burst, apart from its fault; 0 for never.
     move_interval_s: float = 0.0  # Between moves of one holder of each block to another scheduler.
-    crash_interval_s: float = 0.0  # Between crashes of a scheduler.
+    crash_interval_s: float = 0.0  # Between crashes of a scheduler. Unlike that of a fault, it keeps its disk.
 
 
 @dataclasses.dataclass

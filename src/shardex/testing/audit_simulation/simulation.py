@@ -50,7 +50,8 @@ def simulate_cooperative(scenario: Scenario, seed: int) -> Result:
 
 
 class _Simulation(World):
-    _has_skipped = _has_drawn_skip = _has_detectable_skip = False
+    _has_skipped = _has_drawn_skip = _has_detectable_skip = _was_readmitted = False
+    _unstopped_job_count = 0  # Like `Result.late_job_count`, until a dispute lets the cheater work again.
 
     def __init__(self, scenario: Scenario, seed: int) -> None:
         super().__init__(scenario, seed)
@@ -75,7 +76,7 @@ class _Simulation(World):
                 if scenario.move_interval_s and self.gateway_random.random() < delay_s / scenario.move_interval_s:
                     self._move_chain()
                 if scenario.crash_interval_s and self.gateway_random.random() < delay_s / scenario.crash_interval_s:
-                    self.resume_process(self._crash_scheduler())
+                    self.resume_process(self._crash_scheduler(has_saved_edges=True))
                 self.resume_process(self._run_request())
         self.result.member_years = self.now_s * scenario.block_count * scenario.holder_count / YEAR_S
         yield 0.0  # The last request starts.
@@ -107,7 +108,7 @@ class _Simulation(World):
             if cheater.is_convicted:
                 result.computed_credit = sum(credit for _, credit, is_skipped in cheater.pending_jobs if not is_skipped)
             result.violations["window exceeded"] += result.max_lag_job_count > MAX_LAG_JOB_COUNT
-            result.violations["stopped late"] += result.late_job_count > MAX_LAG_JOB_COUNT
+            result.violations["stopped late"] += self._unstopped_job_count > MAX_LAG_JOB_COUNT
         self.ledger.check_balances()
         result.violations = +result.violations
 
@@ -126,7 +127,7 @@ class _Simulation(World):
         self.result.counts[f"faults: {kind}"] += 1
         if kind == "gateway crash":
             yield max(0.0, self.request_random.uniform(-MAX_CRASH_DELAY_S, MAX_CRASH_DELAY_S))
-            yield from self._crash_scheduler()
+            yield from self._crash_scheduler(has_saved_edges=False)
             return
         if kind == "move":
             self._move_chain()
@@ -147,14 +148,14 @@ class _Simulation(World):
     def _get_busy_gateway_index(self) -> int:
         return self.holders[0][self._get_turn_index()].scheduler_index
 
-    def _crash_scheduler(self) -> Process:
+    def _crash_scheduler(self, has_saved_edges: bool) -> Process:
         if (gateway_index := self._get_busy_gateway_index()) not in self.gateways.down_indices:
             self.result.counts["takeovers"] += 1
             for request, process in self._running_requests.items():
                 if request.gateway_index == gateway_index:
                     request.has_crashed = True
                     self.resume_process(process)
-            yield from self.gateways.crash_gateway(gateway_index)
+            yield from self.gateways.crash_gateway(gateway_index, has_saved_edges)
 
     def _move_chain(self) -> None:
         """Move the chain in use. Its running jobs end at their old scheduler."""
@@ -304,6 +305,8 @@ class _Simulation(World):
     def _count_cheaters_job(self, attempt: Attempt, check: Check | None) -> None:
         result, is_skipped = self.result, attempt.skipped_index is not None
         result.late_job_count += self._has_detectable_skip
+        self._was_readmitted |= bool(self.cheater and self.cheater.disputing_checks)
+        self._unstopped_job_count += self._has_detectable_skip and not self._was_readmitted
         self._has_skipped |= is_skipped
         result.job_count += self._has_skipped
         while self._skip_checks and self._skip_checks[0][0].is_resolved and self.cheater and self.cheater.is_routable:

@@ -65,7 +65,7 @@ class Member:
 class Attempt:
     gateway_index: int
     members: list[Member]
-    relayed_indices: set[int]  # The edges that the gateway holds, until it crashes.
+    relayed_indices: set[int]  # The edges that the gateway holds, until it loses its disk.
     started_at_s: float
     duration_s: float
     skipped_index: int | None
