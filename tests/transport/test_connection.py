@@ -271,7 +271,7 @@ async def test_message_flood_is_throttled_across_connections_and_loses_nothing(s
         connection.close()
 
 
-@pytest.mark.parametrize("protocol", ["shardex/1", "shardex/2"])
+@pytest.mark.parametrize("protocol", ["shardex/1", "shardex/2", "shardex/3"])
 async def test_node_of_the_previous_protocol_is_told_to_upgrade(server, create_credentials, protocol):
     context = create_context(create_credentials(Role.MEMBER), is_server=False)
     context.set_alpn_protocols([protocol])
@@ -289,9 +289,9 @@ async def test_dial_that_times_out_after_its_handshake_leaves_no_connection(serv
     loop = asyncio.get_running_loop()
     create_connection, transports = loop.create_connection, []
 
-    async def time_out_late(*arguments):
+    async def time_out_late(*arguments, **options):
         """As uvloop does in a busy process: it never calls `connection_lost` for a cancelled dial."""
-        transport, connection = await create_connection(*arguments)
+        transport, connection = await create_connection(*arguments, **options)
         transports.append(transport)
         await connection.wait_open()
         raise TimeoutError

@@ -40,6 +40,9 @@ def join_cooperative(
     port: Annotated[
         int | None, typer.Option(min=1, max=65534, help="With --public-host: uses PORT and PORT+1. Default: 8410.")
     ] = None,
+    port_mapping: Annotated[
+        bool | None, typer.Option(help="Ask the router, by UPnP, to forward two ports while it runs. Default: on.")
+    ] = None,
     assignments: SetOption = None,
 ) -> None:
     """Enrol with an invitation and serve as a member. The options are saved; run it without any to resume."""
@@ -47,6 +50,7 @@ def join_cooperative(
     limits = {
         "max_memory_bytes": _parse_limit("--memory", memory, f"{(RUNTIME_MEMORY_BYTES >> 20) + 1}MiB", "8GiB"),
         "max_cores": cores,
+        "port_mapping": port_mapping,
         "max_disk_bytes": _parse_limit("--disk", disk, "1MB", "50GB"),
         "max_upload_bytes_per_s": _parse_limit("--upload", upload, "10KB", "2MB"),
         "max_download_bytes_per_s": _parse_limit("--download", download, "10KB", "10MB"),
@@ -55,7 +59,7 @@ def join_cooperative(
     # A directory that holds only a restored identity.key is new too.
     is_new = not (NodeDirectory(data_directory).identity_path.exists() and (data_directory / CONFIG_FILE_NAME).exists())
     if public_host:
-        settings |= {"listen_host": "0.0.0.0", "advertised_host": public_host, "outbound_only": False}
+        settings |= {"listen_host": "::", "advertised_host": public_host.strip("[]"), "outbound_only": False}
         if is_new or not read_config_file(data_directory).get("listen_port"):
             port = port or DEFAULT_MEMBER_PORT
     elif is_new:

@@ -3,19 +3,21 @@
 import asyncio
 import collections
 import functools
+import socket
 import ssl
 
 from shardex.errors import OverloadedError, UnavailableError
 from shardex.transport.allowance import MessageAllowance
 from shardex.transport.connection import Connection
 from shardex.transport.dispatcher import Dispatcher
+from shardex.transport.observation import Observer
 from shardex.transport.paced_listener import PacedListener
+from shardex.transport.sockets import connect_socket
 from shardex.transport.tls import Credentials, create_context
 from shardex.trust.identity import Role
 
 __all__ = ["Credentials", "Endpoint"]
 
-CONNECT_TIMEOUT_S = 5.0
 MAX_CONNECTIONS_PER_MEMBER = 16
 MAX_CONNECTIONS_PER_PUBLISHER = 64  # Its concurrent commands share one identity.
 _MAX_CONNECTION_COUNTS = {Role.MEMBER: MAX_CONNECTIONS_PER_MEMBER, Role.PUBLISHER: MAX_CONNECTIONS_PER_PUBLISHER}
@@ -25,6 +27,7 @@ class Endpoint(Dispatcher):
     def __init__(self, credentials: Credentials) -> None:
         super().__init__()
         self.connections: set[Connection] = set()
+        self.observer = Observer()
         self._credentials = credentials
         self._contexts: dict[tuple[bool, bool], ssl.SSLContext] = {}
         self._servers: list[PacedListener] = []
@@ -38,9 +41,15 @@ class Endpoint(Dispatcher):
         self._credentials = credentials
         self._contexts.clear()
 
+    def create_sibling(self) -> "Endpoint":
+        """Return an endpoint with the current credentials, whose connections no handler of this one sees."""
+        sibling = Endpoint(self._credentials)
+        sibling._contexts = self._contexts
+        return sibling
+
     async def listen(self, host: str, port: int, allow_anonymous: bool = False) -> int:
         """Accept connections, and return the port; `port` 0 selects a free one."""
-        factory = functools.partial(self._create_connection, True, allow_anonymous)
+        factory = functools.partial(self._accept_connection, allow_anonymous)
         try:
             server = PacedListener(host, port, factory)
         except OSError as error:
@@ -51,15 +60,35 @@ class Endpoint(Dispatcher):
     async def connect(self, host: str, port: int, role: Role | None = None, node_id: str | None = None) -> Connection:
         """Dial a peer whose certificate must have `role` and `node_id`, where given."""
         try:
-            async with asyncio.timeout(CONNECT_TIMEOUT_S):
-                connection = await self._open_socket(host, port)
+            peer_socket = await connect_socket(host, port)
         except (OSError, ValueError, OverflowError) as error:
             raise UnavailableError(f"cannot connect to {host}:{port}: {str(error) or 'timed out'}") from None
+        connection = self._create_connection(False, False)
+        connection.dialled_address = host, port
+        return await self._authenticate_peer(connection, peer_socket, role, node_id)
+
+    async def open_connection(
+        self, peer_socket: socket.socket, is_server: bool, role: Role, node_id: str
+    ) -> Connection:
+        """Take over a connected socket, and authenticate its peer as `connect` does."""
+        return await self._authenticate_peer(self._create_connection(is_server, False), peer_socket, role, node_id)
+
+    async def _authenticate_peer(
+        self, connection: Connection, peer_socket: socket.socket, role: Role | None, node_id: str | None
+    ) -> Connection:
+        try:
+            await asyncio.get_running_loop().create_connection(lambda: connection, sock=peer_socket)
+        except BaseException as error:
+            connection.connection_lost(None)  # When cancelled, uvloop closes the socket and does not tell the protocol.
+            if isinstance(error, OSError):
+                raise UnavailableError(f"cannot open a connection: {error}") from None
+            raise
         try:
             await connection.wait_open()
             if role not in (None, connection.peer_role) or node_id not in (None, connection.peer_id):
                 raise UnavailableError(
-                    f"{host}:{port} is {connection.peer_role} {connection.peer_id}, expected {role} {node_id or ''}"
+                    f"{connection.peer_host} is {connection.peer_role} {connection.peer_id}, "
+                    f"expected {role} {node_id or ''}"
                 )
         except BaseException:
             connection.close()
@@ -73,20 +102,10 @@ class Endpoint(Dispatcher):
             connection.flush()
             connection.close()
 
-    async def _open_socket(self, host: str, port: int) -> Connection:
-        connections: list[Connection] = []
-
-        def create_protocol() -> Connection:
-            connections.append(self._create_connection(False, False))
-            return connections[0]
-
-        try:
-            await asyncio.get_running_loop().create_connection(create_protocol, host, port)
-        except BaseException:
-            for connection in connections:  # When cancelled, uvloop closes the socket and does not tell the protocol.
-                connection.connection_lost(None)
-            raise
-        return connections[0]
+    def _accept_connection(self, allow_anonymous: bool) -> Connection:
+        connection = self._create_connection(True, allow_anonymous)
+        connection.observer = self.observer
+        return connection
 
     def _create_connection(self, is_server: bool, allow_anonymous: bool) -> Connection:
         key = (is_server, allow_anonymous)

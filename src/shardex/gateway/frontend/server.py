@@ -1,6 +1,5 @@
 """The HTTP server and its routing table."""
 
-import asyncio
 import contextlib
 import logging
 from collections.abc import AsyncIterator, Awaitable, Callable
@@ -27,7 +26,8 @@ from shardex.gateway.frontend.completions import CompletionRoutes
 from shardex.gateway.frontend.connections import ConnectionLimiter, LimitedListener
 from shardex.gateway.frontend.delivery_reports import DeliveryReceiver
 from shardex.gateway.frontend.dispatch import Dispatcher
-from shardex.gateway.frontend.errors import create_error_response
+from shardex.gateway.frontend.draining import RequestDrain
+from shardex.gateway.frontend.errors import MESSAGES_PATH, RESPONSES_PATH, create_error_response
 from shardex.gateway.frontend.forwarding import REFUSAL_HEADER, REFUSAL_KEY, Forwarder
 from shardex.gateway.frontend.large_bodies import PART_SIZE_BYTES, send_large_response
 from shardex.gateway.frontend.ledger_routes import LedgerRoutes
@@ -51,8 +51,7 @@ REFRESH_INTERVAL_S = 0.5
 REFRESHES_PER_HISTORY_POINT = 4
 KEEPALIVE_TIMEOUT_S = 120.0
 DRAIN_TIMEOUT_S = 9.0
-# aiohttp closes connections after twice this time, which leaves an aborted request 1 s to send its error.
-_SHUTDOWN_TIMEOUT_S = (DRAIN_TIMEOUT_S + 1) / 2
+_SHUTDOWN_TIMEOUT_S = 0.01  # Follows the drain. aiohttp takes 0 for no limit.
 MAX_HEADER_COUNT = 64
 
 _STATIC_FILES = {
@@ -84,6 +83,7 @@ class Api:
     def __init__(self, node: Node, engine: Engine, ledger_reader: LedgerReader) -> None:
         self.certificate = load_api_certificate(node)
         self.connections = connections = ConnectionLimiter(node.config)
+        self.drain = RequestDrain()
         self._node = node
         self._engine = engine
         self._metrics = metrics = ApiMetrics()
@@ -114,6 +114,9 @@ class Api:
         keyed_routes: list[tuple[str, str, _KeyedHandler]] = [
             ("POST", "/v1/completions", self._completions.create_completion),
             ("POST", "/v1/chat/completions", self._completions.create_chat_completion),
+            ("POST", RESPONSES_PATH, self._completions.create_response),
+            ("POST", MESSAGES_PATH, self._completions.create_message),
+            ("POST", MESSAGES_PATH + "/count_tokens", self._completions.count_message_tokens),
             ("GET", "/v1/models", self._models.list_models),
             ("GET", "/v1/models/{name:.*[^/]}", self._models.get_model),
             ("GET", "/v1/requests/{id}", ledger.get_request),
@@ -146,7 +149,7 @@ class Api:
         routes += [
             (method, path + "/", handler) for method, path, handler in routes if path.startswith(("/v1", "/health"))
         ]
-        application.on_response_prepare.append(_add_headers)
+        application.on_response_prepare.extend([_add_headers, self.drain.close_after_response])
         application.add_routes(
             web.route(method, path, self._report_errors(handler)) for method, path, handler in routes
         )
@@ -219,9 +222,10 @@ class Api:
         async def handle_request(request: web.Request) -> web.StreamResponse:
             request[REQUEST_ID_KEY] = self._engine.create_request_id()
             try:
+                self.drain.add_request(request)
                 return await handler(request)
             except Exception as error:
-                response = create_error_response(error, request[REQUEST_ID_KEY])
+                response = create_error_response(error, request)
                 self._metrics.record_error(response.status)
                 return response
 
@@ -231,6 +235,8 @@ class Api:
         return web.Response(body=generate_latest(self._metrics.registry), headers={"Content-Type": CONTENT_TYPE_LATEST})
 
     async def _get_health(self, request: web.Request) -> web.Response:
+        if self.drain.is_draining:
+            raise UnavailableError("the gateway is stopping")
         has_lease, are_responsive = self._node.trust.has_lease, self.health.are_services_responsive
         return create_json_response({"status": "ok", "has_lease": has_lease, "are_services_responsive": are_responsive})
 
@@ -297,12 +303,10 @@ async def serve_api(node: Node, engine: Engine, ledger_reader: LedgerReader) -> 
 
 
 async def _drain_requests(runner: web.AppRunner, api: Api) -> None:
-    error = UnavailableError("the gateway is stopping")
-    timer = asyncio.get_running_loop().call_later(DRAIN_TIMEOUT_S, api.abort_requests, error)
     try:
-        await runner.cleanup()
+        await api.drain.drain_requests(cast(web.Server, runner.server), DRAIN_TIMEOUT_S, api.abort_requests)
     finally:
-        timer.cancel()
+        await run_cleanup(runner.cleanup())
 
 
 async def run_api(node: Node, engine: Engine, ledger_reader: LedgerReader) -> None:
