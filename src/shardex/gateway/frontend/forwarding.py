@@ -14,6 +14,7 @@ import aiohttp
 from aiohttp import web
 
 from shardex.errors import ShardexError, UnavailableError
+from shardex.gateway.frontend.access import get_api_key
 from shardex.gateway.frontend.delivery import is_connection_open
 from shardex.gateway.frontend.delivery_reports import (
     FORWARDED_HEADER,
@@ -96,7 +97,7 @@ class Forwarder:
         if not self._reporter.is_connected(gateway_id):
             return _refuse_unreachable("the gateway that serves the model is not reachable at its listen_port")
         with self._reporter.open_delivery(gateway_id) as delivery:
-            headers = {"Authorization": request.headers["Authorization"], FORWARDED_HEADER: delivery.header}
+            headers = {"Authorization": f"Bearer {get_api_key(request)}", FORWARDED_HEADER: delivery.header}
             async with contextlib.AsyncExitStack() as resources:
                 try:
                     async with target.guard_request():
