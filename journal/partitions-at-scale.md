@@ -1,0 +1,7 @@
+# Partitions on separate machines
+
+## Question (written before the runs)
+
+One machine has no network delay, and its cores are shared by every role. With one scheduler per member, frames in columns and the
+int16 cache, does an eighth of the co-op serve 250 `full` requests/s at 40 ms round trips, and where does the time go if not?
+The smallest cluster that answers this has 750 members on about 150 cores.
