@@ -15,7 +15,9 @@ Gumbel-max sampling saves many of those calls. The member's token has the larges
 were lowered, so it is kept if it is allowed and unpenalized, unless `top_p`, `top_k` or `min_p` depends on the others.
 
 Members return no states for the prompt. Scoring it (`echo` with `logprobs`) therefore uses the replay of full
-verification, with its price and its limit of 2,048 tokens.
+verification, with its price. It also had its limit of 2,048 tokens, which refused lm-evaluation-harness's long prompts. That limit bounds
+the replays after replaced tokens, and a request for at most one token has only one replay, so such a request may now fill the context. The gateway reads
+the replayed states from disk, 64 rows at a time: 131,072 positions of hidden size 8,192 would otherwise take 4 GiB.
 
 ## Measurements
 

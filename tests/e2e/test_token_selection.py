@@ -122,6 +122,19 @@ def test_echoed_log_probabilities_equal_those_of_transformers(client, directory,
     assert "".join(chunks[0].choices[0].logprobs.tokens).startswith("ba ko")
 
 
+def test_scored_prompt_may_fill_the_context(client, directory, compute_logits):
+    context_length = client.models.retrieve(str(directory)).context_length
+    prompt = torch.randint(3, 1000, [context_length - 1], generator=torch.Generator().manual_seed(0)).tolist()
+    options = {"model": str(directory), "prompt": prompt, "echo": True, "logprobs": 1}
+    (choice,) = client.completions.create(max_tokens=1, extra_body={"return_token_ids": True}, **options).choices
+    expected = compute_logits(prompt).log_softmax(1)[range(len(prompt)), prompt[1:] + choice.token_ids]
+    assert len(prompt) > 2048 and choice.logprobs.token_logprobs[1:] == pytest.approx(expected.tolist(), abs=1e-3)
+    with pytest.raises(openai.BadRequestError, match="limit of full verification"):
+        client.completions.create(**options | {"prompt": prompt[:2047]}, max_tokens=2)
+    with pytest.raises(openai.BadRequestError, match="scored prompts"):
+        client.completions.create(max_tokens=1, n=128, **options)
+
+
 def test_chat_log_probabilities_change_no_token_and_spell_the_reply(client, directory):
     options = {"model": str(directory), "messages": MESSAGES, "max_tokens": 40, "seed": 3, "extra_body": {"top_k": 0}}
     content = client.chat.completions.create(**options).choices[0].message.content

@@ -11,7 +11,7 @@ from shardex.ledger.records import RequestRecord
 from shardex.manifest.schema import VerifiedManifest
 from shardex.model.job import Sampling
 
-MAX_FULLY_VERIFIED_TOKEN_COUNT = 2048
+MAX_FULLY_VERIFIED_TOKEN_COUNT = 2048  # Each replaced token costs a replay. A prompt that is only scored needs one.
 
 
 @dataclass(frozen=True, slots=True)

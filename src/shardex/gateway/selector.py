@@ -15,6 +15,8 @@ from shardex.model.text.grammar import Constraint
 
 # Takes float32 states, and one selection for each.
 CallReplica = Callable[[bytes, list[Selection]], Awaitable[list[SelectedToken]]]
+# Returns the final states and tokens of a replay, from a start row to a stop row. A long replay stays on disk.
+ReadRows = Callable[[int, int], tuple[Array, list[int]]]
 
 
 class TokenSelector:
@@ -65,10 +67,10 @@ class TokenSelector:
             self.tokens[position] = token
         return token.token_id
 
-    async def score_prompt(self, call: CallReplica, states: Array) -> None:
+    async def score_prompt(self, call: CallReplica, read_rows: ReadRows, row_count: int) -> None:
         """Record the log probability of each prompt token but the first, given the states of all but the last."""
-        for start in range(0, len(states), MAX_BATCH_ROW_COUNT):
-            rows = states[start : start + MAX_BATCH_ROW_COUNT]
+        for start in range(0, row_count, MAX_BATCH_ROW_COUNT):
+            rows, _ = read_rows(start, min(start + MAX_BATCH_ROW_COUNT, row_count))
             selections = [
                 Selection(position, self._sampling, self._prompt_token_ids[position + 1], self._top_count)
                 for position in range(start, start + len(rows))

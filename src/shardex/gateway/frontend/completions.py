@@ -36,6 +36,7 @@ from shardex.gateway.frontend.model_routes import ModelRoutes
 from shardex.gateway.frontend.output import OutputBuffer
 from shardex.gateway.frontend.parameters import (
     MAX_BATCH_OUTPUT_TOKEN_COUNT,
+    MAX_SCORED_TOKEN_COUNT,
     ChatParameters,
     CompletionParameters,
     Parameters,
@@ -263,6 +264,13 @@ class CompletionRoutes:
         output_counts = [max_tokens for _, max_tokens in prompts] * (parameters.n or 1)
         if len(output_counts) > 1 and sum(output_counts) > MAX_BATCH_OUTPUT_TOKEN_COUNT:
             raise InvalidInputError(f"`max_tokens` of all choices together exceeds {MAX_BATCH_OUTPUT_TOKEN_COUNT}")
+        if (
+            parameters.scores_prompt
+            and sum(len(ids) for ids, _ in prompts) * (parameters.n or 1) > MAX_SCORED_TOKEN_COUNT
+        ):
+            raise InvalidInputError(
+                f"the scored prompts of all choices together exceed {MAX_SCORED_TOKEN_COUNT} tokens"
+            )
         return prompts
 
     async def _generate_choice(self, completion: _Completion, stream: EventStream | None, batch: Batch | None) -> bytes:

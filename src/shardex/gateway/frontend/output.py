@@ -103,7 +103,7 @@ class OutputBuffer:
             return False
         self.token_ids.append(token_id)
         parser = self._parser
-        if parser is None or (parser.is_transparent and text.isascii()):  # No marker is ASCII.
+        if parser is None or (parser.is_transparent and token_id not in self._tokenizer.marker_texts):
             self._parts.append(text)
         else:
             self._parts.append(self._parse_text(parser, text))

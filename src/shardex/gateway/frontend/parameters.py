@@ -22,6 +22,7 @@ MAX_TOOL_COUNT = 128
 MAX_LOGIT_BIAS_COUNT = 1024
 MAX_CHOICE_COUNT = 128
 MAX_BATCH_OUTPUT_TOKEN_COUNT = 1 << 17
+MAX_SCORED_TOKEN_COUNT = 1 << 18  # Of all choices. The gateway holds their log probabilities.
 
 # Clients commonly send these parameters with a value that has no effect. That value and null are accepted.
 _NEUTRAL_VALUES: dict[str, object] = {

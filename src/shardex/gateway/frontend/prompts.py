@@ -64,7 +64,8 @@ def resolve_max_tokens(
 ) -> int:
     """Return `max_tokens`, or its default, after checking that it fits beside the prompt."""
     limit, limit_name = architecture.context_length, "the model's context length"
-    if parameters.verification == "full" and limit > MAX_FULLY_VERIFIED_TOKEN_COUNT:
+    is_only_scored = parameters.scores_prompt and parameters.max_tokens in (0, 1)
+    if parameters.verification == "full" and not is_only_scored and limit > MAX_FULLY_VERIFIED_TOKEN_COUNT:
         limit, limit_name = MAX_FULLY_VERIFIED_TOKEN_COUNT, "the limit of full verification"
     default = parameters.default_max_tokens
     if parameters.max_tokens == 0:  # One token is generated, and dropped.

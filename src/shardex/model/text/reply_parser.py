@@ -42,7 +42,7 @@ class ToolOptions(NamedTuple):
 
 class ReplyParser:
     def __init__(self, reply_format: ReplyFormat, reasoning_state: ReasoningState, tools: ToolOptions) -> None:
-        self.is_transparent = False  # All further text is content, so the caller may skip `add_text` for it.
+        self.is_transparent = False  # All further text is content, so the caller may skip `add_text` without markers.
         self._format = reply_format
         self._tools = tools
         self._reader = reader = ReplyReader()

@@ -40,6 +40,7 @@ from shardex.gateway.scheduler.auditing.replica_status import ReplicaStatus
 from shardex.gateway.scheduler.committed import Model
 from shardex.gateway.scheduler.edges import copy_edge_suffix, prepare_job_input
 from shardex.gateway.scheduler.prober import ServiceProber
+from shardex.gateway.selector import ReadRows
 from shardex.ledger.receipt import Receipt
 from shardex.model.arrays import TOKEN_DTYPE, Array
 from shardex.model.job import JobInput, Sampling
@@ -132,19 +133,25 @@ class Judges:
         if not token_ids:
             return []
         input_ids = [*prompt_token_ids, *token_ids[:-1]]
-        return (await self.replay_states(model, input_ids, len(prompt_token_ids), sampling))[1]
+        read_rows = await self.replay_states(model, input_ids, len(prompt_token_ids), sampling)
+        return read_rows(0, len(token_ids))[1]
 
     async def replay_states(
         self, model: Model, input_ids: list[int], prompt_token_count: int, sampling: Sampling
-    ) -> tuple[Array, list[int]]:
-        """Return the replicas' own final states and tokens, from position `prompt_token_count - 1` on."""
+    ) -> ReadRows:
+        """Return a reader of the replicas' own final states and tokens. Row 0 is position `prompt_token_count - 1`."""
         payload = np.array(input_ids, TOKEN_DTYPE).tobytes()
         job, block_indices = JobInput(payload, prompt_token_count, sampling), range(model.layout.block_count)
         _, output = await replay_span(functools.partial(self._replay_block, model), block_indices, job)
-        if not (output := output[:]):
+        if not len(output):
             raise InvalidInputError(f"the prompt is outside the numeric contract of {model.manifest.content.name}")
         layout = BlockLayout(model.manifest.content, block_indices[-1])
-        return layout.read_output_states(output), layout.view_output_tokens(output)[:, 0].tolist()
+
+        def read_rows(start: int, stop: int) -> tuple[Array, list[int]]:
+            rows = output[start * layout.output_row_size_bytes : stop * layout.output_row_size_bytes]
+            return layout.read_output_states(rows), layout.view_output_tokens(rows)[:, 0].tolist()
+
+        return read_rows
 
     async def select_tokens(self, model: Model, states: bytes, selections: list[Selection]) -> list[SelectedToken]:
         """Ask a holder of the last block. A stream is waiting, so the call does not queue behind checks."""

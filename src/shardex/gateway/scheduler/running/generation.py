@@ -16,7 +16,7 @@ from shardex.errors import (
     UnavailableError,
     VerificationError,
 )
-from shardex.gateway.request import GenerationRequest, OutputSink
+from shardex.gateway.request import MAX_FULLY_VERIFIED_TOKEN_COUNT, GenerationRequest, OutputSink
 from shardex.gateway.scheduler.committed import Model
 from shardex.gateway.scheduler.routing.member_state import MemberState
 from shardex.gateway.scheduler.running.attempt import Attempt
@@ -337,11 +337,12 @@ class Generation:
             replayed_ids = await judges.replay_tokens(self._model, prompt_ids, token_ids, request.sampling)
             return expected_ids + replayed_ids[len(expected_ids) :]
         scored_count = len(prompt_ids) - 1 if selector.scores_prompt and not expected_ids else 0
-        states, plain_ids = await judges.replay_states(
+        read_rows = await judges.replay_states(
             self._model, prompt_ids + token_ids[:-1], len(prompt_ids) - scored_count, request.sampling
         )
-        await selector.score_prompt(self._call_replica, states[:scored_count])
-        for row, token_id in enumerate(token_ids[len(expected_ids) :], scored_count + len(expected_ids)):
+        await selector.score_prompt(self._call_replica, read_rows, scored_count)
+        states, plain_ids = read_rows(scored_count, scored_count + len(token_ids))
+        for row, token_id in enumerate(token_ids[len(expected_ids) :], len(expected_ids)):
             expected_id = await selector.select_token(self._call_replica, states[row], plain_ids[row], expected_ids)
             expected_ids.append(expected_id)
             if expected_id != token_id:
@@ -349,11 +350,15 @@ class Generation:
         return expected_ids
 
     async def _wait_for_replay(self, token_ids: list[int], waited_s: float = 0.0) -> list[int]:
+        length_factor = max(
+            1.0, len(self.request.prompt_token_ids) / MAX_FULLY_VERIFIED_TOKEN_COUNT
+        )  # A scored prompt.
+        timeout_s = length_factor * FULL_VERIFICATION_TIMEOUT_S
         try:
-            async with asyncio.timeout(FULL_VERIFICATION_TIMEOUT_S - waited_s) as self._wait_timeout:
+            async with asyncio.timeout(timeout_s - waited_s) as self._wait_timeout:
                 expected_ids = await self._replay_tokens(token_ids)
         except TimeoutError:
-            error = UnavailableError(f"the replicas gave no verdict in {FULL_VERIFICATION_TIMEOUT_S:g} s")
+            error = UnavailableError(f"the replicas gave no verdict in {timeout_s:g} s")
             raise self._policy.abort_error or error from None
         finally:
             self._wait_timeout = None
