@@ -1,5 +1,7 @@
 # A call that the model only drafted was delivered
 
+**Superseded in part:** the draft now arrives as [reasoning](../reply-parsing.md), and not as content.
+
 **Found by** a model-run test of the clients. A scripted Qwen3 reply drafted `pay(500)` inside `<think>`, and then called `pay(50)`. The
 client got both, or only the first.
 
@@ -12,4 +14,4 @@ A model-run test of this fix still got a draft when the prompt had opened the re
 
 **Cost.** A model that never closes its reasoning makes no call.
 
-**Test.** `test_call_in_the_reasoning_is_content` in `tests/api/test_tool_calls.py`. The script on real processes passes.
+**Test.** `test_call_in_the_reasoning_is_reasoning` in `tests/model/test_reply_parser.py`. The script on real processes passes.

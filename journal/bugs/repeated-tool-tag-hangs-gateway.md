@@ -10,4 +10,4 @@ read nothing, and returned the same index.
 
 **Cost.** None.
 
-**Test.** `test_reply_that_is_not_valid_calls_is_content` in `tests/api/test_tool_calls.py`. The property test there now draws every start tag.
+**Test.** `test_reply_that_is_not_valid_calls_is_content` in `tests/model/test_reply_parser.py`. The property test there now draws every start tag.

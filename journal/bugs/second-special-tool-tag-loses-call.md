@@ -8,4 +8,4 @@
 
 **Cost.** None.
 
-**Test.** `test_every_special_tag_begins_a_call` in `tests/api/test_tool_calls.py`.
+**Test.** `test_text_may_surround_a_call_whose_tag_is_a_special_token` in `tests/model/test_reply_parser.py`.

@@ -8,4 +8,4 @@
 
 **Cost.** None. In a stream, such text arrives with the calls.
 
-**Test.** `test_text_after_a_call_is_content` in `tests/api/test_tool_calls.py`. The script on real processes passes.
+**Test.** `test_text_beside_a_call_is_content` in `tests/model/test_reply_parser.py`. The script on real processes passes.

@@ -9,4 +9,4 @@ as content.
 
 **Cost.** None. Whitespace and escapes are now the model's too.
 
-**Test.** `tests/api/test_tool_calls.py`, which includes a seeded property test. The script on real processes passes.
+**Test.** `tests/model/test_reply_parser.py`, which includes a seeded property test. The script on real processes passes.

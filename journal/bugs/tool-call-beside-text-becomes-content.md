@@ -10,4 +10,4 @@ content.
 
 **Cost.** A streamed reply that begins with a bracket is still withheld until it ends.
 
-**Test.** `tests/api/test_tool_calls.py`. The script on real processes passes.
+**Test.** `tests/model/test_reply_parser.py`. The script on real processes passes.

@@ -1,5 +1,7 @@
 # Tool calls arrived as content
 
+**Superseded:** XML calls are now [parsed](../reply-parsing.md).
+
 **Found by** the model-run test of the API's clients. With `tool_choice: "auto"`, no call arrived from a model that
 named `<tool_call>` in its reasoning, wrote text before Mistral's `[TOOL_CALLS]`, or wrote Qwen3-Coder's XML.
 
@@ -12,5 +14,5 @@ parameter's type, which is a feature.
 **Cost.** Such models need `required` or a function's name, whose grammar writes JSON. A template that does not render
 earlier calls shows no format, and is assumed to use JSON.
 
-**Test.** `test_call_follows_any_text` in `tests/api/test_tool_calls.py`, and `tests/api/test_chat_formats.py`. The
+**Test.** `test_text_beside_a_call_is_content` in `tests/model/test_reply_parser.py`, and `tests/api/test_chat_formats.py`. The
 reproduction passes after one change: its XML reply comes from a model whose template writes XML, and gets 400.

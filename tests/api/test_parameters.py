@@ -5,6 +5,8 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from shardex.errors import InvalidInputError
+from shardex.gateway.frontend.formats.completions_encoder import CompletionsEncoder
+from shardex.gateway.frontend.formats.encoder import ResponseEncoder
 from shardex.gateway.frontend.parameters import ChatParameters, CompletionParameters, parse_body
 from shardex.model.sampling import is_valid_sampling
 
@@ -118,3 +120,16 @@ def test_tools_of_a_system_message_reach_the_template():
     message = {"role": "system", "content": "Hi", "tools": "[]"}
     parameters = parse_body(json.dumps({"model": "m", "messages": [message]}).encode(), ChatParameters)
     assert parameters.messages[0].convert_for_template() == message
+
+
+@pytest.mark.parametrize("has_token_ids", [False, True])
+@pytest.mark.parametrize(
+    ("parameters_type", "fields"),
+    [(CompletionParameters, {"prompt": "a"}), (ChatParameters, {"messages": [{"role": "user", "content": "a"}]})],
+)
+@settings(derandomize=True, deadline=None, max_examples=30)
+@given(st.text('%bd"\\\n\u00e9', max_size=4), st.text())
+def test_preformatted_event_equals_the_general_one(parameters_type, fields, has_token_ids, model_name, text):
+    body = {"model": model_name, "stream": True, "return_token_ids": has_token_ids, **fields}
+    encoder = CompletionsEncoder(parse_body(json.dumps(body).encode(), parameters_type), "id", 1, 2)
+    assert encoder.encode_text_event(1, text, 7) == ResponseEncoder.encode_text_event(encoder, 1, text, 7)

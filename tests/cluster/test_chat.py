@@ -1,4 +1,4 @@
-"""The cost that `shardex chat` prints."""
+"""The reasoning and the cost that `shardex chat` prints."""
 
 from unittest import mock
 
@@ -26,6 +26,16 @@ async def test_cost_excludes_what_the_ledger_has_refunded(capsys, lookup_result,
     client = mock.Mock(stream_events=stream_events, get_json=mock.AsyncMock(side_effect=[lookup_result]))
     assert await _stream_reply(client, {"model": "model"}) == "Hi"
     assert capsys.readouterr().err == f"[model: 2 jobs, {expected} credit]\n"
+
+
+async def test_reasoning_goes_to_standard_error(capsys):
+    async def stream_events(*_):
+        yield {"id": "id", "choices": [{"delta": {"content": "", "reasoning_content": "Why."}}]}
+        yield {"id": "id", "choices": [{"delta": {"content": "Hi"}}], "shardex": {"jobs": []}}
+
+    client = mock.Mock(stream_events=stream_events, get_json=mock.AsyncMock(return_value={"jobs": [], "fee": 0}))
+    assert await _stream_reply(client, {"model": "model"}) == "Hi"
+    assert capsys.readouterr() == ("Hi\n", "Why.\n[model: 0 jobs, 0 credit]\n")
 
 
 INTERIM_RECORD = {"jobs": [{"credit": 4, "state": "pending"}], "fee": 0, "interim": True}

@@ -164,6 +164,17 @@ async def test_cost_is_that_of_the_final_record_with_its_fee_and_refunds(cluster
         await expect(footer).to_contain_text(f" · {expected} · balance")
 
 
+async def test_reasoning_precedes_the_answer_as_text(cluster, pages):
+    page, event = pages[0], {"choices": [{"delta": {"content": "", "reasoning_content": MARKUP}}]}
+    await enter_key(page, cluster.description.api_key)
+    stream = f"data: {json.dumps(event)}\n\n" * 2 + encode_stream(["Answer"], shardex={"jobs": []})
+    await script_responses(page, "**/v1/chat/completions", (200, stream))
+    await send_message(page, "Hello")
+    reply = page.locator("#transcript p").last
+    await expect(reply).to_contain_text(MARKUP * 2 + "Answer")
+    await expect(reply.locator("small").first).to_have_text(MARKUP * 2)
+
+
 async def stop_before_the_headers(page, cluster, on_request):
     """Press Stop once `on_request` has handled the chat request, which gets no response. Return the footer's text."""
     is_handled = asyncio.Event()

@@ -72,8 +72,8 @@ async def _find_default_model(client: ApiClient) -> str:
 
 
 async def _stream_reply(client: ApiClient, parameters: dict[str, Any]) -> str:
-    """Print the reply as it arrives, and its cost on standard error. Return its text."""
-    texts = []
+    """Print the reply as it arrives, and its reasoning and cost on standard error. Return its text."""
+    texts, is_reasoning = [], False
     event: dict[str, Any] = {}
 
     def print_cost(cost: str) -> None:
@@ -81,7 +81,14 @@ async def _stream_reply(client: ApiClient, parameters: dict[str, Any]) -> str:
 
     try:
         async for event in client.stream_events("/v1/chat/completions", parameters):
-            texts.append(event["choices"][0]["delta"]["content"])
+            delta = event["choices"][0]["delta"]
+            if reasoning := delta.get("reasoning_content"):
+                typer.secho(remove_control_characters(reasoning), nl=False, dim=True, err=True)
+                is_reasoning = True
+            if is_reasoning and (delta["content"] or "shardex" in event):
+                typer.echo(err=True)
+                is_reasoning = False
+            texts.append(delta["content"])
             typer.echo(remove_control_characters(texts[-1]), nl=False)
         if "shardex" not in event:
             raise UnavailableError("the stream ended before its last event")

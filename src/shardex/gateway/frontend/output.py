@@ -96,23 +96,23 @@ class OutputBuffer:
         if self._parameters.max_tokens == 0:
             return False
         self._has_stop_token = token_id in self._stop_token_ids
+        parser = self._parser
         try:
             text = "" if self._has_stop_token else self._detokenizer.add_token(token_id)
+            if parser is None or (parser.is_transparent and token_id not in self._tokenizer.marker_texts):
+                self._parts.append(text)
+            else:
+                self._parts.append(self._parse_text(parser, text))
         except Exception as error:
             self.error = error
             return False
         self.token_ids.append(token_id)
-        parser = self._parser
-        if parser is None or (parser.is_transparent and token_id not in self._tokenizer.marker_texts):
-            self._parts.append(text)
-        else:
-            self._parts.append(self._parse_text(parser, text))
         return not (self._has_stop_token or self._detokenizer.is_stopped)
 
     def _parse_text(self, parser: ReplyParser, text: str) -> list[Delta]:
         deltas = parser.add_text(text)
         if deltas and deltas[0].kind is DeltaKind.REASONING:
-            self._reasoning_token_count = len(self.token_ids)
+            self._reasoning_token_count = len(self.token_ids) + 1
         has_token_details = bool(self._logprobs or self._parameters.return_token_ids)
         self.is_in_call = parser.is_in_call
         self.is_withholding = parser.is_in_call and not (deltas or has_token_details)

@@ -54,7 +54,8 @@ async function streamReply(body, reply, replyElement, signal) {
   reply.requestId = response.headers.get("X-Request-Id");
   for await (const event of readEvents(response)) {
     if (event.error) throw new Error(event.error.message);
-    const text = event.choices[0]?.delta.content ?? "";
+    const { content: text = "", reasoning_content: reasoning } = event.choices[0]?.delta ?? {};
+    if (reasoning) appendToTranscript(replyElement.firstElementChild ?? replyElement.appendChild(createElement("small", {})), reasoning);
     reply.text += text;
     appendToTranscript(replyElement, text);
     reply.finishReason = event.choices[0]?.finish_reason ?? reply.finishReason;
