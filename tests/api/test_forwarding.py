@@ -167,6 +167,15 @@ async def test_request_gets_429_only_if_every_scheduler_is_full(schedulers):
     assert [len(each.engine.requests) - 1 for each in schedulers] == counts
 
 
+@pytest.mark.parametrize("is_full", [False, True])
+async def test_gateway_with_only_standbys_serves_a_lost_model_but_no_overload(gateway, remote, client, is_full):
+    gateway.engine.has_chain = gateway.engine.is_moving = True  # It has no partition of the model.
+    remote.engine.scripts = [[OverloadedError("full") if is_full else UnavailableError("no chain")]]
+    with pytest.raises(ApiError, match="HTTP 429") if is_full else contextlib.nullcontext():
+        await client.post_json(PATH, BODY)
+    assert (len(remote.engine.requests), len(gateway.engine.requests)) == (1, not is_full)
+
+
 async def test_overload_is_forwarded_to_few_schedulers(monkeypatch, schedulers):
     monkeypatch.setattr("shardex.gateway.frontend.dispatch.FULL_MEMORY_S", 3600)
     for each in schedulers:

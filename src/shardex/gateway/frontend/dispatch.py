@@ -17,7 +17,7 @@ from aiohttp import web
 from blake3 import blake3
 
 from shardex.clock import get_monotonic_s
-from shardex.errors import UnavailableError
+from shardex.errors import OverloadedError, UnavailableError
 from shardex.gateway.frontend.delivery_reports import FORWARDED_HEADER
 from shardex.gateway.frontend.errors import classify_error
 from shardex.gateway.frontend.forwarding import REFUSAL_KEY, ForwardedBody, Forwarder, Refusal
@@ -78,62 +78,77 @@ class Dispatcher:
         parameters: ChatParameters | CompletionParameters,
         serve_locally: LocalServer,
     ) -> web.StreamResponse:
-        manifest = body.manifest
+        manifest, own_id = body.manifest, self._node.node_id
         if FORWARDED_HEADER in request.headers:
-            result = await self._try_locally(request, manifest, serve_locally)
-            if isinstance(result, Refusal):
-                request[REFUSAL_KEY] = "temporary" if result.is_temporary else "final"
-                return result.get_response()
-            return result
-        affinity_key = None
-        if len(self._coverage.count_chains(manifest)) > 1 and self._engine.may_reuse_prefixes(manifest):
-            affinity_key = blake3(
-                f"{account_id} {manifest.manifest_id} ".encode() + encode_prompt_start(parameters)
-            ).digest()
+            return await self._serve_forwarded(request, manifest, serve_locally)
+        affinity_key = self._create_affinity_key(account_id, manifest, parameters)
         # By scheduler ID and its chain count, because one that has gained a partition is worth another try.
         refusals: dict[tuple[str, int], Refusal] = {}
         deadline_s, delay_s = math.inf, MIN_RETRY_DELAY_S
+
+        async def serve_with_new_id() -> web.StreamResponse:
+            if refusals:  # The record of an earlier try, if it has one, is final.
+                request[REQUEST_ID_KEY] = self._engine.create_request_id()
+            return await serve_locally()
+
         while True:
-            current: list[Refusal] = []
-            for index, key in enumerate(self._list_candidates(manifest, affinity_key)):
-                if key not in refusals or refusals[key].is_temporary:
-                    full_key = key[0], manifest.manifest_id
-                    if index >= ALWAYS_TRIED_COUNT and get_monotonic_s() < self._full_until_s.get(full_key, 0.0):
-                        continue
-                    if key[0] == self._node.node_id:
-                        if refusals:  # The record of an earlier try, if it has one, is final.
-                            request[REQUEST_ID_KEY] = self._engine.create_request_id()
-                        result = await self._try_locally(request, manifest, serve_locally)
-                    else:
-                        result = await self._forwarder.forward_request(request, body, key[0])
-                    if not isinstance(result, Refusal):
-                        return result
-                    refusals[key] = result
-                    if result.status == 429:
-                        self._full_until_s[full_key] = get_monotonic_s() + FULL_MEMORY_S
-                current.append(refusals[key])
+            candidates = self._list_candidates(manifest, affinity_key)
+            for index, key in enumerate(candidates):
+                full_key = key[0], manifest.manifest_id
+                is_full = index >= ALWAYS_TRIED_COUNT and get_monotonic_s() < self._full_until_s.get(full_key, 0.0)
+                if key in refusals and not refusals[key].is_temporary:
+                    continue
+                if is_full and key not in refusals:
+                    refusals[key] = Refusal(429, OverloadedError("the model is full"), is_temporary=False)
+                    continue
+                if key[0] == own_id:
+                    result = await self._try_locally(manifest, serve_with_new_id)
+                else:
+                    result = await self._forwarder.forward_request(request, body, key[0])
+                if not isinstance(result, Refusal):
+                    return result
+                refusals[key] = result
+                if result.status == 429:
+                    self._full_until_s[full_key] = get_monotonic_s() + FULL_MEMORY_S
             deadline_s = min(deadline_s, get_monotonic_s() + TAKEOVER_TIMEOUT_S)
-            if not current:  # The model has no partition. The engine validates the request, and names the cause.
-                return await serve_locally()
-            if get_monotonic_s() >= deadline_s or not any(each.is_temporary for each in current):
-                return min(current, key=_rank_refusal).get_response()
+            if get_monotonic_s() >= deadline_s or not any(refusals[key].is_temporary for key in candidates):
+                break
             await asyncio.sleep(delay_s * random.uniform(0.5, 1.0))
             delay_s = min(2 * delay_s, MAX_RETRY_DELAY_S)
             self._forwarder.require_running()
             self._node.trust.require(manifest)
+        if not candidates:  # The engine validates the request, and names the cause.
+            return await serve_with_new_id()
+        refusal = min(map(refusals.__getitem__, candidates), key=_rank_refusal)
+        if refusal.status != 429 and own_id not in dict(candidates) and self._engine.is_servable(manifest.manifest_id):
+            return await serve_with_new_id()  # It has no partition of the model, but standbys for every block.
+        return refusal.get_response()
+
+    async def _serve_forwarded(
+        self, request: web.Request, manifest: VerifiedManifest, serve_locally: LocalServer
+    ) -> web.StreamResponse:
+        if not isinstance(result := await self._try_locally(manifest, serve_locally), Refusal):
+            return result
+        request[REFUSAL_KEY] = "temporary" if result.is_temporary else "final"
+        return result.get_response()
+
+    def _create_affinity_key(
+        self, account_id: str, manifest: VerifiedManifest, parameters: ChatParameters | CompletionParameters
+    ) -> bytes | None:
+        if len(self._coverage.count_chains(manifest)) < 2 or not self._engine.may_reuse_prefixes(manifest):
+            return None
+        return blake3(f"{account_id} {manifest.manifest_id} ".encode() + encode_prompt_start(parameters)).digest()
 
     def _list_candidates(self, manifest: VerifiedManifest, affinity_key: bytes | None) -> list[tuple[str, int]]:
         """Return scheduler IDs and chain counts. Without `affinity_key`, this gateway is first, which saves a hop."""
         counts, own_id = self._coverage.count_chains(manifest), self._node.node_id
         scheduler_ids = rank_schedulers(counts, affinity_key)
-        if (affinity_key is None or own_id not in counts) and self._engine.is_servable(manifest.manifest_id):
-            others = [each for each in scheduler_ids if each != own_id]
-            # Without a partition of the model, it has only screeners and standbys.
-            scheduler_ids = [own_id, *others] if own_id in counts else [*others, own_id]
-        return [(each, counts.get(each, 0)) for each in scheduler_ids]
+        if affinity_key is None and own_id in counts and self._engine.is_servable(manifest.manifest_id):
+            scheduler_ids.sort(key=lambda each: each != own_id)
+        return [(each, counts[each]) for each in scheduler_ids]
 
     async def _try_locally(
-        self, request: web.Request, manifest: VerifiedManifest, serve_locally: LocalServer
+        self, manifest: VerifiedManifest, serve_locally: LocalServer
     ) -> web.StreamResponse | Refusal:
         try:
             return await serve_locally()
