@@ -60,6 +60,23 @@ async def test_nearest_live_successor_adopts_each_of_many_dead_writers_in_time(c
 
 
 @simulate
+async def test_writer_that_others_find_silent_is_adopted_sooner_unless_it_still_writes(cooperative):
+    await grant_credit(cooperative.store, "requester", 10**9)
+    survivor, live, dead = [await cooperative.start_gateway(name) for name in ("survivor", "live", "dead")]
+    for gateway in (live, dead):
+        await gateway.commit_request([create_drawn_job()])
+    await asyncio.sleep(2)
+    live_ids, dead_ids = list_check_ids(live), list_check_ids(dead)
+    for gateway in (survivor, live):
+        gateway.writer.set_silent_gateways(["live", "dead"])
+    dead.task.cancel()
+    await asyncio.sleep(ADOPTION_TIMEOUT_S - 1.25)
+    assert set(list_check_ids(survivor, live)) == {*live_ids, *dead_ids}
+    await asyncio.sleep(30)
+    assert set(live_ids) <= set(list_check_ids(live))
+
+
+@simulate
 async def test_sole_survivor_adopts_more_writers_than_it_watches(cooperative):
     survivor, *dead = await start_ring(cooperative, 2 * WATCHED_WRITER_COUNT + 1)
     for gateway in dead:

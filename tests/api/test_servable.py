@@ -12,7 +12,7 @@ from shardex.gateway.frontend.forwarding import Forwarder
 from shardex.gateway.frontend.shared_query import SharedQuery
 from shardex.gateway.scheduler.routing.member_state import MemberState
 from shardex.model.checkpoints.generation_config import SamplingDefaults
-from shardex.registry.records import OutageRecord, ServiceRecord
+from shardex.registry.records import OutageCause, OutageRecord, ServiceRecord
 from shardex.transport.messages import NodeAddress
 from shardex.trust.identity import Role
 from shardex.trust.revocation import Revocation, RevocationKind
@@ -38,7 +38,7 @@ async def test_gateway_that_is_down_is_named_and_its_members_are_not_counted(gat
     for scheduler_id in ("a" * 64, "b" * 64):
         await register_partition(registry, packed_model.manifest, scheduler_id)
     assert (await client.get_json("/v1/models"))["data"][0]["holder_counts"] == [2] * 4
-    await registry.outages.put("b" * 64, OutageRecord("does not answer"))
+    await registry.outages.put("b" * 64, OutageRecord(OutageCause.SILENT))
     await registry.refresh()
     status = await client.get_json("/v1/status")
     (problem,) = [each for each in status["health"]["problems"] if each["cause"] == "gateway_down"]

@@ -6,7 +6,7 @@ import random
 import pytest
 
 from shardex.coordinator.placement.liveness import TICK_INTERVAL_S, LivenessTracker
-from shardex.coordinator.placement.schedulers import SchedulerAssigner
+from shardex.coordinator.placement.schedulers import AssignmentInput, SchedulerAssigner
 from shardex.node.messages import SchedulerState
 from shardex.registry.records import PartitionRecord
 
@@ -18,6 +18,7 @@ class Simulation:
         self.loads = {f"partition-{index}": load for index, load in enumerate(loads)}
         self.owners = {key: f"gateway-{index % gateway_count}" for index, key in enumerate(self.loads)}
         self.cut_off_ids, self.has_store, self.move_count = set(), True, 0
+        self.busy_ids = set()
         self.run_for(5)
 
     def run_for(self, duration_s):
@@ -31,9 +32,9 @@ class Simulation:
                 self.heartbeats, self.cut_off_ids & {*self.owners.values()}
             )
             partitions = {key: PartitionRecord("model", owner_id) for key, owner_id in self.owners.items()}
-            moves = self.assigner.plan_moves(
-                partitions, self.loads, states.up_ids, states.stable_ids, states.outage_causes, self.tracker.now_s
-            )
+            sizes, gateways = dict.fromkeys(partitions, 12), (states.up_ids, states.stable_ids, self.busy_ids)
+            state = AssignmentInput(partitions, sizes, self.loads, *gateways, states.outage_causes)
+            moves = self.assigner.plan_moves(state, self.tracker.now_s)
             if self.has_store:
                 self.owners |= moves
                 self.move_count += len(moves)
@@ -51,11 +52,11 @@ class Simulation:
 @pytest.mark.parametrize(
     ("fault", "kept_s", "moved_s", "cause"),
     [
-        ("stop", 0, 0.25, "was stopped"),
-        ("kill", 0.25, 1, "does not answer"),
-        ("pause", 4.5, 5.5, "does not answer"),
-        ("no store", 4.5, 5.5, "has no trust lease, or cannot write to the store"),
-        ("no members", 5.5, 6.5, "is unreachable for most of its members"),
+        ("stop", 0, 0.25, "stopped"),
+        ("kill", 0.25, 1, "silent"),
+        ("pause", 4.5, 5.5, "silent"),
+        ("no store", 4.5, 5.5, "unready"),
+        ("no members", 5.5, 6.5, "unreachable"),
     ],
 )
 def test_partitions_leave_a_failed_gateway_and_return_to_it(fault, kept_s, moved_s, cause):
@@ -133,10 +134,13 @@ def test_new_gateway_gets_its_share():
 
 
 @pytest.mark.parametrize("seed", range(5))
-def test_uneven_loads_are_spread_and_noise_then_moves_little(seed):
+def test_uneven_loads_are_spread_once_gateways_are_busy_and_noise_then_moves_little(seed):
     generator, loads = random.Random(seed), [min(1 / rank, 0.125) for rank in range(1, 65)]
     generator.shuffle(loads)
     simulation = Simulation(8, loads).run_for(200)
+    assert simulation.move_count == 0
+    simulation.busy_ids = set(simulation.heartbeats)
+    simulation.run_for(200)
     totals = collections.Counter()
     for key, owner_id in simulation.owners.items():
         totals[owner_id] += simulation.loads[key]

@@ -4,7 +4,8 @@ The ring holds every log that has duties, in the order of writer ID. Its rules:
 
 - A writer watches the WATCHED_WRITER_COUNT logs that precede its own.
 - A watched log is suspect once its head has stayed unchanged for ADOPTION_TIMEOUT_S, while the observer's own writes
-  succeeded. A closed log that still has open checks is suspect at once.
+  succeeded. SILENT_TIMEOUT_S suffices if others have found its writer silent too. A closed log that still has open
+  checks is suspect at once.
 - The nearest live successor adopts it. Each live writer in between adds RANK_DELAY_S, so a further one steps in if the
   nearer one cannot, and they rarely race. A race is safe, because an adoption is conditional on the head's revision.
 - A log gains or loses its duties only in a transaction that rewrites FENCE_KEY, so only then are all heads read.
@@ -21,6 +22,7 @@ from shardex.accounting.log import decode_heads
 from shardex.store.interface import Selector, Snapshot
 
 HEARTBEAT_INTERVAL_S = 1.0
+SILENT_TIMEOUT_S = 1.5 * HEARTBEAT_INTERVAL_S
 RANK_DELAY_S = 1.0
 MAX_OBSERVATION_GAP_S = 2.5
 # A log waits for a second timeout only if this many successors died with it: 1 in 6,500 when a third of all die.
@@ -31,6 +33,7 @@ class WriterRing:
     def __init__(self, writer_id: str) -> None:
         self.writer_count = 1  # Of the running writers.
         self.is_first = False  # No running writer has a lower ID.
+        self.silent_ids: set[str] = set()
         self._writer_id = writer_id
         self._watched_ids: list[str] = []  # The nearest predecessor first.
         self._fence_revision = -1
@@ -73,7 +76,8 @@ class WriterRing:
             key = writer_id, layout.get_revision(snapshot, layout.HEAD_PREFIX + writer_id)
             changed_at_s = self._changed_at_s[key] = previous_times_s.get(key, now_s)
             silence_s = now_s - changed_at_s
-            if head.has_duties and silence_s >= ADOPTION_TIMEOUT_S * head.is_active + RANK_DELAY_S * rank:
+            timeout_s = SILENT_TIMEOUT_S if writer_id in self.silent_ids else ADOPTION_TIMEOUT_S
+            if head.has_duties and silence_s >= timeout_s * head.is_active + RANK_DELAY_S * rank:
                 suspects.append(Suspect(writer_id, head, key[1]))
-            rank += head.is_active and silence_s < MAX_OBSERVATION_GAP_S
+            rank += head.is_active and silence_s < min(timeout_s, MAX_OBSERVATION_GAP_S)
         return suspects

@@ -6,7 +6,7 @@ import itertools
 import logging
 import math
 import time
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterable
 from dataclasses import dataclass
 
 from blake3 import blake3
@@ -79,6 +79,10 @@ class _QueuedRequest:
             self.future.set_exception(error)
 
 
+def _compute_writer_id(gateway_id: str) -> str:
+    return blake3(gateway_id.encode()).hexdigest(8)
+
+
 class LedgerWriter:
     """Appends one gateway's records to its log.
 
@@ -93,7 +97,7 @@ class LedgerWriter:
         on_adopted: Callable[[list[OpenCheck]], None],
         on_fenced: Callable[[], None],
     ) -> None:
-        self.writer_id = blake3(gateway_id.encode()).hexdigest(8)
+        self.writer_id = _compute_writer_id(gateway_id)
         # Receives the checks that an adoption is about to move. An UnavailableError postpones the adoption.
         self.prepare_adoption: AdoptionHook = lambda _: asyncio.sleep(0)
         self._store = store
@@ -233,6 +237,10 @@ class LedgerWriter:
         """Return whether a fence has taken the credit of a queued record of `request_id`, and none replaces it yet."""
         tasks = (each.funding_task for each in self._unfunded_queue if each.record.request_id == request_id)
         return not all(task and task.done() and task.result() for task in tasks)
+
+    def set_silent_gateways(self, gateway_ids: Iterable[str]) -> None:
+        """Adopt the logs of these gateways sooner."""
+        self._ring.silent_ids = set(map(_compute_writer_id, gateway_ids))
 
     def get_failure_duration_s(self) -> float:
         return self._appender.get_failure_duration_s()

@@ -14,6 +14,7 @@ from shardex.gateway.scheduler.engine import Engine
 from shardex.gateway.scheduler.prober import MAX_FAILED_PROBE_COUNT, PROBE_TIMEOUT_S, ServiceProber
 from shardex.node.replication import GetRedundancy
 from shardex.node.runtime import Node
+from shardex.registry.records import OutageCause
 from shardex.registry.replicas import list_holders
 from shardex.tasks import run_periodically, run_together
 from shardex.trust.identity import Role
@@ -22,6 +23,12 @@ UPDATE_INTERVAL_S = 2.0
 MAX_CHECK_AGE_S = 30.0
 MAX_BACKLOG_S = 10.0
 MAX_SETTLEMENT_STALL_S = 30.0
+_OUTAGE_DESCRIPTIONS = {
+    OutageCause.STOPPED: "was stopped",
+    OutageCause.SILENT: "does not answer",
+    OutageCause.UNREADY: "has no trust lease, or cannot write to the store",
+    OutageCause.UNREACHABLE: "is unreachable for most of its members",
+}
 
 
 class Cause(enum.StrEnum):
@@ -128,7 +135,8 @@ class HealthMonitor:
         outages = self._node.registry.outages.rows
         for cause in sorted({outage.cause for outage in outages.values()}):
             node_ids = sorted(node_id for node_id, outage in outages.items() if outage.cause == cause)
-            description = f"Gateway {_format_node_ids(node_ids)} {cause}; other gateways take its partitions."
+            state = _OUTAGE_DESCRIPTIONS[cause]
+            description = f"Gateway {_format_node_ids(node_ids)} {state}; other gateways take its partitions."
             problems.append(Problem(Cause.GATEWAY_DOWN, description, node_ids))
         return problems
 

@@ -108,6 +108,7 @@ class SchedulerHeartbeat(Message):
     """Gateway to every coordinator, every HEARTBEAT_INTERVAL_S while its API is open."""
 
     state: SchedulerState
+    cpu_share: float = 0.0  # Of its event loop, over the last few seconds.
 
 
 class SchedulerAssignment(Struct, array_like=True, frozen=True):

@@ -1,5 +1,6 @@
 """The rows of the registry. Times are Unix times."""
 
+import enum
 from typing import Annotated
 
 from msgspec import Meta, Struct
@@ -59,10 +60,17 @@ class Epoch(Struct, frozen=True, array_like=True, gc=False):
         return self.store_id == other.store_id and self.revision < other.revision
 
 
+class OutageCause(enum.StrEnum):
+    STOPPED = enum.auto()  # It may still be finishing its requests.
+    SILENT = enum.auto()
+    UNREADY = enum.auto()
+    UNREACHABLE = enum.auto()  # For most of its members.
+
+
 class OutageRecord(Struct, frozen=True):
     """Placement gives a gateway no partition while it has this row."""
 
-    cause: str
+    cause: OutageCause
 
 
 class ModelRecord(Struct, frozen=True):

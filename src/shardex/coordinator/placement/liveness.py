@@ -17,6 +17,7 @@ from collections.abc import Container, Iterable
 from typing import NamedTuple
 
 from shardex.node.messages import HEARTBEAT_INTERVAL_S, SchedulerState
+from shardex.registry.records import OutageCause
 
 TICK_INTERVAL_S = 0.25
 SUSPECT_AFTER_S = 3 * HEARTBEAT_INTERVAL_S
@@ -32,7 +33,7 @@ OUTAGE_MEMORY_S = 600.0
 class GatewayStates(NamedTuple):
     up_ids: list[str]
     stable_ids: set[str]
-    outage_causes: dict[str, str]  # By the ID of each gateway that is down.
+    outage_causes: dict[str, OutageCause]  # By the ID of each gateway that is down.
 
 
 @dataclasses.dataclass(slots=True)
@@ -45,7 +46,7 @@ class _Gateway:
     closed_at_s: float | None = None
     reached_at_s: float = 0.0
     excluded_until_s: float = 0.0
-    cause: str = ""  # Empty unless it is down.
+    cause: OutageCause | None = None  # None unless it is down.
     down_at_s: float = -OUTAGE_MEMORY_S  # The latest time at which it was down.
     doubling_count: int = 0
 
@@ -86,7 +87,7 @@ class LivenessTracker:
                 gateway.reached_at_s = now_s
             is_ready = gateway.state == SchedulerState.READY and now_s - gateway.ready_at_s <= SUSPECT_AFTER_S
             is_up = is_ready and gateway.closed_at_s is None and now_s >= gateway.excluded_until_s
-            if cause := self._find_cause(gateway) or ("" if is_up else gateway.cause):
+            if cause := self._find_cause(gateway) or (None if is_up else gateway.cause):
                 self._record_outage(gateway)
                 states.outage_causes[gateway_id] = cause
             elif is_up:
@@ -101,19 +102,19 @@ class LivenessTracker:
             self._gateways[gateway_id] = _Gateway(ready_at_s=self.now_s, reached_at_s=self.now_s)
         return self._gateways[gateway_id]
 
-    def _find_cause(self, gateway: _Gateway) -> str:
+    def _find_cause(self, gateway: _Gateway) -> OutageCause | None:
         now_s = self.now_s
         if gateway.state == SchedulerState.STOPPING:
-            return "was stopped"
+            return OutageCause.STOPPED
         if gateway.closed_at_s is not None and now_s - gateway.closed_at_s > CLOSED_DOWN_AFTER_S:
-            return "does not answer"
+            return OutageCause.SILENT
         if now_s - gateway.ready_at_s > DOWN_AFTER_S:
             is_heard = gateway.state and now_s - gateway.heard_at_s <= SUSPECT_AFTER_S
-            return "has no trust lease, or cannot write to the store" if is_heard else "does not answer"
+            return OutageCause.UNREADY if is_heard else OutageCause.SILENT
         if now_s - gateway.reached_at_s > UNREACHABLE_DOWN_AFTER_S:
             gateway.excluded_until_s = now_s + UNREACHABLE_RETRY_DELAY_S * 2**gateway.doubling_count
-            return "is unreachable for most of its members"
-        return ""
+            return OutageCause.UNREACHABLE
+        return None
 
     def _record_outage(self, gateway: _Gateway) -> None:
         if not gateway.cause:

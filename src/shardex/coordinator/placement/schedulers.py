@@ -1,13 +1,16 @@
 """Assigns partitions to gateways.
 
 - The partitions of a gateway that is down go at once to the least loaded ones that are up.
-- Any other move is optional. It waits until its receiver is stable, and no partition makes two in quick succession.
+- Any other move is optional, and leaves the partition's running streams without spare holders. So it is made only
+  from a gateway that is busy, or to one that has few members. It waits until its receiver is stable, and no
+  partition makes two in quick succession.
 - A gateway that returns gets its own partitions back, since their members are one another's standbys.
 """
 
 import collections
-import math
+import statistics
 from collections.abc import Collection, Container, Iterable, Mapping
+from typing import NamedTuple
 
 from shardex.registry.records import PartitionRecord
 
@@ -15,6 +18,7 @@ from shardex.registry.records import PartitionRecord
 MEMBER_LOAD = 50.0
 LOAD_TOLERANCE = 0.25  # No partition moves between two gateways that are within this share of the mean load.
 MAX_MOVED_SHARE_OF_GAP = 2 / 3  # Of the difference between two loads. Below 1, so that no move is worth reversing.
+MIN_MEMBER_SHARE = 0.7  # Of the mean member count. A gateway with fewer gets more, even if no other is busy.
 MIN_MOVE_INTERVAL_S = 60.0
 MAX_DISPLACEMENT_S = 600.0
 
@@ -42,71 +46,80 @@ def sum_scheduler_loads(
     return totals
 
 
+class AssignmentInput(NamedTuple):
+    partitions: Mapping[str, PartitionRecord]
+    sizes: Mapping[str, int]  # Member counts, by partition ID.
+    loads: Mapping[str, float]  # By partition ID.
+    up_ids: Collection[str]  # Of gateways. One that is neither up nor down keeps what it has.
+    stable_ids: Container[str]
+    busy_ids: Container[str]
+    down_ids: Container[str]
+
+
+class _Plan:
+    """The moves of one tick, and what the gateways that are up have after them."""
+
+    def __init__(self, state: AssignmentInput) -> None:
+        self.moves: dict[str, str] = {}
+        self.loads = sum_scheduler_loads(state.partitions, state.loads, state.up_ids)
+        self.sizes = sum_scheduler_loads(state.partitions, state.sizes, state.up_ids)
+        self._state = state
+
+    def add_move(self, key: str, receiver_id: str) -> None:
+        self.moves[key], donor_id = receiver_id, self._state.partitions[key].scheduler_id
+        for totals, amount in ((self.loads, self._state.loads[key]), (self.sizes, self._state.sizes[key])):
+            totals[receiver_id] += amount
+            if donor_id in totals:
+                totals[donor_id] -= amount
+
+
 class SchedulerAssigner:
     def __init__(self) -> None:
         self._moved_at_s: dict[str, float] = {}  # Of optional moves, by partition ID.
         self._origins: dict[str, tuple[str, float]] = {}  # The gateway that lost each displaced partition, and when.
 
-    def plan_moves(
-        self,
-        partitions: Mapping[str, PartitionRecord],
-        loads: Mapping[str, float],
-        up_ids: Collection[str],
-        stable_ids: Container[str],
-        down_ids: Container[str],
-        now_s: float,
-    ) -> dict[str, str]:
-        """Return the new scheduler by partition ID. A gateway that is neither up nor down keeps what it has."""
+    def plan_moves(self, state: AssignmentInput, now_s: float) -> dict[str, str]:
+        """Return the new scheduler by partition ID."""
         self._moved_at_s = {key: at_s for key, at_s in self._moved_at_s.items() if at_s > now_s - MIN_MOVE_INTERVAL_S}
         self._origins = {
             key: origin
             for key, origin in self._origins.items()
-            if key in partitions and origin[1] > now_s - MAX_DISPLACEMENT_S
+            if key in state.partitions and origin[1] > now_s - MAX_DISPLACEMENT_S
         }
-        if not up_ids:
+        if not state.up_ids:
             return {}
-        totals, moves = sum_scheduler_loads(partitions, loads, up_ids), {}
-        for key in sorted(
-            (key for key, row in partitions.items() if row.scheduler_id in down_ids), key=loads.__getitem__
-        )[::-1]:
-            moves[key] = min(totals, key=totals.__getitem__)
-            totals[moves[key]] += loads[key]
-            self._origins.setdefault(key, (partitions[key].scheduler_id, now_s))
-        return moves or self._plan_optional_moves(partitions, loads, totals, stable_ids, now_s)
+        plan = _Plan(state)
+        lost_keys = [key for key, partition in state.partitions.items() if partition.scheduler_id in state.down_ids]
+        for key in sorted(lost_keys, key=state.loads.__getitem__, reverse=True):
+            plan.add_move(key, min(plan.loads, key=plan.loads.__getitem__))
+            self._origins.setdefault(key, (state.partitions[key].scheduler_id, now_s))
+        if not lost_keys:
+            self._return_partitions(state, plan)
+            self._balance_loads(state, plan)
+            self._moved_at_s |= dict.fromkeys(plan.moves, now_s)
+        return plan.moves
 
-    def _plan_optional_moves(
-        self,
-        partitions: Mapping[str, PartitionRecord],
-        loads: Mapping[str, float],
-        totals: dict[str, float],
-        stable_ids: Container[str],
-        now_s: float,
-    ) -> dict[str, str]:
-        moves: dict[str, str] = {}
-        receiver_ids = [each for each in totals if each in stable_ids]
-        movable_keys = collections.defaultdict[str, list[str]](list)  # By scheduler ID.
-
-        def move_partition(key: str, receiver_id: str) -> None:
-            totals[partitions[key].scheduler_id] -= loads[key]
-            totals[receiver_id] += loads[key]
-            moves[key], self._moved_at_s[key] = receiver_id, now_s
-
-        for key, partition in partitions.items():
-            if (owner_id := partition.scheduler_id) not in totals:
-                continue
-            origin_id = self._origins[key][0] if key in self._origins else ""
-            if origin_id in receiver_ids:
+    def _return_partitions(self, state: AssignmentInput, plan: _Plan) -> None:
+        for key, (origin_id, _) in list(self._origins.items()):
+            owner_id = state.partitions[key].scheduler_id
+            if origin_id in state.stable_ids and {origin_id, owner_id} <= plan.loads.keys():
                 del self._origins[key]
-                if totals[origin_id] + loads[key] < totals[owner_id]:
-                    move_partition(key, origin_id)
-            if key not in self._moved_at_s:
-                movable_keys[owner_id].append(key)
-        mean_load = math.fsum(totals.values()) / len(totals)
-        for donor_id in sorted(totals, key=totals.__getitem__, reverse=True) if receiver_ids else ():
-            receiver_id = min(receiver_ids, key=totals.__getitem__)
-            gap = totals[donor_id] - totals[receiver_id]
-            deviation = max(totals[donor_id] - mean_load, mean_load - totals[receiver_id])
-            keys = [key for key in movable_keys[donor_id] if 0 < loads[key] <= MAX_MOVED_SHARE_OF_GAP * gap]
-            if keys and totals[donor_id] > mean_load and deviation > LOAD_TOLERANCE * mean_load:
-                move_partition(min(keys, key=lambda key: abs(loads[key] - gap / 2)), receiver_id)
-        return moves
+                if plan.loads[origin_id] + state.loads[key] < plan.loads[owner_id]:
+                    plan.add_move(key, origin_id)
+
+    def _balance_loads(self, state: AssignmentInput, plan: _Plan) -> None:
+        loads, receiver_ids = plan.loads, [each for each in state.up_ids if each in state.stable_ids]
+        movable_keys = collections.defaultdict[str, list[str]](list)  # By scheduler ID.
+        for key, partition in state.partitions.items():
+            if state.loads[key] and key not in self._moved_at_s and key not in plan.moves:
+                movable_keys[partition.scheduler_id].append(key)
+        mean_load, mean_size = statistics.fmean(loads.values()), statistics.fmean(plan.sizes.values())
+        donor_ids = [each for each in loads if loads[each] > mean_load and receiver_ids]
+        for donor_id in sorted(donor_ids, key=loads.__getitem__, reverse=True):
+            receiver_id = min(receiver_ids, key=loads.__getitem__)
+            gap = loads[donor_id] - loads[receiver_id]
+            is_uneven = max(loads[donor_id] - mean_load, mean_load - loads[receiver_id]) > LOAD_TOLERANCE * mean_load
+            is_needed = donor_id in state.busy_ids or plan.sizes[receiver_id] < MIN_MEMBER_SHARE * mean_size
+            keys = [key for key in movable_keys[donor_id] if state.loads[key] <= MAX_MOVED_SHARE_OF_GAP * gap]
+            if keys and is_uneven and is_needed:
+                plan.add_move(min(keys, key=lambda key: abs(state.loads[key] - gap / 2)), receiver_id)

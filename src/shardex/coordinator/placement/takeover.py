@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from shardex.clock import get_monotonic_s
 from shardex.coordinator.placement.liveness import TICK_INTERVAL_S, GatewayStates, LivenessTracker
-from shardex.coordinator.placement.schedulers import SchedulerAssigner, estimate_partition_loads
+from shardex.coordinator.placement.schedulers import AssignmentInput, SchedulerAssigner, estimate_partition_loads
 from shardex.errors import UnavailableError
 from shardex.node.messages import SchedulerHeartbeat
 from shardex.registry.records import OutageRecord
@@ -26,6 +26,7 @@ logger = logging.getLogger(__name__)
 
 STORE_SILENCE_S = 4.5  # A round of placement uses the store at least every 4 s.
 DEMAND_TIME_CONSTANT_S = 10.0  # Partitions follow a slower average than members, whose moves cost streams nothing.
+BUSY_CPU_SHARE = 0.6
 MAX_MOVE_COUNT = BATCH_KEY_COUNT // 2  # Per transaction.
 
 
@@ -50,6 +51,7 @@ class TakeoverService:
         self._assigner = SchedulerAssigner()
         self._demand: dict[str, float] = {}
         self._connections: dict[str, Connection] = {}  # Of each gateway's latest heartbeat.
+        self._cpu_shares: dict[str, float] = {}  # By gateway ID.
         self._has_ticked = asyncio.Event()
         endpoint.on_message(SchedulerHeartbeat, self._handle_heartbeat, Role.GATEWAY)
 
@@ -58,6 +60,7 @@ class TakeoverService:
 
     def _handle_heartbeat(self, connection: Connection, heartbeat: SchedulerHeartbeat) -> None:
         self._liveness.record_heartbeat(connection.peer_id, heartbeat.state)
+        self._cpu_shares[connection.peer_id] = heartbeat.cpu_share
         if self._connections.get(connection.peer_id) is not connection:
             self._connections[connection.peer_id] = connection
             connection.on_close(self._handle_close)
@@ -102,7 +105,7 @@ class TakeoverService:
             registry.partitions.add_put(transaction, key, partition)
         for gateway_id, cause in self.states.outage_causes.items():
             if registry.outages.rows.get(gateway_id) != OutageRecord(cause):
-                logger.warning("gateway node_id=%s %s", gateway_id, cause)
+                logger.warning("gateway node_id=%s is down: cause=%s", gateway_id, cause)
                 registry.outages.add_put(transaction, gateway_id, OutageRecord(cause))
         for gateway_id in registry.outages.rows:
             if gateway_id in self.states.up_ids or gateway_id not in registry.services.rows:
@@ -122,4 +125,6 @@ class TakeoverService:
         removed_ids = {partition.scheduler_id for partition in partitions.values()} - registry.services.rows.keys()
         down_ids = removed_ids.union(states.outage_causes)
         up_ids = [each for each in states.up_ids if each not in down_ids]
-        return self._assigner.plan_moves(partitions, loads, up_ids, states.stable_ids, down_ids, self._liveness.now_s)
+        busy_ids = {each for each in up_ids if self._cpu_shares[each] >= BUSY_CPU_SHARE}
+        state = AssignmentInput(partitions, sizes, loads, up_ids, states.stable_ids, busy_ids, down_ids)
+        return self._assigner.plan_moves(state, self._liveness.now_s)

@@ -26,6 +26,7 @@ from shardex.ledger.records import RequestRecord
 from shardex.manifest.schema import VerifiedManifest
 from shardex.model.text.tokenizer import ContextLengthError
 from shardex.node.runtime import Node
+from shardex.registry.records import OutageCause
 from shardex.tasks import retry_until_available, run_periodically, run_together, start_task
 
 DEMAND_REPORT_INTERVAL_S = 5.0
@@ -62,6 +63,7 @@ class Engine:
         self._stop_error: UnavailableError | None = None
         self._models: dict[str, Model] = {}
         self._demand: collections.Counter[str] = collections.Counter()  # Tokens since the last report.
+        node.registry.outages.add_listener(self._apply_outages)
         node.trust.add_listener(self._abort_untrusted_requests)
 
     async def start(self) -> None:
@@ -207,6 +209,11 @@ class Engine:
         if manifest.manifest_id not in self._models:
             self._models[manifest.manifest_id] = Model(manifest, ChainLayout(manifest.content))
         return self._models[manifest.manifest_id]
+
+    def _apply_outages(self, *_: object) -> None:
+        """A lost gateway's members work again only once its log has been adopted."""
+        outages = self._node.registry.outages.rows
+        self.writer.set_silent_gateways(key for key, outage in outages.items() if outage.cause == OutageCause.SILENT)
 
     def _adopt_checks(self, checks: list[OpenCheck]) -> None:
         self.auditor.adopt_checks(checks)
