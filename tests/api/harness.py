@@ -25,6 +25,7 @@ from shardex.gateway.frontend.server import Api, serve_api
 from shardex.gateway.request import GenerationRequest, OutputSink
 from shardex.gateway.scheduler.admission.control import AdmissionControl
 from shardex.gateway.scheduler.admission.schedule import Deadlines
+from shardex.gateway.scheduler.demand import DemandMeter
 from shardex.gateway.scheduler.routing.member_state import MemberState
 from shardex.ledger.receipt import Receipt, SignedReceipt
 from shardex.ledger.records import Disposition, JobRecord, RequestRecord
@@ -67,6 +68,7 @@ class ScriptedEngine:
         self.is_moving = self.reuses_prefixes = False
         self.directory = SimpleNamespace(loaders=collections.defaultdict(lambda: [MemberState(MEMBER_ID)]))
         self.is_starting = False
+        self.demand = DemandMeter()
         self.admission = AdmissionControl(Deadlines())
         self.step_duration_s = 0.0
         self.writer = SimpleNamespace(get_failure_duration_s=lambda: 0.0)

@@ -25,7 +25,7 @@ _INVALID_CHANGES: list[tuple[Json, int]] = [
     *(({"prompt": prompt}, 400) for prompt in ("\ud800", [5] * CONTEXT_LENGTH, [[1], []])),
     *(({"max_tokens": count}, 400) for count in (0, -1, CONTEXT_LENGTH, 2**63, "4")),
     *(({"temperature": value}, 400) for value in (-1, 3, float("nan"), float("inf"))),
-    *(({"stop": stop}, 400) for stop in (["a"] * 5, [1], "x" * 300)),
+    *(({"stop": stop}, 400) for stop in (["a"] * 17, [1], "x" * 300)),
     *(({key: value}, 400) for key, value in {"top_p": -1, "seed": 2**64, "n": 129, "logprobs": 21, "x": 1}.items()),
     ({"verification": "none"}, 400),
     ({"verification": "full", "max_tokens": 4000}, 400),

@@ -294,5 +294,5 @@ class Registry:
         return {each.node_id: each.label for each in self.invitations.rows.values() if each.node_id and each.label}
 
     async def report_demand(self, gateway_id: str, tokens_per_s: dict[str, float], failing_ids: list[str]) -> None:
-        """Record a gateway's recent demand by manifest ID. Gateways call this about every 5 s."""
+        """Record a gateway's recent demand by manifest ID. Gateways call this every 5 s, and when a model surges."""
         await self.demand.put(gateway_id, DemandRecord(time.time(), tokens_per_s, tuple(failing_ids)))

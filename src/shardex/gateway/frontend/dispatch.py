@@ -154,6 +154,8 @@ class Dispatcher:
             return await serve_locally()
         except (UnavailableError, OversizedRequestError) as error:
             is_moving = isinstance(error, UnavailableError) and self._engine.is_changing_owner(manifest)
+            if isinstance(error, OverloadedError) and not is_moving:
+                self._engine.demand.add_refusal(manifest.manifest_id)
             return Refusal(classify_error(error).status, error.with_traceback(None), is_moving)
 
 

@@ -1,7 +1,6 @@
 """Connects routing, running and auditing, and takes a request from admission to its durable record."""
 
 import asyncio
-import collections
 import contextlib
 
 from shardex.accounting.writer import LedgerWriter
@@ -13,6 +12,7 @@ from shardex.gateway.scheduler.admission.schedule import Deadlines
 from shardex.gateway.scheduler.admission.slots import SlotPool
 from shardex.gateway.scheduler.auditing.auditor import Auditor
 from shardex.gateway.scheduler.committed import Model
+from shardex.gateway.scheduler.demand import SAMPLE_INTERVAL_S, DemandMeter
 from shardex.gateway.scheduler.routing.directory import Directory
 from shardex.gateway.scheduler.routing.router import MAINTENANCE_INTERVAL_S, Router
 from shardex.gateway.scheduler.running.billing import Billing
@@ -29,7 +29,6 @@ from shardex.node.runtime import Node
 from shardex.registry.records import OutageCause
 from shardex.tasks import retry_until_available, run_periodically, run_together, start_task
 
-DEMAND_REPORT_INTERVAL_S = 5.0
 LEDGER_TIMEOUT_S = 20.0  # As long as a trust lease, so no outage that the co-op survives fails a request.
 ABORT_RECORD_TIMEOUT_S = 0.5  # A stopping gateway closes its connections 1 s after it aborts their requests.
 MAX_FULLY_VERIFIED_REQUEST_COUNT = 32  # Per gateway.
@@ -62,7 +61,7 @@ class Engine:
         self.is_starting = False
         self._stop_error: UnavailableError | None = None
         self._models: dict[str, Model] = {}
-        self._demand: collections.Counter[str] = collections.Counter()  # Tokens since the last report.
+        self.demand = DemandMeter()
         node.registry.outages.add_listener(self._apply_outages)
         node.trust.add_listener(self._abort_untrusted_requests)
 
@@ -85,7 +84,7 @@ class Engine:
             run_periodically(self.chains.maintain_chains, MAINTENANCE_INTERVAL_S),
             run_periodically(slow_members.inspect_streams, SWEEP_INTERVAL_S),
             run_periodically(self._fail_stalled_requests, LEDGER_TIMEOUT_S / 20),
-            run_periodically(self._report_demand, DEMAND_REPORT_INTERVAL_S),
+            run_periodically(self._report_demand, SAMPLE_INTERVAL_S),
         )
 
     def create_request_id(self) -> str:
@@ -167,16 +166,16 @@ class Engine:
                 if request.is_fully_verified or request.selector:
                     slots = self._full_verifications if request.is_fully_verified else self._selections
                     capacity.enter_context(slots.hold_slot(request.account_id))
-                self._demand[request.manifest.manifest_id] += len(request.prompt_token_ids)
                 await self.admission.recovery.wait_for_admission(lambda: self._admit_request(request))
                 capacity.callback(self.admission.release_request, request)
+                self.demand.add_request(request.manifest.manifest_id, len(request.prompt_token_ids))
                 return await generation.run(billing, capacity.aclose)
         except ShardexError as error:
             return error
         finally:
             self.unrecorded_count -= 1
             await capacity.aclose()
-            self._demand[request.manifest.manifest_id] += len(generation.token_ids)
+            self.demand.add_tokens(request.manifest.manifest_id, len(generation.token_ids))
 
     def abort_requests(self, error: UnavailableError) -> None:
         self._stop_error = error
@@ -222,6 +221,6 @@ class Engine:
         self.auditor.drop_checks()
 
     async def _report_demand(self) -> None:
-        tokens_per_s = {manifest_id: count / DEMAND_REPORT_INTERVAL_S for manifest_id, count in self._demand.items()}
-        self._demand.clear()
-        await self._node.registry.report_demand(self._node.node_id, tokens_per_s, self.directory.find_failing_holders())
+        if (tokens_per_s := self.demand.take_report()) is not None:
+            failing_ids = self.directory.find_failing_holders()
+            await self._node.registry.report_demand(self._node.node_id, tokens_per_s, failing_ids)
